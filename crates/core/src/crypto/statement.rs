@@ -1,0 +1,29 @@
+//! Everything that a member ever signs.
+
+use borsh::BorshSerialize;
+
+use super::{Digest, hash_of};
+use crate::Roster;
+use crate::lattice::{Ballot, Entry};
+
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub enum Statement<'a> {
+    /// An owner publishes a value (R1). Ed25519.
+    Entry(&'a Entry),
+    /// A proposer asks something of the voters, through relays. Ed25519.
+    Call(Digest),
+    /// A voter vouches for the batch with this id (R3, R4). BLS.
+    Vouch(Digest),
+    /// A voter votes (R7). BLS.
+    Vote(&'a Ballot),
+    /// A member's lock is the ballot's view. Not a vote: no scan counts it (R12). BLS.
+    Muster(&'a Ballot),
+}
+
+impl Statement<'_> {
+    /// What is signed: it binds the statement's kind, the cluster and the roster's number.
+    pub fn topic(&self, roster: &Roster) -> Digest {
+        let listing = roster.listing();
+        hash_of("statement", &(listing.cluster, listing.number, self))
+    }
+}

@@ -1,0 +1,112 @@
+//! Checks signatures against a roster's keys.
+
+use blst::{BLST_ERROR, MultiPoint, min_sig as bls};
+use rand_chacha::rand_core::CryptoRng;
+
+use super::keys::SIGNATURE_SUITE;
+use super::{Digest, KeyFault, MultiSignature, PublicKeys, Signature};
+use crate::members::Members;
+use crate::{NodeId, Roster};
+
+pub(crate) enum Verifier {
+    Real {
+        signing: Vec<ed25519_zebra::VerificationKey>,
+        voting: Vec<bls::PublicKey>,
+    },
+    #[cfg(feature = "stand-in")]
+    StandIn,
+}
+
+impl Verifier {
+    pub(crate) fn new<'a>(
+        keys: impl Iterator<Item = &'a PublicKeys>,
+    ) -> Result<Self, (NodeId, KeyFault)> {
+        let parsed = (0..).zip(keys).map(|(id, keys)| keys.parse().map_err(|fault| (id, fault)));
+        let (signing, voting) = parsed.collect::<Result<_, _>>()?;
+        Ok(Self::Real { signing, voting })
+    }
+}
+
+impl Roster {
+    /// Whether `signer` is a voter and signed `topic`.
+    pub fn is_signed(&self, signer: NodeId, topic: Digest, signature: &Signature) -> bool {
+        self.voters().contains(signer)
+            && match &self.verifier {
+                Verifier::Real { signing, .. } => {
+                    signing[usize::from(signer)].verify(&(*signature).into(), &topic.0).is_ok()
+                }
+                #[cfg(feature = "stand-in")]
+                Verifier::StandIn => *signature == super::stand_in::sign([signer], topic),
+            }
+    }
+
+    /// [`Roster::is_signed`] for many signatures at once, which is cheaper and always agrees.
+    pub fn are_signed(&self, items: &[(NodeId, Digest, Signature)], rng: impl CryptoRng) -> bool {
+        match &self.verifier {
+            Verifier::Real { signing, .. } if items.len() > 1 => {
+                let mut batch = ed25519_zebra::batch::Verifier::new();
+                for (signer, topic, signature) in items {
+                    if !self.voters().contains(*signer) {
+                        return false;
+                    }
+                    let key = signing[usize::from(*signer)].into();
+                    batch.queue((key, (*signature).into(), &topic.0));
+                }
+                batch.verify(rng).is_ok()
+            }
+            _ => items.iter().all(|(signer, topic, sig)| self.is_signed(*signer, *topic, sig)),
+        }
+    }
+
+    /// Whether at least `needed` voters, and all who are said to have, signed `topic`.
+    pub fn is_multi_signed(&self, topic: Digest, multi: &MultiSignature, needed: usize) -> bool {
+        let MultiSignature { signers, sum } = multi;
+        if signers.len() < needed.max(1) || !signers.is_subset(self.voters()) {
+            return false;
+        }
+        match &self.verifier {
+            Verifier::Real { voting, .. } => {
+                let keys: Vec<_> = signers.iter().map(|id| voting[usize::from(id)]).collect();
+                let key = keys.add().to_public_key();
+                // blst checks the signature's subgroup only on request. The keys' was checked
+                // with their proofs.
+                bls::Signature::deserialize(sum).is_ok_and(|sum| {
+                    sum.verify(true, &topic.0, SIGNATURE_SUITE, &[], &key, false)
+                        == BLST_ERROR::BLST_SUCCESS
+                })
+            }
+            #[cfg(feature = "stand-in")]
+            Verifier::StandIn => *sum == super::stand_in::sign(signers.iter(), topic),
+        }
+    }
+
+    /// Adds up `parts` without checking them. A part that is malformed, or shares a signer with
+    /// an earlier one, is left out.
+    pub fn add_up<'a>(&self, parts: impl Iterator<Item = &'a MultiSignature>) -> MultiSignature {
+        let mut signers = Members::default();
+        let mut take = |part: &MultiSignature| {
+            let is_new = part.signers.is_disjoint(&signers);
+            if is_new {
+                signers.extend(part.signers.iter());
+            }
+            is_new
+        };
+        let sum = match &self.verifier {
+            Verifier::Real { .. } => {
+                let point = |part: &MultiSignature| {
+                    bls::Signature::deserialize(&part.sum).ok().filter(|_| take(part))
+                };
+                let points: Vec<_> = parts.filter_map(point).collect();
+                if points.is_empty() {
+                    return MultiSignature::none();
+                }
+                points.add().to_signature().serialize()
+            }
+            #[cfg(feature = "stand-in")]
+            Verifier::StandIn => {
+                super::stand_in::add(parts.filter(|part| take(part)).map(|part| &part.sum))
+            }
+        };
+        MultiSignature { signers, sum }
+    }
+}

@@ -1,0 +1,120 @@
+//! What passes between a [`Node`](crate::Node) and whatever drives it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::lattice::{Equivocation, Round, Seq};
+use crate::{Message, NodeId, Snapshot};
+
+/// Time since any fixed moment, on a clock that never steps. No answer depends on it.
+pub type Time = Duration;
+
+/// The driver's name for a client's request. It must not be used twice in a node's life.
+pub type RequestId = u64;
+
+#[derive(Debug)]
+pub enum Output {
+    /// Send if possible. The node copes with loss, duplicates and reordering.
+    Send {
+        to: Vec<NodeId>,
+        message: Message,
+    },
+    /// Store the record, sync it, then call [`Node::handle_synced`](crate::Node::handle_synced).
+    /// Writes must become durable in the order in which they were given out.
+    Write(Write),
+    /// The update is saved (R2). `snapshot` shows it, and is a valid scan for the same request.
+    Updated {
+        request: RequestId,
+        seq: Seq,
+        superseded: bool,
+        snapshot: Arc<Snapshot>,
+    },
+    Scanned {
+        request: RequestId,
+        snapshot: Arc<Snapshot>,
+    },
+    /// The node holds a newer certified view. It covers all earlier ones, but may not be fresh.
+    Advanced(Arc<Snapshot>),
+    /// The node must stop. Updates in flight have an unknown outcome.
+    Halt(Halt),
+}
+
+/// One record for the store, which treats it as opaque bytes.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// Rises by one with each write.
+    pub number: u64,
+    /// Whether this record replaces all earlier ones, atomically, or follows them.
+    pub checkpoint: bool,
+    pub record: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Halt {
+    #[error(
+        "another process is signing for slot {slot} with this node's key (seen at seq {seq}): \
+         stop the copy, or replace the key if it was stolen"
+    )]
+    Twin { slot: NodeId, seq: Seq },
+}
+
+/// How far a node has come since it started (R11, R12).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// Its disk is empty or damaged, so it needs a quorum of other nodes.
+    Blank,
+    /// Its disk looks sound, but it may not vote yet.
+    CatchingUp,
+    /// It votes from its disk, but signs and vouches for nothing yet.
+    Mustered,
+    Voting,
+}
+
+/// A node's own account of itself, for operators. Nothing here is agreed.
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub standing: Standing,
+    /// The round of the newest whole certified view.
+    pub round: Round,
+    pub lead: NodeId,
+    /// How long ago this node last saw a new certificate, which takes a quorum.
+    pub quorum_heard_ago: Option<Duration>,
+    /// Caught up, and has lately heard from a quorum.
+    pub ready: bool,
+    /// Members of whom there has been no recent sign: no vote, entry or message.
+    pub unheard: Vec<NodeId>,
+    /// One proof for each owner that was caught signing two values for one seq (R5).
+    pub equivocations: Vec<Equivocation>,
+    /// Peers that this node ignores for now, because they sent it something provably false.
+    pub shunned: Vec<NodeId>,
+    /// A typical round trip to a peer.
+    pub round_trip: Duration,
+}
+
+/// Settings that affect only speed and cost, never an answer.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// Paces waves of values, so that a node receives, and sends, about this much a second.
+    pub wave_bytes_per_second: u64,
+    /// Waves begin at least this far apart, however small they are.
+    pub wave_gap_min: Duration,
+    /// The least time that a node waits on a lead. Measured delays add to it.
+    pub patience_min: Duration,
+    /// The store is rewritten once it has grown by this much.
+    pub checkpoint_after_bytes: u64,
+    /// Every node proposes for itself at once and serves everyone, as if there were no lead.
+    /// Slow, but it shows that progress rests on no lead.
+    pub leaderless: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            wave_bytes_per_second: 8_500_000,
+            wave_gap_min: Duration::from_millis(30),
+            patience_min: Duration::from_millis(150),
+            checkpoint_after_bytes: 32 << 20,
+            leaderless: false,
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Entries that are sealed together.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Entry, Seq};
+use crate::NodeId;
+use crate::crypto::{Digest, MultiSignature, hash_of};
+use crate::members::Members;
+
+/// At most one entry a slot, in slot order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    id: Digest,
+    entries: Vec<Entry>,
+}
+
+impl Batch {
+    /// `None` unless the slots rise strictly.
+    pub fn new(entries: Vec<Entry>) -> Option<Self> {
+        let in_order = entries.is_sorted_by(|a, b| a.slot < b.slot);
+        in_order.then(|| Self { id: hash_of("batch", &entries), entries })
+    }
+
+    pub fn id(&self) -> Digest {
+        self.id
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub fn name(&self) -> BatchName {
+        let mut slots_by_seq = BTreeMap::<Seq, Members>::new();
+        for entry in &self.entries {
+            slots_by_seq.entry(entry.seq).or_default().insert(entry.slot);
+        }
+        BatchName { id: self.id, slots_by_seq: slots_by_seq.into_iter().collect() }
+    }
+}
+
+/// Names a batch in about a bit a slot, for those who have its entries already.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchName {
+    pub id: Digest,
+    pub slots_by_seq: Vec<(Seq, Members)>,
+}
+
+impl BatchName {
+    /// The slots and their seqs in slot order, or `None` if they do not fit among `slots` slots.
+    pub fn places(&self, slots: usize) -> Option<Vec<(NodeId, Seq)>> {
+        let groups = self.slots_by_seq.iter();
+        let places = groups.flat_map(|(seq, slots)| slots.iter().map(move |slot| (slot, *seq)));
+        let mut places: Vec<_> = places.take(slots + 1).collect();
+        places.sort_unstable();
+        let fits = places.last().is_some_and(|(slot, _)| usize::from(*slot) < slots);
+        (fits && places.is_sorted_by(|a, b| a.0 < b.0)).then_some(places)
+    }
+}
+
+/// A quorum's word that a batch's entries are signed, unique and in hand (R3, R4).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Seal {
+    pub batch: Arc<Batch>,
+    pub vouchers: MultiSignature,
+}
+
+impl Seal {
+    pub fn name(&self) -> SealName {
+        SealName { batch: self.batch.name(), vouchers: self.vouchers.clone() }
+    }
+}
+
+/// A seal as it travels.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealName {
+    pub batch: BatchName,
+    pub vouchers: MultiSignature,
+}
