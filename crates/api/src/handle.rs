@@ -1,0 +1,226 @@
+//! The seam between the HTTP server and whatever drives the protocol core.
+#![allow(dead_code)]
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use stillframe_core::lattice::Seq;
+use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+
+/// Caps the queue: a request holds a place until the driver answers it or takes its cancellation.
+/// Further requests wait their turn.
+const REQUESTS_MAX: usize = 16_384;
+
+/// What clients ask of the driver, in order of arrival.
+#[derive(Debug)]
+pub enum Command {
+    /// Answer with [`Inbox::updated`].
+    Update { request: RequestId, value: Bytes },
+    /// Answer with [`Inbox::scanned`].
+    Scan { request: RequestId },
+    /// The client gave up or timed out.
+    Cancel { request: RequestId },
+    /// Answer with [`Inbox::status`].
+    Status { request: RequestId },
+}
+
+pub(crate) struct Saved {
+    pub seq: Seq,
+    pub superseded: bool,
+    pub snapshot: Arc<Snapshot>,
+}
+
+enum Reply {
+    Update(oneshot::Sender<Saved>),
+    Scan(oneshot::Sender<Arc<Snapshot>>),
+    Status(oneshot::Sender<Status>),
+}
+
+type Waiter = (Reply, OwnedSemaphorePermit);
+
+enum Letter {
+    Ask(RequestId, Command, Waiter),
+    Cancel(RequestId),
+}
+
+/// Joins a server to the driver of the node that owns `slot`. `metrics` makes the Prometheus text.
+pub fn channel(
+    slot: NodeId,
+    roster: Arc<Roster>,
+    metrics: impl Fn() -> String + Send + Sync + 'static,
+) -> (Handle, Inbox) {
+    let (outbox, letters) = mpsc::unbounded_channel();
+    let newest = watch::Sender::new(Arc::new(Snapshot::genesis(&roster)));
+    let roster = watch::Sender::new(roster);
+    let handle = Handle(Arc::new(Shared {
+        slot,
+        outbox,
+        places: Arc::new(Semaphore::new(REQUESTS_MAX)),
+        next_request: AtomicU64::new(0),
+        newest: newest.subscribe(),
+        roster: roster.subscribe(),
+        metrics: Box::new(metrics),
+    }));
+    (handle, Inbox { letters, waiters: HashMap::new(), newest, roster })
+}
+
+/// The driver's end. Dropping it fails every request, now and later.
+pub struct Inbox {
+    letters: mpsc::UnboundedReceiver<Letter>,
+    waiters: HashMap<RequestId, Waiter>,
+    newest: watch::Sender<Arc<Snapshot>>,
+    roster: watch::Sender<Arc<Roster>>,
+}
+
+impl Inbox {
+    /// The next command, or `None` once every [`Handle`] is gone. Safe to cancel.
+    pub async fn recv(&mut self) -> Option<Command> {
+        let letter = self.letters.recv().await?;
+        Some(self.open(letter))
+    }
+
+    /// The next command, if one is waiting.
+    pub fn try_recv(&mut self) -> Option<Command> {
+        let letter = self.letters.try_recv().ok()?;
+        Some(self.open(letter))
+    }
+
+    fn open(&mut self, letter: Letter) -> Command {
+        match letter {
+            Letter::Ask(request, command, waiter) => {
+                self.waiters.insert(request, waiter);
+                command
+            }
+            Letter::Cancel(request) => {
+                self.waiters.remove(&request);
+                Command::Cancel { request }
+            }
+        }
+    }
+
+    /// Passes on `Output::Updated`.
+    pub fn updated(
+        &mut self,
+        request: RequestId,
+        seq: Seq,
+        superseded: bool,
+        snapshot: Arc<Snapshot>,
+    ) {
+        if let Some((Reply::Update(reply), _)) = self.waiters.remove(&request) {
+            reply.send(Saved { seq, superseded, snapshot }).ok();
+        }
+    }
+
+    /// Passes on `Output::Scanned`.
+    pub fn scanned(&mut self, request: RequestId, snapshot: Arc<Snapshot>) {
+        if let Some((Reply::Scan(reply), _)) = self.waiters.remove(&request) {
+            reply.send(snapshot).ok();
+        }
+    }
+
+    /// Answers [`Command::Status`].
+    pub fn status(&mut self, request: RequestId, status: Status) {
+        if let Some((Reply::Status(reply), _)) = self.waiters.remove(&request) {
+            reply.send(status).ok();
+        }
+    }
+
+    /// Passes on `Output::Advanced`.
+    pub fn advanced(&self, snapshot: Arc<Snapshot>) {
+        self.newest.send_replace(snapshot);
+    }
+
+    /// Names the roster under which later snapshots are certified.
+    pub fn set_roster(&self, roster: Arc<Roster>) {
+        self.roster.send_replace(roster);
+    }
+}
+
+/// The server's end.
+#[derive(Clone)]
+pub struct Handle(Arc<Shared>);
+
+struct Shared {
+    slot: NodeId,
+    outbox: mpsc::UnboundedSender<Letter>,
+    places: Arc<Semaphore>,
+    next_request: AtomicU64,
+    newest: watch::Receiver<Arc<Snapshot>>,
+    roster: watch::Receiver<Arc<Roster>>,
+    metrics: Box<dyn Fn() -> String + Send + Sync>,
+}
+
+/// The driver is gone.
+#[derive(Debug)]
+pub(crate) struct Stopped;
+
+/// A request that the driver has been given. Dropping it unanswered cancels it.
+pub(crate) struct Pending<'a, T> {
+    shared: &'a Shared,
+    unanswered: Option<RequestId>,
+    answer: oneshot::Receiver<T>,
+}
+
+impl<T> Pending<'_, T> {
+    pub async fn answer(mut self) -> Result<T, Stopped> {
+        let answer = (&mut self.answer).await;
+        self.unanswered = None;
+        answer.map_err(|_| Stopped)
+    }
+}
+
+impl<T> Drop for Pending<'_, T> {
+    fn drop(&mut self) {
+        if let Some(request) = self.unanswered {
+            self.shared.outbox.send(Letter::Cancel(request)).ok();
+        }
+    }
+}
+
+impl Handle {
+    async fn ask<T>(
+        &self,
+        command: impl FnOnce(RequestId) -> Command,
+        reply: fn(oneshot::Sender<T>) -> Reply,
+    ) -> Result<Pending<'_, T>, Stopped> {
+        let shared = &*self.0;
+        let place = shared.places.clone().acquire_owned().await.map_err(|_| Stopped)?;
+        let request = shared.next_request.fetch_add(1, Ordering::Relaxed);
+        let (sender, answer) = oneshot::channel();
+        let letter = Letter::Ask(request, command(request), (reply(sender), place));
+        shared.outbox.send(letter).map_err(|_| Stopped)?;
+        Ok(Pending { shared, unanswered: Some(request), answer })
+    }
+
+    /// The update has no effect unless this returns `Ok`.
+    pub(crate) async fn update(&self, value: Bytes) -> Result<Pending<'_, Saved>, Stopped> {
+        self.ask(|request| Command::Update { request, value }, Reply::Update).await
+    }
+
+    pub(crate) async fn scan(&self) -> Result<Arc<Snapshot>, Stopped> {
+        self.ask(|request| Command::Scan { request }, Reply::Scan).await?.answer().await
+    }
+
+    pub(crate) async fn status(&self) -> Result<Status, Stopped> {
+        self.ask(|request| Command::Status { request }, Reply::Status).await?.answer().await
+    }
+
+    pub(crate) fn slot(&self) -> NodeId {
+        self.0.slot
+    }
+
+    pub(crate) fn newest(&self) -> watch::Receiver<Arc<Snapshot>> {
+        self.0.newest.clone()
+    }
+
+    pub(crate) fn roster(&self) -> Arc<Roster> {
+        self.0.roster.borrow().clone()
+    }
+
+    pub(crate) fn metrics(&self) -> String {
+        (self.0.metrics)()
+    }
+}
