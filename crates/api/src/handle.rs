@@ -1,14 +1,15 @@
 //! The seam between the HTTP server and whatever drives the protocol core.
-#![allow(dead_code)]
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::Seq;
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 /// Caps the queue: a request holds a place until the driver answers it or takes its cancellation.
 /// Further requests wait their turn.
@@ -33,6 +34,36 @@ pub(crate) struct Saved {
     pub snapshot: Arc<Snapshot>,
 }
 
+/// The node's newest certified view, which may not be fresh.
+pub(crate) struct Newest {
+    pub snapshot: Arc<Snapshot>,
+    /// When each slot was last seen to change. Empty until the driver has passed on a view.
+    pub changed: Vec<Option<Instant>>,
+}
+
+impl Newest {
+    pub fn id(&self) -> Digest {
+        self.snapshot.certificate.ballot.view
+    }
+
+    /// Until then an empty view stands in, which would undo what a client saw before a restart.
+    pub fn is_known(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    fn advance(&mut self, snapshot: Arc<Snapshot>) {
+        // What the first view holds may have been written at any time before this node started.
+        let now = (self.is_known() || snapshot.round() <= 1).then(Instant::now);
+        self.changed.resize(snapshot.values.len(), None);
+        for ((slot, seq, _), changed) in snapshot.slots().zip(&mut self.changed) {
+            if seq != self.snapshot.view.seq(slot) {
+                *changed = now;
+            }
+        }
+        self.snapshot = snapshot;
+    }
+}
+
 enum Reply {
     Update(oneshot::Sender<Saved>),
     Scan(oneshot::Sender<Arc<Snapshot>>),
@@ -53,7 +84,11 @@ pub fn channel(
     metrics: impl Fn() -> String + Send + Sync + 'static,
 ) -> (Handle, Inbox) {
     let (outbox, letters) = mpsc::unbounded_channel();
-    let newest = watch::Sender::new(Arc::new(Snapshot::genesis(&roster)));
+    let newest = watch::Sender::new(Newest {
+        snapshot: Arc::new(Snapshot::genesis(&roster)),
+        changed: Vec::new(),
+    });
+    let halted = Arc::<OnceLock<String>>::default();
     let roster = watch::Sender::new(roster);
     let handle = Handle(Arc::new(Shared {
         slot,
@@ -63,15 +98,17 @@ pub fn channel(
         newest: newest.subscribe(),
         roster: roster.subscribe(),
         metrics: Box::new(metrics),
+        halted: halted.clone(),
     }));
-    (handle, Inbox { letters, waiters: HashMap::new(), newest, roster })
+    (handle, Inbox { letters, waiters: HashMap::new(), newest, roster, halted })
 }
 
 /// The driver's end. Dropping it fails every request, now and later.
 pub struct Inbox {
     letters: mpsc::UnboundedReceiver<Letter>,
     waiters: HashMap<RequestId, Waiter>,
-    newest: watch::Sender<Arc<Snapshot>>,
+    newest: watch::Sender<Newest>,
+    halted: Arc<OnceLock<String>>,
     roster: watch::Sender<Arc<Roster>>,
 }
 
@@ -130,7 +167,12 @@ impl Inbox {
 
     /// Passes on `Output::Advanced`.
     pub fn advanced(&self, snapshot: Arc<Snapshot>) {
-        self.newest.send_replace(snapshot);
+        self.newest.send_modify(|newest| newest.advance(snapshot));
+    }
+
+    /// Like dropping the inbox, but clients are told `cause`.
+    pub fn halt(self, cause: impl ToString) {
+        self.halted.set(cause.to_string()).ok();
     }
 
     /// Names the roster under which later snapshots are certified.
@@ -148,14 +190,22 @@ struct Shared {
     outbox: mpsc::UnboundedSender<Letter>,
     places: Arc<Semaphore>,
     next_request: AtomicU64,
-    newest: watch::Receiver<Arc<Snapshot>>,
+    newest: watch::Receiver<Newest>,
+    halted: Arc<OnceLock<String>>,
     roster: watch::Receiver<Arc<Roster>>,
     metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
 
-/// The driver is gone.
-#[derive(Debug)]
-pub(crate) struct Stopped;
+impl Shared {
+    fn stopped(&self) -> Stopped {
+        Stopped(self.halted.get().map_or("it is shutting down", String::as_str).into())
+    }
+}
+
+/// Why the driver is gone.
+#[derive(Debug, thiserror::Error)]
+#[error("the node has stopped: {0}")]
+pub(crate) struct Stopped(String);
 
 /// A request that the driver has been given. Dropping it unanswered cancels it.
 pub(crate) struct Pending<'a, T> {
@@ -168,7 +218,7 @@ impl<T> Pending<'_, T> {
     pub async fn answer(mut self) -> Result<T, Stopped> {
         let answer = (&mut self.answer).await;
         self.unanswered = None;
-        answer.map_err(|_| Stopped)
+        answer.map_err(|_| self.shared.stopped())
     }
 }
 
@@ -187,11 +237,11 @@ impl Handle {
         reply: fn(oneshot::Sender<T>) -> Reply,
     ) -> Result<Pending<'_, T>, Stopped> {
         let shared = &*self.0;
-        let place = shared.places.clone().acquire_owned().await.map_err(|_| Stopped)?;
+        let place = shared.places.clone().acquire_owned().await.map_err(|_| shared.stopped())?;
         let request = shared.next_request.fetch_add(1, Ordering::Relaxed);
         let (sender, answer) = oneshot::channel();
         let letter = Letter::Ask(request, command(request), (reply(sender), place));
-        shared.outbox.send(letter).map_err(|_| Stopped)?;
+        shared.outbox.send(letter).map_err(|_| shared.stopped())?;
         Ok(Pending { shared, unanswered: Some(request), answer })
     }
 
@@ -212,7 +262,7 @@ impl Handle {
         self.0.slot
     }
 
-    pub(crate) fn newest(&self) -> watch::Receiver<Arc<Snapshot>> {
+    pub(crate) fn newest(&self) -> watch::Receiver<Newest> {
         self.0.newest.clone()
     }
 

@@ -3,8 +3,22 @@
 //! A node's driver calls [`channel`], gives the [`Handle`] to [`serve`], and passes what the
 //! [`Inbox`] yields to the protocol core.
 
+mod app;
+mod encode;
+mod failure;
+mod guard;
 mod handle;
+mod ledger;
+mod monitor;
+mod operations;
+mod order;
+mod recent;
+mod request;
 mod server;
+mod settings;
+mod status;
+mod stream;
 
 pub use handle::{Command, Handle, Inbox, channel};
-pub use server::{ServeError, Settings, TlsFiles, serve};
+pub use server::serve;
+pub use settings::{ServeError, Settings, TlsFiles};

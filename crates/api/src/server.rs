@@ -1,32 +1,33 @@
 //! Accepts clients' connections.
 
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::time::Duration;
 
-use tokio::net::TcpListener;
+use axum::Router;
+use axum::http::Request;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use rustix::process::{Resource, getrlimit};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use tower::ServiceExt;
 
-use crate::Handle;
+use crate::ledger::{Account, Ledger};
+use crate::order::Line;
+use crate::{Handle, ServeError, Settings, app};
 
-/// How the client port is protected. A port that is not on loopback needs both fields.
-#[derive(Clone, Default)]
-pub struct Settings {
-    pub tls: Option<TlsFiles>,
-    /// A file that holds the bearer token which clients must show.
-    pub token_file: Option<PathBuf>,
-}
-
-/// PEM files.
-#[derive(Clone, Debug)]
-pub struct TlsFiles {
-    pub certificate: PathBuf,
-    pub key: PathBuf,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum ServeError {
-    #[error("the client port cannot be used: {0}")]
-    Listener(#[from] std::io::Error),
-}
+/// Clients get this many connections, or half of the process's descriptors if that is fewer.
+const CONNECTIONS_MAX: u64 = 1024;
+/// Further requests on one HTTP/2 connection wait in the client.
+const STREAMS_MAX: u32 = 1024;
+/// Caps a request's head, and what is queued for a reader before the next chunk is encoded.
+const BUFFER_BYTES_MAX: usize = 32 << 10;
+/// Caps what the kernel keeps for a client that is not reading.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES_MAX: u32 = 256 << 10;
 
 /// Serves clients until the future is dropped. It fails only at the start, on bad settings.
 pub async fn serve(
@@ -34,6 +35,70 @@ pub async fn serve(
     handle: Handle,
     settings: Settings,
 ) -> Result<Infallible, ServeError> {
-    let _ = (listener, handle, settings);
-    std::future::pending().await
+    let protection = settings.load(listener.local_addr()?)?;
+    let router = app::router(handle, protection.token);
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let ledger = Ledger::new(CONNECTIONS_MAX.min(descriptors / 2) as usize);
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                let account = ledger.admit().await;
+                let connection =
+                    connect(stream, protection.tls.clone(), router.clone(), account.clone());
+                tokio::spawn(async move { account.run(Box::pin(connection)).await });
+                // Lets a displaced connection close, and the node work, during a flood.
+                tokio::task::yield_now().await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client");
+                tokio::time::sleep(Duration::from_millis(250)).await;
+            }
+        }
+    }
+}
+
+async fn connect(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    account: Account,
+) -> std::io::Result<()> {
+    stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX).ok();
+    match tls {
+        Some(tls) => {
+            Box::pin(async { converse(tls.accept(stream).await?, router, account).await }).await
+        }
+        None => converse(stream, router, account).await,
+    }
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    router: Router,
+    account: Account,
+) -> std::io::Result<()> {
+    let line = Line::default();
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(account.clone());
+        if !request.method().is_safe() {
+            request.extensions_mut().insert(line.join());
+        }
+        let charge = account.charge_request();
+        let response = router.clone().oneshot(request);
+        async move {
+            let _charge = charge;
+            response.await
+        }
+    });
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(BUFFER_BYTES_MAX).writev(true);
+    // A node that was paused finds its clients' cancellations queued, which is no attack.
+    builder
+        .http2()
+        .max_concurrent_streams(STREAMS_MAX)
+        .max_pending_accept_reset_streams(STREAMS_MAX as usize)
+        .max_send_buf_size(BUFFER_BYTES_MAX);
+    builder.serve_connection(TokioIo::new(stream), service).await.map_err(std::io::Error::other)
 }

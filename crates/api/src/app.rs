@@ -1,0 +1,83 @@
+//! The routes, and the state that they share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::{Method, StatusCode, Uri};
+use axum::routing::get;
+use axum::{Json, Router, middleware};
+use stillframe_client::Status;
+use stillframe_core::crypto::Digest;
+use tokio::time::timeout;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::failure::Failure;
+use crate::recent::{SentViews, Waits};
+use crate::{Handle, guard, monitor, operations, status};
+
+/// How long the driver may take to describe itself.
+const STATUS_WAIT: Duration = Duration::from_secs(2);
+
+pub(crate) struct App {
+    pub handle: Handle,
+    pub sent: SentViews,
+    pub scans: Waits,
+    pub updates: Waits,
+}
+
+impl App {
+    pub async fn status(&self) -> Result<Status, Failure> {
+        let status = timeout(STATUS_WAIT, self.handle.status()).await.map_err(|_| {
+            let message = "the node is too busy to describe itself: check its processor and log";
+            Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
+        })??;
+        let report = status::report(self.handle.slot(), &self.handle.roster(), &status);
+        Ok(Status { scans: self.scans.latency(), updates: self.updates.latency(), ..report })
+    }
+}
+
+#[derive(OpenApi)]
+#[openapi(info(title = "Stillframe"), security((), ("token" = [])))]
+struct Description;
+
+pub(crate) fn router(handle: Handle, token: Option<Digest>) -> Router {
+    let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(operations::update))
+        .routes(routes!(operations::scan))
+        .routes(routes!(operations::update_then_scan))
+        .routes(routes!(operations::watch))
+        .routes(routes!(monitor::status))
+        .routes(routes!(monitor::overview))
+        .routes(routes!(monitor::healthz))
+        .routes(routes!(monitor::readyz))
+        .routes(routes!(monitor::metrics))
+        .split_for_parts();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let description = Arc::new(description);
+    let app = App {
+        handle,
+        sent: SentViews::default(),
+        scans: Waits::default(),
+        updates: Waits::default(),
+    };
+    router
+        .route("/openapi.json", get(async move || Json((*description).clone())))
+        .fallback(not_found)
+        .method_not_allowed_fallback(wrong_method)
+        .layer(middleware::from_fn_with_state(token, guard::guard))
+        .with_state(Arc::new(app))
+}
+
+async fn not_found(uri: Uri) -> Failure {
+    let message = format!("there is no {}: /openapi.json lists the routes", uri.path());
+    Failure::new(StatusCode::NOT_FOUND, "not_found", message)
+}
+
+async fn wrong_method(method: Method, uri: Uri) -> Failure {
+    let message = format!("{} does not take {method}: the Allow header says what does", uri.path());
+    Failure::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+}

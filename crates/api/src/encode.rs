@@ -1,0 +1,175 @@
+//! Writes a view as JSON or CBOR, a chunk at a time.
+//!
+//! A chunk is made only when the socket can take it. It is still in the cache when it is sent, and
+//! a client that stops reading holds a chunk or two instead of a whole encoded view.
+
+use std::sync::Arc;
+
+use base64_simd::STANDARD as BASE64;
+use bytes::Bytes;
+use serde::Serialize;
+use stillframe_client::{Ack, Proof};
+use stillframe_core::lattice::Seq;
+use stillframe_core::{NodeId, Snapshot};
+
+/// A chunk ends before the first slot that would take it past this size.
+const CHUNK_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Format {
+    Json,
+    Cbor,
+}
+
+/// All of an answer but its slots.
+#[derive(Serialize)]
+pub(crate) struct Head {
+    pub round: u64,
+    pub id: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub since: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub update: Option<Ack>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Proof>,
+    /// Comes last, so that the encoded head ends with an empty list that can be reopened.
+    slots: [(); 0],
+}
+
+impl Head {
+    pub fn of(snapshot: &Snapshot) -> Self {
+        let id = hex::encode(snapshot.certificate.ballot.view.0);
+        Self { round: snapshot.round(), id, since: None, update: None, proof: None, slots: [] }
+    }
+}
+
+/// The chunks of one answer.
+pub(crate) struct Chunks {
+    format: Format,
+    snapshot: Arc<Snapshot>,
+    opening: Vec<u8>,
+    slots: std::iter::Peekable<std::vec::IntoIter<NodeId>>,
+    remaining: usize,
+}
+
+impl Chunks {
+    /// Leaves out the slots whose seqs are those in `held`.
+    pub fn new(format: Format, head: &Head, snapshot: Arc<Snapshot>, held: Option<&[Seq]>) -> Self {
+        let differs = |slot: NodeId, seq| held.is_none_or(|held| held[usize::from(slot)] != seq);
+        let listed = snapshot.slots().filter(|(slot, seq, _)| differs(*slot, *seq));
+        let (slots, sizes): (Vec<_>, Vec<_>) =
+            listed.map(|(slot, seq, value)| (slot, format.slot_length(slot, seq, value))).unzip();
+        let opening = format.opening(head, slots.len());
+        let punctuation = match format {
+            Format::Json => slots.len().saturating_sub(1) + JSON_CLOSING.len(),
+            Format::Cbor => 0,
+        };
+        let remaining = opening.len() + sizes.iter().sum::<usize>() + punctuation;
+        Self { format, snapshot, opening, slots: slots.into_iter().peekable(), remaining }
+    }
+
+    /// How many bytes are still to come.
+    pub fn remaining(&self) -> usize {
+        self.remaining
+    }
+}
+
+impl Iterator for Chunks {
+    type Item = Vec<u8>;
+
+    fn next(&mut self) -> Option<Vec<u8>> {
+        if self.remaining == 0 {
+            return None;
+        }
+        let mut chunk = Vec::with_capacity(self.remaining.min(CHUNK_BYTES));
+        chunk.append(&mut self.opening);
+        let Self { format, snapshot, slots, .. } = self;
+        while let Some(&slot) = slots.peek() {
+            let seq = snapshot.view.seq(slot);
+            let value = (seq > 0).then(|| &snapshot.values[usize::from(slot)]);
+            let length = format.slot_length(slot, seq, value) + JSON_CLOSING.len();
+            if !chunk.is_empty() && chunk.len() + length > CHUNK_BYTES {
+                break;
+            }
+            chunk.reserve_exact(length.min(self.remaining - chunk.len()));
+            format.write_slot(&mut chunk, slot, seq, value);
+            slots.next();
+            if *format == Format::Json && slots.peek().is_some() {
+                chunk.push(b',');
+            }
+        }
+        if *format == Format::Json && slots.peek().is_none() {
+            chunk.extend_from_slice(JSON_CLOSING);
+        }
+        self.remaining -= chunk.len();
+        Some(chunk)
+    }
+}
+
+/// The newline makes a stream of views one view a line.
+const JSON_CLOSING: &[u8] = b"]}\n";
+const IN_MEMORY: &str = "writing to memory cannot fail";
+
+impl Format {
+    /// Everything before the first of `slots` slots.
+    fn opening(self, head: &Head, slots: usize) -> Vec<u8> {
+        match self {
+            Self::Json => {
+                let mut opening = serde_json::to_vec(head).expect(IN_MEMORY);
+                opening.truncate(opening.len() - "]}".len());
+                opening
+            }
+            Self::Cbor => {
+                let mut opening = minicbor_serde::to_vec(head).expect(IN_MEMORY);
+                opening.pop();
+                minicbor::Encoder::new(&mut opening).array(slots as u64).expect(IN_MEMORY);
+                opening
+            }
+        }
+    }
+
+    fn slot_length(self, slot: NodeId, seq: Seq, value: Option<&Bytes>) -> usize {
+        match self {
+            Self::Json => {
+                let digits = |number: u64| number.checked_ilog10().unwrap_or(0) as usize + 1;
+                let quoted = |value: &Bytes| BASE64.encoded_length(value.len()) + 2;
+                let value = value.map_or("null".len(), quoted);
+                r#"{"slot":,"seq":,"value":}"#.len() + digits(slot.into()) + digits(seq) + value
+            }
+            Self::Cbor => {
+                let value = value.map_or(1, |value| minicbor::len(value.len()) + value.len());
+                1 + minicbor::len(["slot", "seq", "value"]) - 1
+                    + minicbor::len(slot)
+                    + minicbor::len(seq)
+                    + value
+            }
+        }
+    }
+
+    fn write_slot(self, out: &mut Vec<u8>, slot: NodeId, seq: Seq, value: Option<&Bytes>) {
+        match self {
+            Self::Json => {
+                out.extend_from_slice(br#"{"slot":"#);
+                out.extend_from_slice(itoa::Buffer::new().format(slot).as_bytes());
+                out.extend_from_slice(br#","seq":"#);
+                out.extend_from_slice(itoa::Buffer::new().format(seq).as_bytes());
+                match value {
+                    Some(value) => {
+                        out.extend_from_slice(br#","value":""#);
+                        BASE64.encode_append(value, out);
+                        out.extend_from_slice(br#""}"#);
+                    }
+                    None => out.extend_from_slice(br#","value":null}"#),
+                }
+            }
+            Self::Cbor => {
+                let value = value.map(|value| <&minicbor::bytes::ByteSlice>::from(&value[..]));
+                let mut encoder = minicbor::Encoder::new(out);
+                (encoder.map(3))
+                    .and_then(|map| map.str("slot")?.u16(slot)?.str("seq")?.u64(seq))
+                    .and_then(|map| map.str("value")?.encode(value))
+                    .expect(IN_MEMORY);
+            }
+        }
+    }
+}

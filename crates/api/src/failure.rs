@@ -1,0 +1,34 @@
+//! Errors as clients see them.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use stillframe_client::wire::Problem;
+
+use crate::handle::Stopped;
+
+#[derive(Debug)]
+pub(crate) struct Failure(StatusCode, Problem);
+
+impl Failure {
+    pub fn new(status: StatusCode, code: &str, message: impl ToString) -> Self {
+        Self(status, Problem { error: code.into(), message: message.to_string() })
+    }
+
+    pub fn bad_request(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "bad_request", message)
+    }
+}
+
+/// Only for a request that has had no effect.
+impl From<Stopped> for Failure {
+    fn from(stopped: Stopped) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "stopped", stopped)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        (self.0, Json(self.1)).into_response()
+    }
+}

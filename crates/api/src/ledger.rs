@@ -1,0 +1,263 @@
+//! Caps on clients' connections and on the memory that they hold.
+//!
+//! A cap that refused newcomers would let stuck clients lock out working ones. So at either cap
+//! the connection that has gone longest without progress is closed.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stillframe_core::Snapshot;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+/// Above this, connections that have been stuck for [`STUCK`] are closed.
+const HELD_BYTES_SOFT: usize = 16 << 20;
+/// Above this, connections are closed however briefly they have been stuck.
+const HELD_BYTES_MAX: usize = 64 << 20;
+const STUCK: Duration = Duration::from_secs(1);
+
+/// A view counts for no more than this, so that even the largest can be sent to a few slow readers.
+const VIEW_BYTES_MAX: usize = HELD_BYTES_SOFT / 4;
+/// About what the server keeps for a request that awaits its answer.
+const REQUEST_BYTES: usize = 4096;
+
+/// How long a connection must be quiet before it gives its place to a new one.
+const QUIET_IDLE: Duration = Duration::from_millis(250);
+const QUIET_AWAITING: Duration = Duration::from_secs(6);
+
+pub(crate) struct Ledger {
+    connections_max: usize,
+    book: Mutex<Book>,
+}
+
+#[derive(Default)]
+struct Book {
+    next_id: u64,
+    rows: HashMap<u64, Row>,
+    /// How many charges hold each view, which counts once however many do.
+    views: HashMap<ViewKey, usize>,
+    held: usize,
+}
+
+/// A view's address in memory, and its size.
+type ViewKey = (usize, usize);
+
+struct Row {
+    evicted: Arc<Notify>,
+    progressed: Instant,
+    has_asked: bool,
+    requests: usize,
+    bytes: usize,
+    views: Vec<ViewKey>,
+}
+
+#[derive(Clone, Copy)]
+enum Item {
+    Request,
+    Bytes(usize),
+    View(ViewKey),
+}
+
+impl Row {
+    fn held(&self) -> usize {
+        self.bytes + self.views.iter().map(|(_, size)| size).sum::<usize>()
+    }
+
+    fn yields_at(&self) -> Instant {
+        self.progressed + if self.requests > 0 { QUIET_AWAITING } else { QUIET_IDLE }
+    }
+}
+
+impl Book {
+    fn add(&mut self, id: u64, item: Item) {
+        let Some(row) = self.rows.get_mut(&id) else { return };
+        if row.held() == 0 {
+            row.progressed = Instant::now();
+        }
+        match item {
+            Item::Request => (row.has_asked, row.requests) = (true, row.requests + 1),
+            Item::Bytes(_) => {}
+            Item::View(view) => {
+                row.views.push(view);
+                let holders = self.views.entry(view).or_default();
+                self.held += if *holders == 0 { view.1 } else { 0 };
+                *holders += 1;
+            }
+        }
+        row.bytes += item.own_bytes();
+        self.held += item.own_bytes();
+    }
+
+    fn release(&mut self, id: u64, item: Item) {
+        let Some(row) = self.rows.get_mut(&id) else { return };
+        row.progressed = Instant::now();
+        row.bytes -= item.own_bytes();
+        self.held -= item.own_bytes();
+        match item {
+            Item::Request => row.requests -= 1,
+            Item::Bytes(_) => {}
+            Item::View(view) => {
+                let place = row.views.iter().position(|held| *held == view);
+                row.views.swap_remove(place.expect("a charge is released once"));
+                self.release_view(view);
+            }
+        }
+    }
+
+    fn release_view(&mut self, view: ViewKey) {
+        let holders = self.views.get_mut(&view).expect("a held view is listed");
+        *holders -= 1;
+        if *holders == 0 {
+            self.views.remove(&view);
+            self.held -= view.1;
+        }
+    }
+
+    fn close(&mut self, id: u64) {
+        let Some(row) = self.rows.remove(&id) else { return };
+        self.held -= row.bytes;
+        row.views.into_iter().for_each(|view| self.release_view(view));
+        row.evicted.notify_one();
+    }
+
+    /// Closes those that have held the most for the longest, until the rest fit.
+    fn trim(&mut self) {
+        while self.held > HELD_BYTES_SOFT {
+            let now = Instant::now();
+            let patience = if self.held > HELD_BYTES_MAX { Duration::ZERO } else { STUCK };
+            let stuck = self.rows.iter().filter(|(_, row)| now - row.progressed >= patience);
+            let cost = |row: &Row| row.held() as u128 * (now - row.progressed + STUCK).as_millis();
+            let worst = stuck.map(|(id, row)| (cost(row), *id)).max();
+            let Some((1.., id)) = worst else { return };
+            self.close(id);
+        }
+    }
+
+    /// The connection to close for a newcomer, if one has been quiet for long enough. A flood of
+    /// connections that never ask anything displaces only its own kind.
+    fn quietest(&self) -> Option<u64> {
+        let silent = self.rows.values().filter(|row| !row.has_asked).count();
+        let flooded = silent > self.rows.len() / 4;
+        let rows = self.rows.iter().filter(|(_, row)| !(flooded && row.has_asked));
+        let (yields_at, id) = rows.map(|(id, row)| (row.yields_at(), *id)).min()?;
+        (yields_at <= Instant::now()).then_some(id)
+    }
+}
+
+impl Item {
+    fn own_bytes(self) -> usize {
+        match self {
+            Self::Request => REQUEST_BYTES,
+            Self::Bytes(bytes) => bytes,
+            Self::View(_) => 0,
+        }
+    }
+}
+
+impl Ledger {
+    pub fn new(connections_max: usize) -> Arc<Self> {
+        Arc::new(Self { connections_max, book: Mutex::default() })
+    }
+
+    fn book(&self) -> MutexGuard<'_, Book> {
+        self.book.lock().expect("nothing panics under this lock")
+    }
+
+    /// Waits until a new connection has a place.
+    pub async fn admit(self: &Arc<Self>) -> Account {
+        loop {
+            if let Some(account) = self.try_admit() {
+                return account;
+            }
+            tokio::time::sleep(QUIET_IDLE / 25).await;
+        }
+    }
+
+    fn try_admit(self: &Arc<Self>) -> Option<Account> {
+        let mut book = self.book();
+        if book.rows.len() >= self.connections_max {
+            let quietest = book.quietest()?;
+            book.close(quietest);
+        }
+        let (id, evicted) = (book.next_id, Arc::new(Notify::new()));
+        book.next_id += 1;
+        let row = Row {
+            evicted: evicted.clone(),
+            progressed: Instant::now(),
+            has_asked: false,
+            requests: 0,
+            bytes: 0,
+            views: Vec::new(),
+        };
+        book.rows.insert(id, row);
+        Some(Account { ledger: self.clone(), id, evicted })
+    }
+}
+
+/// One connection's entry in the ledger.
+#[derive(Clone)]
+pub(crate) struct Account {
+    ledger: Arc<Ledger>,
+    id: u64,
+    evicted: Arc<Notify>,
+}
+
+impl Account {
+    /// Runs `connection` until it ends or must be closed.
+    pub async fn run(&self, connection: impl Future) {
+        tokio::select! {
+            biased;
+            () = self.evicted.notified() => {}
+            _ = connection => self.ledger.book().close(self.id),
+        }
+    }
+
+    pub fn charge_request(&self) -> Charge {
+        self.charge(Item::Request)
+    }
+
+    pub fn charge_bytes(&self, bytes: usize) -> Charge {
+        self.charge(Item::Bytes(bytes))
+    }
+
+    pub fn charge_view(&self, snapshot: &Arc<Snapshot>) -> Charge {
+        let size = snapshot.values.iter().map(|value| value.len() + 100).sum::<usize>();
+        self.charge(Item::View((Arc::as_ptr(snapshot).addr(), size.min(VIEW_BYTES_MAX))))
+    }
+
+    /// `chunk`, charged for until it has been sent.
+    pub fn charged(&self, chunk: Vec<u8>) -> Bytes {
+        struct Charged {
+            chunk: Vec<u8>,
+            _charge: Charge,
+        }
+        impl AsRef<[u8]> for Charged {
+            fn as_ref(&self) -> &[u8] {
+                &self.chunk
+            }
+        }
+        Bytes::from_owner(Charged { _charge: self.charge_bytes(chunk.capacity()), chunk })
+    }
+
+    fn charge(&self, item: Item) -> Charge {
+        let mut book = self.ledger.book();
+        book.add(self.id, item);
+        book.trim();
+        Charge { ledger: self.ledger.clone(), id: self.id, item }
+    }
+}
+
+/// Memory that a connection holds. Dropping it counts as progress.
+pub(crate) struct Charge {
+    ledger: Arc<Ledger>,
+    id: u64,
+    item: Item,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.ledger.book().release(self.id, self.item);
+    }
+}

@@ -1,0 +1,145 @@
+//! Routes for operators and their tools.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use serde::{Deserialize, Serialize};
+use stillframe_client::wire::Problem;
+use stillframe_client::{Slot, Status};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::app::App;
+use crate::failure::Failure;
+use crate::request::Params;
+use crate::status::diagnosis;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NoQuery {}
+
+/// This node's own account of the cluster
+#[utoipa::path(
+    get,
+    path = "/v1/status",
+    responses(
+        (status = 200, description = "Also when the node is not ready", body = Status),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = 503, description = "The node is stopping or overloaded", body = Problem),
+    )
+)]
+pub(crate) async fn status(
+    State(app): State<Arc<App>>,
+    _: Params<NoQuery>,
+) -> Result<Json<Status>, Failure> {
+    app.status().await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct OverviewQuery {
+    /// A slot whose value to include.
+    #[param(maximum = 65_535)]
+    slot: Option<u16>,
+}
+
+/// What the status page shows.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Overview {
+    status: Status,
+    slots: Vec<Outline>,
+    /// The slot that was asked for, if there is one.
+    chosen: Option<Slot>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Outline {
+    seq: u64,
+    bytes: usize,
+    /// Time since this node saw the slot change, if it has since it started.
+    age_ms: Option<u64>,
+    address: String,
+    region: String,
+}
+
+/// The status, and each slot's age and size in the newest view, which is not a fresh scan
+#[utoipa::path(
+    get,
+    path = "/v1/overview",
+    params(OverviewQuery),
+    responses(
+        (status = 200, description = "Also when the node is not ready", body = Overview),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = 503, description = "The node is stopping or overloaded", body = Problem),
+    )
+)]
+pub(crate) async fn overview(
+    State(app): State<Arc<App>>,
+    Params(query): Params<OverviewQuery>,
+) -> Result<Json<Overview>, Failure> {
+    let report = app.status().await?;
+    let (roster, newest) = (app.handle.roster(), app.handle.newest());
+    let newest = newest.borrow();
+    let members = newest.snapshot.slots().zip(&roster.listing().members);
+    let outlines = members.map(|((slot, seq, value), member)| Outline {
+        seq,
+        bytes: value.map_or(0, |value| value.len()),
+        age_ms: (newest.changed.get(usize::from(slot)).copied().flatten())
+            .map(|changed| changed.elapsed().as_millis() as u64),
+        address: member.address.clone(),
+        region: member.region.clone(),
+    });
+    let chosen = newest.snapshot.slots().find(|(slot, ..)| Some(*slot) == query.slot);
+    let chosen = chosen.map(|(slot, seq, value)| Slot { slot, seq, value: value.cloned() });
+    Ok(Json(Overview { status: report, slots: outlines.collect(), chosen }))
+}
+
+/// Whether the process runs
+#[utoipa::path(
+    get,
+    path = "/healthz",
+    security(()),
+    responses((status = 200, description = "It does", body = String))
+)]
+pub(crate) async fn healthz() -> &'static str {
+    "ok\n"
+}
+
+/// Whether the node has caught up and has lately heard from a quorum
+#[utoipa::path(
+    get,
+    path = "/readyz",
+    responses(
+        (status = 200, description = "It has", body = String),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = 503, description = "Why not", body = Problem),
+    )
+)]
+pub(crate) async fn readyz(State(app): State<Arc<App>>) -> Result<&'static str, Failure> {
+    let report = app.status().await?;
+    if report.ready {
+        return Ok("ready\n");
+    }
+    let (code, why) = diagnosis(&report);
+    Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, code, why))
+}
+
+/// Metrics for Prometheus
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    responses(
+        (status = 200, description = "Counters, gauges and histograms",
+            content((String = "application/openmetrics-text"))),
+        (status = "4XX", description = "Refused", body = Problem),
+    )
+)]
+pub(crate) async fn metrics(State(app): State<Arc<App>>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, OPEN_METRICS)], app.handle.metrics())
+}

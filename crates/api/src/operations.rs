@@ -1,0 +1,226 @@
+//! Update, scan and watch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Response;
+use serde::Deserialize;
+use stillframe_client::wire::{Answer, Problem};
+use stillframe_client::{Ack, Proof};
+use stillframe_core::Snapshot;
+use stillframe_core::crypto::encode;
+use tokio::time::{Instant, timeout, timeout_at};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::app::App;
+use crate::encode::Head;
+use crate::failure::Failure;
+use crate::request::{Millis, Params, Upload, ViewId};
+use crate::status::diagnosis;
+use crate::stream::Reader;
+
+/// How long past its deadline an operation may wait for the reason why it missed it.
+const DIAGNOSIS_WAIT: Duration = Duration::from_millis(200);
+
+fn default_timeout() -> Millis<1> {
+    Millis(Duration::from_secs(5))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct UpdateQuery {
+    /// How long to wait.
+    #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
+    timeout_ms: Millis<1>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct ScanQuery {
+    /// How long to wait.
+    #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
+    timeout_ms: Millis<1>,
+    /// The `id` of a view that the client holds. The answer may then list only what differs.
+    #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
+    since: Option<ViewId>,
+    /// Adds the view's certificate.
+    #[serde(default)]
+    proof: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct WatchQuery {
+    /// The least gap between two views.
+    #[param(value_type = Option<u64>, maximum = 600_000, default = 0)]
+    interval_ms: Option<Millis<0>>,
+}
+
+/// Up to 65,536 bytes, under any content type.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "only its schema is used")]
+struct Value(Vec<u8>);
+
+/// Write this node's slot
+#[utoipa::path(
+    put,
+    path = "/v1/slot",
+    params(UpdateQuery),
+    request_body(content = Option<Value>, content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "Saved", body = Ack),
+        (status = "4XX", description = "Refused, with no effect", body = Problem),
+        (status = 503, description = "Refused, with no effect", body = Problem),
+        (status = 504, description = "It may still take effect", body = Problem),
+    )
+)]
+pub(crate) async fn update(
+    State(app): State<Arc<App>>,
+    Params(query): Params<UpdateQuery>,
+    upload: Upload,
+) -> Result<Json<Ack>, Failure> {
+    Ok(Json(save(&app, upload, query.timeout_ms.0).await?.0))
+}
+
+/// Read every slot at one instant
+#[utoipa::path(
+    get,
+    path = "/v1/scan",
+    params(ScanQuery),
+    responses(
+        (status = 200, description = "A view that shows every update acknowledged before the request",
+            content((Answer = "application/json"), ("application/cbor"))),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = "5XX", description = "No fresh view could be had", body = Problem),
+    )
+)]
+pub(crate) async fn scan(
+    State(app): State<Arc<App>>,
+    Params(query): Params<ScanQuery>,
+    reader: Reader,
+) -> Result<Response, Failure> {
+    let (start, patience) = (Instant::now(), query.timeout_ms.0);
+    let scanned = timeout(patience, app.handle.scan()).await;
+    app.scans.record(start.elapsed());
+    match scanned {
+        Ok(snapshot) => Ok(answer(&app, reader, &query, snapshot?, None)),
+        Err(_) => Err(late(&app, format!("The scan did not finish in {patience:?}.")).await),
+    }
+}
+
+/// Write this node's slot, and read every slot in the view that saves it
+#[utoipa::path(
+    post,
+    path = "/v1/update-then-scan",
+    params(ScanQuery),
+    request_body(content = Option<Value>, content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "A view, with the acknowledgment in `update`",
+            content((Answer = "application/json"), ("application/cbor"))),
+        (status = "4XX", description = "Refused, with no effect", body = Problem),
+        (status = 503, description = "Refused, with no effect", body = Problem),
+        (status = 504, description = "The update may still take effect", body = Problem),
+    )
+)]
+pub(crate) async fn update_then_scan(
+    State(app): State<Arc<App>>,
+    Params(query): Params<ScanQuery>,
+    reader: Reader,
+    upload: Upload,
+) -> Result<Response, Failure> {
+    let (ack, snapshot) = save(&app, upload, query.timeout_ms.0).await?;
+    Ok(answer(&app, reader, &query, snapshot, Some(ack)))
+}
+
+/// Follow the node's newest view, which is not a fresh scan
+#[utoipa::path(
+    get,
+    path = "/v1/watch",
+    params(WatchQuery),
+    responses(
+        (status = 200, description = "An endless stream of whole views, each covering the last",
+            content(("application/x-ndjson"), ("application/cbor-seq"))),
+        (status = "4XX", description = "Refused", body = Problem),
+    )
+)]
+pub(crate) async fn watch(
+    State(app): State<Arc<App>>,
+    Params(query): Params<WatchQuery>,
+    reader: Reader,
+) -> Response {
+    reader.follow(app.handle.newest(), query.interval_ms.map_or(Duration::ZERO, |gap| gap.0))
+}
+
+async fn save(
+    app: &App,
+    upload: Upload,
+    patience: Duration,
+) -> Result<(Ack, Arc<Snapshot>), Failure> {
+    let start = Instant::now();
+    let deadline = start + patience;
+    let (value, ticket) = timeout_at(deadline, upload.receive()).await.map_err(|_| {
+        let message = format!(
+            "the value, or an earlier one on this connection, did not arrive in {patience:?}"
+        );
+        Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
+    })??;
+    let pending = timeout_at(deadline, app.handle.update(value)).await.map_err(|_| {
+        let message = format!("the node's queue stayed full for {patience:?}");
+        Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
+    })??;
+    drop(ticket);
+
+    // From here on the update may take effect, so every failure is a 504.
+    let saved = timeout_at(deadline, pending.answer()).await;
+    app.updates.record(start.elapsed());
+    match saved {
+        Ok(Ok(saved)) => {
+            let ack = Ack { slot: app.handle.slot(), seq: saved.seq, superseded: saved.superseded };
+            Ok((ack, saved.snapshot))
+        }
+        Ok(Err(stopped)) => {
+            let message = format!("the update may still take effect, but {stopped}");
+            Err(Failure::new(StatusCode::GATEWAY_TIMEOUT, "stopped", message))
+        }
+        Err(_) => {
+            let what = format!("The update was not saved in {patience:?}, but still may be.");
+            Err(late(app, what).await)
+        }
+    }
+}
+
+async fn late(app: &App, what: String) -> Failure {
+    let (code, why) = match timeout(DIAGNOSIS_WAIT, app.status()).await {
+        Ok(Ok(status)) => diagnosis(&status),
+        _ => ("timeout", "The node is too busy to say why: check its processor and log.".into()),
+    };
+    Failure::new(StatusCode::GATEWAY_TIMEOUT, code, format!("{what} {why}"))
+}
+
+fn answer(
+    app: &App,
+    reader: Reader,
+    query: &ScanQuery,
+    snapshot: Arc<Snapshot>,
+    update: Option<Ack>,
+) -> Response {
+    let since = query.since.map(|id| id.0);
+    let held = app.sent.exchange(&snapshot, since);
+    let mut head = Head::of(&snapshot);
+    head.since = since.filter(|_| held.is_some()).map(|id| hex::encode(id.0));
+    head.update = update;
+    head.proof = query.proof.then(|| Proof {
+        roster: app.handle.roster().listing().number,
+        certificate: base64_simd::STANDARD.encode_to_string(encode(&snapshot.certificate)),
+    });
+    reader.answer(&head, snapshot, held.as_deref())
+}

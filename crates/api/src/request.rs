@@ -1,0 +1,122 @@
+//! Reads a request's query and body.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{FromRequest, FromRequestParts, Query, Request};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Body as _;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use stillframe_client::wire::{TIMEOUT_MS_MAX, VALUE_BYTES_MAX};
+use stillframe_core::crypto::Digest;
+use tokio::time::timeout;
+
+use crate::failure::Failure;
+use crate::ledger::Account;
+use crate::order::Ticket;
+
+const _: () = assert!(VALUE_BYTES_MAX == stillframe_core::VALUE_BYTES_MAX);
+
+/// How long the rest of a refused value is read and thrown away.
+const LINGER: Duration = Duration::from_secs(5);
+
+/// A query string, whose faults are reported as JSON.
+pub(crate) struct Params<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        let query = Query::try_from_uri(&parts.uri).map_err(|fault| {
+            let cause = std::error::Error::source(&fault).unwrap_or(&fault);
+            Failure::bad_request(format!("the query string is wrong: {cause}"))
+        });
+        Ok(Self(query?.0))
+    }
+}
+
+/// A span of `MIN` ms to ten minutes.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "u64")]
+pub(crate) struct Millis<const MIN: u64>(pub Duration);
+
+impl<const MIN: u64> TryFrom<u64> for Millis<MIN> {
+    type Error = String;
+
+    fn try_from(millis: u64) -> Result<Self, String> {
+        let fits = (MIN..=TIMEOUT_MS_MAX).contains(&millis);
+        fits.then_some(Self(Duration::from_millis(millis)))
+            .ok_or_else(|| format!("it must be {MIN} to {TIMEOUT_MS_MAX}"))
+    }
+}
+
+/// A view's hash, written in hex.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "String")]
+pub(crate) struct ViewId(pub Digest);
+
+impl TryFrom<String> for ViewId {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let hash = hex::FromHex::from_hex(text);
+        hash.map(|hash| Self(Digest(hash))).map_err(|_| "it must be a view's `id`: 64 hex digits")
+    }
+}
+
+/// An update whose value has not been read yet.
+pub(crate) struct Upload {
+    body: Body,
+    account: Account,
+    ticket: Ticket,
+}
+
+impl<S: Sync> FromRequest<S> for Upload {
+    type Rejection = Failure;
+
+    async fn from_request(mut request: Request, _: &S) -> Result<Self, Failure> {
+        let extensions = request.extensions_mut();
+        let (account, ticket) = extensions
+            .remove()
+            .zip(extensions.remove())
+            .expect("the server adds both to every request that can write");
+        Ok(Self { body: request.into_body(), account, ticket })
+    }
+}
+
+impl Upload {
+    /// The value, once the connection's earlier updates have gone. Later ones wait for the ticket.
+    pub async fn receive(self) -> Result<(Bytes, Ticket), Failure> {
+        let Self { mut body, account, ticket } = self;
+        let mut value = Vec::new();
+        let mut _charge = None;
+        loop {
+            let length = body.size_hint().lower().saturating_add(value.len() as u64);
+            if length > VALUE_BYTES_MAX as u64 {
+                return Err(too_large(body));
+            }
+            let Some(frame) = body.frame().await else { break };
+            let frame = frame.map_err(|error| {
+                Failure::bad_request(format!(
+                    "the request's body is cut short or malformed: {error}"
+                ))
+            })?;
+            // A copy, so that the value does not keep the connection's buffer alive.
+            value.extend_from_slice(&frame.into_data().unwrap_or_default());
+            _charge = Some(account.charge_bytes(value.capacity()));
+        }
+        ticket.turn().await;
+        Ok((value.into_boxed_slice().into(), ticket))
+    }
+}
+
+fn too_large(mut body: Body) -> Failure {
+    // Many clients read no answer until they have sent everything.
+    tokio::spawn(timeout(LINGER, async move { while let Some(Ok(_)) = body.frame().await {} }));
+    let message = format!("a value holds at most {VALUE_BYTES_MAX} bytes, and this one is larger");
+    Failure::new(StatusCode::PAYLOAD_TOO_LARGE, "value_too_large", message)
+}

@@ -1,0 +1,134 @@
+//! A node's state in plain words.
+
+use stillframe_client::{Standing as Stage, Status as Report};
+use stillframe_core::io::Standing;
+use stillframe_core::{NodeId, Roster, Status};
+
+use crate::recent::millis;
+
+/// A sentence names at most this many runs of nodes.
+const RUNS_MAX: usize = 12;
+
+/// `status` as clients see it, but for the latencies.
+pub(crate) fn report(slot: NodeId, roster: &Roster, status: &Status) -> Report {
+    let equivocators = sorted(status.equivocations.iter().map(|proof| proof.0.entry.slot));
+    let unheard = sorted(status.unheard.iter().copied());
+    let shunned = sorted(status.shunned.iter().copied());
+    let lost = sorted(unheard.iter().chain(&shunned).copied()).len();
+    let (members, quorum) = (roster.voters().len(), roster.quorum());
+    let mut report = Report {
+        slot,
+        ready: status.ready,
+        summary: String::new(),
+        warnings: Vec::new(),
+        standing: match status.standing {
+            Standing::Blank => Stage::EmptyDisk,
+            Standing::CatchingUp | Standing::Mustered => Stage::CatchingUp,
+            Standing::Voting => Stage::Voting,
+        },
+        round: status.round,
+        lead: status.lead,
+        roster: roster.listing().number,
+        members,
+        faults: roster.faults(),
+        quorum,
+        margin: members as i64 - lost as i64 - quorum as i64,
+        quorum_heard_ago_ms: status.quorum_heard_ago.map(|ago| ago.as_millis() as u64),
+        unheard,
+        equivocators,
+        shunned,
+        round_trip_ms: millis(status.round_trip),
+        scans: None,
+        updates: None,
+    };
+    (report.summary, report.warnings) = (summary(&report), warnings(&report));
+    report
+}
+
+fn summary(report: &Report) -> String {
+    let Report { slot, members, quorum, margin, .. } = report;
+    match report.standing {
+        Stage::EmptyDisk => format!(
+            "Node {slot} started with an empty or damaged disk, so it needs a quorum of other \
+             nodes ({quorum} of {}) before it can serve.",
+            members - 1
+        ),
+        Stage::CatchingUp => format!(
+            "Node {slot} is catching up after a start, which takes a quorum ({quorum} of \
+             {members} nodes)."
+        ),
+        Stage::Voting if !report.ready => {
+            let since = match report.quorum_heard_ago_ms {
+                Some(ago) => format!("for {:.1} s", ago as f64 / 1000.0),
+                None => "since it started".into(),
+            };
+            format!(
+                "Node {slot} has not heard from a quorum ({quorum} of {members} nodes) {since}."
+            )
+        }
+        Stage::Voting => match margin {
+            ..0 => format!("Node {slot} was serving a moment ago, but has lost its quorum."),
+            0 => format!("Node {slot} is serving, but one more failure would stall the cluster."),
+            1 => format!("Node {slot} is serving, and the cluster can take 1 more failure."),
+            _ => {
+                format!("Node {slot} is serving, and the cluster can take {margin} more failures.")
+            }
+        },
+    }
+}
+
+fn warnings(report: &Report) -> Vec<String> {
+    let warnings = [
+        nodes(&report.unheard).map(|nodes| {
+            format!("No recent sign of {nodes}: check power, processes and links there and here.")
+        }),
+        nodes(&report.equivocators).map(|nodes| {
+            format!(
+                "Caught lying: {nodes} signed two values for one seq. Treat that key as stolen, \
+                 or as running in two places."
+            )
+        }),
+        nodes(&report.shunned)
+            .map(|nodes| format!("Ignoring {nodes} for now, for sending something false.")),
+    ];
+    warnings.into_iter().flatten().collect()
+}
+
+/// Why an operation is not finishing: a code, and sentences.
+pub(crate) fn diagnosis(report: &Report) -> (&'static str, String) {
+    let code = match report.standing {
+        Stage::EmptyDisk => "empty_disk",
+        Stage::CatchingUp => "catching_up",
+        Stage::Voting if !report.ready || report.margin < 0 => "no_quorum",
+        Stage::Voting => "timeout",
+    };
+    let cause = match (code, report.quorum_heard_ago_ms) {
+        ("timeout", Some(ago)) => format!(
+            "Node {} last heard from a quorum {ago} ms ago, so the cluster is slow or has only \
+             just lost its quorum: try again, or allow more time.",
+            report.slot
+        ),
+        _ => report.summary.clone(),
+    };
+    (code, [&[cause], &report.warnings[..]].concat().join(" "))
+}
+
+fn sorted(ids: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+    ids.collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+}
+
+/// Such as "node 3" or "5 nodes (1, 4-7)".
+fn nodes(ids: &[NodeId]) -> Option<String> {
+    let name = |run: &[NodeId]| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    };
+    let mut runs = ids.chunk_by(|a, b| a + 1 == *b).map(name);
+    let named = runs.by_ref().take(RUNS_MAX).collect::<Vec<_>>().join(", ");
+    let more = if runs.next().is_some() { ", ..." } else { "" };
+    match ids.len() {
+        0 => None,
+        1 => Some(format!("node {named}")),
+        count => Some(format!("{count} nodes ({named}{more})")),
+    }
+}

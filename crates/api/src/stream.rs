@@ -1,0 +1,124 @@
+//! Answers that carry views.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::FromRequestParts;
+use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, stream};
+use stillframe_client::wire::{CBOR, CBOR_SEQUENCE};
+use stillframe_core::Snapshot;
+use stillframe_core::lattice::Seq;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::encode::{Chunks, Format, Head};
+use crate::handle::Newest;
+use crate::ledger::Account;
+
+const JSON: &str = "application/json";
+const JSON_LINES: &str = "application/x-ndjson";
+
+/// A quiet watch sends a heartbeat this often, so that each end notices when the other is gone.
+const HEARTBEAT_GAP: Duration = Duration::from_secs(5);
+
+/// The client that views go to.
+#[derive(Clone)]
+pub(crate) struct Reader {
+    format: Format,
+    account: Account,
+}
+
+impl<S: Sync> FromRequestParts<S> for Reader {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        let account = parts.extensions.get().cloned().expect("the server adds it to every request");
+        let accepted = parts.headers.get_all(ACCEPT).iter().filter_map(|value| value.to_str().ok());
+        Ok(Self { format: preferred(accepted.flat_map(|list| list.split(','))), account })
+    }
+}
+
+/// CBOR if it is named and JSON is not ranked higher.
+fn preferred<'a>(ranges: impl Iterator<Item = &'a str>) -> Format {
+    let (mut cbor, mut json) = (0.0, 0.0);
+    for range in ranges.map(str::to_ascii_lowercase) {
+        let mut parts = range.split(';').map(str::trim);
+        let rank = match parts.next() {
+            Some(CBOR | CBOR_SEQUENCE) => &mut cbor,
+            Some(JSON | JSON_LINES) => &mut json,
+            _ => continue,
+        };
+        *rank = parts.find_map(|part| part.strip_prefix("q=")?.parse().ok()).unwrap_or(1.0);
+    }
+    if cbor > 0.0 && cbor >= json { Format::Cbor } else { Format::Json }
+}
+
+impl Reader {
+    /// One view, without the slots whose seqs are those in `held`.
+    pub fn answer(self, head: &Head, snapshot: Arc<Snapshot>, held: Option<&[Seq]>) -> Response {
+        let (length, chunks) = self.chunks(head, snapshot, held);
+        let content_type = if self.format == Format::Cbor { CBOR } else { JSON };
+        ([(CONTENT_LENGTH, length)], respond(content_type, chunks)).into_response()
+    }
+
+    /// The newest view each time that the reader has taken the last, until the node stops.
+    pub fn follow(self, newest: watch::Receiver<Newest>, interval: Duration) -> Response {
+        let (content_type, heartbeat) = match self.format {
+            Format::Json => (JSON_LINES, b'\n'),
+            Format::Cbor => (CBOR_SEQUENCE, 0xf6),
+        };
+        let next = move |(mut newest, due, sent): (watch::Receiver<Newest>, Instant, _)| async move {
+            let change = async {
+                sleep_until(due).await;
+                newest
+                    .wait_for(|newest| newest.is_known() && Some(newest.id()) != sent)
+                    .await
+                    .map(|newest| (newest.id(), newest.snapshot.clone()))
+            };
+            let change = timeout(HEARTBEAT_GAP, change).await;
+            match change {
+                Ok(Ok((id, snapshot))) => {
+                    Some((Some(snapshot), (newest, Instant::now() + interval, Some(id))))
+                }
+                Ok(Err(_stopped)) => None,
+                Err(_quiet) => Some((None, (newest, due, sent))),
+            }
+        };
+        let send = move |snapshot: Option<Arc<Snapshot>>| match snapshot {
+            Some(snapshot) => self.chunks(&Head::of(&snapshot), snapshot, None).1.left_stream(),
+            None => stream::iter([self.account.charged(vec![heartbeat])]).right_stream(),
+        };
+        respond(content_type, stream::unfold((newest, Instant::now(), None), next).flat_map(send))
+    }
+
+    fn chunks(
+        &self,
+        head: &Head,
+        snapshot: Arc<Snapshot>,
+        held: Option<&[Seq]>,
+    ) -> (usize, impl Stream<Item = Bytes> + use<>) {
+        let account = self.account.clone();
+        let view_charge = account.charge_view(&snapshot);
+        let chunks = Chunks::new(self.format, head, snapshot, held);
+        let length = chunks.remaining();
+        let charged = chunks.map(move |chunk| {
+            let _until_the_last_chunk = &view_charge;
+            account.charged(chunk)
+        });
+        (length, stream::iter(charged))
+    }
+}
+
+fn respond(
+    content_type: &'static str,
+    chunks: impl Stream<Item = Bytes> + Send + 'static,
+) -> Response {
+    let body = Body::from_stream(chunks.map(Ok::<_, Infallible>));
+    ([(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-store")], body).into_response()
+}

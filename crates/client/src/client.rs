@@ -1,0 +1,195 @@
+//! The calls that a node answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{ACCEPT, AUTHORIZATION};
+use http::{HeaderValue, Method, Request};
+use http_body_util::{BodyExt, Full};
+use hyper::body::{Body, Incoming};
+use tokio::time::{Instant, timeout_at};
+
+use crate::transport::Transport;
+use crate::wire::{Answer, CBOR, CBOR_SEQUENCE, Problem, TIMEOUT_MS_MAX};
+use crate::{Ack, Error, Scanner, Status, View, Watch};
+
+const JSON: &str = "application/json";
+
+/// The node is told to give up this much before the deadline, so that its reason arrives in time.
+const EXPLANATION_MAX: Duration = Duration::from_millis(250);
+
+/// A stated length is believed only this far before the bytes arrive.
+const PREALLOCATED_BYTES_MAX: u64 = 64 << 20;
+
+/// A connection to one node. Clones share it, and any number of calls may be in flight.
+///
+/// Updates take effect in the order in which their futures were first polled. Nothing is retried.
+#[derive(Clone)]
+pub struct Client {
+    transport: Arc<Transport>,
+    authorization: Option<HeaderValue>,
+    timeout: Duration,
+    proofs: bool,
+}
+
+impl Client {
+    /// Connects on first use, and again after a failure. HTTPS trusts what the system does.
+    pub fn new(url: &str) -> Result<Self, Error> {
+        Ok(Self::over(Transport::new(url, None)?))
+    }
+
+    /// Like [`Client::new`], but HTTPS trusts only the certificates in `pem`.
+    pub fn trusting(url: &str, pem: &[u8]) -> Result<Self, Error> {
+        Ok(Self::over(Transport::new(url, Some(pem))?))
+    }
+
+    fn over(transport: Transport) -> Self {
+        let timeout = Duration::from_secs(5);
+        Self { transport: Arc::new(transport), authorization: None, timeout, proofs: false }
+    }
+
+    /// The deadline of each call, ten minutes at most. The default is 5 s.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout: timeout.min(Duration::from_millis(TIMEOUT_MS_MAX)), ..self }
+    }
+
+    pub fn with_token(self, token: &str) -> Result<Self, Error> {
+        let mut header = HeaderValue::try_from(format!("Bearer {}", crate::wire::token_in(token)))
+            .map_err(|_| Error::Settings("a token must be one line of text".into()))?;
+        header.set_sensitive(true);
+        Ok(Self { authorization: Some(header), ..self })
+    }
+
+    /// Whether scans carry their [`Proof`](crate::Proof).
+    pub fn with_proofs(self, proofs: bool) -> Self {
+        Self { proofs, ..self }
+    }
+
+    /// Writes this node's slot, and returns once the value, or a newer one, is saved.
+    pub async fn update(&self, value: impl Into<Bytes>) -> Result<Ack, Error> {
+        let target = format!("/v1/slot?timeout_ms={}", self.node_timeout_ms());
+        let body = self.call(Method::PUT, &target, JSON, value.into()).await;
+        body.and_then(|body| serde_json::from_slice(&body).map_err(Error::garbled))
+            .map_err(Error::after_update)
+    }
+
+    /// A view that shows every update acknowledged before the call began.
+    pub async fn scan(&self) -> Result<View, Error> {
+        Ok(self.scan_since(None).await?.view)
+    }
+
+    /// An update and a scan that shows it, in the time of the update alone.
+    pub async fn update_then_scan(&self, value: impl Into<Bytes>) -> Result<(Ack, View), Error> {
+        let (ack, answer) = self.update_then_scan_since(value.into(), None).await?;
+        Ok((ack, answer.view))
+    }
+
+    /// For repeated scans: it fetches only the slots that changed.
+    pub fn scanner(&self) -> Scanner {
+        Scanner::new(self.clone())
+    }
+
+    /// Follows the node's newest view, at most once an `interval`. This is not a fresh scan.
+    pub async fn watch(&self, interval: Duration) -> Result<Watch, Error> {
+        let target = format!("/v1/watch?interval_ms={}", interval.as_millis());
+        let deadline = Instant::now() + self.timeout;
+        let body = self.open(Method::GET, &target, CBOR_SEQUENCE, Bytes::new(), deadline).await?;
+        Ok(Watch::new(body))
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        serde_json::from_slice(&self.get("/v1/status").await?).map_err(Error::garbled)
+    }
+
+    /// Whether the node answers, has caught up, and has lately heard from a quorum.
+    pub async fn is_ready(&self) -> bool {
+        self.get("/readyz").await.is_ok()
+    }
+
+    /// The Prometheus text.
+    pub async fn metrics(&self) -> Result<String, Error> {
+        String::from_utf8(self.get("/metrics").await?.into()).map_err(Error::garbled)
+    }
+
+    pub(crate) async fn scan_since(&self, since: Option<&str>) -> Result<Answer, Error> {
+        let target = self.scan_target("/v1/scan", since);
+        Answer::from_cbor(&self.call(Method::GET, &target, CBOR, Bytes::new()).await?)
+    }
+
+    pub(crate) async fn update_then_scan_since(
+        &self,
+        value: Bytes,
+        since: Option<&str>,
+    ) -> Result<(Ack, Answer), Error> {
+        let target = self.scan_target("/v1/update-then-scan", since);
+        let call = async {
+            let answer = Answer::from_cbor(&self.call(Method::POST, &target, CBOR, value).await?)?;
+            Ok((answer.update.ok_or_else(|| Error::garbled("it has no acknowledgment"))?, answer))
+        };
+        call.await.map_err(Error::after_update)
+    }
+
+    fn scan_target(&self, path: &str, since: Option<&str>) -> String {
+        let proof = if self.proofs { "&proof=true" } else { "" };
+        let since = since.map(|id| format!("&since={id}")).unwrap_or_default();
+        format!("{path}?timeout_ms={}{proof}{since}", self.node_timeout_ms())
+    }
+
+    fn node_timeout_ms(&self) -> u128 {
+        (self.timeout - EXPLANATION_MAX.min(self.timeout / 10)).as_millis().max(1)
+    }
+
+    async fn get(&self, path: &str) -> Result<Bytes, Error> {
+        self.call(Method::GET, path, "*/*", Bytes::new()).await
+    }
+
+    async fn call(
+        &self,
+        method: Method,
+        target: &str,
+        accept: &'static str,
+        body: Bytes,
+    ) -> Result<Bytes, Error> {
+        let deadline = Instant::now() + self.timeout;
+        self.read(self.open(method, target, accept, body, deadline).await?, deadline).await
+    }
+
+    /// The unread body of a successful answer.
+    async fn open(
+        &self,
+        method: Method,
+        target: &str,
+        accept: &'static str,
+        body: Bytes,
+        deadline: Instant,
+    ) -> Result<Incoming, Error> {
+        let uri = format!("{}{target}", self.transport.origin());
+        let mut request = Request::builder().method(method).uri(uri).header(ACCEPT, accept);
+        if let Some(authorization) = &self.authorization {
+            request = request.header(AUTHORIZATION, authorization);
+        }
+        let request = request.body(Full::new(body)).map_err(Error::garbled)?;
+        let (head, body) = self.transport.send(request, deadline).await?.into_parts();
+        if head.status.is_success() {
+            return Ok(body);
+        }
+        let Problem { error, message } = serde_json::from_slice(&self.read(body, deadline).await?)
+            .map_err(|_| Error::garbled(head.status))?;
+        Err(Error::Refused { status: head.status.as_u16(), code: error, message })
+    }
+
+    /// Copies each frame as it comes, while it is in the cache and so that its buffer is reused.
+    async fn read(&self, mut body: Incoming, deadline: Instant) -> Result<Bytes, Error> {
+        let expected = body.size_hint().lower().min(PREALLOCATED_BYTES_MAX);
+        let mut whole = Vec::with_capacity(expected as usize);
+        let read = async {
+            while let Some(frame) = body.frame().await {
+                whole.extend_from_slice(&frame?.into_data().unwrap_or_default());
+            }
+            Ok::<_, hyper::Error>(whole.into())
+        };
+        let read = timeout_at(deadline, read).await;
+        read.map_err(|_| self.transport.timed_out())?.map_err(Error::broken)
+    }
+}

@@ -1,0 +1,158 @@
+//! One HTTP/2 connection to a node, made on demand.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::uri::{Authority, Scheme};
+use http::{Request, Response, Uri};
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout_at};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+
+use crate::error::{Error, causes};
+
+type Sender = SendRequest<Full<Bytes>>;
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+/// Lets a node send several whole views of 600 slots before it hears back.
+const WINDOW_BYTES: u32 = 8 << 20;
+const FRAME_BYTES_MAX: u32 = 256 << 10;
+/// A connection is given up when a ping has had no answer for this long.
+const PING_GAP: Duration = Duration::from_secs(10);
+
+pub(crate) struct Transport {
+    origin: String,
+    authority: Authority,
+    tls: Option<TlsConnector>,
+    /// The lock is fair, so requests are sent in the order in which they were begun.
+    connection: Mutex<Option<Sender>>,
+}
+
+impl Transport {
+    /// `authorities` is PEM. Without it, HTTPS trusts what the system does.
+    pub fn new(url: &str, authorities: Option<&[u8]>) -> Result<Self, Error> {
+        let bad = || Error::Settings(format!("{url:?} is not a URL like http://127.0.0.1:7400"));
+        let uri: Uri = url.trim().parse().map_err(|_| bad())?;
+        let scheme = uri.scheme().cloned().unwrap_or(Scheme::HTTP);
+        let authority = uri.authority().ok_or_else(bad)?.clone();
+        let sound_port = authority.port().is_some() || authority == authority.host();
+        if uri.path_and_query().is_some_and(|rest| rest != "/") || !sound_port {
+            return Err(bad());
+        }
+        let tls = match scheme.as_str() {
+            "http" if authorities.is_some() => {
+                return Err(Error::Settings(format!("{url} must be https to use a certificate")));
+            }
+            "http" => None,
+            "https" => Some(connector(authorities)?),
+            _ => return Err(bad()),
+        };
+        let origin = format!("{scheme}://{authority}");
+        Ok(Self { origin, authority, tls, connection: Mutex::new(None) })
+    }
+
+    pub fn origin(&self) -> &str {
+        &self.origin
+    }
+
+    /// Fails with [`Error::Unreachable`] only if the node cannot have seen the request.
+    pub async fn send(
+        &self,
+        request: Request<Full<Bytes>>,
+        deadline: Instant,
+    ) -> Result<Response<Incoming>, Error> {
+        let unreachable = |cause| Error::Unreachable { url: self.origin.clone(), cause };
+        let begin = async {
+            let mut connection = self.connection.lock().await;
+            let sender = match connection.take().filter(|sender| !sender.is_closed()) {
+                Some(sender) => sender,
+                None => self.connect().await?,
+            };
+            Ok::<_, Failure>(connection.insert(sender).try_send_request(request))
+        };
+        let response = timeout_at(deadline, begin)
+            .await
+            .map_err(|_| unreachable("it did not accept a connection in time".into()))?
+            .map_err(|failure| unreachable(causes(&*failure)))?;
+        match timeout_at(deadline, response).await.map_err(|_| self.timed_out())? {
+            Ok(response) => Ok(response),
+            Err(unsent) if unsent.message().is_some() => Err(unreachable(causes(unsent.error()))),
+            Err(failure) => Err(Error::Broken(format!(
+                "the connection to {} failed ({}): check that the node is running, and that the \
+                 URL has its client port and the right one of http and https",
+                self.origin,
+                causes(failure.error())
+            ))),
+        }
+    }
+
+    pub fn timed_out(&self) -> Error {
+        Error::TimedOut(format!("the node at {} did not answer in time", self.origin))
+    }
+
+    async fn connect(&self) -> Result<Sender, Failure> {
+        let host = self.authority.host().trim_matches(['[', ']']);
+        let port = self.authority.port_u16().unwrap_or(if self.tls.is_some() { 443 } else { 80 });
+        let stream = TcpStream::connect((host, port)).await?;
+        stream.set_nodelay(true)?;
+        match &self.tls {
+            Some(tls) => {
+                let name = ServerName::try_from(host.to_owned())?;
+                handshake(tls.connect(name, stream).await?).await
+            }
+            None => handshake(stream).await,
+        }
+    }
+}
+
+async fn handshake(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) -> Result<Sender, Failure> {
+    let (sender, connection) = Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(4 * WINDOW_BYTES)
+        .max_frame_size(FRAME_BYTES_MAX)
+        .keep_alive_interval(PING_GAP)
+        .keep_alive_timeout(PING_GAP)
+        .handshake(TokioIo::new(stream))
+        .await?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+fn connector(authorities: Option<&[u8]>) -> Result<TlsConnector, Error> {
+    let certificates = match authorities {
+        Some(pem) => CertificateDer::pem_slice_iter(pem).flatten().collect(),
+        None => rustls_native_certs::load_native_certs().certs,
+    };
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates);
+    if roots.is_empty() {
+        let message = "no certificate to trust: give the node's, or its authority's, as PEM";
+        return Err(Error::Settings(message.into()));
+    }
+    #[expect(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, but needs only a C compiler"
+    )]
+    let provider = Arc::new(ring::default_provider());
+    let mut config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(config).into())
+}

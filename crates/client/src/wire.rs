@@ -1,0 +1,188 @@
+//! What the HTTP API sends, in JSON and in CBOR.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+pub const CBOR: &str = "application/cbor";
+pub const CBOR_SEQUENCE: &str = "application/cbor-seq";
+
+/// The largest value that a slot holds.
+pub const VALUE_BYTES_MAX: usize = 65_536;
+
+/// The longest that a node will wait for an operation.
+pub const TIMEOUT_MS_MAX: u64 = 600_000;
+
+/// The token in a file's text, without what an editor may have put around it.
+pub fn token_in(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}').trim()
+}
+
+/// An update is saved: every later scan shows `slot` at `seq` or above.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Ack {
+    pub slot: u16,
+    pub seq: u64,
+    /// A newer update from the same node was saved in this one's place, at `seq`.
+    pub superseded: bool,
+}
+
+/// A slot that was never written has seq 0 and no value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Slot {
+    pub slot: u16,
+    pub seq: u64,
+    #[serde(with = "base64")]
+    #[cfg_attr(feature = "utoipa", schema(value_type = Option<String>, required, content_encoding = "base64"))]
+    pub value: Option<Bytes>,
+}
+
+/// One version of every slot, in slot order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct View {
+    /// The round of the view's certificate. A higher round never shows an older view.
+    pub round: u64,
+    /// The view's hash, in hex. It is the same at every node.
+    pub id: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Proof>,
+    pub slots: Vec<Slot>,
+}
+
+/// A quorum's signatures on a view, which `stillframe verify` checks against the roster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Proof {
+    /// The number of the roster whose members signed.
+    pub roster: u32,
+    /// The certificate in its binary encoding, as base64 text in CBOR too.
+    pub certificate: String,
+}
+
+/// How far a node has come since it started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    EmptyDisk,
+    CatchingUp,
+    Voting,
+}
+
+/// The waits of a node's most recent requests of one kind, up to the moment it had the answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Latency {
+    pub samples: usize,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+}
+
+/// One node's own account of the cluster. Nothing here is agreed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Status {
+    /// The slot that this node owns.
+    pub slot: u16,
+    /// It has caught up, and has lately heard from a quorum.
+    pub ready: bool,
+    /// Its state in a sentence.
+    pub summary: String,
+    /// A sentence for each further thing that an operator should know.
+    pub warnings: Vec<String>,
+    pub standing: Standing,
+    pub round: u64,
+    pub lead: u16,
+    pub roster: u32,
+    pub members: usize,
+    /// How many faulty members the cluster tolerates.
+    pub faults: usize,
+    pub quorum: usize,
+    /// How many more members can fail before operations stall. Negative without a quorum.
+    pub margin: i64,
+    pub quorum_heard_ago_ms: Option<u64>,
+    /// Members of whom there has been no recent sign.
+    pub unheard: Vec<u16>,
+    /// Members whose keys provably signed two values for one seq.
+    pub equivocators: Vec<u16>,
+    /// Members that this node ignores for now, because they sent it something false.
+    pub shunned: Vec<u16>,
+    pub round_trip_ms: f64,
+    pub scans: Option<Latency>,
+    pub updates: Option<Latency>,
+}
+
+/// The body of every error.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Problem {
+    /// A code for programs.
+    pub error: String,
+    /// The cause, and what to do.
+    pub message: String,
+}
+
+/// The answer to a scan.
+#[derive(Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Answer {
+    #[serde(flatten)]
+    pub view: View,
+    /// If present, `slots` lists only those that differ from the view with this id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since: Option<String>,
+    /// Present after update-then-scan.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub update: Option<Ack>,
+}
+
+impl Answer {
+    /// The values share `body`'s memory.
+    pub fn from_cbor(body: &Bytes) -> Result<Self, Error> {
+        #[derive(Deserialize)]
+        struct Borrowed<'a> {
+            round: u64,
+            id: String,
+            since: Option<String>,
+            update: Option<Ack>,
+            proof: Option<Proof>,
+            #[serde(borrow)]
+            slots: Vec<BorrowedSlot<'a>>,
+        }
+        #[derive(Deserialize)]
+        struct BorrowedSlot<'a> {
+            slot: u16,
+            seq: u64,
+            value: Option<&'a [u8]>,
+        }
+        let Borrowed { round, id, since, update, proof, slots } =
+            minicbor_serde::from_slice(body).map_err(Error::garbled)?;
+        let share = |BorrowedSlot { slot, seq, value }| Slot {
+            slot,
+            seq,
+            value: value.map(|value| body.slice_ref(value)),
+        };
+        let slots = slots.into_iter().map(share).collect();
+        Ok(Self { view: View { round, id, proof, slots }, since, update })
+    }
+}
+
+mod base64 {
+    use base64_simd::STANDARD;
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+    pub fn serialize<S: Serializer>(value: &Option<Bytes>, to: S) -> Result<S::Ok, S::Error> {
+        value.as_ref().map(|value| STANDARD.encode_to_string(value)).serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Option<Bytes>, D::Error> {
+        let decode = |text: String| STANDARD.decode_to_vec(text).map(Bytes::from);
+        let value = Option::deserialize(from)?.map(decode).transpose();
+        value.map_err(|_| de::Error::custom("a value is not base64"))
+    }
+}
