@@ -179,7 +179,7 @@ impl Columns {
         };
         self.outcome.put(outcome + 4 * u64::from(update.arrived_by.is_some()), 0);
         if let Some(time) = update.arrived_by {
-            self.arrived_by.put(time, update.end);
+            self.arrived_by.put(time, update.start);
         }
     }
 
@@ -192,7 +192,7 @@ impl Columns {
             3 => Outcome::Unknown,
             saved => Outcome::Saved { seq: self.seq.take_next()?, superseded: saved == 1 },
         };
-        let arrived_by = (code >= 4).then(|| self.arrived_by.take(end)).transpose()?;
+        let arrived_by = (code >= 4).then(|| self.arrived_by.take(start)).transpose()?;
         Ok(Update { node, start, arrived_by, end, value, outcome })
     }
 

@@ -31,7 +31,7 @@ impl Cell {
 }
 
 /// A view stored by [`History::view`]. It means nothing in another history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ViewId(pub(crate) u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -18,9 +18,13 @@
 mod check;
 mod file;
 mod history;
+#[cfg(feature = "porcupine")]
+mod porcupine;
 
 pub use check::{Assumptions, Excuse, Kind, Verdict, Violation, check};
 pub use file::FileError;
 pub use history::{
     Cell, History, MergeError, Node, Outcome, Scan, Seen, Seq, Time, Update, Value, ViewId,
 };
+#[cfg(feature = "porcupine")]
+pub use porcupine::porcupine;
