@@ -1,0 +1,62 @@
+//! `stillframe bench`, `stillframe check`, and the fleet that `stillframe up --demo` simulates.
+//!
+//! [`bench`] drives nodes through the client API and keeps a recording: the history, every
+//! operation's wait, and readings of the nodes' metrics. [`check`] merges the recordings of one
+//! run, prints the figures and checks the history.
+
+mod args;
+mod demo;
+mod load;
+mod recording;
+mod report;
+mod value;
+mod workload;
+
+use anyhow::{Context, Result, ensure};
+
+pub use args::{BenchArgs, CheckArgs};
+pub use demo::demo;
+
+use args::ReportArgs;
+use recording::Recording;
+use report::Report;
+
+/// Runs the load, then reports on it. It starts runtimes of its own, so call it outside any.
+pub fn bench(args: BenchArgs) -> Result<()> {
+    args.workload.validate()?;
+    // Better to learn of a bad path now than after the run.
+    let create = |path| std::fs::File::create(path).with_context(|| format!("create {path:?}"));
+    let out = args.out.as_ref().map(create).transpose()?;
+    let recording = load::run(&args)?;
+    if let Some(out) = out {
+        recording.write(out).context("write the recording")?;
+    }
+    conclude(&recording, &args.report)
+}
+
+/// Merges recordings, then reports on them.
+pub fn check(args: CheckArgs) -> Result<()> {
+    let mut merged: Option<Recording> = None;
+    for path in &args.recordings {
+        let next = Recording::read(path).with_context(|| format!("read {path:?}"))?;
+        match &mut merged {
+            Some(merged) => merged.merge(next).with_context(|| format!("merge {path:?}"))?,
+            None => merged = Some(next),
+        }
+    }
+    conclude(&merged.context("name at least one recording")?, &args.report)
+}
+
+fn conclude(recording: &Recording, args: &ReportArgs) -> Result<()> {
+    let report = Report::new(recording, args);
+    if args.timeline {
+        println!("{}", report.timeline);
+    }
+    println!("{report}");
+    if let Some(path) = &args.json {
+        let json = serde_json::to_vec(&report)?;
+        std::fs::write(path, json).with_context(|| format!("write {path:?}"))?;
+    }
+    ensure!(report.check.passed, "the history breaks a promise");
+    Ok(())
+}

@@ -1,0 +1,192 @@
+//! Runs the load. Sites are dealt out to threads that share nothing but the recording, while the
+//! calling thread reads the nodes' metrics and shows progress.
+
+mod clock;
+mod metrics;
+mod progress;
+mod site;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use stillframe_client::Client;
+use stillframe_history::{History, Node, Time};
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use url::Url;
+
+use crate::args::{BenchArgs, Drive};
+use crate::recording::{Recording, Timings};
+use crate::value::Namer;
+use crate::workload::{Workload, micros};
+use clock::Clock;
+
+const SITES_A_THREAD: usize = 25;
+const READY_POLL: Duration = Duration::from_millis(200);
+/// Time for the threads to start, when no start time is given.
+const LEAD_IN: Time = 200_000;
+
+/// What all sites of a run share.
+struct Run {
+    workload: Workload,
+    clock: Clock,
+    start: Time,
+    namer: Namer,
+    /// Ends the load early. Operations in flight still finish.
+    stop: CancellationToken,
+    recording: Mutex<Recording>,
+}
+
+impl Run {
+    fn record<T>(&self, write: impl FnOnce(&mut Recording) -> T) -> T {
+        write(&mut self.recording.lock().expect("no thread panics while it records"))
+    }
+}
+
+pub(crate) fn run(args: &BenchArgs) -> Result<Recording> {
+    // Each node takes two connections: one for the load, and one for its metrics.
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    let runtime = runtime()?;
+    let sites = runtime.block_on(locate(args))?;
+    let clients: Vec<(Node, Client)> = (sites.iter())
+        .map(|(node, url)| Ok((*node, Client::new(url.as_str())?)))
+        .collect::<Result<_>>()?;
+    let run = Arc::new(runtime.block_on(prepare(args, &clients))?);
+
+    let threads = args.threads.map_or(sites.len().div_ceil(SITES_A_THREAD), usize::from);
+    let (readings, cores) = std::thread::scope(|scope| {
+        let workers: Vec<_> = (sites.chunks(sites.len().div_ceil(threads)))
+            .map(|sites| scope.spawn(|| drive(&run, sites)))
+            .collect();
+        let watched = runtime.block_on(watch(&run, &clients));
+        for worker in workers {
+            worker.join().expect("a load thread does not panic")?;
+        }
+        watched
+    })?;
+
+    let run = Arc::into_inner(run).expect("the load threads have ended");
+    let mut recording = run.recording.into_inner().expect("no thread panics while it records");
+    recording.timings.readings = readings;
+    recording.timings.generator_cores = vec![cores];
+    Ok(recording)
+}
+
+fn runtime() -> Result<Runtime> {
+    Ok(Builder::new_current_thread().enable_all().build()?)
+}
+
+fn drive(run: &Arc<Run>, sites: &[(Node, Url)]) -> Result<()> {
+    let result = runtime().and_then(|runtime| runtime.block_on(site::drive_all(run, sites)));
+    result.inspect_err(|_| run.stop.cancel())
+}
+
+/// The nodes to drive.
+async fn locate(args: &BenchArgs) -> Result<Vec<(Node, Url)>> {
+    let mut sites: Vec<_> = args.drive.iter().flat_map(|drive| drive.0.clone()).collect();
+    if sites.is_empty() {
+        let status = (Client::new(args.node.as_str())?.status().await)
+            .context("find the cluster: start one with `stillframe up`, or name it with --node")?;
+        sites = Drive::around(status.slot.into(), &args.node, 0..status.members as Node)?.0;
+    }
+    sites.sort();
+    if let Some(pair) = sites.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+        bail!("--drive names node {} twice", pair[0].0);
+    }
+    Ok(sites)
+}
+
+/// Waits for the nodes, fixes the start time and notes what the slots hold already.
+async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
+    let clock = Clock::new();
+    let start_at = args.start_at.map(micros);
+    let deadline = start_at.unwrap_or(clock.now() + micros(args.ready_timeout.into()));
+    if let Some(late) = start_at.and_then(|start| clock.now().checked_sub(start)) {
+        ensure!(
+            late < micros(args.workload.warmup),
+            "--start-at passed {} s ago",
+            late / 1_000_000
+        );
+    }
+    let live: Vec<_> = clients.iter().filter(|(node, _)| args.report.is_live(*node)).collect();
+    let waits = live.iter().map(|(node, client)| async move {
+        let ready = async {
+            while !client.is_ready().await {
+                tokio::time::sleep(READY_POLL).await;
+            }
+        };
+        tokio::select! {
+            () = ready => None,
+            () = clock.sleep_until(deadline) => Some(*node),
+        }
+    });
+    let unready: Vec<Node> = join_all(waits).await.into_iter().flatten().collect();
+    if !unready.is_empty() {
+        let problem = format!("{} nodes are not ready: {unready:?}", unready.len());
+        // With a start time the other machines go ahead, so this one does too.
+        ensure!(start_at.is_some(), "{problem}. If that is meant, name them in --down");
+        eprintln!("{problem}");
+    }
+
+    let mut members = None;
+    for (node, client) in clients {
+        let Ok(status) = client.status().await else { continue };
+        let slot = Node::from(status.slot);
+        ensure!(slot == *node, "the URL given for node {node} leads to node {slot}");
+        members = Some(status.members as Node);
+        break;
+    }
+    let members = members.context("none of the nodes to drive answers")?;
+    let nodes: Vec<Node> = clients.iter().map(|(node, _)| *node).collect();
+    ensure!(nodes.iter().all(|node| *node < members), "the cluster has only {members} nodes");
+
+    let witness = live.iter().find(|(node, _)| !unready.contains(node));
+    let before = match witness {
+        Some((_, client)) => Some(client.scan().await.context("scan before the load")?),
+        None => None,
+    };
+    let start = start_at.unwrap_or(clock.now() + LEAD_IN);
+    let namer = Namer { run: start };
+    let mut history = History::for_owners(members, nodes.iter().copied());
+    if let Some(before) = before {
+        let view = history.view(&site::cells(namer, &before));
+        history.inherit(view);
+    }
+    let workload = args.workload.clone();
+    let timings = Timings {
+        end: workload.measured(start).end,
+        workload: workload.clone(),
+        start,
+        nodes,
+        samples: Vec::new(),
+        readings: Vec::new(),
+        errors: Vec::new(),
+        generator_cores: Vec::new(),
+    };
+    let recording = Mutex::new(Recording { timings, history });
+    Ok(Run { workload, clock, start, namer, stop: CancellationToken::new(), recording })
+}
+
+/// Reads metrics and shows progress until the load ends, or a signal ends it. Returns the readings
+/// and the cores that this process used.
+async fn watch(
+    run: &Run,
+    clients: &[(Node, Client)],
+) -> Result<(Vec<crate::recording::Reading>, f64)> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let interrupt = async {
+        tokio::select! {
+            _ = tokio::signal::ctrl_c() => {}
+            _ = terminate.recv() => {}
+            () = progress::show(run) => {}
+        }
+        run.record(|recording| recording.timings.end = recording.timings.end.min(run.clock.now()));
+        run.stop.cancel();
+    };
+    let (readings, cores, ()) =
+        tokio::join!(metrics::read_all(run, clients), metrics::own_cores(run), interrupt);
+    Ok((readings, cores))
+}

@@ -1,0 +1,162 @@
+//! One site's client. Every operation is sent when it is due, whatever is still in flight.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use stillframe_client::{Ack, Client, Error, Scanner, View};
+use stillframe_history::{Cell, Node, Outcome, Scan, Seen, Time, Update, Value};
+use tokio_util::task::TaskTracker;
+use url::Url;
+
+use super::Run;
+use crate::recording::{Operation, Sample};
+use crate::value::{Namer, Source};
+use crate::workload::Scans;
+
+/// Errors kept for the report, on each machine.
+const ERRORS_MAX: usize = 20;
+
+struct Site {
+    run: Arc<Run>,
+    node: Node,
+    client: Client,
+    /// Present if scans ask only for the slots that changed.
+    scanner: Option<Scanner>,
+}
+
+/// Returns once the load has ended and every operation has its outcome.
+pub(super) async fn drive_all(run: &Arc<Run>, sites: &[(Node, Url)]) -> Result<()> {
+    let workload = &run.workload;
+    let tasks = TaskTracker::new();
+    for (node, url) in sites {
+        let timeout = Duration::from_millis(workload.timeout_ms.into());
+        let client = Client::new(url.as_str())?.with_timeout(timeout);
+        let scanner = (workload.scans == Scans::Changed).then(|| client.scanner());
+        let site = Arc::new(Site { run: run.clone(), node: *node, client, scanner });
+        let stop = || run.stop.clone();
+        tasks.spawn(stop().run_until_cancelled_owned(site.clone().keep_updating(tasks.clone())));
+        tasks.spawn(stop().run_until_cancelled_owned(site.keep_scanning(tasks.clone())));
+    }
+    tasks.close();
+    tasks.wait().await;
+    Ok(())
+}
+
+/// A view as the history holds it. This reads every byte of every value.
+pub(super) fn cells(namer: Namer, view: &View) -> Vec<Cell> {
+    (view.slots.iter().zip(0..))
+        .map(|(slot, place)| {
+            let value = slot.value.as_ref().map_or(0, |value| namer.name(place, value));
+            Cell { seq: slot.seq, value }
+        })
+        .collect()
+}
+
+impl Site {
+    fn seed(&self, stream: u64) -> u64 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(&stream.to_le_bytes(), self.run.start)
+    }
+
+    async fn keep_updating(self: Arc<Self>, tasks: TaskTracker) {
+        let Run { workload, clock, start, namer, .. } = &*self.run;
+        let (rate, size) = workload.updates(self.node);
+        let mut source = Source::new(*namer, self.node, workload.values, size);
+        for due in workload.schedule(*start, rate, self.seed(2 * u64::from(self.node))) {
+            let (value, name) = source.next();
+            let then_scan = fastrand::f64() < workload.then_scan;
+            clock.sleep_until(due).await;
+            tasks.spawn(self.clone().update(due, value, name, then_scan));
+        }
+    }
+
+    async fn keep_scanning(self: Arc<Self>, tasks: TaskTracker) {
+        let Run { workload, clock, start, .. } = &*self.run;
+        let leader = if workload.scan_together { 0 } else { u64::from(self.node) };
+        for due in workload.schedule(*start, workload.scan_rate, self.seed(2 * leader + 1)) {
+            clock.sleep_until(due).await;
+            tasks.spawn(self.clone().scan(due));
+        }
+    }
+
+    async fn update(self: Arc<Self>, due: Time, value: Vec<u8>, name: Value, then_scan: bool) {
+        let operation = if then_scan { Operation::UpdateThenScan } else { Operation::Update };
+        let Some(start) = self.begin(operation, due) else { return };
+        let with_view = |(ack, view): (Ack, View)| (ack, Some(view));
+        let answer = match &self.scanner {
+            _ if !then_scan => self.client.update(value).await.map(|ack| (ack, None)),
+            Some(scanner) => scanner.update_then_scan(value).await.map(with_view),
+            None => self.client.update_then_scan(value).await.map(with_view),
+        };
+        let end = self.finish(operation, due, start, answer.as_ref().err());
+        let outcome = match &answer {
+            Ok((ack, _)) => Outcome::Saved { seq: ack.seq, superseded: ack.superseded },
+            Err(Error::OutcomeUnknown { .. }) => Outcome::Unknown,
+            Err(_) => Outcome::Refused,
+        };
+        // The client promises that its updates arrive in the order in which they were begun.
+        let arrived_by = answer.is_ok().then_some(start);
+        let update = Update { node: self.node, start, arrived_by, end, value: name, outcome };
+        self.run.record(|recording| recording.history.record_update(update));
+        if let Ok((ack, Some(view))) = answer {
+            self.record_scan(start, end, Some(view), ack.seq);
+        }
+    }
+
+    async fn scan(self: Arc<Self>, due: Time) {
+        let Some(start) = self.begin(Operation::Scan, due) else { return };
+        let answer = match &self.scanner {
+            Some(scanner) => scanner.scan().await,
+            None => self.client.scan().await,
+        };
+        let end = self.finish(Operation::Scan, due, start, answer.as_ref().err());
+        self.record_scan(start, end, answer.ok(), 0);
+    }
+
+    /// The time now, unless the operation's deadline has passed already, as after this process
+    /// was paused. It then counts as failed and is not sent, which caps what is in flight.
+    fn begin(&self, operation: Operation, due: Time) -> Option<Time> {
+        let now = self.run.clock.now();
+        if now.saturating_sub(due) <= Time::from(self.run.workload.timeout_ms) * 1000 {
+            return Some(now);
+        }
+        self.finish(operation, due, now, Some(&"the load generator was too late to send it"));
+        None
+    }
+
+    /// Records how long the operation took, and returns the time now.
+    fn finish(
+        &self,
+        operation: Operation,
+        due: Time,
+        start: Time,
+        error: Option<&impl ToString>,
+    ) -> Time {
+        let end = self.run.clock.now();
+        let since_due = |time: Time| time.saturating_sub(due).try_into().unwrap_or(u32::MAX);
+        let sample = Sample {
+            node: self.node,
+            operation,
+            due: due - self.run.start,
+            lag: since_due(start),
+            wait: error.is_none().then(|| since_due(end)),
+        };
+        self.run.record(|recording| {
+            recording.timings.samples.push(sample);
+            let errors = &mut recording.timings.errors;
+            let is_news = errors.len() < ERRORS_MAX && errors.iter().all(|e| e.0 != self.node);
+            errors.extend(error.filter(|_| is_news).map(|error| (self.node, error.to_string())));
+        });
+        end
+    }
+
+    fn record_scan(&self, start: Time, end: Time, view: Option<View>, own_seq: u64) {
+        let view = view.map(|view| (view.round, cells(self.run.namer, &view)));
+        self.run.record(|recording| {
+            let history = &mut recording.history;
+            let seen =
+                view.map(|(round, cells)| Seen { round, view: history.view(&cells), own_seq });
+            history.record_scan(Scan { node: self.node, start, end, seen });
+        });
+    }
+}

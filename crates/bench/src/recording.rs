@@ -1,0 +1,109 @@
+//! Everything that a run leaves behind. Every wait is kept, so merged percentiles are exact, and
+//! nodes or seconds can be set apart after the run.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use stillframe_history::{History, Node, Time};
+
+use crate::workload::Workload;
+
+const HEADER: &[u8] = b"stillframe recording 1\n";
+
+pub(crate) struct Recording {
+    pub timings: Timings,
+    pub history: History,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Timings {
+    pub workload: Workload,
+    /// When the warm-up began.
+    pub start: Time,
+    /// When the load ended. It is early if the run was interrupted.
+    pub end: Time,
+    /// The nodes that were driven.
+    pub nodes: Vec<Node>,
+    pub samples: Vec<Sample>,
+    pub readings: Vec<Reading>,
+    /// A few of the errors, each with the node that gave it.
+    pub errors: Vec<(Node, String)>,
+    /// For each machine, the cores that the load itself used.
+    pub generator_cores: Vec<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    Scan,
+    Update,
+    UpdateThenScan,
+}
+
+/// One operation. Times are in microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub node: Node,
+    pub operation: Operation,
+    /// The intended start, counted from the start of the run.
+    pub due: Time,
+    /// From then until it was sent.
+    pub lag: u32,
+    /// From then until it succeeded. `None` if it failed.
+    pub wait: Option<u32>,
+}
+
+/// One node's metrics at one time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    pub node: Node,
+    /// When it was due, and when it was taken, both counted from the start of the run.
+    pub due: Time,
+    pub at: Time,
+    pub cpu_seconds: f64,
+    pub memory_bytes: f64,
+    pub messages_sent: f64,
+    pub bytes_sent: f64,
+    pub bytes_received: f64,
+    pub disk_bytes_written: f64,
+    pub disk_bytes_used: f64,
+}
+
+impl Recording {
+    pub fn write(&self, out: impl Write) -> Result<()> {
+        let timings = zstd::encode_all(&postcard::to_stdvec(&self.timings)?[..], 0)?;
+        let mut out = BufWriter::new(out);
+        out.write_all(HEADER)?;
+        postcard::to_io(&timings[..], &mut out)?;
+        Ok(self.history.write(out)?)
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let mut bytes = Vec::new();
+        std::io::copy(&mut File::open(path)?, &mut bytes)?;
+        ensure!(!bytes.is_empty(), "it is empty: the run that made it did not finish");
+        let bytes = (bytes.strip_prefix(HEADER))
+            .context("it was not saved by this version of `stillframe bench --out`")?;
+        let damaged = "it is cut short or damaged";
+        let (timings, history): (&[u8], _) = postcard::take_from_bytes(bytes).context(damaged)?;
+        let timings = zstd::decode_all(timings).context(damaged)?;
+        let timings = postcard::from_bytes(&timings).context(damaged)?;
+        Ok(Self { timings, history: History::read(history)? })
+    }
+
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        let (ours, theirs) = (&mut self.timings, other.timings);
+        ensure!(ours.start == theirs.start, "it is from another run: its start time differs");
+        ensure!(ours.workload == theirs.workload, "it was made with other load flags");
+        self.history.merge(other.history)?;
+        ours.end = ours.end.max(theirs.end);
+        ours.nodes.extend(theirs.nodes);
+        ours.samples.extend(theirs.samples);
+        ours.readings.extend(theirs.readings);
+        ours.errors.extend(theirs.errors);
+        ours.generator_cores.extend(theirs.generator_cores);
+        Ok(())
+    }
+}

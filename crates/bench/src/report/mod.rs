@@ -1,0 +1,170 @@
+//! A run's figures and its verdict. The structures here are the JSON report.
+
+mod age;
+mod text;
+mod timeline;
+mod usage;
+mod waits;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::Serialize;
+use stillframe_history::{Assumptions, Excuse, Node, Time};
+
+pub(crate) use waits::Waits;
+
+use crate::args::ReportArgs;
+use crate::recording::{Operation, Recording, Sample, Timings};
+use crate::workload::Workload;
+use timeline::{Stall, Timeline};
+use usage::Usage;
+use waits::Pooled;
+
+const ERRORS_MAX: usize = 3;
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Report {
+    /// The size of the cluster.
+    pub nodes: u32,
+    pub machines: usize,
+    pub workload: Workload,
+    /// When the warm-up ended, in Unix time. Seconds in this report count from then.
+    pub zero_unix_s: f64,
+    pub measured_s: f64,
+    /// The live nodes that are in no group.
+    #[serde(flatten)]
+    pub figures: Figures,
+    pub groups: BTreeMap<String, Figures>,
+    /// Of all live nodes.
+    pub timeline: Timeline,
+    pub scan_stalls: Vec<Stall>,
+    pub update_stalls: Vec<Stall>,
+    /// How late operations were sent. It is part of every wait.
+    pub generator_lag: Option<Waits>,
+    /// On the machine where the load cost most.
+    pub generator_cores: f64,
+    pub errors: Vec<String>,
+    pub check: Check,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Figures {
+    pub sites: usize,
+    pub scan: Option<Pooled>,
+    pub acknowledgment: Option<Pooled>,
+    pub update_then_scan: Option<Pooled>,
+    pub oldest_slot_age: Option<Pooled>,
+    pub usage: Option<Usage>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Check {
+    pub passed: bool,
+    pub verdict: String,
+}
+
+/// The part of a recording that the figures are taken from.
+struct Measured<'a> {
+    timings: &'a Timings,
+    /// Counted from the start of the run.
+    window: Range<Time>,
+    samples: Vec<&'a Sample>,
+    ages: Vec<(Node, Option<u32>)>,
+}
+
+impl Report {
+    pub fn new(recording: &Recording, args: &ReportArgs) -> Self {
+        let Recording { timings, history } = recording;
+        let workload = &timings.workload;
+        let measured = Measured::new(recording, args);
+        let zero = workload.measured(0).start;
+
+        let live = || timings.nodes.iter().copied().filter(|node| args.is_live(*node));
+        let mut groups: BTreeMap<String, BTreeSet<Node>> = BTreeMap::new();
+        groups.insert("hot".into(), live().filter(|node| workload.is_hot(*node)).collect());
+        for group in &args.group {
+            let members = live().filter(|node| group.nodes.0.contains(node));
+            groups.entry(group.name.clone()).or_default().extend(members);
+        }
+        groups.retain(|_, nodes| !nodes.is_empty());
+        let rest = live().filter(|node| groups.values().all(|group| !group.contains(node)));
+
+        let stalls = |scans: bool| {
+            let samples = measured.samples.iter().copied();
+            timeline::stalls(samples.filter(|s| (s.operation == Operation::Scan) == scans), zero)
+        };
+        let verdict = stillframe_history::check(history, &assumptions(timings, args));
+        Self {
+            nodes: history.slots(),
+            machines: timings.generator_cores.len(),
+            workload: workload.clone(),
+            zero_unix_s: (timings.start + zero) as f64 / 1e6,
+            measured_s: measured.seconds(),
+            figures: measured.figures(&rest.collect()),
+            groups: groups.iter().map(|(name, n)| (name.clone(), measured.figures(n))).collect(),
+            timeline: Timeline::of(&measured.samples, zero),
+            scan_stalls: stalls(true),
+            update_stalls: stalls(false),
+            generator_lag: Waits::of(measured.samples.iter().map(|sample| Some(sample.lag))),
+            generator_cores: timings.generator_cores.iter().copied().fold(0.0, f64::max),
+            errors: (timings.errors.iter().filter(|(node, _)| args.is_live(*node)))
+                .take(ERRORS_MAX)
+                .map(|(node, error)| format!("node {node}: {error}"))
+                .collect(),
+            check: Check { passed: verdict.passed(), verdict: verdict.to_string() },
+        }
+    }
+}
+
+impl<'a> Measured<'a> {
+    fn new(recording: &'a Recording, args: &ReportArgs) -> Self {
+        let timings = &recording.timings;
+        let workload = &timings.workload;
+        let mut window = args.window.map_or(workload.measured(0), |span| workload.times(0, span));
+        window.end = window.end.min(timings.end.saturating_sub(timings.start)).max(window.start);
+        let on_the_clock = timings.start + window.start..timings.start + window.end;
+        Self {
+            timings,
+            samples: (timings.samples.iter())
+                .filter(|sample| window.contains(&sample.due) && args.is_live(sample.node))
+                .collect(),
+            ages: age::ages(recording, |node| args.is_live(node), &on_the_clock),
+            window,
+        }
+    }
+
+    fn seconds(&self) -> f64 {
+        (self.window.end - self.window.start) as f64 / 1e6
+    }
+
+    fn figures(&self, nodes: &BTreeSet<Node>) -> Figures {
+        let samples = || self.samples.iter().filter(|sample| nodes.contains(&sample.node));
+        let waits = |operation: Operation| {
+            Pooled::of(samples().filter(|s| s.operation == operation).map(|s| (s.node, s.wait)))
+        };
+        let succeeded = samples().filter(|sample| sample.wait.is_some()).count();
+        let readings = (self.timings.readings.iter())
+            .filter(|reading| nodes.contains(&reading.node) && self.window.contains(&reading.due));
+        Figures {
+            sites: nodes.len(),
+            scan: waits(Operation::Scan),
+            acknowledgment: waits(Operation::Update),
+            update_then_scan: waits(Operation::UpdateThenScan),
+            oldest_slot_age: Pooled::of(self.ages.iter().copied().filter(|a| nodes.contains(&a.0))),
+            usage: Usage::of(readings, succeeded as f64 / self.seconds() / nodes.len() as f64),
+        }
+    }
+}
+
+fn assumptions(timings: &Timings, args: &ReportArgs) -> Assumptions {
+    let down =
+        args.down.iter().map(|down| Excuse { nodes: Some(down.0.clone()), ..Excuse::ALWAYS });
+    let outages = (args.outage.iter())
+        .map(|span| Excuse { nodes: None, during: timings.workload.times(timings.start, *span) });
+    Assumptions {
+        faulty: args.faulty.clone().unwrap_or_default().0,
+        clock_error: Time::from(args.clock_error_ms) * 1000,
+        excuses: down.chain(outages).chain(args.allow_failures.then_some(Excuse::ALWAYS)).collect(),
+    }
+}
