@@ -8,18 +8,12 @@ use std::sync::Arc;
 use base64_simd::STANDARD as BASE64;
 use bytes::Bytes;
 use serde::Serialize;
-use stillframe_client::{Ack, Proof};
+use stillframe_client::{Ack, Format, Proof};
 use stillframe_core::lattice::Seq;
 use stillframe_core::{NodeId, Snapshot};
 
 /// A chunk ends before the first slot that would take it past this size.
 const CHUNK_BYTES: usize = 64 << 10;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Format {
-    Json,
-    Cbor,
-}
 
 /// All of an answer but its slots.
 #[derive(Serialize)]
@@ -58,8 +52,8 @@ impl Chunks {
         let differs = |slot: NodeId, seq| held.is_none_or(|held| held[usize::from(slot)] != seq);
         let listed = snapshot.slots().filter(|(slot, seq, _)| differs(*slot, *seq));
         let (slots, sizes): (Vec<_>, Vec<_>) =
-            listed.map(|(slot, seq, value)| (slot, format.slot_length(slot, seq, value))).unzip();
-        let opening = format.opening(head, slots.len());
+            listed.map(|(slot, seq, value)| (slot, slot_length(format, slot, seq, value))).unzip();
+        let opening = opening(format, head, slots.len());
         let punctuation = match format {
             Format::Json => slots.len().saturating_sub(1) + JSON_CLOSING.len(),
             Format::Cbor => 0,
@@ -87,12 +81,12 @@ impl Iterator for Chunks {
         while let Some(&slot) = slots.peek() {
             let seq = snapshot.view.seq(slot);
             let value = (seq > 0).then(|| &snapshot.values[usize::from(slot)]);
-            let length = format.slot_length(slot, seq, value) + JSON_CLOSING.len();
+            let length = slot_length(*format, slot, seq, value) + JSON_CLOSING.len();
             if !chunk.is_empty() && chunk.len() + length > CHUNK_BYTES {
                 break;
             }
             chunk.reserve_exact(length.min(self.remaining - chunk.len()));
-            format.write_slot(&mut chunk, slot, seq, value);
+            write_slot(*format, &mut chunk, slot, seq, value);
             slots.next();
             if *format == Format::Json && slots.peek().is_some() {
                 chunk.push(b',');
@@ -110,66 +104,64 @@ impl Iterator for Chunks {
 const JSON_CLOSING: &[u8] = b"]}\n";
 const IN_MEMORY: &str = "writing to memory cannot fail";
 
-impl Format {
-    /// Everything before the first of `slots` slots.
-    fn opening(self, head: &Head, slots: usize) -> Vec<u8> {
-        match self {
-            Self::Json => {
-                let mut opening = serde_json::to_vec(head).expect(IN_MEMORY);
-                opening.truncate(opening.len() - "]}".len());
-                opening
-            }
-            Self::Cbor => {
-                let mut opening = minicbor_serde::to_vec(head).expect(IN_MEMORY);
-                opening.pop();
-                minicbor::Encoder::new(&mut opening).array(slots as u64).expect(IN_MEMORY);
-                opening
-            }
+/// Everything before the first of `slots` slots.
+fn opening(format: Format, head: &Head, slots: usize) -> Vec<u8> {
+    match format {
+        Format::Json => {
+            let mut opening = serde_json::to_vec(head).expect(IN_MEMORY);
+            opening.truncate(opening.len() - "]}".len());
+            opening
+        }
+        Format::Cbor => {
+            let mut opening = minicbor_serde::to_vec(head).expect(IN_MEMORY);
+            opening.pop();
+            minicbor::Encoder::new(&mut opening).array(slots as u64).expect(IN_MEMORY);
+            opening
         }
     }
+}
 
-    fn slot_length(self, slot: NodeId, seq: Seq, value: Option<&Bytes>) -> usize {
-        match self {
-            Self::Json => {
-                let digits = |number: u64| number.checked_ilog10().unwrap_or(0) as usize + 1;
-                let quoted = |value: &Bytes| BASE64.encoded_length(value.len()) + 2;
-                let value = value.map_or("null".len(), quoted);
-                r#"{"slot":,"seq":,"value":}"#.len() + digits(slot.into()) + digits(seq) + value
-            }
-            Self::Cbor => {
-                let value = value.map_or(1, |value| minicbor::len(value.len()) + value.len());
-                1 + minicbor::len(["slot", "seq", "value"]) - 1
-                    + minicbor::len(slot)
-                    + minicbor::len(seq)
-                    + value
-            }
+fn slot_length(format: Format, slot: NodeId, seq: Seq, value: Option<&Bytes>) -> usize {
+    match format {
+        Format::Json => {
+            let digits = |number: u64| number.checked_ilog10().unwrap_or(0) as usize + 1;
+            let quoted = |value: &Bytes| BASE64.encoded_length(value.len()) + 2;
+            let value = value.map_or("null".len(), quoted);
+            r#"{"slot":,"seq":,"value":}"#.len() + digits(slot.into()) + digits(seq) + value
+        }
+        Format::Cbor => {
+            let value = value.map_or(1, |value| minicbor::len(value.len()) + value.len());
+            1 + minicbor::len(["slot", "seq", "value"]) - 1
+                + minicbor::len(slot)
+                + minicbor::len(seq)
+                + value
         }
     }
+}
 
-    fn write_slot(self, out: &mut Vec<u8>, slot: NodeId, seq: Seq, value: Option<&Bytes>) {
-        match self {
-            Self::Json => {
-                out.extend_from_slice(br#"{"slot":"#);
-                out.extend_from_slice(itoa::Buffer::new().format(slot).as_bytes());
-                out.extend_from_slice(br#","seq":"#);
-                out.extend_from_slice(itoa::Buffer::new().format(seq).as_bytes());
-                match value {
-                    Some(value) => {
-                        out.extend_from_slice(br#","value":""#);
-                        BASE64.encode_append(value, out);
-                        out.extend_from_slice(br#""}"#);
-                    }
-                    None => out.extend_from_slice(br#","value":null}"#),
+fn write_slot(format: Format, out: &mut Vec<u8>, slot: NodeId, seq: Seq, value: Option<&Bytes>) {
+    match format {
+        Format::Json => {
+            out.extend_from_slice(br#"{"slot":"#);
+            out.extend_from_slice(itoa::Buffer::new().format(slot).as_bytes());
+            out.extend_from_slice(br#","seq":"#);
+            out.extend_from_slice(itoa::Buffer::new().format(seq).as_bytes());
+            match value {
+                Some(value) => {
+                    out.extend_from_slice(br#","value":""#);
+                    BASE64.encode_append(value, out);
+                    out.extend_from_slice(br#""}"#);
                 }
+                None => out.extend_from_slice(br#","value":null}"#),
             }
-            Self::Cbor => {
-                let value = value.map(|value| <&minicbor::bytes::ByteSlice>::from(&value[..]));
-                let mut encoder = minicbor::Encoder::new(out);
-                (encoder.map(3))
-                    .and_then(|map| map.str("slot")?.u16(slot)?.str("seq")?.u64(seq))
-                    .and_then(|map| map.str("value")?.encode(value))
-                    .expect(IN_MEMORY);
-            }
+        }
+        Format::Cbor => {
+            let value = value.map(|value| <&minicbor::bytes::ByteSlice>::from(&value[..]));
+            let mut encoder = minicbor::Encoder::new(out);
+            (encoder.map(3))
+                .and_then(|map| map.str("slot")?.u16(slot)?.str("seq")?.u64(seq))
+                .and_then(|map| map.str("value")?.encode(value))
+                .expect(IN_MEMORY);
         }
     }
 }

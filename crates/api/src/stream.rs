@@ -11,17 +11,16 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
-use stillframe_client::wire::{CBOR, CBOR_SEQUENCE};
+use stillframe_client::wire::{CBOR, CBOR_SEQUENCE, Format, JSON};
 use stillframe_core::Snapshot;
 use stillframe_core::lattice::Seq;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::encode::{Chunks, Format, Head};
+use crate::encode::{Chunks, Head};
 use crate::handle::Newest;
 use crate::ledger::Account;
 
-const JSON: &str = "application/json";
 const JSON_LINES: &str = "application/x-ndjson";
 
 /// A quiet watch sends a heartbeat this often, so that each end notices when the other is gone.
@@ -63,8 +62,7 @@ impl Reader {
     /// One view, without the slots whose seqs are those in `held`.
     pub fn answer(self, head: &Head, snapshot: Arc<Snapshot>, held: Option<&[Seq]>) -> Response {
         let (length, chunks) = self.chunks(head, snapshot, held);
-        let content_type = if self.format == Format::Cbor { CBOR } else { JSON };
-        ([(CONTENT_LENGTH, length)], respond(content_type, chunks)).into_response()
+        ([(CONTENT_LENGTH, length)], respond(self.format.media_type(), chunks)).into_response()
     }
 
     /// The newest view each time that the reader has taken the last, until the node stops.

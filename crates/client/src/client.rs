@@ -11,10 +11,8 @@ use hyper::body::{Body, Incoming};
 use tokio::time::{Instant, timeout_at};
 
 use crate::transport::Transport;
-use crate::wire::{Answer, CBOR, CBOR_SEQUENCE, Problem, TIMEOUT_MS_MAX};
-use crate::{Ack, Error, Scanner, Status, View, Watch};
-
-const JSON: &str = "application/json";
+use crate::wire::{Answer, CBOR_SEQUENCE, JSON, Problem, TIMEOUT_MS_MAX};
+use crate::{Ack, Error, Format, Scanner, Status, View, Watch};
 
 /// The node is told to give up this much before the deadline, so that its reason arrives in time.
 const EXPLANATION_MAX: Duration = Duration::from_millis(250);
@@ -31,6 +29,7 @@ pub struct Client {
     authorization: Option<HeaderValue>,
     timeout: Duration,
     proofs: bool,
+    format: Format,
 }
 
 impl Client {
@@ -46,7 +45,13 @@ impl Client {
 
     fn over(transport: Transport) -> Self {
         let timeout = Duration::from_secs(5);
-        Self { transport: Arc::new(transport), authorization: None, timeout, proofs: false }
+        Self {
+            transport: Arc::new(transport),
+            authorization: None,
+            timeout,
+            proofs: false,
+            format: Format::Cbor,
+        }
     }
 
     /// The deadline of each call, ten minutes at most. The default is 5 s.
@@ -64,6 +69,11 @@ impl Client {
     /// Whether scans carry their [`Proof`](crate::Proof).
     pub fn with_proofs(self, proofs: bool) -> Self {
         Self { proofs, ..self }
+    }
+
+    /// How scans travel.
+    pub fn with_format(self, format: Format) -> Self {
+        Self { format, ..self }
     }
 
     /// Writes this node's slot, and returns once the value, or a newer one, is saved.
@@ -114,7 +124,7 @@ impl Client {
 
     pub(crate) async fn scan_since(&self, since: Option<&str>) -> Result<Answer, Error> {
         let target = self.scan_target("/v1/scan", since);
-        Answer::from_cbor(&self.call(Method::GET, &target, CBOR, Bytes::new()).await?)
+        self.fetch(Method::GET, &target, Bytes::new()).await
     }
 
     pub(crate) async fn update_then_scan_since(
@@ -124,10 +134,15 @@ impl Client {
     ) -> Result<(Ack, Answer), Error> {
         let target = self.scan_target("/v1/update-then-scan", since);
         let call = async {
-            let answer = Answer::from_cbor(&self.call(Method::POST, &target, CBOR, value).await?)?;
+            let answer = self.fetch(Method::POST, &target, value).await?;
             Ok((answer.update.ok_or_else(|| Error::garbled("it has no acknowledgment"))?, answer))
         };
         call.await.map_err(Error::after_update)
+    }
+
+    async fn fetch(&self, method: Method, target: &str, body: Bytes) -> Result<Answer, Error> {
+        let answer = self.call(method, target, self.format.media_type(), body).await?;
+        Answer::decode(self.format, &answer)
     }
 
     fn scan_target(&self, path: &str, since: Option<&str>) -> String {

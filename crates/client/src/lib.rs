@@ -19,4 +19,4 @@ pub use client::Client;
 pub use error::Error;
 pub use scanner::Scanner;
 pub use watch::Watch;
-pub use wire::{Ack, Latency, Proof, Slot, Standing, Status, View};
+pub use wire::{Ack, Format, Latency, Proof, Slot, Standing, Status, View};

@@ -46,8 +46,9 @@ impl Transport {
         let uri: Uri = url.trim().parse().map_err(|_| bad())?;
         let scheme = uri.scheme().cloned().unwrap_or(Scheme::HTTP);
         let authority = uri.authority().ok_or_else(bad)?.clone();
-        let sound_port = authority.port().is_some() || authority == authority.host();
-        if uri.path_and_query().is_some_and(|rest| rest != "/") || !sound_port {
+        let port = authority.port().map(|port| format!(":{port}")).unwrap_or_default();
+        let is_plain = authority == format!("{}{port}", authority.host());
+        if uri.path_and_query().is_some_and(|rest| rest != "/") || !is_plain {
             return Err(bad());
         }
         let tls = match scheme.as_str() {

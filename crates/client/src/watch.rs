@@ -6,7 +6,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 
 use crate::wire::Answer;
-use crate::{Error, View};
+use crate::{Error, Format, View};
 
 /// A heartbeat.
 const CBOR_NULL: u8 = 0xf6;
@@ -39,7 +39,7 @@ impl Watch {
                 None => self.body.frame().await,
                 Some(item) => match tokio::task::unconstrained(self.body.frame()).now_or_never() {
                     Some(frame @ Some(Ok(_))) => frame,
-                    _ => return Ok(Answer::from_cbor(item)?.view),
+                    _ => return Ok(Answer::decode(Format::Cbor, item)?.view),
                 },
             };
             let frame = frame.ok_or_else(|| Error::Broken("the node has stopped".into()))?;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
+pub const JSON: &str = "application/json";
 pub const CBOR: &str = "application/cbor";
 pub const CBOR_SEQUENCE: &str = "application/cbor-seq";
 
@@ -13,6 +14,23 @@ pub const VALUE_BYTES_MAX: usize = 65_536;
 
 /// The longest that a node will wait for an operation.
 pub const TIMEOUT_MS_MAX: u64 = 600_000;
+
+/// How a view travels. CBOR is smaller and quicker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Format {
+    #[default]
+    Cbor,
+    Json,
+}
+
+impl Format {
+    pub fn media_type(self) -> &'static str {
+        match self {
+            Self::Cbor => CBOR,
+            Self::Json => JSON,
+        }
+    }
+}
 
 /// The token in a file's text, without what an editor may have put around it.
 pub fn token_in(text: &str) -> &str {
@@ -141,8 +159,15 @@ pub struct Answer {
 }
 
 impl Answer {
-    /// The values share `body`'s memory.
-    pub fn from_cbor(body: &Bytes) -> Result<Self, Error> {
+    /// From CBOR, the values share `body`'s memory.
+    pub fn decode(format: Format, body: &Bytes) -> Result<Self, Error> {
+        match format {
+            Format::Cbor => Self::from_cbor(body),
+            Format::Json => serde_json::from_slice(body).map_err(Error::garbled),
+        }
+    }
+
+    fn from_cbor(body: &Bytes) -> Result<Self, Error> {
         #[derive(Deserialize)]
         struct Borrowed<'a> {
             round: u64,

@@ -1,0 +1,126 @@
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde_json::Value;
+use stillframe_api::{Command, Inbox, Settings, channel, serve};
+use stillframe_client::{Client, Slot, View};
+use stillframe_core::io::Standing;
+use stillframe_core::{RequestId, Snapshot, Status};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::snapshots::roster;
+
+pub struct Served {
+    pub address: SocketAddr,
+    pub client: Client,
+    pub inbox: Inbox,
+    pub genesis: Snapshot,
+}
+
+impl Served {
+    pub async fn start(slots: usize) -> Self {
+        Self::with(slots, Settings::default()).await
+    }
+
+    pub async fn with(slots: usize, settings: Settings) -> Self {
+        let roster = roster(slots);
+        let genesis = Snapshot::genesis(&roster);
+        let (handle, inbox) = channel(0, roster, || "up 1\n".into());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve(listener, handle, settings));
+        let client = Client::new(&address.to_string()).unwrap();
+        Self { address, client: client.with_timeout(Duration::from_secs(60)), inbox, genesis }
+    }
+
+    pub async fn next_update(&mut self) -> (RequestId, Bytes) {
+        match self.inbox.recv().await {
+            Some(Command::Update { request, value }) => (request, value),
+            other => panic!("expected an update, and got {other:?}"),
+        }
+    }
+
+    pub async fn next_scan(&mut self) -> RequestId {
+        match self.inbox.recv().await {
+            Some(Command::Scan { request }) => request,
+            other => panic!("expected a scan, and got {other:?}"),
+        }
+    }
+
+    /// Runs `call`, and answers its one scan with `snapshot`.
+    pub async fn showing<T>(
+        &mut self,
+        snapshot: &Arc<Snapshot>,
+        call: impl Future<Output = T>,
+    ) -> T {
+        let answer = async {
+            let request = self.next_scan().await;
+            self.inbox.scanned(request, snapshot.clone());
+        };
+        tokio::join!(call, answer).0
+    }
+
+    /// Runs `call`, and answers nothing but `status`.
+    pub async fn stalled<T>(&mut self, status: &Status, call: impl Future<Output = T>) -> T {
+        let answer = async {
+            loop {
+                if let Some(Command::Status { request }) = self.inbox.recv().await {
+                    self.inbox.status(request, status.clone());
+                }
+            }
+        };
+        tokio::select! {
+            outcome = call => outcome,
+            never = answer => never,
+        }
+    }
+}
+
+pub fn healthy() -> Status {
+    Status {
+        standing: Standing::Voting,
+        round: 7,
+        lead: 0,
+        quorum_heard_ago: Some(Duration::from_millis(20)),
+        ready: true,
+        unheard: Vec::new(),
+        equivocations: Vec::new(),
+        shunned: Vec::new(),
+        round_trip: Duration::from_millis(1),
+    }
+}
+
+#[track_caller]
+pub fn assert_shows(view: &View, snapshot: &Snapshot) {
+    let slots =
+        snapshot.slots().map(|(slot, seq, value)| Slot { slot, seq, value: value.cloned() });
+    assert_eq!(view.round, snapshot.round());
+    assert!(view.slots.iter().cloned().eq(slots), "the slots of round {} differ", view.round);
+}
+
+/// Sends one HTTP/1.1 request, given as its method and target and then any headers, a line each.
+pub async fn send(address: SocketAddr, head: &str, body: &[u8]) -> TcpStream {
+    let (line, headers) = head.split_once('\n').unwrap_or((head, ""));
+    let mut lines = vec![format!("{line} HTTP/1.1"), "Connection: close".into()];
+    lines.extend(headers.lines().map(String::from));
+    if !headers.contains("Host:") {
+        lines.push(format!("Host: {address}"));
+    }
+    if !headers.contains("Content-Length:") && !headers.contains("Transfer-Encoding:") {
+        lines.push(format!("Content-Length: {}", body.len()));
+    }
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(&[lines.join("\r\n").as_bytes(), b"\r\n\r\n", body].concat()).await.unwrap();
+    stream
+}
+
+/// The status and JSON body of the answer to [`send`].
+pub async fn ask(address: SocketAddr, head: &str, body: &[u8]) -> (u16, Value) {
+    let mut answer = String::new();
+    send(address, head, body).await.read_to_string(&mut answer).await.unwrap();
+    let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+    (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or_else(|_| body.into()))
+}

@@ -1,0 +1,8 @@
+//! The server and the Rust client on real sockets, with each test playing the node's driver.
+
+mod access;
+mod fixture;
+mod operations;
+mod refusals;
+mod snapshots;
+mod stuck;

@@ -1,0 +1,55 @@
+use stillframe_client::{Client, Error};
+
+use crate::fixture::{Served, ask};
+use crate::snapshots::random;
+
+#[tokio::test]
+async fn a_malformed_request_names_its_fault_and_has_no_effect() {
+    let mut node = Served::start(4).await;
+    let cases = [
+        ("PUT /v1/slot?timeout=5", 400, "unknown field `timeout`"),
+        ("PUT /v1/slot?timeout_ms=soon", 400, "timeout_ms"),
+        ("PUT /v1/slot?timeout_ms=0", 400, "1 to 600000"),
+        ("PUT /v1/slot?timeout_ms=1&timeout_ms=2", 400, "duplicate"),
+        ("PUT /v1/slot\nContent-Length: 65537\nExpect: 100-continue", 413, "65536 bytes"),
+        ("PUT /v1/slot?timeout_ms=20\nContent-Length: 5", 408, "did not arrive"),
+        ("GET /v1/scan?since=815", 400, "since"),
+        ("GET /v1/status?verbose=1", 400, "verbose"),
+        ("POST /v1/slot", 405, "does not take POST"),
+        ("GET /v2/scan", 404, "/v2/scan"),
+    ];
+    for (head, status, words) in cases {
+        let (answer, body) = ask(node.address, head, b"").await;
+        assert_eq!(answer, status, "{head}: {body}");
+        assert!(body["message"].as_str().unwrap().contains(words), "{head}: {body}");
+    }
+    assert!(node.inbox.try_recv().is_none());
+}
+
+#[tokio::test]
+async fn an_oversized_value_gets_413_however_it_is_sent() {
+    let mut node = Served::start(4).await;
+    let chunked = [b"10001\r\n", &[b'x'; 0x10001][..], b"\r\n0\r\n\r\n"].concat();
+    assert_eq!(
+        ask(node.address, "PUT /v1/slot\nTransfer-Encoding: chunked", &chunked).await.0,
+        413
+    );
+    assert_eq!(ask(node.address, "PUT /v1/slot", &random(20 << 20)).await.0, 413);
+    for length in [65_537, 20 << 20] {
+        let refused = node.client.update(random(length)).await;
+        assert!(matches!(refused, Err(Error::Refused { status: 413, .. })), "{refused:?}");
+    }
+    assert!(node.inbox.try_recv().is_none());
+}
+
+#[test]
+fn a_client_refuses_a_url_that_it_would_misread() {
+    for url in
+        ["", "ftp://a", "http://a:74000", "http://a:1/v1/scan", "http://a:1?x", "http://u:p@a:1"]
+    {
+        assert!(matches!(Client::new(url), Err(Error::Settings(_))), "{url}");
+    }
+    for url in ["localhost:7400", "HTTP://[::1]:7400/", " http://node "] {
+        assert!(Client::new(url).is_ok(), "{url}");
+    }
+}

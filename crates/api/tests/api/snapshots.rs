@@ -1,0 +1,36 @@
+//! Snapshots made to order. Their certificates name their views, but nobody signed them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::Version;
+use stillframe_core::{Roster, Snapshot};
+
+pub fn roster(slots: usize) -> Arc<Roster> {
+    Arc::new(Roster::stand_in(slots, 1).0)
+}
+
+pub fn random(length: usize) -> Bytes {
+    let mut value = vec![0; length];
+    fastrand::fill(&mut value);
+    value.into()
+}
+
+/// `base` after a round in which `writes` were made.
+pub fn after(base: &Snapshot, writes: impl IntoIterator<Item = (usize, Bytes)>) -> Arc<Snapshot> {
+    let mut next = base.clone();
+    let seq = base.round() + 1;
+    for (slot, value) in writes {
+        next.view.0[slot] = Version { seq, digest: Digest::of(&value) };
+        next.values[slot] = value;
+    }
+    next.certificate.ballot.round = seq;
+    next.certificate.ballot.view = next.view.hash();
+    Arc::new(next)
+}
+
+/// `base` with `length` new random bytes in every slot.
+pub fn refilled(base: &Snapshot, length: usize) -> Arc<Snapshot> {
+    after(base, (0..base.values.len()).map(|slot| (slot, random(length))))
+}
