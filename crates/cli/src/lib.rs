@@ -1,10 +1,62 @@
 //! Stillframe's client commands.
 
+mod connection;
+mod display;
+mod read;
+mod update;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Result;
+
 /// Flatten this into the program's own subcommands.
 #[derive(Debug, clap::Subcommand)]
-pub enum ClientCommand {}
+pub enum ClientCommand {
+    /// Write a node's slot, and wait until the value is saved
+    Update(update::Update),
+    /// Read every slot at one instant
+    Scan(read::Scan),
+    /// Follow a node's newest view, which is not a fresh scan
+    Watch(read::Watch),
+    /// Explain the state of a node and its cluster
+    Status(read::Status),
+}
 
 /// Runs one command, on the caller's Tokio runtime.
-pub async fn run(command: ClientCommand) -> anyhow::Result<()> {
-    match command {}
+pub async fn run(command: ClientCommand) -> Result<()> {
+    match command {
+        ClientCommand::Update(update) => update.run().await,
+        ClientCommand::Scan(scan) => until_output_closes(scan.run().await),
+        ClientCommand::Watch(watch) => until_output_closes(watch.run().await),
+        ClientCommand::Status(status) => status.run().await,
+    }
+}
+
+/// 3 if `error` leaves an update's outcome unknown, and otherwise 1.
+pub fn exit_code(error: &anyhow::Error) -> ExitCode {
+    match error.downcast_ref() {
+        Some(stillframe_client::Error::OutcomeUnknown(_)) => ExitCode::from(3),
+        _ => ExitCode::FAILURE,
+    }
+}
+
+/// A reader such as `head` may leave early.
+fn until_output_closes(outcome: Result<()>) -> Result<()> {
+    outcome.or_else(|error| match error.downcast_ref::<io::Error>().map(io::Error::kind) {
+        Some(io::ErrorKind::BrokenPipe) => Ok(()),
+        _ => Err(error),
+    })
+}
+
+fn print(output: impl AsRef<[u8]>) -> Result<()> {
+    let mut stdout = io::stdout().lock();
+    stdout.write_all(output.as_ref())?;
+    Ok(stdout.flush()?)
+}
+
+fn print_json(item: &impl serde::Serialize) -> Result<()> {
+    let mut line = serde_json::to_vec(item)?;
+    line.push(b'\n');
+    print(line)
 }

@@ -1,0 +1,45 @@
+//! The options of every command that talks to a node.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use stillframe_client::Client;
+use stillframe_client::wire::TIMEOUT_MS_MAX;
+
+#[derive(Debug, clap::Args)]
+pub struct Connection {
+    /// The node's client address
+    #[arg(long, value_name = "URL", env = "STILLFRAME_NODE")]
+    #[arg(default_value = "http://127.0.0.1:7400")]
+    node: String,
+    /// Print JSON, one object a line
+    #[arg(long)]
+    pub json: bool,
+    /// How long to wait for an answer
+    #[arg(long, value_name = "MS", default_value_t = 5000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=TIMEOUT_MS_MAX))]
+    timeout_ms: u64,
+    /// A file that holds the node's token
+    #[arg(long, value_name = "FILE", env = "STILLFRAME_TOKEN_FILE")]
+    token_file: Option<PathBuf>,
+    /// Trust only these PEM certificates, instead of the system's
+    #[arg(long, value_name = "FILE", env = "STILLFRAME_CA_FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+impl Connection {
+    pub fn client(&self) -> Result<Client> {
+        let read = |path: &PathBuf| {
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let mut client = match &self.ca_file {
+            Some(path) => Client::trusting(&self.node, read(path)?.as_bytes())?,
+            None => Client::new(&self.node)?,
+        };
+        if let Some(path) = &self.token_file {
+            client = client.with_token(&read(path)?)?;
+        }
+        Ok(client.with_timeout(Duration::from_millis(self.timeout_ms)))
+    }
+}

@@ -1,0 +1,151 @@
+//! Views and status as text for people. Values are untrusted: none may steer a terminal.
+
+use std::fmt::Write;
+
+use stillframe_client::{Latency, Slot, Status, View};
+use terminal_size::{Height, Width, terminal_size_of};
+
+/// A value that is not text shows this many of its bytes.
+const BINARY_BYTES_SHOWN: usize = 24;
+
+#[derive(Clone, Copy)]
+pub struct Screen {
+    columns: usize,
+    rows: usize,
+}
+
+/// The terminal that standard output goes to, if it does.
+pub fn screen() -> Option<Screen> {
+    let stdout = std::io::stdout();
+    // A terminal that does not know its size is still a terminal.
+    let (Width(columns), Height(rows)) =
+        terminal_size_of(&stdout).unwrap_or((Width(80), Height(24)));
+    let screen = Screen { columns: columns.into(), rows: rows.into() };
+    std::io::IsTerminal::is_terminal(&stdout).then_some(screen)
+}
+
+/// A line for each slot, cut to the screen's width if there is one.
+pub fn view(view: &View, screen: Option<Screen>) -> String {
+    table(view, &view.slots, screen)
+}
+
+/// As much of a view as fits on the screen.
+pub fn screenful(view: &View, screen: Screen) -> String {
+    let (shown, rest) = view.slots.split_at(screen.rows.saturating_sub(4).min(view.slots.len()));
+    let more = if rest.is_empty() { String::new() } else { format!("and {} more\n", rest.len()) };
+    table(view, shown, Some(screen)) + &more
+}
+
+fn table(view: &View, slots: &[Slot], screen: Option<Screen>) -> String {
+    let written = view.slots.iter().filter(|slot| slot.seq > 0).count();
+    let width = view.round.to_string().len().max("SEQ".len());
+    let mut text = format!(
+        "Round {}: {written} of {} slots written\n SLOT  {:>width$}  VALUE\n",
+        view.round,
+        view.slots.len(),
+        "SEQ"
+    );
+    for slot in slots {
+        let shown = slot.value.as_deref().map_or("(never written)".into(), value);
+        let mut line = format!("{:>5}  {:>width$}  {shown}", slot.slot, slot.seq);
+        if let Some(Screen { columns, .. }) = screen
+            && line.chars().nth(columns).is_some()
+        {
+            line = line.chars().take(columns.saturating_sub(1)).chain(['…']).collect();
+        }
+        text += &line;
+        text.push('\n');
+    }
+    text
+}
+
+/// A value on one line: JSON and text as they are, anything else in hex.
+pub fn value(value: &[u8]) -> String {
+    match str::from_utf8(value) {
+        Ok("") => "(empty)".into(),
+        Ok(text) if text.bytes().fold(true, |plain, byte| plain & matches!(byte, b' '..=b'~')) => {
+            text.into()
+        }
+        Ok(text) if serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok() => {
+            escape(&text.lines().map(str::trim_ascii).collect::<Vec<_>>().join(" "))
+        }
+        Ok(text) => escape(text),
+        Err(_) => {
+            let (shown, rest) = value.split_at(value.len().min(BINARY_BYTES_SHOWN));
+            let more = if rest.is_empty() { "" } else { "…" };
+            format!("({} bytes) {}{more}", value.len(), hex::encode(shown))
+        }
+    }
+}
+
+/// Spells out control characters, and those that are invisible or reorder text.
+fn escape(text: &str) -> String {
+    const KEPT: [char; 3] = ['"', '\'', '\\'];
+    let mut escaped = String::with_capacity(text.len());
+    for piece in text.split_inclusive(KEPT) {
+        let body = piece.strip_suffix(KEPT).unwrap_or(piece);
+        escaped.extend(body.escape_debug());
+        escaped += &piece[body.len()..];
+    }
+    escaped
+}
+
+pub fn status(status: &Status) -> String {
+    let Status { members, quorum, faults, round, lead, roster, .. } = status;
+    let mut text = format!("{}\n", escape(&status.summary));
+    for warning in &status.warnings {
+        text += &format!("! {}\n", escape(warning));
+    }
+    let heard = members.saturating_sub(status.unheard.len());
+    let certified = status.quorum_heard_ago_ms.map(|ago| format!(", quorum heard {ago} ms ago"));
+    let latency = |latency: Option<Latency>| match latency {
+        Some(Latency { samples, p50_ms, p99_ms }) => {
+            format!("median {p50_ms:.1} ms, p99 {p99_ms:.1} ms (the last {samples})")
+        }
+        None => "none yet".into(),
+    };
+    let rows = [
+        ("Nodes", format!("{heard} of {members} heard, quorum {quorum}, up to {faults} faulty")),
+        ("Round", format!("{round}{}", certified.unwrap_or_default())),
+        ("Lead", format!("node {lead}")),
+        ("Roster", format!("number {roster}")),
+        ("Round trip", format!("{:.1} ms", status.round_trip_ms)),
+        ("Scans", latency(status.scans)),
+        ("Updates", latency(status.updates)),
+    ];
+    text.push('\n');
+    for (name, row) in rows {
+        writeln!(text, "{name:<12}{row}").expect("writing to memory cannot fail");
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_and_json_are_readable() {
+        assert_eq!(value("Zürich \"東\" \\ it's".as_bytes()), "Zürich \"東\" \\ it's");
+        assert_eq!(value(b"{\r\n  \"kw\": 1.50\r\n}\n"), r#"{ "kw": 1.50 }"#);
+        assert_eq!(value(b""), "(empty)");
+        assert_eq!(value(&[0xff, 0x1b]), "(2 bytes) ff1b");
+    }
+
+    #[test]
+    fn no_value_steers_the_terminal_or_forges_a_row() {
+        let shown = value("\x1b[2J\u{9b}\r\n\u{202e}\x7f".as_bytes());
+        assert_eq!(shown, r"\u{1b}[2J\u{9b}\r\n\u{202e}\u{7f}");
+        assert_eq!(value("\"\u{9b}\"\r".as_bytes()), r#""\u{9b}""#);
+    }
+
+    #[test]
+    fn a_screenful_fits_its_screen() {
+        let slot = |slot| Slot { slot, seq: 7, value: Some("é".repeat(99).into()) };
+        let view = View { round: 9, slots: (0..50).map(slot).collect(), ..View::default() };
+        let text = screenful(&view, Screen { columns: 40, rows: 10 });
+        assert_eq!(text.lines().map(|line| line.chars().count()).max(), Some(40));
+        assert_eq!(text.lines().count(), 9);
+        assert!(text.ends_with("and 44 more\n"));
+    }
+}
