@@ -1,0 +1,132 @@
+//! A node's folder, which holds all that the node needs.
+
+use std::collections::HashMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use stillframe_core::crypto::{PublicKeys, SecretKeys};
+use stillframe_core::{NodeId, Roster, Tuning};
+
+use crate::{Address, ApiSettings, ROSTER_FILE, Settings, keys, roster};
+
+/// Names the files in a node's folder.
+#[derive(Clone, Debug)]
+pub struct Folder(pub PathBuf);
+
+/// All that a node is told at its start.
+#[derive(Clone)]
+pub struct Config {
+    pub roster: Arc<Roster>,
+    pub me: NodeId,
+    pub keys: SecretKeys,
+    pub tuning: Tuning,
+    pub api: ApiSettings,
+    pub peer_listen: SocketAddr,
+    /// Addresses to dial in place of the roster's. No file sets these.
+    pub routes: HashMap<NodeId, Address>,
+    pub data: PathBuf,
+}
+
+impl Folder {
+    /// Node `slot`'s folder in a cluster's.
+    pub fn of(cluster: &Path, slot: usize) -> Self {
+        Self(cluster.join(format!("node-{slot}")))
+    }
+
+    pub fn settings(&self) -> PathBuf {
+        self.0.join("node.toml")
+    }
+
+    pub fn secret_key(&self) -> PathBuf {
+        self.0.join("secret.key")
+    }
+
+    pub fn public_key(&self) -> PathBuf {
+        self.0.join("public.key")
+    }
+
+    pub fn roster(&self) -> PathBuf {
+        self.0.join(ROSTER_FILE)
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    fn checked(&self) -> PathBuf {
+        self.0.join("roster.checked")
+    }
+
+    /// Makes the folder, with new keys, and with settings unless it has some.
+    pub fn create(&self, api_listen: SocketAddr) -> Result<PublicKeys> {
+        fs::create_dir_all(&self.0)
+            .with_context(|| format!("cannot create {}", self.0.display()))?;
+        for path in [self.secret_key(), self.data()] {
+            ensure!(!path.exists(), "{} exists, and will not be overwritten", path.display());
+        }
+        let public = keys::create_secret(&self.secret_key())?.public();
+        keys::create_public(&self.public_key(), &public)?;
+        if !self.settings().exists() {
+            Settings::create(&self.settings(), api_listen)?;
+        }
+        Ok(public)
+    }
+
+    /// Notes that the proofs in `roster` are good, which spares later starts the check. If the
+    /// note cannot be written, they only take longer.
+    pub fn note_checked(&self, roster: &Roster) {
+        fs::write(self.checked(), fingerprint(roster)).ok();
+    }
+
+    /// `overrides` have the form `section.key=value`.
+    pub fn read_settings(&self, overrides: &[String]) -> Result<Settings> {
+        ensure!(
+            self.settings().exists(),
+            "{} is not a node's folder, for it has no node.toml: `stillframe init` makes \
+             folders such as DIR/node-0",
+            self.0.display()
+        );
+        Settings::read(&self.settings(), overrides)
+    }
+
+    pub fn load(&self, overrides: &[String]) -> Result<Config> {
+        let settings = self.read_settings(overrides)?;
+        let keys = keys::read_secret(&self.secret_key())?;
+        let roster = roster::read_unproven(&self.roster())?;
+        if fs::read_to_string(self.checked()).ok() != Some(fingerprint(&roster)) {
+            roster::check_proofs(&roster, &self.roster())?;
+            self.note_checked(&roster);
+        }
+        let public = keys.public();
+        let mut members = (0..).zip(&roster.listing().members);
+        let (me, member) =
+            members.find(|(_, member)| member.keys == public).with_context(|| {
+                format!(
+                    "{} does not list this node's key: it is another cluster's roster, or was made \
+                 without {}",
+                    self.roster().display(),
+                    self.public_key().display()
+                )
+            })?;
+        Ok(Config {
+            me,
+            keys,
+            tuning: settings.tuning(),
+            peer_listen: settings
+                .peers
+                .listen
+                .unwrap_or(member.address.parse::<Address>()?.listen()),
+            api: settings.api,
+            routes: HashMap::new(),
+            data: self.data(),
+            roster: Arc::new(roster),
+        })
+    }
+}
+
+fn fingerprint(roster: &Roster) -> String {
+    hex::encode(roster.digest().0) + "\n"
+}

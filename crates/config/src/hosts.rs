@@ -1,0 +1,202 @@
+//! A fleet's host list: a table of host, region and number of nodes, as a spreadsheet saves it.
+
+use std::collections::{HashMap, HashSet};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use stillframe_core::roster::SLOTS_MAX;
+
+use crate::{Address, text};
+
+const REGION_DEFAULT: &str = "default";
+const SEPARATORS: [u8; 5] = *b"\t;,| ";
+
+/// One row of the list.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Host {
+    pub name: String,
+    /// The peer port of its first node, if the row gives one.
+    pub port: Option<u16>,
+    pub region: String,
+    pub nodes: usize,
+}
+
+impl Host {
+    pub fn loopback(nodes: usize) -> Self {
+        let name = Ipv4Addr::LOCALHOST.to_string();
+        Self { name, port: None, region: REGION_DEFAULT.into(), nodes }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct HostList {
+    pub hosts: Vec<Host>,
+    /// Headings of the columns that were not read.
+    pub ignored: Vec<String>,
+}
+
+/// Where one node lives.
+#[derive(Clone, Debug)]
+pub struct Place {
+    pub address: Address,
+    pub region: String,
+    /// How many nodes come before it on its host.
+    pub rank: u16,
+}
+
+impl Place {
+    /// Its client address, which is always on loopback.
+    pub fn api(&self, first_port: u16) -> Result<SocketAddr> {
+        let ip = self.address.loopback().unwrap_or(Ipv4Addr::LOCALHOST.into());
+        Ok(SocketAddr::new(ip, port_after(first_port, self.rank)?))
+    }
+}
+
+fn port_after(first: u16, rank: u16) -> Result<u16> {
+    first.checked_add(rank).with_context(|| format!("ports from {first} on run past 65535"))
+}
+
+/// Gives each node its place, in slot order. A host's nodes take consecutive ports.
+pub fn places(hosts: &[Host], first_port: u16) -> Result<Vec<Place>> {
+    let total = hosts.iter().fold(0, |total, host| host.nodes.saturating_add(total));
+    ensure!((1..=SLOTS_MAX).contains(&total), "a cluster has 1 to {SLOTS_MAX} nodes, not {total}");
+    let (mut ranks, mut taken, mut places) = (HashMap::new(), HashSet::new(), Vec::new());
+    for host in hosts {
+        let rank = ranks.entry(&host.name).or_insert(0);
+        for offset in 0..host.nodes as u16 {
+            let port = port_after(host.port.unwrap_or(first_port), offset)?;
+            let address = Address { host: host.name.clone(), port };
+            ensure!(
+                taken.insert(address.clone()),
+                "{address} is listed twice: for several nodes on a host, use the nodes column \
+                 or give each row a port"
+            );
+            places.push(Place { address, region: host.region.clone(), rank: *rank });
+            *rank += 1;
+        }
+    }
+    Ok(places)
+}
+
+pub fn read(path: &Path) -> Result<HostList> {
+    parse(&text::read(path)?).with_context(|| format!("{} is unusable", path.display()))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Column {
+    Host,
+    Region,
+    Nodes,
+    Port,
+}
+
+impl Column {
+    fn named(heading: &str) -> Option<Self> {
+        let letters = heading.chars().filter(char::is_ascii_alphabetic).collect::<String>();
+        match letters.to_ascii_lowercase().as_str() {
+            "host" | "hosts" | "hostname" | "address" | "ip" | "ipaddress" => Some(Self::Host),
+            "region" | "zone" => Some(Self::Region),
+            "nodes" | "nodesperhost" | "count" => Some(Self::Nodes),
+            "port" | "peerport" => Some(Self::Port),
+            _ => None,
+        }
+    }
+}
+
+/// A line's number, and its cells.
+type Row = (usize, Vec<String>);
+
+fn rows(text: &str, separator: u8) -> Result<Vec<Row>> {
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let text = if separator == b' ' { text.replace('\t', " ") } else { text };
+    let mut reader = csv::ReaderBuilder::new();
+    reader.has_headers(false).flexible(true).delimiter(separator);
+    let mut rows = Vec::new();
+    for record in reader.from_reader(text.as_bytes()).records() {
+        let record = record?;
+        let start = record.position().map_or(0, |position| position.byte() as usize);
+        let blanks = text[start..].bytes().take_while(|byte| *byte == b'\n').count();
+        let line = record.position().map_or(0, |position| position.line() as usize) + blanks;
+        let cells: Vec<_> = (record.iter())
+            .map(|cell| cell.trim().trim_matches('"').to_owned())
+            .filter(|cell| separator != b' ' || !cell.is_empty())
+            .take_while(|cell| !cell.starts_with('#'))
+            .collect();
+        if cells.iter().any(|cell| !cell.is_empty()) {
+            rows.push((line, cells));
+        }
+    }
+    Ok(rows)
+}
+
+fn is_heading((_, cells): &Row) -> bool {
+    cells.iter().any(|cell| Column::named(cell) == Some(Column::Host))
+}
+
+/// The table, and which of its rows holds the headings. The separator is the one that reveals the
+/// most headings or, with none, the first that splits a row.
+fn table(text: &str) -> Result<(Vec<Row>, Option<usize>)> {
+    let mut tables = SEPARATORS.iter().map(|by| rows(text, *by)).collect::<Result<Vec<_>>>()?;
+    let known = |row: &Row| row.1.iter().filter_map(|cell| Column::named(cell)).count();
+    let headings = tables.iter().enumerate().flat_map(|(table, rows)| {
+        let headings = rows.iter().enumerate().filter(|(_, row)| is_heading(row));
+        headings.map(move |(at, row)| (std::cmp::Reverse(known(row)), at, row.1.len() == 1, table))
+    });
+    if let Some((_, at, _, table)) = headings.min() {
+        return Ok((tables.swap_remove(table), Some(at)));
+    }
+    let splits = |rows: &Vec<Row>| rows.iter().any(|(_, cells)| cells.len() > 1);
+    Ok((tables.swap_remove(tables.iter().position(splits).unwrap_or(0)), None))
+}
+
+pub fn parse(text: &str) -> Result<HostList> {
+    let (rows, heading) = table(text)?;
+    let mut columns = vec![Some(Column::Host), Some(Column::Region), Some(Column::Nodes)];
+    let mut ignored = Vec::new();
+    if let Some((line, cells)) = heading.map(|at| &rows[at]) {
+        columns.clear();
+        for cell in cells {
+            let column = Column::named(cell);
+            match column {
+                Some(kind) if columns.contains(&column) => {
+                    bail!("line {line}: two columns could be the {kind:?} column: rename {cell:?}")
+                }
+                None if !cell.is_empty() => ignored.push(cell.clone()),
+                _ => {}
+            }
+            columns.push(column);
+        }
+    }
+    let body = rows[heading.map_or(0, |at| at + 1)..].iter();
+    let hosts = body
+        .filter(|(_, cells)| heading.is_none_or(|at| *cells != rows[at].1))
+        .map(|(line, cells)| host(&columns, cells).with_context(|| format!("line {line}")))
+        .collect::<Result<Vec<_>>>()?;
+    ensure!(!hosts.is_empty(), "it lists no host");
+    Ok(HostList { hosts, ignored })
+}
+
+fn host(columns: &[Option<Column>], cells: &[String]) -> Result<Host> {
+    if let Some(extra) = cells.iter().skip(columns.len()).find(|cell| !cell.is_empty()) {
+        bail!("{extra:?} is in no column: begin the list with the headings host, region, nodes");
+    }
+    let cell = |wanted| {
+        let at = columns.iter().position(|column| *column == Some(wanted))?;
+        cells.get(at).filter(|cell| !cell.is_empty())
+    };
+    let number = |column| {
+        let parse = |cell: &String| {
+            // Spreadsheets may show 4 as 4.0.
+            let whole = cell.strip_suffix(".0").or(cell.strip_suffix(".00")).unwrap_or(cell);
+            let number = whole.parse::<u16>().ok().filter(|number| *number > 0);
+            number.with_context(|| format!("{column:?} is {cell:?}, not a whole number above 0"))
+        };
+        cell(column).map(parse).transpose()
+    };
+    let (name, port) = Address::split(cell(Column::Host).context("the host is missing")?)?;
+    let region = cell(Column::Region).map_or(REGION_DEFAULT, String::as_str);
+    let region = region.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
+    let nodes = number(Column::Nodes)?.map_or(1, usize::from);
+    Ok(Host { name, port: port.or(number(Column::Port)?), region, nodes })
+}

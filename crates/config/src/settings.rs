@@ -1,0 +1,112 @@
+//! `node.toml`. `docs/configuration.md` describes each setting.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::{NonZeroU32, NonZeroU64};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use stillframe_core::Tuning;
+
+use crate::text;
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub api: ApiSettings,
+    pub(crate) peers: PeerSettings,
+    tuning: TuningSettings,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiSettings {
+    pub listen: SocketAddr,
+    pub tls_certificate: Option<PathBuf>,
+    pub tls_key: Option<PathBuf>,
+    pub token_file: Option<PathBuf>,
+}
+
+impl ApiSettings {
+    pub const PORT_DEFAULT: u16 = 7400;
+}
+
+impl Default for ApiSettings {
+    fn default() -> Self {
+        let listen = (Ipv4Addr::LOCALHOST, Self::PORT_DEFAULT).into();
+        Self { listen, tls_certificate: None, tls_key: None, token_file: None }
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct PeerSettings {
+    pub listen: Option<SocketAddr>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct TuningSettings {
+    wave_bytes_per_second: Option<NonZeroU64>,
+    wave_gap_min_ms: Option<u32>,
+    patience_min_ms: Option<NonZeroU32>,
+    checkpoint_after_bytes: Option<NonZeroU64>,
+    leaderless: Option<bool>,
+}
+
+impl Settings {
+    /// `overrides` have the form `section.key=value`. Paths are relative to the file's folder.
+    pub(crate) fn read(path: &Path, overrides: &[String]) -> Result<Self> {
+        let mut settings: Self = text::read_toml(path)?;
+        let mut table = text::read_toml(path)?;
+        for assignment in overrides {
+            settings = assign(&mut table, assignment)
+                .with_context(|| format!("cannot set {assignment:?}"))?;
+        }
+        let ApiSettings { tls_certificate, tls_key, token_file, .. } = &mut settings.api;
+        ensure!(
+            tls_certificate.is_some() == tls_key.is_some(),
+            "{} must set both of tls_certificate and tls_key, or neither",
+            path.display()
+        );
+        for file in [tls_certificate, tls_key, token_file].into_iter().flatten() {
+            *file = path.parent().unwrap_or(path).join(&file);
+        }
+        Ok(settings)
+    }
+
+    pub(crate) fn create(path: &Path, api_listen: SocketAddr) -> Result<()> {
+        let text = format!(
+            "# This node's settings. docs/configuration.md describes the others.\n\n\
+             [api]\nlisten = \"{api_listen}\"\n"
+        );
+        text::create(path, &text, text::PUBLIC)
+    }
+
+    pub(crate) fn tuning(&self) -> Tuning {
+        fn set<T>(field: &mut T, given: Option<impl Into<T>>) {
+            if let Some(given) = given {
+                *field = given.into();
+            }
+        }
+        let ms = |ms: u32| Duration::from_millis(ms.into());
+        let (given, mut tuning) = (&self.tuning, Tuning::default());
+        set(&mut tuning.wave_bytes_per_second, given.wave_bytes_per_second);
+        set(&mut tuning.wave_gap_min, given.wave_gap_min_ms.map(ms));
+        set(&mut tuning.patience_min, given.patience_min_ms.map(|given| ms(given.get())));
+        set(&mut tuning.checkpoint_after_bytes, given.checkpoint_after_bytes);
+        set(&mut tuning.leaderless, given.leaderless);
+        tuning
+    }
+}
+
+fn assign(table: &mut toml::Table, assignment: &str) -> Result<Settings> {
+    let form = "the form is section.key=value";
+    let (name, value) = assignment.split_once('=').context(form)?;
+    let (section, key) = name.trim().split_once('.').context(form)?;
+    let value = value.trim().parse().unwrap_or(toml::Value::from(value.trim()));
+    let section = table.entry(section).or_insert(toml::Table::new().into());
+    section.as_table_mut().context(form)?.insert(key.into(), value);
+    Ok(table.clone().try_into()?)
+}

@@ -1,0 +1,53 @@
+//! Host lists as people save them.
+
+use stillframe_config::hosts::{parse, places};
+
+fn read(text: &str) -> anyhow::Result<Vec<String>> {
+    let places = places(&parse(text)?.hosts, 100)?;
+    Ok(places.iter().map(|place| format!("{} {}", place.address, place.region)).collect())
+}
+
+#[test]
+fn untidy_lists_read_like_a_clean_one() {
+    for text in [
+        "host,region,nodes\na.example,north,2\n10.0.0.2,south,1\n",
+        "a.example north 2\n10.0.0.2  south   # the second site\n",
+        "Our hosts;;\r\n\r\nNodes;Host Name;Region\r\n2;A.Example;North\r\n;;\r\n1;10.0.0.2;SOUTH",
+        "# fleet\r\"a.example\", \"north\", 2.0\r10.0.0.2, south,\r",
+        "host\tregion\tnotes\tnodes\na.example\tnorth\tbig, old\t2\n10.0.0.2\tsouth\t\t\n",
+        "host,region,port\na.example,north,100\na.example:101,north\n10.0.0.2,south\n",
+    ] {
+        let clean = ["a.example:100 north", "a.example:101 north", "10.0.0.2:100 south"];
+        assert_eq!(read(text).unwrap(), clean, "{text:?}");
+    }
+}
+
+#[test]
+fn ipv6_addresses_get_brackets() {
+    assert_eq!(
+        read("fd00::1\n[fd00::2]:7").unwrap(),
+        ["[fd00::1]:100 default", "[fd00::2]:7 default"]
+    );
+}
+
+#[test]
+fn a_misspelt_heading_is_reported() {
+    assert_eq!(parse("host,regoin\na,north").unwrap().ignored, ["regoin"]);
+}
+
+#[test]
+fn mistakes_are_named() {
+    for (text, cause) in [
+        ("host,region,nodes\n\na,north,two", "line 3: Nodes is \"two\""),
+        ("a,north\nb c,south", "line 2: \"b c\" is neither"),
+        ("10.0.0.256", "neither a host name nor an IP address"),
+        ("a,north\na,north", "a:100 is listed twice"),
+        ("a,north,1,x", "\"x\" is in no column"),
+        ("host,ip\na,10.0.0.1", "two columns"),
+        ("a:65535,north,2", "run past 65535"),
+        ("host\n", "lists no host"),
+    ] {
+        let error = format!("{:#}", read(text).unwrap_err());
+        assert!(error.contains(cause), "{text:?}: {error}");
+    }
+}
