@@ -1,0 +1,147 @@
+//! Starts a node's parts, in an order that names the first thing wrong before anything is changed.
+
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use prometheus_client::registry::Registry;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
+use stillframe_api::{Handle, TlsFiles};
+use stillframe_config::keys::random;
+use stillframe_config::{ApiSettings, Config};
+use stillframe_core::{Node, Time};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+
+use crate::Protocol;
+use crate::driver::Driver;
+use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
+use crate::report::Reporter;
+use crate::store::format::Owner;
+use crate::store::{Found, Locked, Log, Store};
+use crate::transport::Transport;
+
+/// After a blackout, every member may dial one node at once.
+const BACKLOG: i32 = 4096;
+const STRANGERS_MAX: u64 = 1024;
+
+/// Runs a node until SIGINT or SIGTERM, or until it must stop.
+pub fn run(config: Config) -> Result<()> {
+    run_with(config, |node| node)
+}
+
+/// [`run`], with whatever `wrap` makes of the core in its place.
+pub fn run_with<P: Protocol>(config: Config, wrap: impl FnOnce(Node) -> P) -> Result<()> {
+    let _span = tracing::error_span!("node", slot = config.me).entered();
+    let folder = Locked::take(&config.data)?;
+    let peer_listener = listen(config.peer_listen, "peers")?;
+    let api_listener = listen(config.api.listen, "clients")?;
+    let listing = config.roster.listing();
+    let member = listing.members[usize::from(config.me)].keys.signing;
+    let (log, found) = Log::open(folder, Owner { cluster: listing.cluster, member })?;
+
+    let mut registry = Registry::with_prefix("stillframe");
+    let (peers, disk) = (PeerMetrics::new(&mut registry), DiskMetrics::new(&mut registry));
+    let requests = RequestMetrics::new(&mut registry);
+    let status = StatusMetrics::new(&mut registry, &config.roster);
+    disk.damaged.set((found == Found::Damage).into());
+    let records = match found {
+        Found::Records(records) => records,
+        Found::Damage => Vec::new(),
+    };
+
+    // Clients may take half of the descriptors, and strangers an eighth.
+    let strangers_max = (raise_descriptor_limit() / 8).clamp(1, STRANGERS_MAX) as usize;
+    let transport = Transport::new(&config, peer_listener, strangers_max, peers)?;
+    let store = Store::spawn(log, disk, transport.waker())?;
+    let Config { roster, me, keys, tuning, api, peer_listen, .. } = config;
+    let (handle, inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
+    tracing::info!(
+        version = env!("CARGO_PKG_VERSION"),
+        members = roster.slots(),
+        peers = %peer_listen,
+        clients = %api.listen,
+        "started"
+    );
+
+    let (stop, stopped) = oneshot::channel();
+    let server = std::thread::Builder::new()
+        .name("clients".into())
+        .spawn(move || serve_clients(api_listener, handle, api, stopped))?;
+    let core = wrap(Node::new(roster, me, keys, tuning, records, random(), Time::ZERO));
+    let driver = Driver {
+        core,
+        epoch: Instant::now(),
+        transport,
+        store,
+        inbox,
+        reporter: Reporter::start(status),
+        metrics: requests,
+        asked: HashMap::new(),
+    };
+    let outcome = driver.run();
+    stop.send(()).ok();
+    outcome.and(server.join().expect("a panic ends the process"))?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+/// Returning drops every [`Handle`], which is what stops the driver.
+fn serve_clients(
+    listener: TcpListener,
+    handle: Handle,
+    api: ApiSettings,
+    stopped: oneshot::Receiver<()>,
+) -> Result<()> {
+    let tls = api.tls_certificate.zip(api.tls_key);
+    let settings = stillframe_api::Settings {
+        tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
+        token_file: api.token_file,
+    };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let listener = tokio::net::TcpListener::from_std(listener)?;
+        tokio::select! {
+            failure = stillframe_api::serve(listener, handle, settings) => match failure? {},
+            () = interruption()? => Ok(()),
+            _ = stopped => Ok(()),
+        }
+    })
+}
+
+/// Completes at the first SIGINT or SIGTERM after this call, which needs a Tokio runtime.
+pub fn interruption() -> std::io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+pub(crate) fn listen(address: SocketAddr, whom: &str) -> Result<TcpListener> {
+    let bind = || -> std::io::Result<_> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(BACKLOG)?;
+        Ok(socket.into())
+    };
+    let listener = bind();
+    let advice = match &listener {
+        Err(error) if error.kind() == ErrorKind::AddrInUse => ", as the port is in use",
+        _ => "",
+    };
+    listener.with_context(|| format!("cannot listen for {whom} on {address}{advice}"))
+}
+
+/// Returns the new limit.
+fn raise_descriptor_limit() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}

@@ -1,0 +1,122 @@
+//! The loop that feeds the core its events and carries out its outputs.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+use std::time::Instant;
+
+use anyhow::Result;
+use prometheus_client::metrics::histogram::Histogram;
+use stillframe_api::{Command, Inbox};
+use stillframe_core::{Output, RequestId, Time};
+
+use crate::Protocol;
+use crate::metrics::RequestMetrics;
+use crate::report::Reporter;
+use crate::store::Store;
+use crate::transport::{Event, Transport};
+
+/// The most commands that clients get through before peers have another turn.
+const COMMANDS_MAX: usize = 1024;
+
+pub struct Driver<P> {
+    pub core: P,
+    /// The core's time is measured from here.
+    pub epoch: Instant,
+    pub transport: Transport,
+    pub store: Store,
+    pub inbox: Inbox,
+    pub reporter: Reporter,
+    pub metrics: RequestMetrics,
+    /// When each open request arrived.
+    pub asked: HashMap<RequestId, Time>,
+}
+
+impl<P: Protocol> Driver<P> {
+    /// Runs until the client server has gone, or the node must stop.
+    pub fn run(mut self) -> Result<()> {
+        let waker = self.transport.waker();
+        loop {
+            let (core, now) = (&mut self.core, self.epoch.elapsed());
+            if let Some(number) = self.store.poll_synced()? {
+                core.handle_synced(now, number);
+            }
+            self.transport.receive(|event| match event {
+                Event::Message { from, message } => core.handle_message(now, from, message),
+                Event::Link { peer, up } => core.handle_link(now, peer, up),
+            });
+            if !self.take_commands(now, &waker) {
+                return Ok(());
+            }
+            self.core.advance(self.epoch.elapsed());
+            self.carry_out()?;
+
+            if self.reporter.deadline() <= now {
+                self.reporter.report(now, &self.core.status(now), self.store.busy_for());
+            }
+            self.transport.wait(self.epoch + self.core.deadline().min(self.reporter.deadline()))?;
+        }
+    }
+
+    /// Returns whether more can come.
+    fn take_commands(&mut self, now: Time, waker: &Waker) -> bool {
+        for _ in 0..COMMANDS_MAX {
+            let next = pin!(self.inbox.recv()).poll(&mut Context::from_waker(waker));
+            match next {
+                Poll::Pending => return true,
+                Poll::Ready(None) => return false,
+                Poll::Ready(Some(command)) => self.take_command(now, command),
+            }
+        }
+        waker.wake_by_ref();
+        true
+    }
+
+    fn take_command(&mut self, now: Time, command: Command) {
+        match command {
+            Command::Update { request, value } => {
+                self.asked.insert(request, now);
+                self.core.handle_update(now, request, value);
+            }
+            Command::Scan { request } => {
+                self.asked.insert(request, now);
+                self.core.handle_scan(now, request);
+            }
+            Command::Cancel { request } => {
+                if self.asked.remove(&request).is_some() {
+                    self.metrics.abandoned.inc();
+                    self.core.handle_cancel(request);
+                }
+            }
+            Command::Status { request } => self.inbox.status(request, self.core.status(now)),
+        }
+    }
+
+    fn carry_out(&mut self) -> Result<()> {
+        let now = self.epoch.elapsed();
+        let mut time = |request, histogram: &Histogram| {
+            if let Some(asked) = self.asked.remove(&request) {
+                histogram.observe((now - asked).as_secs_f64());
+            }
+        };
+        while let Some(output) = self.core.poll_output() {
+            match output {
+                Output::Send { to, message } => self.transport.send(&to, &message),
+                Output::Write(write) => self.store.push(write),
+                Output::Updated { request, seq, superseded, snapshot } => {
+                    time(request, &self.metrics.update_seconds);
+                    self.inbox.updated(request, seq, superseded, snapshot);
+                }
+                Output::Scanned { request, snapshot } => {
+                    time(request, &self.metrics.scan_seconds);
+                    self.inbox.scanned(request, snapshot);
+                }
+                Output::Advanced(snapshot) => self.inbox.advanced(snapshot),
+                Output::Halt(cause) => return Err(cause.into()),
+            }
+        }
+        self.store.flush();
+        self.transport.flush();
+        Ok(())
+    }
+}

@@ -1,0 +1,16 @@
+//! Runs a Stillframe member: the sockets, the disk and the clock around the protocol core.
+//!
+//! A node has three busy threads. The driver's owns the core and the peers' sockets; one does the
+//! disk's waiting; one serves clients.
+
+mod daemon;
+mod driver;
+mod metrics;
+mod protocol;
+pub mod provision;
+mod report;
+pub mod store;
+mod transport;
+
+pub use daemon::{interruption, run, run_with};
+pub use protocol::Protocol;

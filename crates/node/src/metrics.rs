@@ -1,0 +1,178 @@
+//! What `/metrics` shows. No metric has a label for each peer.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+use rustix::time::{ClockId, clock_gettime};
+use stillframe_core::{Message, Roster, Status};
+
+fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+/// Buckets from a millisecond to eight seconds.
+fn add_seconds(registry: &mut Registry, name: &str, help: &str) -> Histogram {
+    let histogram = Histogram::new(exponential_buckets(0.001, 2.0, 14));
+    registry.register(name, help, histogram.clone());
+    histogram
+}
+
+type ByKind = Family<[(&'static str, &'static str); 1], Counter>;
+
+#[derive(Clone)]
+pub struct PeerMetrics {
+    messages_sent: Counter,
+    messages_by_kind: ByKind,
+    bytes_by_kind: ByKind,
+    pub messages_received: Counter,
+    pub bytes_sent: Counter,
+    pub bytes_received: Counter,
+    pub dropped: Counter,
+    pub refused: Counter,
+    pub connections: Gauge,
+    pub queued_bytes: Gauge,
+}
+
+impl PeerMetrics {
+    pub fn new(r: &mut Registry) -> Self {
+        Self {
+            messages_sent: add(r, "peer_messages_sent", "Messages for peers, one a recipient"),
+            messages_by_kind: add(r, "kind_messages_sent", "Messages for peers, by kind"),
+            bytes_by_kind: add(r, "kind_bytes_sent", "Bytes of messages for peers, by kind"),
+            messages_received: add(r, "peer_messages_received", "Messages from peers"),
+            bytes_sent: add(r, "peer_bytes_sent", "Bytes sent to peers, TLS included"),
+            bytes_received: add(r, "peer_bytes_received", "Bytes from peers, TLS included"),
+            dropped: add(r, "peer_messages_dropped", "Messages displaced or expired in a queue"),
+            refused: add(r, "peer_connections_refused", "Connections ended for a bad key or data"),
+            connections: add(r, "peer_connections", "Connections on the peer side"),
+            queued_bytes: add(r, "peer_queued_bytes", "Bytes of messages that wait to be sent"),
+        }
+    }
+
+    pub fn count_sent(&self, message: &Message, recipients: u64, bytes: usize) {
+        let kind = [("kind", if message.lane() as u8 == 0 { "control" } else { "bulk" })];
+        self.messages_sent.inc_by(recipients);
+        self.messages_by_kind.get_or_create(&kind).inc_by(recipients);
+        self.bytes_by_kind.get_or_create(&kind).inc_by(recipients * bytes as u64);
+    }
+}
+
+pub struct DiskMetrics {
+    pub bytes_written: Counter,
+    pub bytes_used: Gauge,
+    pub sync_seconds: Histogram,
+    pub damaged: Gauge,
+}
+
+impl DiskMetrics {
+    pub fn new(r: &mut Registry) -> Self {
+        Self {
+            bytes_written: add(r, "disk_bytes_written", "Bytes written to the log"),
+            bytes_used: add(r, "disk_bytes_used", "The size of the log"),
+            sync_seconds: add_seconds(r, "disk_sync_seconds", "Time to write and sync a group"),
+            damaged: add(r, "disk_damaged", "1 if this start found the log damaged"),
+        }
+    }
+}
+
+pub struct RequestMetrics {
+    pub update_seconds: Histogram,
+    pub scan_seconds: Histogram,
+    pub abandoned: Counter,
+}
+
+impl RequestMetrics {
+    pub fn new(r: &mut Registry) -> Self {
+        Self {
+            update_seconds: add_seconds(r, "update_seconds", "Time until an update is saved"),
+            scan_seconds: add_seconds(r, "scan_seconds", "Time until a scan has its view"),
+            abandoned: add(r, "requests_abandoned", "Updates and scans given up by their client"),
+        }
+    }
+}
+
+pub struct StatusMetrics {
+    ready: Gauge,
+    round: Gauge,
+    lead: Gauge,
+    unheard: Gauge,
+    equivocators: Gauge,
+    shunned: Gauge,
+    round_trip: Gauge<f64, AtomicU64>,
+}
+
+impl StatusMetrics {
+    pub fn new(r: &mut Registry, roster: &Roster) -> Self {
+        add::<Gauge>(r, "members", "Members in the roster").set(roster.voters().len() as i64);
+        add::<Gauge>(r, "quorum", "Members that make a quorum").set(roster.quorum() as i64);
+        Self {
+            ready: add(r, "ready", "1 if caught up and in touch with a quorum"),
+            round: add(r, "round", "The round of the newest certified view"),
+            lead: add(r, "lead", "The member that this node follows"),
+            unheard: add(r, "members_unheard", "Members with no recent sign of life"),
+            equivocators: add(r, "members_equivocating", "Members caught signing rival values"),
+            shunned: add(r, "members_shunned", "Members ignored for sending something false"),
+            round_trip: add(r, "peer_round_trip_seconds", "A typical round trip to a peer"),
+        }
+    }
+
+    pub fn set(&self, status: &Status) {
+        self.ready.set(status.ready.into());
+        self.round.set(status.round as i64);
+        self.lead.set(status.lead.into());
+        self.unheard.set(status.unheard.len() as i64);
+        self.equivocators.set(status.equivocations.len() as i64);
+        self.shunned.set(status.shunned.len() as i64);
+        self.round_trip.set(status.round_trip.as_secs_f64());
+    }
+}
+
+/// Renders `registry` and the process's own figures, in Prometheus's text format.
+pub fn renderer(registry: Registry) -> impl Fn() -> String {
+    move || {
+        let mut process = Registry::with_prefix("process");
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
+        add::<Counter<f64>>(&mut process, "cpu_seconds", "User and system time")
+            .inc_by(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
+        if let Some(bytes) = resident_bytes() {
+            add::<Gauge>(&mut process, "resident_memory_bytes", "Resident memory").set(bytes);
+        }
+        let mut text = String::new();
+        for registry in [&registry, &process] {
+            encode(&mut text, registry).expect("writing to memory cannot fail");
+        }
+        classic(&text)
+    }
+}
+
+fn resident_bytes() -> Option<i64> {
+    let statm = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages: i64 = statm.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as i64)
+}
+
+/// The library writes OpenMetrics, whose comments name a counter without its `_total`. To a reader
+/// of the classic format, that would leave every counter with no type.
+fn classic(open_metrics: &str) -> String {
+    let mut lines = open_metrics.lines().filter(|line| *line != "# EOF").peekable();
+    let mut text = String::new();
+    while let Some(line) = lines.next() {
+        let counter =
+            |next: &&str| Some(next.strip_prefix("# TYPE ")?.strip_suffix(" counter")?.to_owned());
+        match lines.peek().and_then(counter) {
+            Some(name) => {
+                let both = format!("{line}\n{}\n", lines.next().unwrap_or_default());
+                text += &both.replace(&name, &format!("{name}_total"));
+            }
+            None => text.extend([line, "\n"]),
+        }
+    }
+    text
+}

@@ -1,0 +1,66 @@
+//! Tells operators how the node is doing: through logs, metrics and systemd.
+
+use std::time::Duration;
+
+use sd_notify::NotifyState;
+use stillframe_core::io::Standing;
+use stillframe_core::{Status, Time};
+
+use crate::metrics::StatusMetrics;
+
+const GAP: Duration = Duration::from_secs(1);
+
+/// A commit that has taken this long is logged, and stops the signs of life that systemd gets.
+const DISK_HUNG: Duration = Duration::from_secs(30);
+
+pub struct Reporter {
+    metrics: StatusMetrics,
+    deadline: Time,
+    summary: &'static str,
+    equivocations: Vec<u16>,
+}
+
+impl Reporter {
+    /// The node counts as started once it listens. A quorum is not up to this machine, so waiting
+    /// for one must not hold up its boot.
+    pub fn start(metrics: StatusMetrics) -> Self {
+        sd_notify::notify(&[NotifyState::Ready]).ok();
+        Self { metrics, deadline: Time::ZERO, summary: "", equivocations: Vec::new() }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    pub fn report(&mut self, now: Time, status: &Status, disk_busy_for: Duration) {
+        self.deadline = now + GAP;
+        self.metrics.set(status);
+        let is_hung = disk_busy_for > DISK_HUNG;
+        let (summary, is_trouble) = match status.standing {
+            _ if is_hung => ("the disk does not answer, so this node cannot vote", true),
+            _ if status.ready => ("ready", false),
+            Standing::Blank => {
+                ("its data is empty, so it needs a quorum of other nodes to catch up", true)
+            }
+            Standing::CatchingUp | Standing::Mustered => ("catching up", false),
+            Standing::Voting => ("out of touch with a quorum: see `stillframe status`", true),
+        };
+        if std::mem::replace(&mut self.summary, summary) != summary {
+            if is_trouble {
+                tracing::warn!(round = status.round, "{summary}");
+            } else {
+                tracing::info!(round = status.round, "{summary}");
+            }
+            sd_notify::notify(&[NotifyState::Status(summary)]).ok();
+        }
+        for slot in status.equivocations.iter().map(|proof| proof.0.entry.slot) {
+            if !self.equivocations.contains(&slot) {
+                tracing::error!(member = slot, "a member signed two values for one seq");
+                self.equivocations.push(slot);
+            }
+        }
+        if !is_hung {
+            sd_notify::notify(&[NotifyState::Watchdog]).ok();
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The log's files. Every call blocks.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use stillframe_config::keys::random;
+
+use super::format::{Header, Owner, Recovered, Unreadable, recover};
+
+const LOG: &str = "log";
+const NEXT: &str = "log.next";
+const DAMAGED: &str = "log.damaged";
+
+/// A `data/` folder that no other process can use while this lives.
+pub struct Locked {
+    path: PathBuf,
+    handle: File,
+}
+
+impl Locked {
+    pub fn take(path: &Path) -> Result<Self> {
+        let shown = path.display();
+        let open = || {
+            fs::create_dir_all(path)?;
+            File::open(path.join(".."))?.sync_all()?;
+            File::open(path)
+        };
+        let handle = open().with_context(|| format!("cannot open {shown}"))?;
+        match handle.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), handle }),
+            Err(TryLockError::WouldBlock) => {
+                bail!("another process is using {shown}: stop it, or give this node its own folder")
+            }
+            Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {shown}")),
+        }
+    }
+
+    /// Makes a log of `records` and puts it in the old one's place, atomically.
+    fn replace(&self, owner: Owner, records: &[&[u8]]) -> io::Result<Tail> {
+        let next = self.path.join(NEXT);
+        let mut options = OpenOptions::new();
+        let file = options.write(true).create(true).truncate(true).mode(0o600).open(&next)?;
+        let mut tail = Tail { file, header: Header { owner, salt: random() }, end: 0 };
+        tail.put(&tail.header.encode())?;
+        tail.put_records(records)?;
+        // This mark may precede its sync, because the file has no name that recovery reads yet.
+        tail.put_mark()?;
+        tail.sync()?;
+        fs::rename(next, self.path.join(LOG))?;
+        self.handle.sync_all()?;
+        Ok(tail)
+    }
+}
+
+/// An open log file.
+struct Tail {
+    file: File,
+    header: Header,
+    end: u64,
+}
+
+impl Tail {
+    fn put(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, self.end)?;
+        self.end += bytes.len() as u64;
+        Ok(())
+    }
+
+    fn put_records(&mut self, records: &[&[u8]]) -> io::Result<()> {
+        records.iter().try_for_each(|record| {
+            self.put(&self.header.prefix(self.end, record))?;
+            self.put(record)
+        })
+    }
+
+    fn put_mark(&mut self) -> io::Result<()> {
+        let header = self.header;
+        self.put(header.mark())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let name =
+            |error: io::Error| io::Error::new(error.kind(), format!("fsync failed: {error}"));
+        self.file.sync_data().map_err(name)
+    }
+
+    /// Carries on where `found` ends.
+    fn resume(path: &Path, bytes: &[u8], found: &Recovered) -> io::Result<Self> {
+        let file = OpenOptions::new().write(true).open(path)?;
+        file.set_len(found.end as u64)?;
+        let mut tail = Self { file, header: found.header, end: found.synced as u64 };
+        // After a failed fsync the kernel may show bytes that it will never write. Writing them
+        // again is the only way to be sure of them.
+        tail.put(&bytes[found.synced..found.end])?;
+        tail.sync()?;
+        if found.synced < found.end {
+            tail.put_mark()?;
+        }
+        Ok(tail)
+    }
+}
+
+/// After any error, the log must not be used again.
+pub struct Log {
+    folder: Locked,
+    tail: Tail,
+}
+
+/// What [`Log::open`] found.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Found {
+    Records(Vec<Vec<u8>>),
+    /// The log was set aside, and a new one begun.
+    Damage,
+}
+
+impl Log {
+    pub fn create(folder: Locked, owner: Owner, records: &[&[u8]]) -> Result<Self> {
+        let tail = folder.replace(owner, records).with_context(|| failure(&folder))?;
+        Ok(Self { folder, tail })
+    }
+
+    pub fn open(folder: Locked, owner: Owner) -> Result<(Self, Found)> {
+        let path = folder.path.join(LOG);
+        let shown = path.display();
+        fs::remove_file(folder.path.join(NEXT)).ok();
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Ok((Self::create(folder, owner, &[])?, Found::Records(Vec::new())));
+            }
+            read => read.with_context(|| format!("cannot read {shown}"))?,
+        };
+        let found = match recover(&bytes) {
+            Ok(found) => found,
+            Err(cause @ Unreadable::Version(_)) => {
+                bail!("cannot use {shown}: {cause}: run the version that wrote it, or a newer one")
+            }
+            Err(cause) => {
+                if let Unreadable::Damaged { owner: found, .. } = cause {
+                    check_owner(found, owner, &folder.path)?;
+                }
+                tracing::error!(
+                    "{shown} is damaged: {cause}. It is set aside as {DAMAGED}, and this node \
+                     will repair itself from its peers. Check the disk"
+                );
+                fs::rename(&path, folder.path.join(DAMAGED)).with_context(|| failure(&folder))?;
+                return Ok((Self::create(folder, owner, &[])?, Found::Damage));
+            }
+        };
+        check_owner(found.header.owner, owner, &folder.path)?;
+        if found.end < bytes.len() {
+            let bytes = bytes.len() - found.end;
+            tracing::info!(bytes, "dropped the end of the log, which a crash left unsynced");
+        }
+        let tail = if found.header.owner == owner {
+            // A crash may have come between a checkpoint's rename and the sync of its folder.
+            folder.handle.sync_all().and_then(|()| Tail::resume(&path, &bytes, &found))
+        } else {
+            folder.replace(owner, &found.records)
+        };
+        let tail = tail.with_context(|| failure(&folder))?;
+        let records = found.records.iter().map(|record| record.to_vec()).collect();
+        Ok((Self { folder, tail }, Found::Records(records)))
+    }
+
+    /// Makes `records` durable with one sync: after all earlier ones or, as a checkpoint, in their
+    /// place. Returns the number of bytes written.
+    pub fn commit(&mut self, checkpoint: bool, records: &[&[u8]]) -> Result<u64> {
+        let start = if checkpoint { 0 } else { self.tail.end };
+        let mut write = || {
+            if checkpoint {
+                self.tail = self.folder.replace(self.tail.header.owner, records)?;
+                return Ok(());
+            }
+            self.tail.put_records(records)?;
+            self.tail.sync()?;
+            self.tail.put_mark()
+        };
+        write().with_context(|| failure(&self.folder))?;
+        Ok(self.tail.end - start)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.tail.end
+    }
+}
+
+fn failure(folder: &Locked) -> String {
+    format!("cannot save to {}, so this node stops: check the disk", folder.path.display())
+}
+
+fn check_owner(found: Owner, expected: Owner, folder: &Path) -> Result<()> {
+    let advice = "Nothing was changed. Put back this node's own data, or move the folder away to \
+                  catch up from peers";
+    ensure!(
+        [expected.cluster, Owner::NO_CLUSTER].contains(&found.cluster),
+        "{} holds the data of another cluster: {}, not the roster's {}. {advice}",
+        folder.display(),
+        hex::encode(found.cluster),
+        hex::encode(expected.cluster)
+    );
+    ensure!(
+        found.member == expected.member,
+        "{} holds the data of another member, whose key begins {}. {advice}",
+        folder.display(),
+        hex::encode(&found.member[..8])
+    );
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! Keeps the core's records on disk, on a thread of its own, so that a slow disk delays only votes.
+
+pub mod format;
+mod log;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parking_lot::{Condvar, Mutex};
+use stillframe_core::io::Write;
+
+pub(crate) use self::log::{Found, Locked, Log};
+use crate::metrics::DiskMetrics;
+
+#[derive(Default)]
+struct Mailbox {
+    /// Only the first can be a checkpoint. The core asks for one whenever its records have grown
+    /// by a set amount, and that caps this queue even when the disk hangs.
+    waiting: Vec<Write>,
+    busy_since: Option<Instant>,
+    /// The newest write that is durable, or why there will be no more.
+    outcome: Option<Result<u64>>,
+    closed: bool,
+}
+
+#[derive(Default)]
+struct Shared {
+    mailbox: Mutex<Mailbox>,
+    work: Condvar,
+}
+
+/// The driver's end of the disk thread.
+pub(crate) struct Store(Arc<Shared>);
+
+impl Store {
+    /// `waker` is woken whenever [`Store::poll_synced`] has news.
+    pub fn spawn(log: Log, metrics: DiskMetrics, waker: Waker) -> Result<Self> {
+        let shared = Arc::new(Shared::default());
+        let store = Self(shared.clone());
+        metrics.bytes_used.set(log.bytes() as i64);
+        let thread = std::thread::Builder::new().name("disk".into());
+        thread.spawn(move || commit_all(log, &shared, &metrics, &waker))?;
+        Ok(store)
+    }
+
+    /// Queues a write. The disk may not see it before [`Store::flush`].
+    pub fn push(&self, write: Write) {
+        let mut mailbox = self.0.mailbox.lock();
+        if write.checkpoint {
+            mailbox.waiting.clear();
+        }
+        mailbox.waiting.push(write);
+    }
+
+    pub fn flush(&self) {
+        if !self.0.mailbox.lock().waiting.is_empty() {
+            self.0.work.notify_one();
+        }
+    }
+
+    /// The number of the newest durable write, if it has risen.
+    pub fn poll_synced(&self) -> Result<Option<u64>> {
+        self.0.mailbox.lock().outcome.take().transpose()
+    }
+
+    /// How long the commit in progress has taken.
+    pub fn busy_for(&self) -> Duration {
+        self.0.mailbox.lock().busy_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.0.mailbox.lock().closed = true;
+        self.0.work.notify_one();
+    }
+}
+
+/// Commits all that is waiting with one sync, over and over, until the first failure.
+fn commit_all(mut log: Log, shared: &Shared, metrics: &DiskMetrics, waker: &Waker) {
+    loop {
+        let mut mailbox = shared.mailbox.lock();
+        shared.work.wait_while(&mut mailbox, |mail| mail.waiting.is_empty() && !mail.closed);
+        let group = std::mem::take(&mut mailbox.waiting);
+        let (Some(first), Some(last)) = (group.first(), group.last()) else { return };
+        let start = *mailbox.busy_since.insert(Instant::now());
+        drop(mailbox);
+
+        let records: Vec<_> = group.iter().map(|write| &write.record[..]).collect();
+        let outcome = log.commit(first.checkpoint, &records).map(|bytes| {
+            metrics.bytes_written.inc_by(bytes);
+            metrics.bytes_used.set(log.bytes() as i64);
+            metrics.sync_seconds.observe(start.elapsed().as_secs_f64());
+            last.number
+        });
+        let has_failed = outcome.is_err();
+
+        let mut mailbox = shared.mailbox.lock();
+        (mailbox.busy_since, mailbox.outcome) = (None, Some(outcome));
+        drop(mailbox);
+        waker.wake_by_ref();
+        if has_failed {
+            return;
+        }
+    }
+}

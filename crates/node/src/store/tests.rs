@@ -1,0 +1,143 @@
+use std::fs;
+use std::path::Path;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use super::format::{Header, Owner, recover};
+use super::{Found, Locked, Log};
+
+const OWNER: Owner = Owner { cluster: [1; 16], member: [2; 32] };
+const MARK_BYTES: usize = 16;
+
+type Records = Vec<Vec<u8>>;
+
+fn open(folder: &Path, owner: Owner) -> anyhow::Result<(Log, Found)> {
+    Log::open(Locked::take(folder)?, owner)
+}
+
+fn commit(log: &mut Log, checkpoint: bool, records: &Records) {
+    log.commit(checkpoint, &records.iter().map(Vec::as_slice).collect::<Vec<_>>()).unwrap();
+}
+
+/// A log of `groups`, the first a checkpoint, and its length after each.
+fn written(groups: &[Records]) -> (tempfile::TempDir, Vec<u8>, Vec<usize>) {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut log, _) = open(folder.path(), OWNER).unwrap();
+    let mut ends = Vec::new();
+    for group in groups {
+        commit(&mut log, ends.is_empty(), group);
+        ends.push(log.bytes() as usize);
+    }
+    let bytes = fs::read(folder.path().join("log")).unwrap();
+    (folder, bytes, ends)
+}
+
+fn groups() -> impl Strategy<Value = Vec<Records>> {
+    vec(vec(vec(any::<u8>(), 0..40), 1..3), 2..5)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn a_cut_anywhere_keeps_every_group_before_it(groups in groups()) {
+        let (_folder, bytes, ends) = written(&groups);
+        let all = groups.concat();
+        for cut in ends[0]..=bytes.len() {
+            let found = recover(&bytes[..cut]).unwrap();
+            let whole = ends.iter().filter(|end| **end - MARK_BYTES <= cut).count();
+            prop_assert!(found.records.len() >= groups[..whole].concat().len());
+            prop_assert_eq!(&found.records, &all[..found.records.len()]);
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_is_damage_or_loses_nothing(groups in groups(), bit in 0..8u8) {
+        let (_folder, mut bytes, _) = written(&groups);
+        let last_mark = bytes.len() - MARK_BYTES;
+        for at in 0..bytes.len() {
+            bytes[at] ^= 1u8 << bit;
+            let found = recover(&bytes);
+            if at < last_mark {
+                prop_assert!(found.is_err(), "a flip at byte {at} went unnoticed");
+            } else {
+                prop_assert_eq!(found.unwrap().records, groups.concat());
+            }
+            bytes[at] ^= 1u8 << bit;
+        }
+    }
+
+    /// A power cut may keep any part of the last group, and lose the mark before it.
+    #[test]
+    fn a_torn_tail_needs_no_repair(groups in groups(), holes in vec(any::<Index>(), 1..6)) {
+        let (folder, mut bytes, ends) = written(&groups);
+        bytes.truncate(bytes.len() - MARK_BYTES);
+        let unsynced = &mut bytes[ends[ends.len() - 2] - MARK_BYTES..];
+        holes.iter().for_each(|hole| *hole.get_mut(unsynced) = 0);
+        fs::write(folder.path().join("log"), bytes).unwrap();
+
+        let (mut log, Found::Records(mut kept)) = open(folder.path(), OWNER).unwrap() else {
+            panic!("a torn tail was taken for damage");
+        };
+        prop_assert!(kept.starts_with(&groups[..groups.len() - 1].concat()));
+        prop_assert!(groups.concat().starts_with(&kept));
+
+        commit(&mut log, false, &vec![b"later".to_vec()]);
+        drop(log);
+        kept.push(b"later".to_vec());
+        prop_assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(kept));
+    }
+
+    #[test]
+    fn noise_after_a_header_yields_no_record(noise in vec(any::<u8>(), 0..200)) {
+        let bytes = [Header { owner: OWNER, salt: [7; 16] }.encode(), noise].concat();
+        prop_assert!(recover(&bytes).unwrap().records.is_empty());
+    }
+}
+
+#[test]
+fn a_checkpoint_reclaims_space() {
+    let (folder, before, _) = written(&[vec![vec![1; 5000]], vec![vec![2; 5000]]]);
+    let (mut log, _) = open(folder.path(), OWNER).unwrap();
+    commit(&mut log, true, &vec![vec![3]]);
+    assert!(log.bytes() < before.len() as u64 / 10);
+    drop(log);
+    assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(vec![vec![3]]));
+}
+
+#[test]
+fn a_damaged_log_is_set_aside_for_good() {
+    let (folder, mut bytes, _) = written(&[vec![vec![1; 50]], vec![vec![2; 50]]]);
+    bytes[140] ^= 1;
+    fs::write(folder.path().join("log"), &bytes).unwrap();
+    assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Damage);
+    assert_eq!(fs::read(folder.path().join("log.damaged")).unwrap(), bytes);
+    assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(vec![]));
+}
+
+#[test]
+fn foreign_data_is_refused_untouched() {
+    let header = |owner| Header { owner, salt: [7; 16] };
+    for (bytes, cause) in [
+        (header(Owner { cluster: [9; 16], ..OWNER }).encode(), "another cluster"),
+        (header(Owner { member: [9; 32], ..OWNER }).encode(), "another member"),
+        (header(OWNER).encode_as(99), "format 99"),
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("log"), &bytes).unwrap();
+        let error = open(folder.path(), OWNER).err().unwrap().to_string();
+        assert!(error.contains(cause), "{error}");
+        assert_eq!(fs::read(folder.path().join("log")).unwrap(), bytes);
+    }
+}
+
+#[test]
+fn a_new_key_joins_the_first_cluster_that_it_meets() {
+    let folder = tempfile::tempdir().unwrap();
+    let unbound = Owner { cluster: Owner::NO_CLUSTER, ..OWNER };
+    Log::create(Locked::take(folder.path()).unwrap(), unbound, &[b"first"]).unwrap();
+    assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(vec![b"first".to_vec()]));
+    assert!(open(folder.path(), Owner { cluster: [9; 16], ..OWNER }).is_err());
+}

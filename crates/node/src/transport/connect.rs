@@ -1,0 +1,246 @@
+//! A connection's life: dialled or accepted, proven, open, closed.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use mio::{Interest, Token};
+use stillframe_core::NodeId;
+use stillframe_core::message::Lane;
+
+use super::link::LinkId;
+use super::queue::Queue;
+use super::stream::Stream;
+use super::{Connection, Event, Fault, LANES, Stage, Transport, hello};
+
+const ACCEPTS_MAX: usize = 16;
+
+/// A peer is reported as unreachable after this many failures, which take a few seconds: less is
+/// usual while a cluster starts.
+const FAILURES_QUIET: u32 = 8;
+
+/// Two connections that begin this close together crossed, and neither shows the other to be dead.
+const CROSSING: Duration = Duration::from_secs(1);
+
+impl Transport {
+    /// Dials, if the link has something to send and is neither connecting nor backing off.
+    pub(super) fn dial(&mut self, id: LinkId) {
+        let link = &mut self.links[id.index()];
+        let is_under_way = link.writer.or(link.dialled).is_some() || link.is_resolving;
+        if is_under_way || link.redial_at.is_some() || link.queue.is_empty() {
+            return;
+        }
+        let address = &self.directory.addresses[usize::from(id.peer)];
+        let outcome = match address.literal() {
+            Some(remote) => self.connect(id, &[remote]),
+            None if self.resolver.is_full() => {
+                self.redials.insert((link.back_off(self.now), id));
+                Ok(())
+            }
+            None => {
+                let started = self.resolver.look_up(id, address.clone());
+                link.is_resolving = started.is_ok();
+                started.map_err(Fault::from)
+            }
+        };
+        if let Err(fault) = outcome {
+            self.fail(id, &fault);
+        }
+    }
+
+    /// Carries on with the links whose name has been looked up, or whose back-off has ended.
+    pub(super) fn redial(&mut self) {
+        while let Some((id, found)) = self.resolver.poll() {
+            self.links[id.index()].is_resolving = false;
+            if self.links[id.index()].writer.is_none()
+                && let Err(fault) =
+                    found.map_err(Fault::from).and_then(|found| self.connect(id, &found))
+            {
+                self.fail(id, &fault);
+            }
+        }
+        while let Some(&(at, id)) = self.redials.first().filter(|(at, _)| *at <= self.now) {
+            self.redials.pop_first();
+            let link = &mut self.links[id.index()];
+            if link.redial_at.take_if(|current| *current == at).is_some() {
+                link.make_due(id, &mut self.due);
+            }
+        }
+    }
+
+    /// Each failure moves on to the next of a host's addresses.
+    fn connect(&mut self, id: LinkId, choices: &[SocketAddr]) -> Result<(), Fault> {
+        let remote = choices.get(self.links[id.index()].failures as usize % choices.len().max(1));
+        let remote = *remote.ok_or(io::Error::other("its name has no address"))?;
+        let key = self.add(TcpStream::connect(remote)?, remote, Some(id))?;
+        self.links[id.index()].dialled = Some(key);
+        Ok(())
+    }
+
+    pub(super) fn accept(&mut self) {
+        for _ in 0..ACCEPTS_MAX {
+            if !self.listener_is_ready {
+                return;
+            }
+            match self.listener.accept() {
+                Ok((socket, remote)) => {
+                    self.limit_strangers();
+                    if let Ok(key) = self.add(socket, remote, None) {
+                        self.strangers.entry(remote.ip()).or_default().push(key);
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    // Upkeep tries again.
+                    self.listener_is_ready = false;
+                    if error.kind() != ErrorKind::WouldBlock {
+                        self.complaints.log(self.now, || format!("cannot accept a peer: {error}"));
+                    }
+                }
+            }
+        }
+    }
+
+    fn add(
+        &mut self,
+        socket: TcpStream,
+        remote: SocketAddr,
+        dialled_for: Option<LinkId>,
+    ) -> Result<usize, Fault> {
+        let tls = &self.directory.tls;
+        let session = if dialled_for.is_some() { tls.dial()? } else { tls.accept()? };
+        let mut stream = Stream::new(socket, session, self.now)?;
+        let entry = self.connections.vacant_entry();
+        let (key, interest) = (entry.key(), Interest::READABLE | Interest::WRITABLE);
+        self.poll.registry().register(&mut stream.socket, Token(key), interest)?;
+        entry.insert(Connection {
+            stream,
+            stage: Stage::Handshake,
+            dialled_for,
+            remote,
+            began: self.now,
+            heard: None,
+            used: self.now,
+            is_in_line: false,
+        });
+        Ok(key)
+    }
+
+    /// The handshake has shown `peer` to be at the other end.
+    pub(super) fn prove(&mut self, key: usize, peer: NodeId) -> Result<(), Fault> {
+        let connection = &mut self.connections[key];
+        if peer == self.me || connection.dialled_for.is_some_and(|id| id.peer != peer) {
+            return Err(Fault::Refused(format!("it holds the key of member {peer}")));
+        }
+        connection.stage = Stage::Proven(peer);
+        let lane = connection.dialled_for.map_or(Lane::Control, |id| id.lane);
+        connection.stream.greet(&hello::encode(&self.directory.cluster, lane))?;
+        // The end that dialled need not wait a round trip for the other's hello.
+        if let Some(id) = connection.dialled_for {
+            self.choose_writer(id, key);
+        }
+        Ok(())
+    }
+
+    /// The peer's hello is in order.
+    pub(super) fn open(&mut self, key: usize, peer: NodeId, lane: Lane) {
+        let connection = &mut self.connections[key];
+        let id = connection.dialled_for.unwrap_or(LinkId { peer, lane });
+        connection.stage = Stage::Open(id);
+        if connection.dialled_for.is_none() {
+            let remote = connection.remote;
+            self.forget_stranger(key, remote);
+            if let Some(older) = self.links[id.index()].accepted {
+                self.close(older, Fault::Parted);
+            }
+            self.links[id.index()].accepted = Some(key);
+            self.choose_writer(id, key);
+        }
+        for id in LANES.map(|lane| LinkId { peer, lane }) {
+            let link = &mut self.links[id.index()];
+            (link.failures, link.redial_at) = (0, None);
+            link.make_due(id, &mut self.due);
+        }
+        tracing::debug!(peer, lane = ?id.lane, "connected");
+        self.hints.push(Event::Link { peer, up: true });
+    }
+
+    /// The newer connection wins, since the older may be left over from before the peer's restart.
+    /// If the two crossed, both ends settle on the one that the lower member dialled.
+    fn choose_writer(&mut self, id: LinkId, newer: usize) {
+        let link = &mut self.links[id.index()];
+        let keeps_older = link.writer.is_some_and(|older| {
+            let older = &self.connections[older];
+            self.now - older.began < CROSSING && older.dialled_for.is_some() == (self.me < id.peer)
+        });
+        if !keeps_older {
+            link.writer = Some(newer);
+        }
+        link.make_due(id, &mut self.due);
+    }
+
+    pub(super) fn close(&mut self, key: usize, fault: Fault) {
+        let Connection { mut stream, stage, dialled_for, remote, is_in_line, .. } =
+            self.connections.remove(key);
+        self.inbox_bytes -= stream.held_bytes();
+        if is_in_line {
+            self.lines.iter_mut().for_each(|line| line.retain(|waiting| *waiting != key));
+        }
+        if matches!(fault, Fault::Parted) {
+            stream.session.send_close_notify();
+        }
+        // A last alert or hello tells the other end why, if the socket will take it.
+        stream.flush(&mut Queue::default(), &self.metrics.bytes_sent).ok();
+
+        let id = match (stage, dialled_for) {
+            (Stage::Open(id), _) | (_, Some(id)) => id,
+            _ => {
+                self.forget_stranger(key, remote);
+                if matches!(fault, Fault::Tls(_) | Fault::Refused(_)) {
+                    self.metrics.refused.inc();
+                    self.complaints.log(self.now, || format!("refused {remote}: {fault}"));
+                }
+                return;
+            }
+        };
+        let link = &mut self.links[id.index()];
+        for held in [&mut link.dialled, &mut link.accepted, &mut link.writer] {
+            held.take_if(|held| *held == key);
+        }
+        let is_proven = |other: &usize| self.connections[*other].stage != Stage::Handshake;
+        link.writer = link.writer.or(link.accepted).or(link.dialled.filter(is_proven));
+        link.make_due(id, &mut self.due);
+        if !matches!((&fault, stage), (Fault::Parted, Stage::Open(_))) {
+            self.fail(id, &fault);
+        }
+    }
+
+    /// A connection was lost, or could not be made.
+    fn fail(&mut self, id: LinkId, fault: &Fault) {
+        let (peer, link) = (id.peer, &mut self.links[id.index()]);
+        let address = &self.directory.addresses[usize::from(peer)];
+        if matches!(fault, Fault::Tls(_) | Fault::Refused(_)) {
+            self.metrics.refused.inc();
+            self.complaints
+                .log(self.now, || format!("dropped member {peer} at {address}: {fault}"));
+        } else if link.failures == FAILURES_QUIET && id.lane == Lane::Control {
+            self.complaints
+                .log(self.now, || format!("cannot reach member {peer} at {address}: {fault}"));
+        }
+        tracing::debug!(peer, lane = ?id.lane, "disconnected: {fault}");
+        if link.writer.is_none() {
+            self.redials.insert((link.back_off(self.now), id));
+            self.hints.push(Event::Link { peer, up: false });
+        }
+    }
+
+    fn forget_stranger(&mut self, key: usize, remote: SocketAddr) {
+        if let Some(keys) = self.strangers.get_mut(&remote.ip()) {
+            keys.retain(|other| *other != key);
+            if keys.is_empty() {
+                self.strangers.remove(&remote.ip());
+            }
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! The first frame on a connection, in each direction.
+
+use stillframe_core::message::{Lane, WIRE_VERSION};
+
+use super::Fault;
+
+/// The version comes first, so that every later version can still read it.
+pub fn encode(cluster: &[u8; 16], lane: Lane) -> Vec<u8> {
+    [&WIRE_VERSION.to_le_bytes()[..], cluster, &[lane as u8]].concat()
+}
+
+/// Returns the lane that the other end names, which counts only if that end dialled.
+pub fn check(cluster: &[u8; 16], hello: &[u8]) -> Result<Lane, Fault> {
+    let malformed = || Fault::Refused("its greeting is malformed".into());
+    let (version, rest) = hello.split_first_chunk().ok_or_else(malformed)?;
+    let version = u16::from_le_bytes(*version);
+    if version != WIRE_VERSION {
+        return Err(Fault::Refused(format!(
+            "it speaks wire version {version}, and this node speaks {WIRE_VERSION}: run the same \
+             release on both"
+        )));
+    }
+    let (theirs, lane) = rest.split_first_chunk().ok_or_else(malformed)?;
+    if theirs != cluster {
+        return Err(Fault::Refused(format!(
+            "it is in cluster {}, and this node is in {}: give both the same roster",
+            hex::encode(theirs),
+            hex::encode(cluster)
+        )));
+    }
+    super::LANES.into_iter().find(|known| lane == [*known as u8]).ok_or_else(malformed)
+}

@@ -1,0 +1,292 @@
+//! Carries messages between members, on the driver's thread, without ever blocking.
+//!
+//! Each turn of the driver calls [`Transport::wait`], [`Transport::receive`], any number of
+//! [`Transport::send`]s, and [`Transport::flush`].
+
+mod connect;
+mod hello;
+mod link;
+mod queue;
+mod receive;
+mod resolver;
+mod stream;
+mod tls;
+mod upkeep;
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Wake, Waker};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use mio::net::TcpListener;
+use mio::{Events, Interest, Poll, Token};
+use slab::Slab;
+use stillframe_config::{Address, Config};
+use stillframe_core::message::Lane;
+use stillframe_core::{Message, NodeId, Roster};
+
+use self::link::{Link, LinkId};
+use self::queue::{Frame, Gauge, Queue};
+use self::resolver::Resolver;
+use self::stream::Stream;
+use self::tls::Tls;
+use self::upkeep::Complaints;
+use crate::metrics::PeerMetrics;
+
+const LANES: [Lane; 2] = [Lane::Control, Lane::Bulk];
+const LISTENER: Token = Token(usize::MAX);
+const WAKER: Token = Token(usize::MAX - 1);
+
+/// Caps on one link's queue. Each also has room for one message of the largest size.
+const QUEUE_FRAMES_MAX: usize = 1024;
+const QUEUE_BYTES_MAX: [usize; 2] = [1 << 20, 8 << 20];
+
+/// Caps all queues together, and all inboxes together, in the same way.
+const HELD_BYTES_MAX: usize = 32 << 20;
+
+pub enum Event {
+    Message { from: NodeId, message: Message },
+    Link { peer: NodeId, up: bool },
+}
+
+/// Why a connection ends.
+#[derive(Debug, thiserror::Error)]
+enum Fault {
+    /// One end no longer needs it, which says nothing about the peer's health.
+    #[error("it was closed by agreement")]
+    Parted,
+    #[error("the other end closed it")]
+    Closed,
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("{}", tls::explain(.0))]
+    Tls(#[from] rustls::Error),
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// All that the transport takes from a roster.
+struct Directory {
+    cluster: [u8; 16],
+    tls: Tls,
+    addresses: Vec<Address>,
+    frame_bytes_max: usize,
+}
+
+impl Directory {
+    fn new(roster: &Roster, config: &Config) -> Result<Self> {
+        let listed = (0..).zip(&roster.listing().members);
+        let addresses = listed.map(|(peer, member)| match config.routes.get(&peer) {
+            Some(route) => Ok(route.clone()),
+            None => member.address.parse(),
+        });
+        Ok(Self {
+            cluster: roster.listing().cluster,
+            tls: Tls::new(roster, &config.keys)?,
+            addresses: addresses.collect::<Result<_>>()?,
+            frame_bytes_max: Message::bytes_max(roster),
+        })
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The other end could be anyone.
+    Handshake,
+    /// The other end is this member, and its hello has yet to come.
+    Proven(NodeId),
+    Open(LinkId),
+}
+
+struct Connection {
+    stream: Stream,
+    stage: Stage,
+    /// The link that this node dialled it for.
+    dialled_for: Option<LinkId>,
+    remote: SocketAddr,
+    began: Instant,
+    /// When bytes last arrived, if ever.
+    heard: Option<Instant>,
+    /// When a message was last due to leave by it.
+    used: Instant,
+    /// Whether it is in line to be read.
+    is_in_line: bool,
+}
+
+pub struct Transport {
+    me: NodeId,
+    directory: Directory,
+    poll: Poll,
+    events: Events,
+    waker: Waker,
+    listener: TcpListener,
+    listener_is_ready: bool,
+    resolver: Resolver<LinkId>,
+    connections: Slab<Connection>,
+    links: Vec<Link>,
+    /// Accepted connections that are not open yet, by the address that they came from.
+    strangers: HashMap<std::net::IpAddr, Vec<usize>>,
+    strangers_max: usize,
+    /// Connections with input, in the order in which they will be read: see [`receive::Line`].
+    lines: [VecDeque<usize>; 3],
+    /// For each lane, the peers with output, in the order in which they were given.
+    due: [Vec<NodeId>; 2],
+    redials: BTreeSet<(Instant, LinkId)>,
+    hints: Vec<Event>,
+    queued: Gauge,
+    inbox_bytes: usize,
+    scratch: Vec<u8>,
+    now: Instant,
+    upkeep_at: Instant,
+    complaints: Complaints,
+    metrics: PeerMetrics,
+}
+
+struct Alarm(mio::Waker);
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        self.0.wake().expect("an eventfd takes any write");
+    }
+}
+
+impl Transport {
+    /// `strangers_max` caps the connections whose other end has yet to prove itself.
+    pub fn new(
+        config: &Config,
+        listener: std::net::TcpListener,
+        strangers_max: usize,
+        metrics: PeerMetrics,
+    ) -> Result<Self> {
+        let poll = Poll::new()?;
+        let mut listener = TcpListener::from_std(listener);
+        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let waker = Waker::from(Arc::new(Alarm(mio::Waker::new(poll.registry(), WAKER)?)));
+        let now = Instant::now();
+        Ok(Self {
+            me: config.me,
+            directory: Directory::new(&config.roster, config)?,
+            poll,
+            events: Events::with_capacity(1024),
+            resolver: Resolver::new(waker.clone()),
+            waker,
+            listener,
+            listener_is_ready: true,
+            connections: Slab::new(),
+            links: (0..config.roster.slots() * LANES.len()).map(|_| Link::default()).collect(),
+            strangers: HashMap::new(),
+            strangers_max,
+            lines: Default::default(),
+            due: Default::default(),
+            redials: BTreeSet::new(),
+            hints: Vec::new(),
+            queued: Gauge::default(),
+            inbox_bytes: 0,
+            scratch: vec![0; receive::READ_BYTES],
+            now,
+            upkeep_at: now,
+            complaints: Complaints::default(),
+            metrics,
+        })
+    }
+
+    /// Ends [`Transport::wait`] from another thread.
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// Sleeps until there is something to do, or at most until `deadline`.
+    pub fn wait(&mut self, deadline: Instant) -> io::Result<()> {
+        let is_busy = self.listener_is_ready
+            || !self.hints.is_empty()
+            || self.lines.iter().any(|line| !line.is_empty());
+        let redial_at = self.redials.first().map_or(deadline, |(at, _)| *at);
+        let until = deadline.min(redial_at).min(self.upkeep_at);
+        let timeout =
+            if is_busy { Duration::ZERO } else { until.saturating_duration_since(Instant::now()) };
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            outcome => outcome?,
+        }
+        self.now = Instant::now();
+        for event in &self.events {
+            self.listener_is_ready |= event.token() == LISTENER;
+            let Token(key) = event.token();
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            let was_blocked = !connection.stream.writable;
+            connection.stream.handle_event(event);
+            match connection.stage {
+                Stage::Open(id) if was_blocked => {
+                    self.links[id.index()].make_due(id, &mut self.due)
+                }
+                _ => {}
+            }
+            connection.line_up(key, &mut self.lines);
+        }
+        self.accept();
+        self.redial();
+        self.keep_up();
+        Ok(())
+    }
+
+    /// Queues `message`, dropping older ones where there is no room.
+    pub fn send(&mut self, to: &[NodeId], message: &Message) {
+        let (lane, frame) = (message.lane(), Frame::new(message.encode(), &self.queued, self.now));
+        let frame_bytes_max = self.directory.frame_bytes_max;
+        if frame.body.len() > frame_bytes_max {
+            let cause = format!("a message of {} bytes is too long to send", frame.body.len());
+            return self.complaints.log(self.now, || cause);
+        }
+        let bytes_max = QUEUE_BYTES_MAX[lane as usize] + frame_bytes_max;
+        let (mut recipients, mut dropped) = (0, 0);
+        for &peer in to.iter().filter(|peer| **peer != self.me) {
+            let id = LinkId { peer, lane };
+            let Some(link) = self.links.get_mut(id.index()) else { continue };
+            link.queue.push(frame.clone());
+            dropped += link
+                .queue
+                .shed(|queue, _| queue.len() > QUEUE_FRAMES_MAX || queue.bytes() > bytes_max);
+            link.make_due(id, &mut self.due);
+            recipients += 1;
+        }
+        self.metrics.count_sent(message, recipients, frame.bytes());
+        self.metrics.dropped.inc_by(dropped);
+    }
+
+    /// Writes what [`Transport::send`] has queued: control before bulk, and otherwise in order.
+    pub fn flush(&mut self) {
+        for lane in LANES {
+            let mut next = 0;
+            while let Some(&peer) = self.due[lane as usize].get(next) {
+                next += 1;
+                let id = LinkId { peer, lane };
+                let link = &mut self.links[id.index()];
+                link.is_due = false;
+                match link.writer {
+                    Some(key) => self.write(key, Some(id)),
+                    None => self.dial(id),
+                }
+            }
+            self.due[lane as usize].clear();
+        }
+        self.limit_queues();
+    }
+
+    /// Writes what the connection has begun, and then the queue of `link`.
+    fn write(&mut self, key: usize, link: Option<LinkId>) {
+        let connection = &mut self.connections[key];
+        let queue = match link {
+            Some(id) => &mut self.links[id.index()].queue,
+            None => &mut Queue::default(),
+        };
+        if !queue.is_empty() {
+            connection.used = self.now;
+        }
+        if let Err(error) = connection.stream.flush(queue, &self.metrics.bytes_sent) {
+            self.close(key, error.into());
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Reads connections in turn, so that no peer can starve another.
+
+use std::collections::VecDeque;
+
+use stillframe_core::Message;
+use stillframe_core::message::Lane;
+
+use super::{Connection, Event, Fault, Stage, Transport, hello};
+
+/// The most that one connection may have read from it, and handed on, in one turn.
+pub const READ_BYTES: usize = 128 << 10;
+const MESSAGES_MAX: usize = 16;
+
+const HELLO_BYTES_MAX: usize = 1024;
+
+/// Connections wait in three lines, which are served in this order.
+#[derive(Clone, Copy)]
+pub enum Line {
+    Control,
+    Bulk,
+    Opening,
+}
+
+/// A turn stops serving bulk after this many bytes, and handshakes after this many steps, so that
+/// the next control message waits about a millisecond for each.
+const BULK_BYTES_MAX: usize = 1 << 20;
+const OPENINGS_MAX: usize = 16;
+
+impl Connection {
+    /// Joins the back of its line, if it has anything to do and is not in line already.
+    pub(super) fn line_up(&mut self, key: usize, lines: &mut [VecDeque<usize>; 3]) {
+        let line = match self.stage {
+            Stage::Open(id) if id.lane == Lane::Control => Line::Control,
+            Stage::Open(_) => Line::Bulk,
+            _ => Line::Opening,
+        };
+        let has_work = self.stream.has_input() || self.stream.can_write();
+        if has_work && !std::mem::replace(&mut self.is_in_line, true) {
+            lines[line as usize].push_back(key);
+        }
+    }
+}
+
+impl Transport {
+    /// Hands `deliver` one turn's share of what has arrived.
+    pub fn receive(&mut self, mut deliver: impl FnMut(Event)) {
+        for line in [Line::Control, Line::Bulk, Line::Opening] {
+            let mut bytes = 0;
+            for served in 0..self.lines[line as usize].len() {
+                let is_spent = match line {
+                    Line::Control => false,
+                    Line::Bulk => bytes >= BULK_BYTES_MAX,
+                    Line::Opening => served >= OPENINGS_MAX,
+                };
+                let next = if is_spent { None } else { self.lines[line as usize].pop_front() };
+                let Some(key) = next else { break };
+                bytes += self.serve(key, &mut deliver);
+            }
+        }
+        self.hints.drain(..).for_each(deliver);
+    }
+
+    /// Returns the bytes read.
+    fn serve(&mut self, key: usize, deliver: &mut impl FnMut(Event)) -> usize {
+        self.connections[key].is_in_line = false;
+        let held = self.connections[key].stream.held_bytes();
+        let outcome = self.read(key, deliver);
+        let connection = &mut self.connections[key];
+        self.inbox_bytes = self.inbox_bytes - held + connection.stream.held_bytes();
+        match outcome {
+            Ok(bytes) => {
+                if connection.stream.can_write() {
+                    self.write(key, None);
+                }
+                if let Some(connection) = self.connections.get_mut(key) {
+                    connection.line_up(key, &mut self.lines);
+                }
+                self.limit_inboxes();
+                bytes
+            }
+            Err(fault) => {
+                self.close(key, fault);
+                0
+            }
+        }
+    }
+
+    fn read(&mut self, key: usize, deliver: &mut impl FnMut(Event)) -> Result<usize, Fault> {
+        let (now, connection) = (self.now, &mut self.connections[key]);
+        let bytes = connection.stream.fill(&mut self.scratch, now)?;
+        if bytes > 0 {
+            connection.heard = Some(now);
+            self.metrics.bytes_received.inc_by(bytes as u64);
+        }
+        if connection.stage == Stage::Handshake
+            && let Some(peer) = self.directory.tls.peer(&connection.stream.session)
+        {
+            self.prove(key, peer)?;
+        }
+        let connection = &mut self.connections[key];
+        if let Stage::Proven(peer) = connection.stage {
+            let check = |hello: &[u8]| hello::check(&self.directory.cluster, hello);
+            if let Some(lane) = connection.stream.take_frame(HELLO_BYTES_MAX, now, check)? {
+                self.open(key, peer, lane);
+            }
+        }
+        let connection = &mut self.connections[key];
+        let Stage::Open(id) = connection.stage else { return Ok(bytes) };
+        self.hints.drain(..).for_each(&mut *deliver);
+        for _ in 0..MESSAGES_MAX {
+            let frame_bytes_max = self.directory.frame_bytes_max;
+            let Some(message) = connection.stream.take_frame(frame_bytes_max, now, decode)? else {
+                break;
+            };
+            self.metrics.messages_received.inc();
+            deliver(Event::Message { from: id.peer, message });
+        }
+        Ok(bytes)
+    }
+}
+
+fn decode(frame: &[u8]) -> Result<Message, Fault> {
+    Message::decode(frame)
+        .map_err(|error| Fault::Refused(format!("it sent a malformed message: {error}")))
+}

@@ -1,0 +1,169 @@
+//! Mutual TLS 1.3 with raw public keys (RFC 7250), pinned to the roster's signing keys.
+
+use std::collections::HashMap;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct,
+    DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
+};
+use stillframe_core::crypto::SecretKeys;
+use stillframe_core::{NodeId, Roster};
+
+/// The DER that precedes an Ed25519 key's 32 bytes (RFC 8410).
+const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Both ends' settings under one roster.
+pub struct Tls {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+    pins: Arc<Pins>,
+}
+
+impl Tls {
+    pub fn new(roster: &Roster, keys: &SecretKeys) -> Result<Self, Error> {
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![ring::kx_group::X25519],
+            ..ring::default_provider()
+        });
+        let members = roster.listing().members.iter().map(|member| member.keys.signing);
+        let pins =
+            Arc::new(Pins { members: members.zip(0..).collect(), provider: provider.clone() });
+
+        let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &keys.signing_secret()].concat());
+        let signer = ring::sign::any_eddsa_type(&secret)?;
+        let public = signer.public_key().expect("an Ed25519 key has a public half").to_vec();
+        let identity = Arc::new(CertifiedKey::new(vec![public.into()], signer));
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(pins.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                identity.clone(),
+            )));
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(pins.clone())
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
+        // A resumed session would skip the check against the roster.
+        client.resumption = Resumption::disabled();
+        server.send_tls13_tickets = 0;
+        Ok(Self { client: client.into(), server: server.into(), pins })
+    }
+
+    pub fn dial(&self) -> Result<Connection, Error> {
+        // Keys identify peers, not names. An IP address keeps any name out of the handshake.
+        let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
+        ClientConnection::new(self.client.clone(), name).map(Into::into)
+    }
+
+    pub fn accept(&self) -> Result<Connection, Error> {
+        ServerConnection::new(self.server.clone()).map(Into::into)
+    }
+
+    /// The member that a finished handshake has proven to be at the other end.
+    pub fn peer(&self, session: &Connection) -> Option<NodeId> {
+        let key = session.peer_certificates().filter(|_| !session.is_handshaking())?.first()?;
+        self.pins.member(key).ok()
+    }
+}
+
+/// Says what a failed handshake means for an operator.
+pub fn explain(error: &Error) -> String {
+    match error {
+        Error::InvalidCertificate(_) => "its key is not in this node's roster".into(),
+        Error::AlertReceived(rustls::AlertDescription::AccessDenied) => {
+            "this node's key is not in its roster".into()
+        }
+        error => format!("TLS failed: {error}"),
+    }
+}
+
+#[derive(Debug)]
+struct Pins {
+    members: HashMap<[u8; 32], NodeId>,
+    provider: Arc<CryptoProvider>,
+}
+
+impl Pins {
+    fn member(&self, key: &CertificateDer) -> Result<NodeId, Error> {
+        let member = key.strip_prefix(PUBLIC_PREFIX).and_then(|key| self.members.get(key));
+        member.copied().ok_or(CertificateError::ApplicationVerificationFailure.into())
+    }
+}
+
+/// The methods that rustls's two verifier traits have in common.
+macro_rules! verify_raw_ed25519 {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let algorithms = &self.provider.signature_verification_algorithms;
+            verify_tls13_signature_with_raw_key(message, &key[..].into(), signature, algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for Pins {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.member(key).map(|_| ServerCertVerified::assertion())
+    }
+
+    verify_raw_ed25519!();
+}
+
+impl ClientCertVerifier for Pins {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.member(key).map(|_| ClientCertVerified::assertion())
+    }
+
+    verify_raw_ed25519!();
+}
