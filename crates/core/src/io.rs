@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use crate::lattice::{Equivocation, Round, Seq};
 use crate::{Message, NodeId, Snapshot};
 
@@ -12,6 +14,39 @@ pub type Time = Duration;
 /// The driver's name for a client's request. It must not be used twice in a node's life.
 pub type RequestId = u64;
 
+/// A [`Node`](crate::Node) as a driver sees it. Tests wrap nodes in liars behind this.
+///
+/// Feed it any number of events with the `handle_*` methods, call [`Machine::advance`], then drain
+/// [`Machine::poll_output`]. Do that again when more events arrive, or at [`Machine::deadline`].
+pub trait Machine {
+    /// `from` must be authenticated.
+    fn handle_message(&mut self, now: Time, from: NodeId, message: Message);
+
+    /// A hint: a connection to `peer` was made (`true`), or was lost or could not be made.
+    fn handle_link(&mut self, now: Time, peer: NodeId, up: bool);
+
+    /// `value` must not exceed [`VALUE_BYTES_MAX`](crate::VALUE_BYTES_MAX).
+    fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes);
+
+    fn handle_scan(&mut self, now: Time, request: RequestId);
+
+    /// Forgets a request whose client gave up. An update may still take effect.
+    fn handle_cancel(&mut self, request: RequestId);
+
+    /// Every write up to and including `number` is durable.
+    fn handle_synced(&mut self, now: Time, number: u64);
+
+    /// Does all the work that events and time have made due.
+    fn advance(&mut self, now: Time);
+
+    fn poll_output(&mut self) -> Option<Output>;
+
+    /// When to call [`Machine::advance`] if nothing happens first.
+    fn deadline(&self) -> Time;
+
+    fn status(&self, now: Time) -> Status;
+}
+
 #[derive(Debug)]
 pub enum Output {
     /// Send if possible. The node copes with loss, duplicates and reordering.
@@ -19,7 +54,7 @@ pub enum Output {
         to: Vec<NodeId>,
         message: Message,
     },
-    /// Store the record, sync it, then call [`Node::handle_synced`](crate::Node::handle_synced).
+    /// Store the record, sync it, then call [`Machine::handle_synced`].
     /// Writes must become durable in the order in which they were given out.
     Write(Write),
     /// The update is saved (R2). `snapshot` shows it, and is a valid scan for the same request.
@@ -98,6 +133,9 @@ pub struct Tuning {
     pub wave_bytes_per_second: u64,
     /// Waves begin at least this far apart, however small they are.
     pub wave_gap_min: Duration,
+    /// How many hops a value takes to reach every node. By default it follows the roster's size.
+    /// All members should agree on it.
+    pub grid_levels: Option<usize>,
     /// The least time that a node waits on a lead. Measured delays add to it.
     pub patience_min: Duration,
     /// The store is rewritten once it has grown by this much.
@@ -112,6 +150,7 @@ impl Default for Tuning {
         Self {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
+            grid_levels: None,
             patience_min: Duration::from_millis(150),
             checkpoint_after_bytes: 32 << 20,
             leaderless: false,

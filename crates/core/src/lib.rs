@@ -2,16 +2,38 @@
 //!
 //! [`Node`] is the whole state machine; the daemon and the simulator both drive it. Comments cite
 //! the numbered rules (R1, R2, ...) of `docs/protocol.md`.
+//!
+//! | Module | Step |
+//! |---|---|
+//! | `owner` | signs this node's updates and acknowledges them |
+//! | `spread` | carries values to every node |
+//! | `seal` | has a quorum vouch for batches of entries |
+//! | `agree` | lattice agreement over sealed entries |
+//! | `scan` | proves a certified view fresh |
+//! | `restart`, `disk` | what survives a crash, and how a node comes back |
+//! | `calls`, `lead` | who speaks first and through whom; these affect only speed |
 
+mod agree;
+mod calls;
 pub mod crypto;
+mod disk;
+pub mod grid;
 pub mod io;
 pub mod lattice;
+mod lead;
 pub mod members;
 pub mod message;
 mod node;
+mod owner;
+mod peers;
+mod recent;
+mod restart;
 pub mod roster;
+mod scan;
+mod seal;
+mod spread;
 
-pub use io::{Output, RequestId, Status, Time, Tuning};
+pub use io::{Machine, Output, RequestId, Status, Time, Tuning};
 pub use lattice::{Snapshot, VALUE_BYTES_MAX};
 pub use message::Message;
 pub use node::Node;

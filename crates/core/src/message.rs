@@ -1,16 +1,222 @@
 //! What members send each other.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Roster;
+use crate::crypto::{Digest, MultiSignature, SecretKeys, Signature, Statement, hash_of};
+use crate::lattice::{
+    Ballot, BatchName, Certificate, Entry, Equivocation, Height, Published, Round, SealName, Seq,
+    View,
+};
+use crate::members::Members;
+use crate::{NodeId, Roster};
 
 /// The version of the wire format. Peers must agree on it before they exchange messages.
 pub const WIRE_VERSION: u16 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    Ping(u64),
-    Pong(u64),
+    /// Times a round trip, and asks for the peer's certificate if it is higher than `above`.
+    Ping {
+        number: u64,
+        above: Height,
+    },
+    Pong {
+        number: u64,
+        certificate: Option<Box<Certificate>>,
+    },
+
+    /// New entries of the sender's group at this level of the grid.
+    Bundle {
+        level: u8,
+        entries: Vec<Published>,
+    },
+    /// Start or stop sending me your bundles.
+    Subscribe {
+        on: bool,
+    },
+    /// An entry that the grid did not bring to the lead.
+    Offer(Box<Published>),
+    Evidence(Box<Equivocation>),
+
+    WantEntries(Vec<Wanted>),
+    /// As many of the wanted entries as fit. A signature that the sender lacks is all zeros.
+    Entries(Vec<Published>),
+    WantBatch(Digest),
+    Batch(Vec<Entry>),
+    /// Asks for the peer's newest whole view, if it is higher than this.
+    WantView(Height),
+    View(Box<Certificate>, View),
+
+    Call(Arc<SignedCall>, Route),
+    /// A voter's signature, for its head to add up.
+    Share {
+        topic: Digest,
+        share: MultiSignature,
+    },
+    /// A row's signatures or a voter's own, for the proposer.
+    Sum {
+        topic: Digest,
+        sum: MultiSignature,
+    },
+    /// Why a voter did not sign a ballot (R7).
+    Refusal(Box<Refusal>),
+    /// The batch holds this slot at a seq below the voter's floor; here is a newer entry (R4).
+    Outdated(Box<crate::lattice::SignedEntry>),
+
+    Ask(Ask, Addressee),
+    /// From a node that the lead does not serve, to every voter (R10).
+    Plea(Box<Plea>),
+    /// The voter's last vote, stated after it saw `nonce` (R10).
+    Answer {
+        nonce: Digest,
+        voted: Height,
+        certificate: Box<Certificate>,
+    },
+}
+
+/// An entry to fetch. The digest is absent when only a batch's name is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wanted {
+    pub slot: NodeId,
+    pub seq: Seq,
+    pub digest: Option<Digest>,
+}
+
+impl From<&Entry> for Wanted {
+    fn from(entry: &Entry) -> Self {
+        Self { slot: entry.slot, seq: entry.seq, digest: Some(entry.digest) }
+    }
+}
+
+/// What a proposer tells all voters.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Call {
+    pub proposer: NodeId,
+    /// The term that it leads or stands for. For anyone else, the term that it follows.
+    pub term: u64,
+    /// Random, so that no two calls are alike.
+    pub serial: u64,
+    /// The head of each row.
+    pub heads: Vec<NodeId>,
+    /// The proposer's newest whole view. It allows the round (R3, R6).
+    pub certificate: Certificate,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    /// Vouch for this batch (R3). `wave` says that it closes the current wave.
+    Vouch {
+        batch: BatchName,
+        wave: bool,
+    },
+    /// Vote for the certified view joined with these seals (R6), or muster (R12).
+    Propose {
+        ballot: Ballot,
+        seals: Vec<SealName>,
+        muster: bool,
+    },
+    Notice(Notice),
+}
+
+/// News that needs no reply. With no outcome it is a heartbeat.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Notice {
+    pub outcome: Option<Outcome>,
+    /// How long owners should wait before they start the next wave.
+    pub wave_in_micros: u32,
+    /// Whom the proposer has lately heard from.
+    pub heard: Members,
+    pub evidence: Vec<Equivocation>,
+}
+
+/// A ballot that won.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outcome {
+    pub certificate: Certificate,
+    /// Whether the signatures are a muster's and not votes.
+    pub muster: bool,
+    /// What hashes to the ballot's challenge.
+    pub nonces: Vec<Digest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedCall {
+    pub call: Call,
+    pub signature: Signature,
+}
+
+impl Call {
+    pub fn topic(&self, roster: &Roster) -> Digest {
+        Statement::Call(hash_of("call", self)).topic(roster)
+    }
+
+    pub fn sign(self, roster: &Roster, keys: &SecretKeys) -> SignedCall {
+        SignedCall { signature: keys.sign(self.topic(roster)), call: self }
+    }
+}
+
+impl Body {
+    /// What voters sign in reply, if anything.
+    pub fn topic(&self, roster: &Roster) -> Option<Digest> {
+        let statement = match self {
+            Self::Vouch { batch, .. } => Statement::Vouch(batch.id),
+            Self::Propose { ballot, muster: false, .. } => Statement::Vote(ballot),
+            Self::Propose { ballot, muster: true, .. } => Statement::Muster(ballot),
+            Self::Notice(_) => return None,
+        };
+        Some(statement.topic(roster))
+    }
+}
+
+/// How a call reached a node, which decides where the reply goes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Route {
+    /// From the proposer: reply to it.
+    Direct,
+    /// From the proposer: relay it to your row and add up the replies. If `strict`, check the sum.
+    ToHead { strict: bool },
+    /// From the row's head, with the row's nonces if the call's outcome answers them.
+    FromHead { nonces: Vec<Digest> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Refusal {
+    pub certificate: Certificate,
+    /// The round of the voter's last vote.
+    pub round: Round,
+    /// The seals in its lock that the proposer did not show.
+    pub seals: Vec<SealName>,
+}
+
+/// What a node, or a head for its row, needs from the lead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ask {
+    /// A certificate whose challenge holds this (R9).
+    pub nonce: Option<Digest>,
+    /// A certificate of this round or a higher one (R1, R11).
+    pub round: Round,
+    /// A muster (R12).
+    pub muster: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Addressee {
+    /// From a member to its head.
+    Head,
+    /// From a head to the lead.
+    LeadForRow,
+    /// From a member that its head left waiting: call me directly for a while.
+    Lead,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Plea {
+    pub nonce: Option<Digest>,
+    pub round: Round,
+    pub entry: Option<Published>,
 }
 
 /// Small messages must never wait behind bulky ones, so each lane has its own connection.
@@ -22,7 +228,34 @@ pub enum Lane {
 
 impl Message {
     pub fn lane(&self) -> Lane {
-        Lane::Control
+        match self {
+            Self::Bundle { .. } | Self::Subscribe { .. } | Self::Offer(_) => Lane::Bulk,
+            Self::WantEntries(_) | Self::Entries(_) | Self::WantView(_) | Self::View(..) => {
+                Lane::Bulk
+            }
+            _ => Lane::Control,
+        }
+    }
+
+    /// A short name for logs and metrics.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Ping { .. } | Self::Pong { .. } => "ping",
+            Self::Bundle { .. } => "bundle",
+            Self::Subscribe { .. } => "subscribe",
+            Self::Offer(_) => "offer",
+            Self::Evidence(_) => "evidence",
+            Self::WantEntries(_) | Self::WantBatch(_) | Self::WantView(_) => "want",
+            Self::Entries(_) | Self::Batch(_) | Self::View(..) => "fetched",
+            Self::Call(_, Route::Direct) => "direct_call",
+            Self::Call(..) => "call",
+            Self::Share { .. } => "share",
+            Self::Sum { .. } => "sum",
+            Self::Refusal(_) | Self::Outdated(_) => "refusal",
+            Self::Ask(..) => "ask",
+            Self::Plea(_) => "plea",
+            Self::Answer { .. } => "answer",
+        }
     }
 
     /// The longest message that a correct member of `roster` sends.

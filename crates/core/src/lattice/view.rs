@@ -42,6 +42,23 @@ impl View {
         (0..).zip(&self.0).map(entry).filter(|entry| entry.seq > 0)
     }
 
+    /// Looks up a value for each slot, or lists the entries for which there is none.
+    pub fn values(&self, find: impl Fn(&Entry) -> Option<Bytes>) -> Result<Vec<Bytes>, Vec<Entry>> {
+        let (mut values, mut missing) = (vec![Bytes::new(); self.0.len()], Vec::new());
+        for entry in self.entries() {
+            match find(&entry) {
+                Some(value) => values[usize::from(entry.slot)] = value,
+                None => missing.push(entry),
+            }
+        }
+        if missing.is_empty() { Ok(values) } else { Err(missing) }
+    }
+
+    /// The value of `entry`, if this view holds it and `values` are the view's.
+    pub fn value<'a>(&self, values: &'a [Bytes], entry: &Entry) -> Option<&'a Bytes> {
+        self.holds(entry).then(|| &values[usize::from(entry.slot)])
+    }
+
     pub fn holds(&self, entry: &Entry) -> bool {
         self.0.get(usize::from(entry.slot))
             == Some(&Version { seq: entry.seq, digest: entry.digest })

@@ -1,0 +1,12 @@
+//! Lattice agreement over sealed entries (R6 to R8).
+
+mod catch_up;
+mod chain;
+mod lock;
+mod proposer;
+mod voter;
+
+pub(crate) use catch_up::CatchUp;
+pub(crate) use chain::Chain;
+pub(crate) use lock::Lock;
+pub(crate) use proposer::{CERTIFY_EVERY, Proposer};

@@ -1,0 +1,220 @@
+//! Proposes the lock and turns votes into certificates (R7). Any node may.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::lock::Contents;
+use crate::calls::Tally;
+use crate::crypto::{Digest, MultiSignature};
+use crate::lattice::{Ballot, Certificate, Round, Seal};
+use crate::lead::Role;
+use crate::message::{Ask, Body, Notice, Outcome, Refusal};
+use crate::scan::Gathering;
+use crate::{Node, NodeId, Time};
+
+/// Votes are counted for this many ballots at once.
+const OPEN_MAX: usize = 4;
+/// An idle lead shows this often that it still has a quorum.
+pub(crate) const CERTIFY_EVERY: Duration = Duration::from_secs(1);
+
+struct Open {
+    ballot: Ballot,
+    muster: bool,
+    tally: Tally,
+    contents: Arc<Contents>,
+}
+
+#[derive(Default)]
+pub(crate) struct Proposer {
+    open: Vec<Open>,
+    /// The newest nonce of each asker, and whether it asked for its row.
+    nonces: Gathering<(NodeId, bool)>,
+    wanted_round: Round,
+    wants_muster: bool,
+    proposed_at: Time,
+}
+
+impl Proposer {
+    pub fn note_ask(&mut self, from: NodeId, for_row: bool, ask: Ask, current_round: Round) {
+        if let Some(nonce) = ask.nonce {
+            self.nonces.insert((from, for_row), nonce);
+        }
+        self.wanted_round = self.wanted_round.max(ask.round.min(current_round));
+        self.wants_muster |= ask.muster;
+    }
+
+    pub fn tallies(&mut self) -> impl Iterator<Item = &mut Tally> {
+        self.open.iter_mut().map(|open| &mut open.tally)
+    }
+
+    pub fn proposed(&self) -> impl Iterator<Item = &Arc<Contents>> {
+        self.open.iter().map(|open| &open.contents)
+    }
+
+    fn newest(&self, muster: bool) -> Option<&Open> {
+        self.open.iter().rfind(|open| open.muster == muster)
+    }
+}
+
+impl Node {
+    pub(crate) fn advance_proposer(&mut self) {
+        let Some(role) = self.role() else {
+            self.proposer.open.clear();
+            return self.sealer.resign();
+        };
+        self.advance_heads();
+        self.count_votes();
+        if !self.chain.is_caught_up() {
+            return;
+        }
+        let has_new_seals = self.advance_sealer(role);
+        let best = self.chain.best.ballot;
+        let proposer = &mut self.proposer;
+        let before = proposer.open.len();
+        proposer.open.retain(|open| open.ballot.height() >= best.height());
+        if proposer.open.len() < before {
+            proposer.nonces.draw_again();
+        }
+        self.propose_if_due(role, has_new_seals);
+        if role != Role::Alone && self.cx.is_due(self.heads.called_at + self.heartbeat()) {
+            self.announce(role, None);
+        }
+    }
+
+    fn propose_if_due(&mut self, role: Role, has_new_seals: bool) {
+        let best = self.chain.best.ballot;
+        let view = self.lock.contents.hash;
+        // A new round sets off a new wave, so none begins while one is being sealed. A ballot only
+        // for scans stays in the old round, and costs the voters no write.
+        let is_wanted = self.proposer.wanted_round > best.round && !self.sealer.is_mid_wave();
+        let opened = self.proposer.open.iter().any(|open| open.ballot.round > best.round);
+        let goes_on =
+            is_wanted || opened || view != best.view || self.lock.voted.round > best.round;
+        let round = best.round + u64::from(goes_on);
+        let term = role.term(self.follower.term);
+        let is_stale =
+            |ballot: &Ballot| (ballot.view, ballot.round, ballot.term) != (view, round, term);
+
+        let newest = self.proposer.newest(false).map(|open| (open.ballot, open.tally.opened_at));
+        let scan_gap = Duration::from_micros(2000 + 30 * self.cx.roster.slots() as u64);
+        let has_nonces = self.proposer.nonces.has_new() && self.proposer.open.len() < OPEN_MAX;
+        let due_at = match newest {
+            _ if has_new_seals => Some(self.cx.now),
+            _ if has_nonces => Some(self.proposer.proposed_at + scan_gap),
+            // Refusals grow the lock, but time sets the pace, so that liars cannot (R7).
+            Some((ballot, at)) => is_stale(&ballot).then(|| at + self.fetch_grace()),
+            None if is_stale(&best) => Some(self.cx.now),
+            None => (role != Role::Alone).then(|| self.proposer.proposed_at + CERTIFY_EVERY),
+        };
+        if due_at.is_some_and(|at| self.cx.is_due(at)) {
+            self.propose(round, term, false);
+        }
+
+        // R12: only when ordinary ballots get nowhere.
+        let oldest = self.proposer.open.iter().find(|open| !open.muster);
+        if let Some(stalled_at) = oldest.map(|open| open.tally.opened_at + self.fetch_grace() * 2)
+            && self.proposer.wants_muster
+            && self.cx.is_due(stalled_at)
+        {
+            let newest = self.proposer.newest(true).map(|open| (open.ballot, open.tally.opened_at));
+            let again = |(ballot, at): (Ballot, Time)| {
+                at + if is_stale(&ballot) { self.fetch_grace() } else { self.patience() * 2 }
+            };
+            if newest.map(again).is_none_or(|at| self.cx.is_due(at)) {
+                self.proposer.wants_muster = false;
+                self.propose(round, term, true);
+            }
+        }
+    }
+
+    fn propose(&mut self, round: Round, term: u64, muster: bool) {
+        let contents = self.lock.contents.clone();
+        let challenge = self.proposer.nonces.draw(self.cx.nonce());
+        if muster {
+            self.proposer.nonces.draw_again();
+        }
+        let (view, weight) = (contents.hash, contents.view.weight());
+        let ballot = Ballot { round, view, weight, challenge, term, proposer: self.cx.me };
+        let seals = self.lock.seals.iter().map(Seal::name).collect();
+        let roster = &self.cx.roster;
+        let needed = if muster { roster.correct() } else { roster.quorum() };
+        let tally = self.open_tally(term, Body::Propose { ballot, seals, muster }, needed);
+        let open = &mut self.proposer.open;
+        let alike: Vec<_> = (0..open.len()).filter(|at| open[*at].muster == muster).collect();
+        if alike.len() >= OPEN_MAX {
+            // An older ballot for the same view has had the most time to gather votes, so it stays.
+            let is_outgrown = |at: &&usize| open[**at].ballot.height() < ballot.height();
+            open.remove(*alike.iter().find(is_outgrown).unwrap_or(&alike[OPEN_MAX - 1]));
+        }
+        open.push(Open { ballot, muster, tally, contents });
+        self.proposer.proposed_at = self.cx.now;
+    }
+
+    fn count_votes(&mut self) {
+        let mut at = 0;
+        while at < self.proposer.open.len() {
+            let mut open = self.proposer.open.remove(at);
+            if let Some(votes) = self.advance_tally(&mut open.tally) {
+                self.conclude(open, votes, at);
+                at = 0;
+            } else {
+                self.proposer.open.insert(at, open);
+                at += 1;
+            }
+        }
+    }
+
+    /// `older` open ballots came before this one, and hold no nonce that it does not answer.
+    fn conclude(&mut self, open: Open, votes: MultiSignature, older: usize) {
+        let Open { ballot, muster, contents, .. } = open;
+        let certificate = Certificate { ballot, votes };
+        let nonces = self.proposer.nonces.list(ballot.challenge).unwrap_or_default();
+        if muster {
+            // The members that it lets vote have already passed over the open ballots.
+            self.proposer.open.clear();
+            self.proposer.nonces.draw_again();
+        } else {
+            self.proposer.open.drain(..older);
+            self.proposer.nonces.note_answered(ballot.challenge);
+            self.lock.earlier.insert(contents.hash, contents);
+            self.accept_certificate(self.cx.me, &certificate);
+        }
+        let role = self.role().unwrap_or(Role::Alone);
+        self.announce(role, Some(Outcome { certificate, muster, nonces }));
+    }
+
+    fn announce(&mut self, role: Role, outcome: Option<Outcome>) {
+        let notice = Notice {
+            outcome,
+            wave_in_micros: self.sealer.wave_in(self.cx.now).as_micros() as u32,
+            heard: self.peers.heard(self.cx.now),
+            evidence: self.pool.take_unannounced(),
+        };
+        self.call(role.term(self.follower.term), Body::Notice(notice));
+    }
+
+    pub(crate) fn on_refusal(&mut self, from: NodeId, refusal: Refusal) {
+        if self.proposer.open.is_empty() || !self.learn(from, &refusal.certificate) {
+            return;
+        }
+        let round = refusal.round.min(self.chain.current_round());
+        self.proposer.wanted_round = self.proposer.wanted_round.max(round);
+        if !refusal.seals.is_empty() {
+            self.join_later(from, refusal);
+        }
+    }
+
+    pub(crate) fn on_sum(&mut self, from: NodeId, topic: Digest, sum: MultiSignature) {
+        let row = self.cx.grid.row_of(from);
+        let group = &self.cx.grid.rows()[row];
+        if !sum.signers.iter().all(|signer| self.cx.grid.contains(group, signer)) {
+            return self.shun(from);
+        }
+        self.heads.note_sum(row, from, &sum.signers);
+        self.peers.note_signers(&sum.signers, self.cx.now);
+        let mut tallies = self.proposer.tallies().chain(self.sealer.tallies());
+        if let Some(tally) = tallies.find(|tally| tally.topic == topic) {
+            tally.add(from, sum, self.cx.now);
+        }
+    }
+}

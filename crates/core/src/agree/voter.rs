@@ -1,0 +1,104 @@
+//! Joins proposals into the lock, and votes or refuses (R6, R7).
+
+use crate::calls::{Lack, Reply};
+use crate::crypto::Statement;
+use crate::lattice::{Ballot, Certificate, Seal, SealName};
+use crate::message::{Refusal, Wanted};
+use crate::{Message, Node, NodeId};
+
+impl Node {
+    /// `base` has been learnt already.
+    pub(crate) fn consider_ballot(
+        &mut self,
+        base: &Certificate,
+        ballot: &Ballot,
+        seals: &[SealName],
+        muster: bool,
+    ) -> Result<Reply, Lack> {
+        // R6.
+        if ballot.round > self.chain.current_round() {
+            return Ok(Reply::Nothing);
+        }
+        if self.lock.contents.hash != ballot.view {
+            self.join_seals(ballot.proposer, base, seals)?;
+        }
+        // R7.
+        let lock = &self.lock;
+        if lock.contents.hash != ballot.view || lock.voted.round > ballot.round {
+            let is_shown = |seal: &&Seal| seals.iter().any(|name| name.batch.id == seal.batch.id());
+            return Ok(Reply::Refuse(Message::Refusal(Box::new(Refusal {
+                certificate: self.chain.best.clone(),
+                round: lock.voted.round,
+                seals: lock.seals.iter().filter(|seal| !is_shown(seal)).map(Seal::name).collect(),
+            }))));
+        }
+        if lock.contents.view.weight() != ballot.weight {
+            return Ok(Reply::Nothing);
+        }
+        if muster && self.restart.is_sound() {
+            self.restart.mustered_views.insert(ballot.view, ());
+            return Ok(Reply::Sign);
+        }
+        if muster || !self.restart.may_vote() {
+            return Ok(Reply::Nothing);
+        }
+        if self.disk.is_backlogged() {
+            return Err(Lack::Time);
+        }
+        self.lock.raise_voted(ballot.round);
+        Ok(Reply::SignOnceSaved)
+    }
+
+    /// R7: joins all of `names` into the lock, or none. `shower` holds `base` joined with them, so
+    /// it can supply every value that this takes.
+    pub(crate) fn join_seals(
+        &mut self,
+        shower: NodeId,
+        base: &Certificate,
+        names: &[SealName],
+    ) -> Result<(), Lack> {
+        let slots = self.cx.roster.slots();
+        if names.len() > slots {
+            return Err(Lack::Hope);
+        }
+        if self.chain.snapshot.certificate.height() < base.height() {
+            return Err(Lack::Time);
+        }
+        let mut seals = Vec::new();
+        for name in names {
+            let places = name.batch.places(slots).ok_or(Lack::Hope)?;
+            let view = &self.lock.contents.view;
+            if places.iter().all(|(slot, seq)| *seq <= view.seq(*slot)) {
+                continue;
+            }
+            if !self.check_seal(name) {
+                self.shun(shower);
+                return Err(Lack::Hope);
+            }
+            let batch = self.resolve(&name.batch, false)?;
+            seals.push(Seal { batch, vouchers: name.vouchers.clone() });
+        }
+        self.join_sealed(seals)
+    }
+
+    /// `seals` must be valid.
+    pub(crate) fn join_sealed(&mut self, seals: Vec<Seal>) -> Result<(), Lack> {
+        let joined = self.lock.joined(&seals, |entry| self.find_value(entry));
+        let joined =
+            joined.map_err(|lacking| Lack::Entries(lacking.iter().map(Wanted::from).collect()))?;
+        self.lock.accept(joined, seals, &self.chain.snapshot.view);
+        Ok(())
+    }
+
+    fn check_seal(&mut self, name: &SealName) -> bool {
+        let roster = &self.cx.roster;
+        let identity = crate::crypto::hash_of("seal", &(name.batch.id, &name.vouchers));
+        let topic = Statement::Vouch(name.batch.id).topic(roster);
+        let is_valid = self.voucher.checked_seals.contains(identity)
+            || roster.is_multi_signed(topic, &name.vouchers, roster.quorum());
+        if is_valid {
+            self.voucher.checked_seals.insert(identity, ());
+        }
+        is_valid
+    }
+}

@@ -1,0 +1,187 @@
+//! Decides which calls are served now and which wait. Every caller is served in the end.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::message::{Body, Call, Notice, Route, SignedCall};
+use crate::node::doubled;
+use crate::recent::Recent;
+use crate::{Node, NodeId, Time};
+
+/// Calls larger than this wait in a few shared places, not in one for each peer.
+const SMALL_CALL_BYTES: usize = 16 << 10;
+const LARGE_WAITING_MAX: usize = 8;
+const SERVE_AGAIN_AFTER_MAX: Duration = Duration::from_secs(60);
+/// Older calls are dropped: their proposer repeats any that it still needs.
+const WAITING_FOR_MAX: Duration = Duration::from_secs(5);
+
+struct Waiting {
+    call: Arc<SignedCall>,
+    route: Route,
+    is_large: bool,
+    at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Admission {
+    /// Calls whose signatures have been checked.
+    seen: Recent<(), 64>,
+    /// The newest batch and ballot from each peer that does not lead.
+    waiting: BTreeMap<(NodeId, u8), Waiting>,
+    /// When each proposer that does not lead was last served, and how many times in a row.
+    served: BTreeMap<NodeId, (Time, u32)>,
+    served_at: Time,
+}
+
+impl Node {
+    pub(crate) fn on_call(&mut self, from: NodeId, signed: Arc<SignedCall>, route: Route) {
+        let call = &signed.call;
+        let row = self.cx.row();
+        let has_route = match route {
+            Route::Direct | Route::ToHead { .. } => from == call.proposer,
+            Route::FromHead { .. } => self.cx.grid.row_of(from) == row,
+        };
+        if !has_route
+            || !self.cx.roster.voters().contains(call.proposer)
+            || self.peers.is_shunned(call.proposer, self.cx.now)
+            || call.heads.len() != self.cx.grid.rows().len()
+            || !self.cx.grid.row_members(row).contains(&call.heads[row])
+        {
+            return;
+        }
+        let outcome = match &call.body {
+            Body::Notice(notice) => notice.outcome.as_ref().filter(|outcome| !outcome.muster),
+            _ => None,
+        };
+        let has_news = self.is_news(&call.certificate)
+            || outcome.is_some_and(|outcome| self.is_news(&outcome.certificate));
+        let is_own = call.proposer == self.cx.me;
+        if has_news || is_own || self.is_followed(call) || self.cx.tuning.leaderless {
+            return self.serve_call(from, &signed, route, false);
+        }
+        let kind = match &call.body {
+            // It costs little, and whoever was served while it waited needs the outcome.
+            Body::Notice(_) if self.admission.served.contains_key(&call.proposer) => {
+                return self.serve_call(from, &signed, route, true);
+            }
+            Body::Notice(_) => return,
+            Body::Vouch { .. } => 0,
+            Body::Propose { muster, .. } => 1 + u8::from(*muster),
+        };
+        self.defer_call((from, kind), signed, route);
+    }
+
+    fn defer_call(&mut self, key: (NodeId, u8), call: Arc<SignedCall>, route: Route) {
+        let size = borsh::object_length(&(&call, &route)).unwrap_or(usize::MAX);
+        let waiting = &mut self.admission.waiting;
+        let is_large = size > SMALL_CALL_BYTES;
+        if is_large {
+            let large: Vec<_> =
+                waiting.iter().filter(|(_, w)| w.is_large).map(|(key, _)| *key).collect();
+            if large.len() >= LARGE_WAITING_MAX {
+                waiting.remove(&large[self.cx.below(large.len())]);
+            }
+        }
+        waiting.insert(key, Waiting { call, route, is_large, at: self.cx.now });
+    }
+
+    /// While the lead does its job, others are served rarely, since each can cost it a round trip.
+    pub(crate) fn advance_admission(&mut self) {
+        if self.admission.waiting.is_empty() {
+            return;
+        }
+        let (now, patience) = (self.cx.now, self.patience());
+        let is_impatient = self.follower.is_impatient();
+        // A candidate's call may have come a moment before this node lost patience.
+        let mut waiting = std::mem::take(&mut self.admission.waiting);
+        waiting.retain(|_, waiting| now < waiting.at + WAITING_FOR_MAX);
+        let mut due: Vec<_> =
+            waiting.extract_if(.., |_, w| self.is_followed(&w.call.call)).collect();
+        let gap = if is_impatient { patience / 8 } else { patience * 4 };
+        if self.cx.is_due(self.admission.served_at + gap) {
+            let ready_at = |proposer: &NodeId| {
+                let (at, times) = self.admission.served.get(proposer).copied().unwrap_or_default();
+                at + doubled(gap, if is_impatient { 0 } else { times }, SERVE_AGAIN_AFTER_MAX)
+            };
+            let next = waiting.values().map(|w| w.call.call.proposer).min_by_key(ready_at);
+            if let Some(next) = next.filter(|next| ready_at(next) <= now) {
+                let (at, times) = self.admission.served.entry(next).or_default();
+                *times = if now > *at + 2 * SERVE_AGAIN_AFTER_MAX { 0 } else { *times + 1 };
+                (*at, self.admission.served_at) = (now, now);
+                due.extend(waiting.extract_if(.., |_, w| w.call.call.proposer == next));
+            }
+        }
+        self.admission.waiting = waiting;
+        for ((from, _), Waiting { call, route, .. }) in due {
+            self.serve_call(from, &call, route, true);
+        }
+    }
+
+    /// `has_waited`: serve it even if its proposer turns out not to lead.
+    fn serve_call(
+        &mut self,
+        from: NodeId,
+        signed: &Arc<SignedCall>,
+        route: Route,
+        has_waited: bool,
+    ) {
+        let SignedCall { call, signature } = &**signed;
+        let topic = call.topic(&self.cx.roster);
+        let identity = crate::crypto::hash_of("signed call", &(topic, signature));
+        let is_new = !self.admission.seen.contains(identity);
+        if is_new
+            && from != self.cx.me
+            && !self.cx.roster.is_signed(call.proposer, topic, signature)
+        {
+            return self.shun(from);
+        }
+        self.admission.seen.insert(identity, ());
+        let is_served = |node: &Self| {
+            has_waited
+                || call.proposer == node.cx.me
+                || node.is_followed(call)
+                || node.cx.tuning.leaderless
+        };
+        // The row should not wait while its head checks certificates.
+        let is_relayed = is_served(self);
+        if is_relayed {
+            self.relay_call(signed, &route, is_new);
+        }
+        if !self.learn(call.proposer, &call.certificate) {
+            return;
+        }
+        if let Body::Notice(Notice { outcome: Some(outcome), .. }) = &call.body {
+            self.on_outcome(call.proposer, outcome, &route);
+        }
+        if !is_served(self) {
+            // Its news is in, so this time it waits its turn.
+            if !matches!(call.body, Body::Notice(_)) && !self.is_news(&call.certificate) {
+                self.on_call(from, signed.clone(), route);
+            }
+            return;
+        }
+        if !is_relayed {
+            self.relay_call(signed, &route, is_new);
+        }
+        if self.is_followed(call) && is_new {
+            self.note_lead_call(call, from, &route);
+        }
+        match &call.body {
+            Body::Notice(notice) => self.on_notice(call, notice, is_new),
+            _ => self.start_job(signed, from, &route),
+        }
+    }
+
+    fn on_notice(&mut self, call: &Call, notice: &Notice, is_new: bool) {
+        if is_new && self.is_followed(call) {
+            self.peers.note_report(&notice.heard, self.cx.now);
+            self.on_wave_announced(Duration::from_micros(notice.wave_in_micros.into()));
+            notice
+                .evidence
+                .iter()
+                .take(8)
+                .for_each(|proof| self.on_evidence(call.proposer, *proof));
+        }
+    }
+}

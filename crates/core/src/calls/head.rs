@@ -1,0 +1,101 @@
+//! A head's work for its row: relays calls down, and adds up shares on their way back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::crypto::{Digest, MultiSignature};
+use crate::message::{Body, Notice, Route, SignedCall};
+use crate::recent::Recent;
+use crate::{Message, Node, NodeId, Time};
+
+struct Gathered {
+    proposer: NodeId,
+    shares: BTreeMap<NodeId, MultiSignature>,
+    /// Check the sum before sending it.
+    strict: bool,
+    /// When to send the shares that have come since the last sum.
+    send_at: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct Head {
+    topics: Recent<Gathered, 16>,
+}
+
+impl Node {
+    pub(super) fn relay_call(&mut self, signed: &Arc<SignedCall>, route: &Route, is_new: bool) {
+        let Route::ToHead { strict } = *route else { return };
+        let call = &signed.call;
+        let mut to = self.cx.grid.row_members(self.cx.row()).to_vec();
+        to.retain(|id| *id != self.cx.me);
+        if let Some(topic) = call.body.topic(&self.cx.roster) {
+            match self.head.topics.get_mut(topic).filter(|known| known.proposer == call.proposer) {
+                Some(known) => {
+                    (known.strict, known.send_at) = (strict, Some(self.cx.now));
+                    to.retain(|id| !known.shares.contains_key(id));
+                }
+                None => {
+                    let (proposer, shares) = (call.proposer, BTreeMap::new());
+                    self.head
+                        .topics
+                        .insert(topic, Gathered { proposer, shares, strict, send_at: None });
+                }
+            }
+        } else if !is_new {
+            return;
+        }
+        let nonces = match &call.body {
+            Body::Notice(Notice { outcome: Some(outcome), .. }) => self.asker.row_nonces(outcome),
+            _ => Vec::new(),
+        };
+        self.cx.send_all(to, Message::Call(signed.clone(), Route::FromHead { nonces }));
+    }
+
+    /// How long a head waits for more of its row's replies.
+    pub(crate) fn row_linger(&self) -> Duration {
+        Duration::from_millis(2) + self.peers.round_trip / 10
+    }
+
+    pub(crate) fn on_share(&mut self, from: NodeId, topic: Digest, share: MultiSignature) {
+        let (now, linger) = (self.cx.now, self.row_linger());
+        let row = self.cx.grid.row_members(self.cx.row());
+        let is_own = share.signers.iter().eq([from]) && row.contains(&from);
+        let Some(gathered) = self.head.topics.get_mut(topic).filter(|_| is_own) else { return };
+        if gathered.shares.insert(from, share).is_none() {
+            let is_in =
+                |id: &NodeId| gathered.shares.contains_key(id) || !self.peers.is_usable(*id, now);
+            let is_complete = row.iter().all(is_in);
+            gathered.send_at =
+                Some(if is_complete { now } else { gathered.send_at.unwrap_or(now + linger) });
+        }
+    }
+
+    pub(crate) fn advance_head(&mut self) {
+        let topics = self.head.topics.iter();
+        let due =
+            topics.filter(|(_, gathered)| gathered.send_at.is_some_and(|at| self.cx.is_due(at)));
+        for topic in due.map(|(topic, _)| topic).collect::<Vec<_>>() {
+            self.send_sum(topic);
+        }
+    }
+
+    /// Each sum holds all the shares so far, so the proposer needs only the last.
+    fn send_sum(&mut self, topic: Digest) {
+        let Some(gathered) = self.head.topics.get_mut(topic) else { return };
+        let roster = &self.cx.roster;
+        gathered.send_at = None;
+        let mut sum = roster.add_up(gathered.shares.values());
+        let mut liars = Vec::new();
+        if gathered.strict && !roster.is_multi_signed(topic, &sum, 1) {
+            let is_bad =
+                |_: &NodeId, share: &mut MultiSignature| !roster.is_multi_signed(topic, share, 1);
+            liars.extend(gathered.shares.extract_if(.., is_bad).map(|(liar, _)| liar));
+            sum = roster.add_up(gathered.shares.values());
+        }
+        if !sum.signers.is_empty() {
+            self.cx.send(gathered.proposer, Message::Sum { topic, sum });
+        }
+        liars.into_iter().for_each(|liar| self.shun(liar));
+    }
+}

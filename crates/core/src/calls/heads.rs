@@ -1,0 +1,141 @@
+//! A proposer's choice of heads, and of the voters that it calls directly.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand_chacha::rand_core::Rng;
+
+use crate::members::Members;
+use crate::message::{Body, Call, Route, SignedCall};
+use crate::node::Context;
+use crate::{Message, Node, NodeId, Time};
+
+/// How long a voter that its head left out is called directly.
+const DIRECT_FOR: Duration = Duration::from_secs(4);
+
+struct Row {
+    head: NodeId,
+    appointed_at: Time,
+    /// The time of the first call since the head last sent a sum.
+    silent_since: Option<Time>,
+    /// A sum from this row has been bad, so its head checks each before sending it.
+    strict: bool,
+    /// Who was in the head's last sum.
+    prompt: Members,
+}
+
+pub(crate) struct Heads {
+    rows: Vec<Row>,
+    direct: BTreeMap<NodeId, Time>,
+    pub called_at: Time,
+}
+
+impl Heads {
+    pub fn new(cx: &mut Context) -> Self {
+        let row = |row: usize| {
+            let members = cx.grid.row_members(row);
+            Row {
+                head: members[(usize::from(cx.me) + members.len() / 2) % members.len()],
+                appointed_at: cx.now,
+                silent_since: None,
+                strict: false,
+                prompt: Members::default(),
+            }
+        };
+        let rows = (0..cx.grid.rows().len()).map(row).collect();
+        Self { rows, direct: BTreeMap::new(), called_at: Time::ZERO }
+    }
+
+    /// A successor starts with the heads that work now.
+    pub fn inherit(&mut self, cx: &Context, heads: &[NodeId]) {
+        for (at, (row, head)) in self.rows.iter_mut().zip(heads).enumerate() {
+            if row.head != *head && cx.grid.contains(&cx.grid.rows()[at], *head) {
+                row.head = *head;
+            }
+            row.silent_since = None;
+        }
+    }
+
+    pub fn is_head(&self, peer: NodeId) -> bool {
+        self.rows.iter().any(|row| row.head == peer)
+    }
+
+    pub fn note_sum(&mut self, row: usize, from: NodeId, signers: &Members) {
+        let row = &mut self.rows[row];
+        if row.head == from {
+            (row.silent_since, row.prompt) = (None, signers.clone());
+        }
+    }
+
+    pub fn call_directly(&mut self, voter: NodeId, now: Time) {
+        self.direct.insert(voter, now + DIRECT_FOR);
+    }
+
+    /// Says whether the row was strict already.
+    pub(super) fn make_strict(&mut self, row: usize) -> bool {
+        std::mem::replace(&mut self.rows[row].strict, true)
+    }
+
+    pub(super) fn strict_rows(&self) -> Vec<bool> {
+        self.rows.iter().map(|row| row.strict).collect()
+    }
+}
+
+impl Node {
+    /// Sends `body` to every voter.
+    pub(crate) fn call(&mut self, term: u64, body: Body) -> Arc<SignedCall> {
+        let now = self.cx.now;
+        let call = Call {
+            proposer: self.cx.me,
+            term,
+            serial: self.cx.rng.next_u64(),
+            heads: self.heads.rows.iter().map(|row| row.head).collect(),
+            certificate: self.chain.snapshot.certificate.clone(),
+            body,
+        };
+        let signed = Arc::new(call.sign(&self.cx.roster, &self.cx.keys));
+        let heads = &mut self.heads;
+        heads.called_at = now;
+        if !matches!(signed.call.body, Body::Notice(_)) {
+            heads.rows.iter_mut().for_each(|row| _ = row.silent_since.get_or_insert(now));
+        }
+        for strict in [false, true] {
+            let to = heads.rows.iter().filter(|row| row.strict == strict).map(|row| row.head);
+            self.cx.send_all(to.collect(), Message::Call(signed.clone(), Route::ToHead { strict }));
+        }
+        heads.direct.retain(|_, until| now < *until);
+        let direct = heads.direct.keys().copied().filter(|id| !heads.is_head(*id)).collect();
+        self.cx.send_all(direct, Message::Call(signed.clone(), Route::Direct));
+        signed
+    }
+
+    /// Replaces heads that are down, silent, or that most of their row has to go around.
+    pub(crate) fn advance_heads(&mut self) {
+        let (now, patience) = (self.cx.now, self.patience());
+        let silence_max = self.wave_patience() / 3;
+        for at in 0..self.heads.rows.len() {
+            let (row, members) = (&self.heads.rows[at], self.cx.grid.row_members(at));
+            let is_settled = now > row.appointed_at + patience;
+            let left_out = || {
+                let is_direct = |id: &&NodeId| self.heads.direct.contains_key(id);
+                members.iter().filter(is_direct).filter(|id| !row.prompt.contains(**id)).count()
+            };
+            let has_failed = (!self.peers.is_usable(row.head, now)
+                && now > row.appointed_at + self.row_linger())
+                || row.silent_since.is_some_and(|since| now > since + silence_max)
+                || (is_settled && !self.heads.direct.is_empty() && left_out() > row.prompt.len());
+            if !has_failed || members.len() == 1 {
+                continue;
+            }
+            // Voters in the last certificate are alive, and quick enough to have made its quorum.
+            let others: Vec<_> = members.iter().copied().filter(|id| *id != row.head).collect();
+            let signers = &self.chain.best.votes.signers;
+            let is_quick = |id: &NodeId| signers.contains(*id) && self.peers.is_usable(*id, now);
+            let quick: Vec<_> = others.iter().copied().filter(is_quick).collect();
+            let next = self.pick_peer(&quick).or_else(|| self.pick_peer(&others));
+            let row = &mut self.heads.rows[at];
+            (row.head, row.appointed_at, row.silent_since) = (next.unwrap_or(row.head), now, None);
+        }
+    }
+}

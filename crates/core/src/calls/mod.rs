@@ -1,0 +1,16 @@
+//! How a proposer's calls reach the voters, and their signatures come back.
+//!
+//! The proposer talks to one head a row, which relays the call and adds up its row's shares. Heads
+//! are untrusted: a proposer that is left waiting calls the missing voters directly, and remembers.
+
+mod admission;
+mod head;
+mod heads;
+mod jobs;
+mod tally;
+
+pub(crate) use admission::Admission;
+pub(crate) use head::Head;
+pub(crate) use heads::Heads;
+pub(crate) use jobs::{Jobs, Lack, Reply};
+pub(crate) use tally::Tally;

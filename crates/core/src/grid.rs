@@ -1,0 +1,133 @@
+//! Who is whose neighbour. Every member derives the same layout from the roster.
+
+use std::ops::Range;
+
+use crate::crypto::hash_of;
+use crate::{NodeId, Roster};
+
+/// Up to this many voters, everyone talks to everyone.
+const FLAT_VOTERS_MAX: usize = 12;
+/// Up to this many, two levels keep a node's neighbours near fifty.
+const TWO_LEVEL_VOTERS_MAX: usize = 700;
+
+/// Some voters that stand next to each other, as positions in the grid's order.
+pub type Group = Range<usize>;
+
+pub struct Grid {
+    /// The voters, region by region.
+    order: Vec<NodeId>,
+    /// Each slot's place in `order`, and each place's region.
+    positions: Vec<usize>,
+    regions: Vec<usize>,
+    /// About √n groups of √n, each with a head that gathers its votes.
+    rows: Vec<Group>,
+    /// The voters in the order in which they lead.
+    succession: Vec<NodeId>,
+}
+
+/// One level of the tree along which a member's values spread, as that member sees it.
+pub struct Level {
+    /// The member relays this group's values. At level 0 it is the member alone.
+    pub own: Group,
+    /// The groups that join `own` to make the next level's. The member hears of each from one of
+    /// that group's members.
+    pub siblings: Vec<Group>,
+}
+
+impl Grid {
+    pub fn new(roster: &Roster) -> Self {
+        let listing = roster.listing();
+        let region = |id: &NodeId| &listing.members[usize::from(*id)].region;
+        let mut order: Vec<_> = roster.voters().iter().collect();
+        let mut succession = order.clone();
+        succession.sort_by_cached_key(|id| hash_of("succession", &(listing.cluster, id)));
+        order.sort_by_key(region);
+        let mut positions = vec![usize::MAX; roster.slots()];
+        order.iter().enumerate().for_each(|(at, id)| positions[usize::from(*id)] = at);
+        let by_region = order.chunk_by(|a, b| region(a) == region(b)).enumerate();
+        let regions = by_region.flat_map(|(region, ids)| ids.iter().map(move |_| region)).collect();
+        let voters = order.len();
+        let mut grid = Self { order, positions, regions, rows: Vec::new(), succession };
+        grid.rows = grid.split(0..voters, if voters <= FLAT_VOTERS_MAX { 1 } else { 2 });
+        grid
+    }
+
+    pub fn members(&self, group: &Group) -> &[NodeId] {
+        &self.order[group.clone()]
+    }
+
+    pub fn contains(&self, group: &Group, id: NodeId) -> bool {
+        self.positions.get(usize::from(id)).is_some_and(|at| group.contains(at))
+    }
+
+    pub fn rows(&self) -> &[Group] {
+        &self.rows
+    }
+
+    /// The index of a voter's row.
+    pub fn row_of(&self, id: NodeId) -> usize {
+        self.rows.partition_point(|row| row.end <= self.positions[usize::from(id)])
+    }
+
+    pub fn row_members(&self, row: usize) -> &[NodeId] {
+        self.members(&self.rows[row])
+    }
+
+    /// Who leads in `term`.
+    pub fn lead(&self, term: u64) -> NodeId {
+        self.succession[(term % self.succession.len() as u64) as usize]
+    }
+
+    /// Voter `id`'s levels, from the bottom up.
+    pub fn levels(&self, id: NodeId, count: Option<usize>) -> Vec<Level> {
+        let count = count.unwrap_or(match self.order.len() {
+            ..=FLAT_VOTERS_MAX => 1,
+            voters if voters <= TWO_LEVEL_VOTERS_MAX => 2,
+            _ => 3,
+        });
+        let mut levels = Vec::new();
+        let mut own = 0..self.order.len();
+        for left in (1..=count.clamp(1, 4)).rev() {
+            let mut siblings = self.split(own, left);
+            let at = siblings.iter().position(|group| self.contains(group, id));
+            own = siblings.remove(at.expect("a voter is in one group of each level"));
+            // Each member starts with a different sibling, so that no one is sent to by all at once.
+            siblings.rotate_left(at.unwrap_or(0));
+            levels.push(Level { own: own.clone(), siblings });
+        }
+        levels.reverse();
+        levels
+    }
+
+    /// The member of `group` from whom `id`, of the sibling group `own`, hears by default.
+    pub fn source(&self, id: NodeId, own: &Group, group: &Group) -> NodeId {
+        let column = self.positions[usize::from(id)] - own.start;
+        // Members beyond a shorter group's end would otherwise all lean on its first member.
+        let shift = if column < group.len() { 0 } else { own.start / own.len() };
+        self.members(group)[(column + shift) % group.len()]
+    }
+
+    /// Cuts `group` for a tree with `levels` levels to go, along the edges of regions where it can.
+    fn split(&self, group: Group, levels: usize) -> Vec<Group> {
+        if levels == 1 {
+            return group.map(|at| at..at + 1).collect();
+        }
+        let parts = (1..).find(|parts: &usize| (parts + 1).pow(levels as u32) > group.len());
+        let width = group.len().div_ceil(parts.unwrap_or(1));
+        let mut pieces = Vec::new();
+        let mut start = group.start;
+        for end in group.start + 1..=group.end {
+            let is_edge = end < group.end
+                && self.regions[end] != self.regions[end - 1]
+                && 2 * (end - start).min(group.end - end) >= width;
+            if is_edge || end == group.end {
+                let (length, base) = (end - start, start);
+                let count = ((length + width / 2) / width).max(1);
+                let cut = |piece: usize| base + piece * length / count;
+                pieces.extend((0..count).map(|piece| cut(piece)..cut(piece + 1)));
+                start = end;
+            }
+        }
+        pieces
+    }
+}

@@ -1,0 +1,212 @@
+//! Which lead this node follows, when it loses patience, and when it proposes itself.
+
+use std::time::Duration;
+
+use crate::agree::CERTIFY_EVERY;
+use crate::lattice::Ballot;
+use crate::message::{Call, Route};
+use crate::{Node, NodeId, Time};
+
+/// At most this many successors stand at once, so that a long partition does not end in a storm.
+const STANDING_MAX: u64 = 3;
+const STEP_MAX: Duration = Duration::from_secs(1);
+/// Each change of lead that comes sooner than this after the last makes voters more patient.
+const CALM_AFTER: Duration = Duration::from_secs(5);
+const UNREST_MAX: u32 = 12;
+
+/// Why a node is proposing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Lead,
+    /// It stands for this later term.
+    Candidate(u64),
+    /// For its own needs only, since no lead has met them.
+    Alone,
+}
+
+impl Role {
+    pub fn term(self, current: u64) -> u64 {
+        if let Self::Candidate(term) = self { term } else { current }
+    }
+}
+
+pub(crate) struct Follower {
+    /// The highest term in any certificate.
+    pub term: u64,
+    term_at: Time,
+    unrest: u32,
+    /// When a new call last came from the lead.
+    lead_heard_at: Time,
+    /// The proposer last followed, the head that it gave this node, and when that head last relayed.
+    pub(super) proposer: Option<NodeId>,
+    pub(super) head: Option<(NodeId, Time)>,
+    /// How many of the lead's successors this node would serve, and when it adds another.
+    impatience: Option<(u64, Time)>,
+    /// Until then the node is impatient on another's behalf.
+    pub(super) aggrieved_until: Time,
+}
+
+impl Follower {
+    pub fn new(term: u64, now: Time) -> Self {
+        Self {
+            term,
+            term_at: now,
+            unrest: 0,
+            lead_heard_at: now + Duration::from_millis(500),
+            proposer: None,
+            head: None,
+            impatience: None,
+            aggrieved_until: Time::ZERO,
+        }
+    }
+
+    pub fn is_impatient(&self) -> bool {
+        self.impatience.is_some()
+    }
+
+    pub(super) fn term_at(&self) -> Time {
+        self.term_at
+    }
+}
+
+impl Node {
+    pub(crate) fn lead(&self) -> NodeId {
+        self.cx.grid.lead(self.follower.term)
+    }
+
+    /// The lead calls at least this often.
+    pub(crate) fn heartbeat(&self) -> Duration {
+        self.cx.tuning.patience_min / 2
+    }
+
+    /// How long a small thing may take. It follows pings and this node's own disk, never the
+    /// lead's pace, which a lead could ratchet up.
+    pub(crate) fn patience(&self) -> Duration {
+        let measured = self.peers.round_trip * 3 + self.disk.sync_time;
+        (self.cx.tuning.patience_min + measured) * (4 + self.follower.unrest) / 4
+    }
+
+    /// How long an entry may take to be certified.
+    pub(crate) fn wave_patience(&self) -> Duration {
+        self.patience() * 2 + self.cx.time_for(self.pool.bytes().max(self.chain.wave_bytes))
+    }
+
+    pub(crate) fn quorum_silence_max(&self) -> Duration {
+        CERTIFY_EVERY * 2 + self.patience()
+    }
+
+    /// Whether this node has lately heard too little to trust that it has the newest certificate.
+    pub(crate) fn is_starved(&self) -> bool {
+        self.follower.is_impatient() || self.asker.is_going_around(self.cx.now)
+    }
+
+    pub(super) fn is_lead_silent(&mut self, patience: Duration) -> bool {
+        self.lead() != self.cx.me && self.cx.is_due(self.follower.lead_heard_at + patience)
+    }
+
+    /// A quorum has served the lead of `term`.
+    pub(crate) fn follow(&mut self, term: u64) {
+        let (follower, now) = (&mut self.follower, self.cx.now);
+        if term > follower.term {
+            follower.unrest =
+                (follower.unrest + u32::from(now < follower.term_at + CALM_AFTER)).min(UNREST_MAX);
+            (follower.term, follower.term_at, follower.lead_heard_at) = (term, now, now);
+            (follower.impatience, follower.aggrieved_until) = (None, now);
+            follower.proposer = None;
+            self.asker.ask_again();
+        }
+    }
+
+    /// Whether the call is the lead's, or that of a successor whom this node is ready to serve.
+    pub(crate) fn is_followed(&self, call: &Call) -> bool {
+        let ahead_max = match self.follower.impatience {
+            None => 0,
+            // Nodes that started at different times have counted different numbers of steps.
+            Some((steps, _)) if steps > 2 * STANDING_MAX => u64::from(u32::MAX),
+            Some((steps, _)) => steps + 1,
+        };
+        let ahead = call.term.checked_sub(self.follower.term);
+        self.cx.grid.lead(call.term) == call.proposer
+            && ahead.is_some_and(|ahead| ahead <= ahead_max)
+    }
+
+    /// A vote for a later term makes its proposer the lead, so being served is not enough for that.
+    pub(crate) fn may_certify(&self, call: &Call, ballot: &Ballot) -> bool {
+        (ballot.proposer, ballot.term) == (call.proposer, call.term)
+            && (ballot.term <= self.follower.term
+                || self.is_followed(call)
+                || call.proposer == self.cx.me)
+    }
+
+    pub(crate) fn note_lead_call(&mut self, call: &Call, from: NodeId, route: &Route) {
+        let (follower, now) = (&mut self.follower, self.cx.now);
+        if call.term == follower.term {
+            follower.lead_heard_at = now;
+        }
+        let head = call.heads[self.cx.grid.row_of(self.cx.me)];
+        let mut is_other = follower.proposer.replace(call.proposer) != Some(call.proposer);
+        let is_via_head = match route {
+            Route::Direct => false,
+            Route::ToHead { .. } => head == self.cx.me,
+            Route::FromHead { .. } => head == from,
+        };
+        if is_via_head {
+            is_other |= follower.head.replace((head, now)).is_none_or(|(old, _)| old != head);
+        }
+        if is_other {
+            self.asker.ask_again();
+        }
+        if call.proposer != self.cx.me {
+            self.heads.inherit(&self.cx, &call.heads);
+        }
+    }
+
+    /// The next node on the way to the lead.
+    pub(crate) fn heads_upward(&self) -> NodeId {
+        let head = self.follower.head.map(|(head, _)| head).filter(|head| *head != self.cx.me);
+        head.filter(|_| self.lead() != self.cx.me).unwrap_or(self.lead())
+    }
+
+    pub(crate) fn advance_follower(&mut self) {
+        let (now, patience) = (self.cx.now, self.patience());
+        if self.follower.unrest > 0
+            && now > self.follower.term_at + CALM_AFTER * (UNREST_MAX + 2 - self.follower.unrest)
+        {
+            self.follower.unrest -= 1;
+        }
+        let heard_at = self.chain.quorum_heard_at.unwrap_or_default().max(self.follower.term_at);
+        let is_lead_down =
+            self.peers.is_down(self.lead()) || self.peers.is_shunned(self.lead(), now);
+        let is_impatient =
+            self.is_lead_silent(if is_lead_down { self.heartbeat() } else { patience })
+                || now > heard_at + self.quorum_silence_max()
+                || now < self.follower.aggrieved_until
+                || self.overdue_since().is_some_and(|since| {
+                    self.cx.is_due(since.max(self.follower.term_at + patience) + patience)
+                });
+        let (steps, step_at) = self.follower.impatience.unwrap_or((0, now));
+        if !is_impatient {
+            self.follower.impatience = None;
+        } else if self.cx.is_due(step_at) {
+            // The first few successors start close together, since any of them may be dead too.
+            let step =
+                (patience / 3 * (1 + steps / STANDING_MAX).pow(2).min(64) as u32).min(STEP_MAX);
+            self.follower.impatience = Some((steps + 1, self.cx.after(step)));
+        }
+    }
+
+    /// `None` if this node has no reason to propose.
+    pub(crate) fn role(&self) -> Option<Role> {
+        if self.cx.tuning.leaderless {
+            return self.has_needs().then_some(Role::Alone);
+        }
+        if self.lead() == self.cx.me {
+            return Some(Role::Lead);
+        }
+        let steps = self.follower.impatience.map_or(0, |(steps, _)| steps);
+        let standing =
+            (steps.saturating_sub(STANDING_MAX) + 1..=steps).map(|step| self.follower.term + step);
+        let own = standing.rev().find(|term| self.cx.grid.lead(*term) == self.cx.me);
+        own.map(Role::Candidate).or(self.pleas.is_alone().then_some(Role::Alone))
+    }
+}

@@ -1,0 +1,13 @@
+//! Who speaks first. Nothing here can change an answer: it only decides how soon one comes.
+//!
+//! Voters follow one lead, which batches for everyone. A node whose needs stay unmet escalates: it
+//! goes around its head, loses patience with the lead, pleads with every voter, and at last
+//! proposes for itself.
+
+mod asker;
+mod follower;
+mod pleas;
+
+pub(crate) use asker::Asker;
+pub(crate) use follower::{Follower, Role};
+pub(crate) use pleas::Pleas;

@@ -1,0 +1,136 @@
+//! A node that the lead leaves out turns to every voter, and at last proposes for itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::lattice::{Round, Seq};
+use crate::message::Plea;
+use crate::node::doubled;
+use crate::spread::Check;
+use crate::{Message, Node, NodeId, Time};
+
+const PLEAD_AGAIN_AFTER_MAX: Duration = Duration::from_secs(20);
+/// After a peer has made this node impatient, it cannot again for this long, doubling each time.
+/// Otherwise one entry that cannot be sealed would unseat every lead.
+const GRIEVE_AGAIN_AFTER: Duration = Duration::from_secs(20);
+const GRIEVE_AGAIN_AFTER_MAX: Duration = Duration::from_secs(3600);
+/// About this many voters hand a pleader's entry to the lead.
+const OFFERS_PER_PLEA: usize = 8;
+
+#[derive(Default)]
+struct Pleader {
+    heard_at: Time,
+    /// The seq that it wants certified, and when the lead will have failed it.
+    watched: Option<(Seq, Time)>,
+    grieved: Option<(Time, u32)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pleas {
+    /// While this node's needs are overdue: a random share of the wait, and when it last pleaded.
+    episode: Option<(f64, Time)>,
+    pleas: u32,
+    /// Pleas heard from others during the episode. Many mean that the whole fleet is slow.
+    others: u32,
+    is_alone: bool,
+    pleaders: BTreeMap<NodeId, Pleader>,
+    watch_at: Option<Time>,
+    wanted_round: Round,
+}
+
+impl Pleas {
+    pub fn is_alone(&self) -> bool {
+        self.is_alone
+    }
+
+    pub fn wanted_round(&self) -> Round {
+        self.wanted_round
+    }
+}
+
+impl Node {
+    pub(crate) fn advance_pleas(&mut self) {
+        self.watch_pleaders();
+        let (now, patience) = (self.cx.now, self.patience());
+        let Some(since) = self.overdue_since().filter(|since| *since <= now) else {
+            (self.pleas.episode, self.pleas.pleas, self.pleas.others) = (None, 0, 0);
+            self.pleas.is_alone = false;
+            return;
+        };
+        let luck = self.cx.below(1000) as f64 / 1000.0;
+        let (luck, pleaded_at) = *self.pleas.episode.get_or_insert((luck, since));
+        // A plea costs n messages, so when all are left waiting they must not all plead at once.
+        let is_fleet_stuck = self.chain.round_at < since;
+        let crowd = if is_fleet_stuck { 32 } else { doubled_count(self.pleas.others) };
+        let spread = Duration::from_millis(self.cx.roster.voters().len() as u64) * crowd;
+        let cap = PLEAD_AGAIN_AFTER_MAX.min(patience * 4 + spread);
+        let wait = doubled(patience, self.pleas.pleas, cap) + spread.mul_f64(luck);
+        if !self.cx.is_due(pleaded_at.max(self.follower.term_at()) + wait) {
+            return;
+        }
+        self.pleas.episode = Some((luck, now));
+        self.pleas.pleas += 1;
+        self.pleas.is_alone = self.pleas.pleas > 2;
+        let entry = self.owner.uncovered().map(|(entry, _)| entry.clone());
+        let plea = Plea { nonce: self.scans.inquire(), round: self.needed_round(), entry };
+        self.cx.send_all(self.cx.roster.voters().iter().collect(), Message::Plea(Box::new(plea)));
+    }
+
+    pub(crate) fn on_plea(&mut self, from: NodeId, plea: Plea) {
+        let (now, round, patience) = (self.cx.now, self.chain.current_round(), self.patience());
+        let pleader = self.pleas.pleaders.entry(from).or_default();
+        if now < pleader.heard_at + self.cx.tuning.patience_min / 2 && !pleader.heard_at.is_zero() {
+            return;
+        }
+        pleader.heard_at = now;
+        let may_grieve = pleader.grieved.is_none_or(|(at, times)| {
+            now > at + doubled(GRIEVE_AGAIN_AFTER, times, GRIEVE_AGAIN_AFTER_MAX)
+        });
+        let is_watched = pleader.watched.is_some();
+        self.pleas.others += u32::from(from != self.cx.me);
+        plea.nonce.into_iter().for_each(|nonce| self.answer_inquiry(from, nonce));
+        if plea.round <= round && now > self.chain.round_at + patience {
+            self.pleas.wanted_round = self.pleas.wanted_round.max(plea.round);
+        }
+        let Some(entry) = plea.entry.filter(|_| may_grieve && !is_watched) else { return };
+        let is_sealable = entry.slot == from
+            && (self.lock.contents.view.seq(from) + 1..=round).contains(&entry.seq)
+            && self.restart.floor().is_some_and(|floor| entry.seq >= floor)
+            && !self.pool.is_proven_liar(from);
+        let Some(held) = is_sealable.then(|| self.unpack(entry.clone())).flatten() else { return };
+        if !held.signed.is_valid(&self.cx.roster) {
+            return self.shun(from);
+        }
+        self.hold(crate::spread::Held { check: Check::Valid, ..held });
+        let failed_at = now + self.wave_patience();
+        self.pleas.pleaders.entry(from).or_default().watched = Some((entry.seq, failed_at));
+        self.pleas.watch_at = Some(self.pleas.watch_at.map_or(failed_at, |at| at.min(failed_at)));
+        if self.cx.below(self.cx.roster.voters().len()) < OFFERS_PER_PLEA {
+            self.cx.send(self.lead(), Message::Offer(Box::new(entry)));
+        }
+    }
+
+    /// Loses patience with a lead that certifies others' entries but not a pleader's.
+    fn watch_pleaders(&mut self) {
+        if !self.pleas.watch_at.is_some_and(|at| self.cx.is_due(at)) {
+            return;
+        }
+        let (now, patience) = (self.cx.now, self.wave_patience());
+        for (id, pleader) in &mut self.pleas.pleaders {
+            let Some((seq, _)) = pleader.watched.take_if(|(_, at)| *at <= now) else { continue };
+            let had_time = now >= self.follower.term_at() + patience && self.chain.is_caught_up();
+            if self.lock.contents.view.seq(*id) < seq && had_time && !self.pool.is_proven_liar(*id)
+            {
+                pleader.grieved = Some((now, pleader.grieved.map_or(0, |(_, times)| times + 1)));
+                self.follower.aggrieved_until = now + patience;
+            }
+        }
+        let watched = self.pleas.pleaders.values().flat_map(|pleader| pleader.watched);
+        self.pleas.watch_at = watched.map(|(_, at)| at).min();
+    }
+}
+
+/// 1, 2, 4 and so on up to 32, by how many others are pleading.
+fn doubled_count(others: u32) -> u32 {
+    1 << (others / 2).min(5)
+}

@@ -1,0 +1,243 @@
+//! The state machine: it routes events to the protocol's steps and runs them in order.
+
+mod context;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+
+pub(crate) use context::{Context, doubled};
+
+use crate::agree::{CatchUp, Chain, Lock, Proposer};
+use crate::calls::{Admission, Head, Heads, Jobs};
+use crate::crypto::SecretKeys;
+use crate::disk::{self, Disk};
+use crate::grid::Grid;
+use crate::io::{Machine, Standing};
+use crate::lead::{Asker, Follower, Pleas};
+use crate::owner::Owner;
+use crate::peers::Peers;
+use crate::restart::Restart;
+use crate::scan::Scans;
+use crate::seal::{Sealer, Voucher};
+use crate::spread::{Pool, Relay, Sources, Supply};
+use crate::{Message, NodeId, Output, RequestId, Roster, Status, Time, Tuning};
+
+/// One member's protocol state. Drive it through [`Machine`].
+pub struct Node {
+    pub(crate) cx: Context,
+    pub(crate) peers: Peers,
+    pub(crate) disk: Disk,
+    pub(crate) restart: Restart,
+    pub(crate) owner: Owner,
+    pub(crate) scans: Scans,
+    // Spread.
+    pub(crate) pool: Pool,
+    pub(crate) relay: Relay,
+    pub(crate) sources: Sources,
+    pub(crate) supply: Supply,
+    // Seal.
+    pub(crate) voucher: Voucher,
+    pub(crate) sealer: Sealer,
+    // Agree.
+    pub(crate) chain: Chain,
+    pub(crate) lock: Lock,
+    pub(crate) catch_up: CatchUp,
+    pub(crate) proposer: Proposer,
+    // Calls and leads.
+    pub(crate) admission: Admission,
+    pub(crate) jobs: Jobs,
+    pub(crate) head: Head,
+    pub(crate) heads: Heads,
+    pub(crate) follower: Follower,
+    pub(crate) asker: Asker,
+    pub(crate) pleas: Pleas,
+}
+
+impl Node {
+    /// The record to store, as a checkpoint, when a member's key is generated (R12).
+    pub fn first_record() -> Vec<u8> {
+        disk::first_record()
+    }
+
+    /// `records` are what the store holds: its last checkpoint and all that follows. Pass none if
+    /// it is empty or damaged. `entropy` must be fresh at every start.
+    pub fn new(
+        roster: Arc<Roster>,
+        me: NodeId,
+        keys: SecretKeys,
+        tuning: Tuning,
+        records: Vec<Vec<u8>>,
+        entropy: [u8; 32],
+        now: Time,
+    ) -> Self {
+        let stored = disk::recover(&roster, records);
+        let mut cx = Context {
+            grid: Grid::new(&roster),
+            roster,
+            me,
+            keys,
+            tuning,
+            rng: ChaCha20Rng::from_seed(entropy),
+            now,
+            deadline: now,
+            outputs: Default::default(),
+            loopback: Default::default(),
+        };
+        let chain = Chain::new(stored.best, stored.snapshot);
+        Self {
+            peers: Peers::new(&cx),
+            disk: Disk::default(),
+            restart: Restart::new(stored.sound, now),
+            owner: Owner::default(),
+            scans: Scans::default(),
+            pool: Pool::new(cx.roster.slots()),
+            relay: Relay::new(&cx),
+            sources: Sources::new(&cx),
+            supply: Supply::default(),
+            voucher: Voucher::new(cx.roster.slots()),
+            sealer: Sealer::new(cx.roster.slots()),
+            lock: stored.lock,
+            catch_up: CatchUp::default(),
+            proposer: Proposer::default(),
+            admission: Admission::default(),
+            jobs: Jobs::default(),
+            head: Head::default(),
+            heads: Heads::new(&mut cx),
+            follower: Follower::new(chain.best.ballot.term, now),
+            asker: Asker::default(),
+            pleas: Pleas::default(),
+            chain,
+            cx,
+        }
+    }
+
+    fn dispatch(&mut self, from: NodeId, message: Message) {
+        match message {
+            Message::Ping { number, above } => self.on_ping(from, number, above),
+            Message::Pong { number, certificate } => self.on_pong(from, number, certificate),
+            Message::Bundle { level, entries } => self.on_bundle(from, level, entries),
+            Message::Subscribe { on } => self.on_subscribe(from, on),
+            Message::Offer(entry) => self.on_offer(from, *entry),
+            Message::Evidence(proof) => self.on_evidence(from, *proof),
+            Message::WantEntries(wanted) => self.on_want_entries(from, wanted),
+            Message::Entries(entries) => self.on_entries(from, entries),
+            Message::WantBatch(id) => self.on_want_batch(from, id),
+            Message::Batch(entries) => self.on_batch(entries),
+            Message::WantView(above) => self.on_want_view(from, above),
+            Message::View(certificate, view) => self.on_view(from, *certificate, view),
+            Message::Call(call, route) => self.on_call(from, call, route),
+            Message::Share { topic, share } => self.on_share(from, topic, share),
+            Message::Sum { topic, sum } => self.on_sum(from, topic, sum),
+            Message::Refusal(refusal) => self.on_refusal(from, *refusal),
+            Message::Outdated(newer) => self.on_outdated(from, *newer),
+            Message::Ask(ask, addressee) => self.on_ask(from, ask, addressee),
+            Message::Plea(plea) => self.on_plea(from, *plea),
+            Message::Answer { nonce, voted, certificate } => {
+                self.on_answer(from, nonce, voted, &certificate);
+            }
+        }
+    }
+
+    /// One pass over every step. Steps that answer clients come first.
+    fn run_steps(&mut self) {
+        self.advance_catch_up();
+        self.advance_restart();
+        self.advance_scans();
+        self.advance_owner();
+        self.advance_relay();
+        self.advance_admission();
+        self.advance_jobs();
+        self.advance_head();
+        self.advance_asker();
+        self.advance_pleas();
+        self.advance_follower();
+        self.advance_proposer();
+        self.advance_sources();
+        self.advance_supply();
+        self.advance_pings();
+    }
+}
+
+impl Machine for Node {
+    fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
+        self.cx.now = now;
+        if self.cx.roster.voters().contains(from) && self.peers.admit(from, now) {
+            self.dispatch(from, message);
+        }
+    }
+
+    fn handle_link(&mut self, now: Time, peer: NodeId, up: bool) {
+        self.cx.now = now;
+        if self.cx.roster.voters().contains(peer) && peer != self.cx.me {
+            self.peers.set_link(peer, up);
+            self.on_source_link(peer, up);
+        }
+    }
+
+    fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes) {
+        assert!(value.len() <= crate::VALUE_BYTES_MAX, "the driver refuses oversized values");
+        self.cx.now = now;
+        self.owner.push(request, value);
+    }
+
+    fn handle_scan(&mut self, now: Time, request: RequestId) {
+        self.cx.now = now;
+        self.scans.push(request);
+    }
+
+    fn handle_cancel(&mut self, request: RequestId) {
+        self.owner.cancel(request);
+        self.scans.cancel(request);
+    }
+
+    fn handle_synced(&mut self, now: Time, number: u64) {
+        self.cx.now = now;
+        self.on_synced(number);
+    }
+
+    fn advance(&mut self, now: Time) {
+        self.cx.now = now;
+        loop {
+            self.cx.deadline = now + self.heartbeat();
+            let (outputs, height) = (self.cx.outputs.len(), self.chain.best.height());
+            self.run_steps();
+            // A step that acted may have set a timer, or made work for an earlier step.
+            let acted = self.cx.outputs.len() > outputs || self.chain.best.height() > height;
+            if !acted && self.cx.loopback.is_empty() {
+                return;
+            }
+            while let Some(message) = self.cx.loopback.pop_front() {
+                self.dispatch(self.cx.me, message);
+            }
+        }
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.cx.outputs.pop_front()
+    }
+
+    fn deadline(&self) -> Time {
+        self.cx.deadline
+    }
+
+    fn status(&self, now: Time) -> Status {
+        let quorum_heard_ago = self.chain.quorum_heard_at.map(|at| now.saturating_sub(at));
+        let standing = self.restart.standing;
+        let others = || self.cx.roster.voters().iter().filter(|id| *id != self.cx.me);
+        Status {
+            standing,
+            round: self.chain.snapshot.round(),
+            lead: self.lead(),
+            quorum_heard_ago,
+            ready: standing == Standing::Voting
+                && quorum_heard_ago.is_some_and(|ago| ago < self.quorum_silence_max()),
+            unheard: others().filter(|id| !self.peers.is_heard_of(*id, now)).collect(),
+            equivocations: self.pool.equivocations().collect(),
+            shunned: others().filter(|id| self.peers.is_shunned(*id, now)).collect(),
+            round_trip: self.peers.round_trip,
+        }
+    }
+}

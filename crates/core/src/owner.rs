@@ -1,0 +1,162 @@
+//! Signs this node's updates (R1) and acknowledges them (R2).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::io::Halt;
+use crate::lattice::{BatchName, Published, Round, Seq, Version};
+use crate::node::doubled;
+use crate::{Message, Node, Output, RequestId, Time};
+
+/// How many entries may be uncovered before the owner waits between signings.
+const IN_FLIGHT_MAX: usize = 2;
+const SIGN_AGAIN_AFTER_MAX: Duration = Duration::from_secs(60);
+
+struct Signed {
+    version: Version,
+    /// The number of the update that it was signed for.
+    update: u64,
+    at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Owner {
+    /// Updates are numbered from 1 in order of arrival. These have a client waiting.
+    waiting: BTreeMap<u64, RequestId>,
+    numbers: BTreeMap<RequestId, u64>,
+    newest: (u64, Bytes),
+    /// What this process signed above its highest certified entry, oldest first.
+    uncovered: Vec<Signed>,
+    last_signed: Option<Published>,
+    last_signed_update: u64,
+    certified_seq: Seq,
+    /// The wave of this round is closed, so an entry signed now would only wait for the next.
+    closed: Option<(Round, Time)>,
+    wave_at: Time,
+    /// The round whose certificate the owner needs before it can sign.
+    wanted_round: Round,
+    offered: Seq,
+}
+
+impl Owner {
+    pub fn push(&mut self, request: RequestId, value: Bytes) {
+        self.newest = (self.newest.0 + 1, value);
+        self.waiting.insert(self.newest.0, request);
+        self.numbers.insert(request, self.newest.0);
+    }
+
+    pub fn cancel(&mut self, request: RequestId) {
+        if let Some(number) = self.numbers.remove(&request) {
+            self.waiting.remove(&number);
+        }
+    }
+
+    pub fn wanted_round(&self) -> Round {
+        self.wanted_round
+    }
+
+    /// The newest entry that a client waits for, and since when the slot has been uncovered.
+    pub fn uncovered(&self) -> Option<(&Published, Time)> {
+        let oldest = self.uncovered.first().filter(|_| !self.waiting.is_empty())?;
+        Some((self.last_signed.as_ref()?, oldest.at))
+    }
+}
+
+impl Node {
+    pub(crate) fn advance_owner(&mut self) {
+        let round = self.chain.current_round();
+        self.owner.wanted_round = 0;
+        let may_sign = self.restart.floor().is_some_and(|floor| round >= floor);
+        if self.owner.waiting.is_empty() || !may_sign {
+            return;
+        }
+        let owner = &self.owner;
+        let is_new = owner.newest.0 > owner.last_signed_update;
+        if let Some(last) = owner.uncovered.last()
+            && !(is_new && owner.uncovered.len() < IN_FLIGHT_MAX)
+        {
+            let tries = owner.uncovered.len().saturating_sub(IN_FLIGHT_MAX) as u32;
+            let again_at = last.at + doubled(self.wave_patience(), tries, SIGN_AGAIN_AFTER_MAX);
+            if !self.cx.is_due(again_at) {
+                return;
+            }
+        }
+        if self.owner.last_signed.as_ref().is_some_and(|last| last.seq >= round) {
+            // An entry on its way brings a new round by itself, unless it is stuck.
+            let signed_at = self.owner.uncovered.last().map(|last| last.at);
+            if signed_at.is_none_or(|at| self.cx.is_due(at + self.wave_patience())) {
+                self.owner.wanted_round = round;
+            }
+            return;
+        }
+        let closed_until = self.owner.closed.filter(|(closed, _)| *closed >= round);
+        if self.cx.is_due(closed_until.map_or(self.owner.wave_at, |(_, until)| until)) {
+            self.sign_newest(round);
+        }
+    }
+
+    /// R1: one entry a seq, for the newest update.
+    fn sign_newest(&mut self, seq: Seq) {
+        let (update, value) = self.owner.newest.clone();
+        let entry = Published::sign(&self.cx.roster, &self.cx.keys, self.cx.me, seq, value);
+        let version = Version { seq, digest: entry.signed_entry().entry.digest };
+        self.owner.uncovered.push(Signed { version, update, at: self.cx.now });
+        self.owner.last_signed = Some(entry.clone());
+        self.owner.last_signed_update = update;
+        self.publish(entry);
+    }
+
+    /// R2, for a new snapshot.
+    pub(crate) fn acknowledge_updates(&mut self) {
+        let snapshot = self.chain.snapshot.clone();
+        let shown = snapshot.view.0[usize::from(self.cx.me)];
+        let owner = &mut self.owner;
+        if shown.seq <= owner.certified_seq {
+            return;
+        }
+        owner.certified_seq = shown.seq;
+        let Some(signed) = owner.uncovered.iter().find(|signed| signed.version == shown) else {
+            return self.halt_if_twin(shown.seq);
+        };
+        let later = owner.waiting.split_off(&(signed.update + 1));
+        for (update, request) in std::mem::replace(&mut owner.waiting, later) {
+            owner.numbers.remove(&request);
+            let (superseded, snapshot) = (update < signed.update, snapshot.clone());
+            let seq = shown.seq;
+            self.cx.outputs.push_back(Output::Updated { request, seq, superseded, snapshot });
+        }
+        owner.uncovered.retain(|signed| signed.version.seq > shown.seq);
+    }
+
+    /// This node's key signed an entry that this process did not. Below the floor, an earlier
+    /// process may have (R2, R11).
+    pub(crate) fn halt_if_twin(&mut self, seq: Seq) {
+        if self.restart.floor().is_some_and(|floor| seq >= floor) {
+            self.cx.outputs.push_back(Output::Halt(Halt::Twin { slot: self.cx.me, seq }));
+        }
+    }
+
+    /// The lead has cut the wave's batch. If that lacks this node's entry, hand it over directly.
+    pub(crate) fn on_wave_closed(&mut self, batch: &BatchName) {
+        let round = self.chain.current_round();
+        if self.owner.closed.is_none_or(|(closed, _)| closed < round) {
+            self.owner.closed = Some((round, self.cx.now + self.wave_patience()));
+        }
+        let Some((entry, _)) = self.owner.uncovered() else { return };
+        let mut groups = batch.slots_by_seq.iter();
+        let is_in = groups.any(|(seq, slots)| *seq == entry.seq && slots.contains(entry.slot));
+        if !is_in && self.owner.offered < entry.seq {
+            let offer = Box::new(entry.clone());
+            self.owner.offered = offer.seq;
+            self.cx.send(self.lead(), Message::Offer(offer));
+        }
+    }
+
+    /// The lead paces waves, but cannot hold one back for longer than its bytes justify.
+    pub(crate) fn on_wave_announced(&mut self, wait: Duration) {
+        let longest = self.cx.time_for(self.chain.wave_bytes) + self.cx.tuning.wave_gap_min;
+        self.owner.wave_at = (self.cx.now + wait).min(self.chain.round_at + longest);
+    }
+}

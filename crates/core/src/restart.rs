@@ -1,0 +1,124 @@
+//! How a node comes back, whatever its disk says (R11, R12).
+
+use std::time::Duration;
+
+use crate::crypto::{Digest, Statement};
+use crate::io::Standing;
+use crate::lattice::{Certificate, Round, Seq};
+use crate::recent::Recent;
+use crate::{Node, NodeId, Time};
+
+/// R11 gets this long, and the node's patience, before a sound disk is trusted instead.
+const MUSTER_AFTER: Duration = Duration::from_millis(300);
+
+pub(crate) struct Restart {
+    pub standing: Standing,
+    started_at: Time,
+    /// r: no certificate made before this start has a higher round.
+    horizon: Option<Round>,
+    /// Views that this node's lock equalled when it was asked to muster.
+    pub mustered_views: Recent<(), 8>,
+    /// The round of a fresh muster that this node's lock covers.
+    muster: Option<Round>,
+    pub wants_muster: bool,
+}
+
+impl Restart {
+    pub fn new(sound: bool, now: Time) -> Self {
+        Self {
+            standing: if sound { Standing::CatchingUp } else { Standing::Blank },
+            started_at: now,
+            horizon: None,
+            mustered_views: Recent::default(),
+            muster: None,
+            wants_muster: false,
+        }
+    }
+
+    /// R11: the lowest seq that this node cannot have signed or vouched for before it started.
+    pub fn floor(&self) -> Option<Seq> {
+        self.horizon.map(|horizon| horizon + 2)
+    }
+
+    pub fn may_vote(&self) -> bool {
+        matches!(self.standing, Standing::Mustered | Standing::Voting)
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.standing != Standing::Blank
+    }
+
+    /// Whether the node needs a certificate to be shown fresh, for R11 or R12.
+    pub fn needs_nonce(&self) -> bool {
+        self.horizon.is_none() || (self.wants_muster && self.muster.is_none())
+    }
+
+    /// `round` is that of a certificate shown fresh since this node started.
+    pub fn learn_horizon(&mut self, round: Round) {
+        self.horizon.get_or_insert(round);
+    }
+}
+
+impl Node {
+    pub(crate) fn advance_restart(&mut self) {
+        if self.restart.standing == Standing::Voting {
+            return;
+        }
+        let snapshot = self.chain.snapshot.certificate.height();
+        if self.restart.floor().is_some_and(|floor| snapshot.round >= floor) {
+            // R11: this view covers every vote of an earlier life that could ever count.
+            self.lock.voted = self.lock.voted.max(snapshot);
+            self.become_(Standing::Voting);
+            return;
+        }
+        let stalled_at = self.chain.round_at.max(self.restart.started_at) + MUSTER_AFTER;
+        self.restart.wants_muster = self.restart.standing == Standing::CatchingUp
+            && self.cx.is_due(stalled_at + self.patience());
+        if let Some(round) = self.restart.muster.filter(|_| self.restart.wants_muster) {
+            self.lock.raise_voted(round);
+            self.become_(Standing::Mustered);
+        }
+    }
+
+    fn become_(&mut self, standing: Standing) {
+        self.restart.standing = standing;
+        self.restart.wants_muster = false;
+        self.save_state();
+        self.jobs.retry();
+    }
+
+    /// The round that a restarting node asks a certificate of (R11).
+    pub(crate) fn restart_round(&self) -> Round {
+        let floor = self.restart.floor().filter(|_| self.restart.standing != Standing::Voting);
+        floor.map_or(0, |floor| floor.min(self.chain.current_round()))
+    }
+
+    /// R12: a vote that the disk does not remember shows that the disk is old.
+    pub(crate) fn check_disk_against(&mut self, certificate: &Certificate) {
+        if matches!(self.restart.standing, Standing::CatchingUp | Standing::Mustered)
+            && certificate.votes.signers.contains(self.cx.me)
+            && certificate.height() > self.lock.voted
+        {
+            self.become_(Standing::Blank);
+        }
+    }
+
+    /// R12: n - f members stated, after this node drew `nonce`, that the view is their lock.
+    pub(crate) fn on_muster(&mut self, from: NodeId, muster: &Certificate, nonce: Option<Digest>) {
+        let restart = &self.restart;
+        if restart.standing != Standing::CatchingUp
+            || nonce.is_none()
+            || !restart.mustered_views.contains(muster.ballot.view)
+            || muster.ballot.round > self.chain.current_round()
+        {
+            return;
+        }
+        let roster = &self.cx.roster;
+        let topic = Statement::Muster(&muster.ballot).topic(roster);
+        if roster.is_multi_signed(topic, &muster.votes, roster.correct()) {
+            self.restart.muster = Some(muster.ballot.round);
+        } else {
+            self.shun(from);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! This node's own scans.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::gathering::root;
+use crate::crypto::Digest;
+use crate::lattice::{Certificate, Height, Round};
+use crate::message::{Outcome, Route};
+use crate::{Message, Node, NodeId, Output, RequestId, Time};
+
+/// With this many nonces unanswered, new scans wait to share the next.
+const NONCES_MAX: usize = 16;
+
+/// Serves the scans numbered up to `scans`, all of which began before it was drawn (R9).
+struct Nonce {
+    nonce: Digest,
+    scans: u64,
+    drawn_at: Time,
+}
+
+/// R10: each voter's last vote, as stated after it saw the nonce.
+struct Inquiry {
+    nonce: Digest,
+    answers: BTreeMap<NodeId, Height>,
+}
+
+#[derive(Default)]
+pub(crate) struct Scans {
+    /// Scans are numbered from 1 in order of arrival. These have a client waiting.
+    waiting: BTreeMap<u64, RequestId>,
+    numbers: BTreeMap<RequestId, u64>,
+    begun: u64,
+    /// The last scan that has a nonce.
+    drawn: u64,
+    nonces: VecDeque<Nonce>,
+    inquiry: Option<Inquiry>,
+    wanted_round: Round,
+    /// The scans up to each number may return any snapshot of at least that height.
+    fresh: VecDeque<(u64, Height)>,
+}
+
+impl Scans {
+    pub fn push(&mut self, request: RequestId) {
+        self.begun += 1;
+        self.waiting.insert(self.begun, request);
+        self.numbers.insert(request, self.begun);
+    }
+
+    pub fn cancel(&mut self, request: RequestId) {
+        if let Some(number) = self.numbers.remove(&request) {
+            self.waiting.remove(&number);
+        }
+    }
+
+    pub fn newest_nonce(&self) -> Option<Digest> {
+        self.nonces.back().map(|nonce| nonce.nonce)
+    }
+
+    pub fn oldest_nonce_at(&self) -> Option<Time> {
+        self.nonces.front().map(|nonce| nonce.drawn_at)
+    }
+
+    pub fn wanted_round(&self) -> Round {
+        self.wanted_round
+    }
+
+    /// The nonce to put to every voter. An inquiry keeps its nonce until that is answered.
+    pub fn inquire(&mut self) -> Option<Digest> {
+        let nonce = self.newest_nonce()?;
+        Some(self.inquiry.get_or_insert(Inquiry { nonce, answers: BTreeMap::new() }).nonce)
+    }
+
+    /// The newest of this node's nonces among `nonces`.
+    fn find(&self, nonces: &[Digest]) -> Option<Digest> {
+        self.nonces.iter().map(|own| own.nonce).rfind(|own| nonces.contains(own))
+    }
+}
+
+impl Node {
+    pub(crate) fn advance_scans(&mut self) {
+        self.conclude_inquiry();
+        let scans = &mut self.scans;
+        let snapshot = &self.chain.snapshot;
+        let is_held = |(_, height): &mut (u64, Height)| *height <= snapshot.certificate.height();
+        while let Some((last, _)) = scans.fresh.pop_front_if(is_held) {
+            let later = scans.waiting.split_off(&(last + 1));
+            for request in std::mem::replace(&mut scans.waiting, later).into_values() {
+                scans.numbers.remove(&request);
+                self.cx.outputs.push_back(Output::Scanned { request, snapshot: snapshot.clone() });
+            }
+        }
+        let is_needed =
+            scans.begun > scans.drawn || (scans.nonces.is_empty() && self.restart.needs_nonce());
+        if is_needed && scans.nonces.len() < NONCES_MAX {
+            scans.drawn = scans.begun;
+            scans.nonces.push_back(Nonce {
+                nonce: self.cx.nonce(),
+                scans: scans.begun,
+                drawn_at: self.cx.now,
+            });
+        }
+    }
+
+    /// No view certified before `nonce` was drawn is higher than `height`.
+    fn on_fresh(&mut self, nonce: Digest, height: Height) {
+        let scans = &mut self.scans;
+        let Some(at) = scans.nonces.iter().position(|own| own.nonce == nonce) else { return };
+        let last = scans.nonces[at].scans;
+        scans.nonces.drain(..=at);
+        scans.fresh.retain(|(earlier, _)| scans.waiting.range(..=earlier).next().is_some());
+        scans.fresh.push_back((last, height));
+        scans.inquiry.take_if(|inquiry| scans.nonces.iter().all(|own| own.nonce != inquiry.nonce));
+        self.restart.learn_horizon(height.round);
+    }
+
+    /// R9: a certificate is fresh for every nonce in the tree under its challenge.
+    pub(crate) fn on_outcome(&mut self, proposer: NodeId, outcome: &Outcome, route: &Route) {
+        let Outcome { certificate, muster, nonces } = outcome;
+        if root(nonces) != certificate.ballot.challenge {
+            return self.shun(proposer);
+        }
+        let row = match route {
+            Route::FromHead { nonces: row } if nonces.contains(&root(row)) => row.clone(),
+            _ => self.asker.row_nonces(outcome),
+        };
+        let own = self.scans.find(&[nonces, &row[..]].concat());
+        if *muster {
+            return self.on_muster(proposer, certificate, own);
+        }
+        self.asker.note_answered(outcome);
+        // Checking costs a pairing, so an old view's certificate is checked only if it is of use.
+        let heard_at = self.chain.quorum_heard_at;
+        let is_due = heard_at.is_none_or(|at| self.cx.now > at + crate::agree::CERTIFY_EVERY / 2);
+        if (own.is_some() || is_due || self.is_news(certificate))
+            && self.check_certificate(proposer, certificate)
+        {
+            own.into_iter().for_each(|nonce| self.on_fresh(nonce, certificate.height()));
+        }
+    }
+
+    /// R10: answering counts as voting.
+    pub(crate) fn answer_inquiry(&mut self, from: NodeId, nonce: Digest) {
+        if self.restart.may_vote() {
+            let certificate = Box::new(self.chain.best.clone());
+            self.cx.send(from, Message::Answer { nonce, voted: self.lock.voted, certificate });
+        }
+    }
+
+    pub(crate) fn on_answer(
+        &mut self,
+        from: NodeId,
+        nonce: Digest,
+        voted: Height,
+        best: &Certificate,
+    ) {
+        if self.learn(from, best)
+            && let Some(inquiry) =
+                self.scans.inquiry.as_mut().filter(|inquiry| inquiry.nonce == nonce)
+        {
+            inquiry.answers.entry(from).or_insert(voted);
+        }
+    }
+
+    /// R10: every earlier certificate has a correct signer among any q answers, and is no higher
+    /// than that signer's last vote.
+    fn conclude_inquiry(&mut self) {
+        self.scans.wanted_round = 0;
+        let (best, quorum) = (self.chain.best.height(), self.cx.roster.quorum());
+        let Some(inquiry) = self.scans.inquiry.as_ref().filter(|i| i.answers.len() >= quorum)
+        else {
+            return;
+        };
+        if inquiry.answers.values().filter(|voted| **voted <= best).count() >= quorum {
+            self.on_fresh(inquiry.nonce, best);
+        } else {
+            self.scans.wanted_round = self.chain.current_round();
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! Has a quorum vouch that entries are signed, unique and in hand (R3 to R5).
+
+mod sealer;
+mod voucher;
+
+pub(crate) use sealer::Sealer;
+pub(crate) use voucher::Voucher;

@@ -1,0 +1,82 @@
+//! Turns a batch's name into its entries, and takes in what was fetched.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::calls::Lack;
+use crate::lattice::{Batch, BatchName, Entry, Published};
+use crate::message::Wanted;
+use crate::{Node, NodeId};
+
+impl Node {
+    /// How long to wait for what is probably on its way, before fetching it.
+    pub(crate) fn fetch_grace(&self) -> Duration {
+        Duration::from_millis(15) + self.peers.round_trip * 3 / 2
+    }
+
+    /// With `from_pool`, entries that are not in the pool are taken to be on their way. Otherwise
+    /// they may be superseded and gone, and the batch is fetched as a list.
+    pub(crate) fn resolve(
+        &mut self,
+        name: &BatchName,
+        from_pool: bool,
+    ) -> Result<Arc<Batch>, Lack> {
+        if let Some(batch) = self.voucher.batches.get(name.id) {
+            return Ok(batch.clone());
+        }
+        let places = name.places(self.cx.roster.slots()).ok_or(Lack::Hope)?;
+        let (mut entries, mut lacking) = (Vec::with_capacity(places.len()), Vec::new());
+        for (slot, seq) in places {
+            match self.pool.at(slot, seq) {
+                Some(held) => entries.push(held.signed.entry),
+                None => lacking.push(Wanted { slot, seq, digest: None }),
+            }
+        }
+        if !lacking.is_empty() {
+            return Err(if from_pool { Lack::Entries(lacking) } else { Lack::Batch(name.id) });
+        }
+        let batch = Batch::new(entries).filter(|batch| batch.id() == name.id);
+        let batch = Arc::new(batch.ok_or(Lack::Batch(name.id))?);
+        self.voucher.batches.insert(name.id, batch.clone());
+        Ok(batch)
+    }
+
+    pub(crate) fn on_batch(&mut self, entries: Vec<Entry>) {
+        let slots = self.cx.roster.slots();
+        let fits = |batch: &Batch| batch.entries().iter().all(|e| usize::from(e.slot) < slots);
+        if let Some(batch) = Batch::new(entries).filter(fits)
+            && self.jobs.is_waiting_for(batch.id())
+        {
+            self.voucher.batches.insert(batch.id(), Arc::new(batch));
+            self.jobs.retry();
+        }
+    }
+
+    pub(crate) fn on_entries(&mut self, from: NodeId, entries: Vec<Published>) {
+        let slots = self.cx.roster.slots();
+        let held: Vec<_> = entries.into_iter().take(slots).flat_map(|e| self.unpack(e)).collect();
+        let values: Vec<_> =
+            held.iter().map(|held| (held.signed.entry, held.value.clone())).collect();
+        self.on_view_values(from, &values);
+        let wanted: Vec<_> =
+            held.into_iter().filter(|held| self.jobs.wants(&held.signed.entry)).collect();
+        if wanted.into_iter().filter(|held| self.hold(held.clone())).count() > 0 {
+            self.jobs.note_supplied(from);
+        }
+    }
+
+    /// The value of `entry`, wherever this node has it.
+    pub(crate) fn find_value(&self, entry: &Entry) -> Option<Bytes> {
+        let pooled = self.pool.get(entry).map(|held| &held.value);
+        let earlier = self.lock.earlier.iter().map(|(_, contents)| contents);
+        let locks =
+            [&self.lock.contents].into_iter().chain(earlier).chain(self.proposer.proposed());
+        let snapshots = [&self.chain.snapshot].into_iter().chain(self.supply.pinned());
+        let mut views = (locks.map(|held| (&held.view, &held.values)))
+            .chain(snapshots.map(|held| (&held.view, &held.values)));
+        let value = pooled.or_else(|| views.find_map(|(view, values)| view.value(values, entry)));
+        value.or_else(|| self.sealer.find(entry).map(|held| &held.value)).cloned()
+    }
+}

@@ -1,0 +1,21 @@
+//! Carries each owner's newest signed value to every node.
+//!
+//! Values are pushed along the grid. Every relay is an untrusted shortcut: a node that is left
+//! waiting picks another source, and fetches what it lacks from whoever named it.
+
+mod fetch;
+mod pool;
+mod relay;
+mod sources;
+mod supply;
+
+pub(crate) use pool::{Check, Held, Pool};
+pub(crate) use relay::Relay;
+pub(crate) use sources::Sources;
+pub(crate) use supply::Supply;
+
+/// Values travel in messages of about this size at most.
+pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+
+/// What an entry costs on the wire beside its value.
+pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 80;

@@ -1,0 +1,191 @@
+//! Pushes entries along the grid, in bundles.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::{CHUNK_BYTES, ENTRY_OVERHEAD_BYTES};
+use crate::grid::Level;
+use crate::lattice::{Published, Seq};
+use crate::node::Context;
+use crate::{Message, Node, NodeId, Time};
+
+/// A relay serves at most this many times its fair number of subscribers.
+const SUBSCRIBERS_FACTOR_MAX: usize = 3;
+/// Entries may arrive this many rounds before the certificates that allow their seqs.
+const SEQ_AHEAD_MAX: Seq = 4;
+
+/// What this node relays at one level of the grid.
+struct Outlet {
+    subscribers: BTreeSet<NodeId>,
+    /// Only the newest entry of each slot waits, so a slow relay skips.
+    waiting: BTreeMap<NodeId, Published>,
+    waiting_since: Time,
+    sent_at: Time,
+    has_news: bool,
+}
+
+pub(crate) struct Relay {
+    pub levels: Vec<Level>,
+    outlets: Vec<Outlet>,
+    /// When a bundle last brought something new.
+    pub arrived_at: Time,
+}
+
+impl Relay {
+    pub fn new(cx: &Context) -> Self {
+        let levels = cx.grid.levels(cx.me, cx.tuning.grid_levels);
+        let outlet = |level: &Level| {
+            let subscribers = level.siblings.iter().flat_map(|group| {
+                let members = cx.grid.members(group).iter().copied();
+                members.filter(|id| cx.grid.source(*id, group, &level.own) == cx.me)
+            });
+            Outlet {
+                subscribers: subscribers.collect(),
+                waiting: BTreeMap::new(),
+                waiting_since: cx.now,
+                sent_at: cx.now,
+                has_news: false,
+            }
+        };
+        Self { outlets: levels.iter().map(outlet).collect(), levels, arrived_at: cx.now }
+    }
+
+    /// The level at which `peer`'s group is a sibling of this node's, and which sibling it is.
+    pub fn locate(&self, cx: &Context, peer: NodeId) -> Option<(usize, usize)> {
+        self.levels.iter().enumerate().find_map(|(at, level)| {
+            Some((at, level.siblings.iter().position(|group| cx.grid.contains(group, peer))?))
+        })
+    }
+
+    fn enqueue(&mut self, first_level: usize, entry: &Published, now: Time) {
+        for outlet in self.outlets.iter_mut().skip(first_level) {
+            if outlet.waiting.is_empty() {
+                outlet.waiting_since = now;
+            }
+            if outlet.waiting.get(&entry.slot).is_none_or(|old| old.seq < entry.seq) {
+                outlet.waiting.insert(entry.slot, entry.clone());
+                outlet.has_news = true;
+            }
+        }
+    }
+}
+
+impl Node {
+    /// Starts this node's own entry on its way.
+    pub(crate) fn publish(&mut self, entry: Published) {
+        self.relay.enqueue(0, &entry, self.cx.now);
+        self.pool.note_pushed(entry.slot, entry.seq);
+        if let Some(held) = self.unpack(entry) {
+            self.hold(held);
+        }
+    }
+
+    pub(crate) fn on_bundle(&mut self, from: NodeId, level: u8, entries: Vec<Published>) {
+        let Some((at, sibling)) = self.relay.locate(&self.cx, from) else { return };
+        if at != usize::from(level) || !self.accepts_bundle(from, at, sibling) {
+            return;
+        }
+        let group = self.relay.levels[at].siblings[sibling].clone();
+        let seq_max = self.chain.current_round() + SEQ_AHEAD_MAX;
+        for entry in entries.into_iter().take(2 * group.len()) {
+            let is_wanted = self.cx.grid.contains(&group, entry.slot)
+                && (self.chain.snapshot.view.seq(entry.slot) + 1..=seq_max).contains(&entry.seq);
+            let Some(held) = is_wanted.then(|| self.unpack(entry.clone())).flatten() else {
+                continue;
+            };
+            self.sealer.note_relayed(&held.signed);
+            // One a seq, so that an owner cannot have its neighbours flood theirs.
+            if entry.seq > self.pool.pushed(entry.slot) {
+                self.pool.note_pushed(entry.slot, entry.seq);
+                self.relay.enqueue(at + 1, &entry, self.cx.now);
+                self.relay.arrived_at = self.cx.now;
+            }
+            self.hold(held);
+        }
+    }
+
+    pub(crate) fn on_subscribe(&mut self, from: NodeId, on: bool) {
+        let Some((at, _)) = self.relay.locate(&self.cx, from) else { return };
+        let Level { own, siblings } = &self.relay.levels[at];
+        let subscribers = &mut self.relay.outlets[at].subscribers;
+        if !on {
+            subscribers.remove(&from);
+            return;
+        }
+        subscribers.retain(|id| self.peers.is_usable(*id, self.cx.now));
+        let is_full = subscribers.len() >= SUBSCRIBERS_FACTOR_MAX * siblings.len();
+        let sibling = siblings.iter().find(|group| self.cx.grid.contains(group, from));
+        let is_default =
+            sibling.is_some_and(|group| self.cx.grid.source(from, group, own) == self.cx.me);
+        if !is_full || is_default || from == self.cx.grid.lead(self.follower.term) {
+            subscribers.insert(from);
+        }
+    }
+
+    /// A member that restarts expects its default sources, and has forgotten any others.
+    pub(super) fn restore_subscriber(&mut self, peer: NodeId) {
+        let Some((at, sibling)) = self.relay.locate(&self.cx, peer) else { return };
+        let Level { own, siblings } = &self.relay.levels[at];
+        if self.cx.grid.source(peer, &siblings[sibling], own) == self.cx.me {
+            self.relay.outlets[at].subscribers.insert(peer);
+        }
+    }
+
+    /// How long a relay waits for the rest of its group's entries.
+    pub(crate) fn linger(&self) -> Duration {
+        Duration::from_millis(4) + self.peers.round_trip / 2
+    }
+
+    pub(crate) fn advance_relay(&mut self) {
+        for level in 0..self.relay.outlets.len() {
+            let outlet = &mut self.relay.outlets[level];
+            if outlet.waiting.is_empty() {
+                continue;
+            }
+            let (since, sent_at) = (outlet.waiting_since, outlet.sent_at);
+            let has_news = std::mem::take(&mut outlet.has_news);
+            let linger = self.linger() * level as u32;
+            let is_rested = self.cx.now >= sent_at + linger;
+            if (has_news && is_rested && self.is_wave_complete(level))
+                || self.cx.is_due(since + linger)
+            {
+                self.send_bundle(level);
+            }
+        }
+    }
+
+    /// Whether every member of the group that took part in the last wave is in this one.
+    fn is_wave_complete(&self, level: usize) -> bool {
+        let seqs = self.relay.outlets[level].waiting.values().map(|entry| entry.seq);
+        let wave = seqs.min().unwrap_or(0).max(self.chain.current_round());
+        let members = self.cx.grid.members(&self.relay.levels[level].own);
+        members.iter().map(|id| self.pool.pushed(*id)).all(|seq| seq == 0 || seq + 1 != wave)
+    }
+
+    fn send_bundle(&mut self, level: usize) {
+        let (me, lead, now) = (self.cx.me, self.lead(), self.cx.now);
+        let outlet = &mut self.relay.outlets[level];
+        outlet.sent_at = now;
+        let mut to: Vec<_> = outlet.subscribers.iter().copied().collect();
+        // The lead first, since everyone waits for its batch; then each relay in its own order.
+        to.sort_by_key(|id| (*id != lead, id.wrapping_sub(me)));
+        for entries in chunks(std::mem::take(&mut outlet.waiting).into_values()) {
+            self.cx.send_all(to.clone(), Message::Bundle { level: level as u8, entries });
+        }
+    }
+}
+
+/// Splits `entries` among messages.
+pub(super) fn chunks(
+    entries: impl Iterator<Item = Published>,
+) -> impl Iterator<Item = Vec<Published>> {
+    let mut entries = entries.peekable();
+    std::iter::from_fn(move || {
+        let (mut chunk, mut bytes) = (Vec::new(), 0);
+        while let Some(entry) = entries.next_if(|_| bytes < CHUNK_BYTES) {
+            bytes += entry.value.len() + ENTRY_OVERHEAD_BYTES;
+            chunk.push(entry);
+        }
+        (!chunk.is_empty()).then_some(chunk)
+    })
+}

@@ -1,0 +1,173 @@
+//! Chooses whom this node hears each group's entries from, and skips waves when it is too slow.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::grid::Level;
+use crate::node::{Context, doubled};
+use crate::{Message, Node, NodeId, Time};
+
+const RETURN_AFTER: Duration = Duration::from_secs(5);
+const RETURN_AFTER_MAX: Duration = Duration::from_secs(1800);
+const SKIP_FOR: Duration = Duration::from_millis(500);
+const SKIP_FOR_MAX: Duration = Duration::from_secs(30);
+const REVIEW_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+struct Source {
+    default: NodeId,
+    current: NodeId,
+    /// The last source, whose bundles may still be on their way.
+    previous: NodeId,
+    changed_at: Time,
+    /// How often the default has let this node down.
+    strikes: u32,
+}
+
+pub(crate) struct Sources {
+    /// By level, then by sibling group.
+    sources: Vec<Vec<Source>>,
+    /// Peers that push although this node does not listen to them.
+    unwanted: BTreeSet<NodeId>,
+    /// Until then this node takes no bundles, and only fetches whole views.
+    skipping_until: Option<Time>,
+    skips: u32,
+    resumed_at: Time,
+    review_at: Time,
+}
+
+impl Sources {
+    pub fn new(cx: &Context) -> Self {
+        let sources = |level: &Level| {
+            let default = |group| cx.grid.source(cx.me, &level.own, group);
+            let source = |default| Source {
+                default,
+                current: default,
+                previous: default,
+                changed_at: cx.now,
+                strikes: 0,
+            };
+            level.siblings.iter().map(default).map(source).collect()
+        };
+        Self {
+            sources: cx.grid.levels(cx.me, cx.tuning.grid_levels).iter().map(sources).collect(),
+            unwanted: BTreeSet::new(),
+            skipping_until: None,
+            skips: 0,
+            resumed_at: cx.now,
+            review_at: cx.now,
+        }
+    }
+
+    pub fn is_skipping(&self) -> bool {
+        self.skipping_until.is_some()
+    }
+
+    /// How many times in a row this node has failed to keep up.
+    pub fn slowness(&self) -> u32 {
+        self.skips
+    }
+
+    fn current(&self) -> Vec<NodeId> {
+        self.sources.iter().flatten().map(|source| source.current).collect()
+    }
+}
+
+impl Node {
+    pub(super) fn accepts_bundle(&mut self, from: NodeId, level: usize, sibling: usize) -> bool {
+        let Source { current, previous, changed_at, .. } = self.sources.sources[level][sibling];
+        if self.sources.is_skipping() || from != current {
+            self.sources.unwanted.insert(from);
+        }
+        from == current || (from == previous && self.cx.now < changed_at + self.patience())
+    }
+
+    /// Entries of `slot` have not come: hear of its group from another member. Returns who is
+    /// now the most likely to have them.
+    pub(crate) fn blame_source(&mut self, slot: NodeId) -> Option<NodeId> {
+        let (level, sibling) = self.relay.locate(&self.cx, slot)?;
+        let source = self.sources.sources[level][sibling].clone();
+        // A new source needs a wave to prove itself.
+        if self.cx.now < source.changed_at + self.patience() && source.strikes > 0 {
+            return Some(source.current);
+        }
+        let mut members =
+            self.cx.grid.members(&self.relay.levels[level].siblings[sibling]).to_vec();
+        members.retain(|id| *id != source.current);
+        let next = self.pick_peer(&members).filter(|next| self.peers.is_usable(*next, self.cx.now));
+        self.switch_source(level, sibling, next.unwrap_or(source.current));
+        Some(next.unwrap_or(source.current))
+    }
+
+    fn switch_source(&mut self, level: usize, sibling: usize, next: NodeId) {
+        let source = &mut self.sources.sources[level][sibling];
+        source.strikes += u32::from(source.current == source.default);
+        (source.previous, source.current, source.changed_at) = (source.current, next, self.cx.now);
+        if source.previous != next {
+            self.cx.send(source.previous, Message::Subscribe { on: false });
+        }
+        self.sources.unwanted.remove(&next);
+        if !self.sources.is_skipping() {
+            self.cx.send(next, Message::Subscribe { on: true });
+        }
+    }
+
+    pub(crate) fn on_source_link(&mut self, peer: NodeId, up: bool) {
+        let Some((level, sibling)) = self.relay.locate(&self.cx, peer) else { return };
+        let source = &mut self.sources.sources[level][sibling];
+        if up {
+            self.restore_subscriber(peer);
+        } else if source.current == peer && level > 0 {
+            source.changed_at = Duration::ZERO;
+            self.blame_source(peer);
+        }
+    }
+
+    pub(crate) fn advance_sources(&mut self) {
+        if !self.cx.is_due(self.sources.review_at) {
+            return;
+        }
+        self.sources.review_at = self.cx.after(REVIEW_EVERY);
+        self.review_skipping();
+        let unwanted = std::mem::take(&mut self.sources.unwanted);
+        self.cx.send_all(unwanted.into_iter().collect(), Message::Subscribe { on: false });
+        // Defaults spread the load evenly, so go back to one that seems well again.
+        for level in 0..self.sources.sources.len() {
+            for sibling in 0..self.sources.sources[level].len() {
+                let Source { default, current, changed_at, strikes, .. } =
+                    self.sources.sources[level][sibling];
+                let now = self.cx.now;
+                let wait = doubled(RETURN_AFTER, 2 * strikes.saturating_sub(1), RETURN_AFTER_MAX);
+                let is_well =
+                    self.peers.is_usable(default, now) && self.peers.is_heard_of(default, now);
+                if current != default && is_well && now >= changed_at + wait {
+                    self.switch_source(level, sibling, default);
+                }
+            }
+        }
+    }
+
+    /// A node whose link cannot carry the waves would never finish fetching a view beside them.
+    fn review_skipping(&mut self) {
+        let now = self.cx.now;
+        let patience = self.wave_patience() * 2;
+        let behind_since = self.catch_up.behind_since();
+        let sources = &mut self.sources;
+        match sources.skipping_until {
+            Some(until) if now >= until => {
+                (sources.skipping_until, sources.resumed_at) = (None, now);
+                sources.unwanted.clear();
+                self.cx.send_all(sources.current(), Message::Subscribe { on: true });
+            }
+            None if behind_since
+                .is_some_and(|since| now > since.max(sources.resumed_at) + patience) =>
+            {
+                sources.skipping_until = Some(now + doubled(SKIP_FOR, sources.skips, SKIP_FOR_MAX));
+                sources.skips += 1;
+                sources.unwanted.extend(sources.current());
+            }
+            None if now > sources.resumed_at + 10 * patience => sources.skips = 0,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Serves peers' fetches, fairly and at a bounded rate.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::relay::chunks;
+use super::{Check, ENTRY_OVERHEAD_BYTES};
+use crate::crypto::Digest;
+use crate::lattice::{Entry, Height, Published};
+use crate::message::Wanted;
+use crate::{Message, Node, NodeId, Snapshot, Time};
+
+/// Fetches may take this many times the waves' rate, and run this far ahead of it.
+const RATE_FACTOR: u32 = 2;
+const BURST: Duration = Duration::from_millis(150);
+/// Views held for slow peers.
+const PINNED_MAX: usize = 8;
+const PINNED_FOR: Duration = Duration::from_secs(10);
+
+enum Want {
+    Entries(Vec<Wanted>),
+    Batch(Digest),
+    View(Height),
+}
+
+#[derive(Default)]
+pub(crate) struct Supply {
+    /// The newest few wants of each peer.
+    wants: BTreeMap<NodeId, Vec<Want>>,
+    /// When each peer, and all of them, will have paid for what they were sent.
+    paid_at: BTreeMap<NodeId, Time>,
+    all_paid_at: Time,
+    /// With when each was last fetched from.
+    pinned: Vec<(Arc<Snapshot>, Time)>,
+}
+
+impl Supply {
+    pub fn pinned(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
+        self.pinned.iter().map(|(snapshot, _)| snapshot)
+    }
+
+    fn push(&mut self, from: NodeId, want: Want) {
+        let wants = self.wants.entry(from).or_default();
+        if wants.len() == 3 {
+            wants.remove(0);
+        }
+        wants.push(want);
+    }
+
+    fn pin(&mut self, snapshot: &Arc<Snapshot>, now: Time) {
+        self.pinned.retain(|(pinned, _)| pinned.view != snapshot.view);
+        self.pinned.sort_by_key(|(_, used_at)| std::cmp::Reverse(*used_at));
+        self.pinned.truncate(PINNED_MAX - 1);
+        self.pinned.push((snapshot.clone(), now));
+    }
+}
+
+impl Node {
+    pub(crate) fn on_want_entries(&mut self, from: NodeId, wanted: Vec<Wanted>) {
+        if wanted.len() <= self.cx.roster.slots() {
+            if self.heads.is_head(from) {
+                self.sealer.note_lacking(from, &wanted, self.cx.grid.rows().len(), self.cx.now);
+            }
+            self.supply.push(from, Want::Entries(wanted));
+        }
+    }
+
+    pub(crate) fn on_want_batch(&mut self, from: NodeId, id: Digest) {
+        self.supply.push(from, Want::Batch(id));
+    }
+
+    pub(crate) fn on_want_view(&mut self, from: NodeId, above: Height) {
+        self.supply.push(from, Want::View(above));
+    }
+
+    /// Whoever has had the least lately goes first, so that greedy peers delay only each other.
+    pub(crate) fn advance_supply(&mut self) {
+        let now = self.cx.now;
+        self.supply.pinned.retain(|(_, used_at)| now < *used_at + PINNED_FOR);
+        while !self.supply.wants.is_empty()
+            && self.cx.is_due(self.supply.all_paid_at.saturating_sub(BURST))
+        {
+            let supply = &mut self.supply;
+            let neediest = supply.wants.keys().min_by_key(|peer| supply.paid_at.get(peer)).copied();
+            let Some((peer, wants)) = neediest.and_then(|peer| supply.wants.remove_entry(&peer))
+            else {
+                return;
+            };
+            let mut bytes = 0;
+            for want in wants {
+                let (reply, size) = self.answer_want(want);
+                bytes += size;
+                reply.into_iter().for_each(|reply| self.cx.send(peer, reply));
+            }
+            let cost = self.cx.time_for(bytes) / RATE_FACTOR;
+            let paid_at = self.supply.paid_at.entry(peer).or_default();
+            *paid_at = now.max(*paid_at) + cost * self.cx.roster.faults().max(1) as u32;
+            self.supply.all_paid_at = now.max(self.supply.all_paid_at) + cost;
+        }
+    }
+
+    /// The reply, if there is one, and roughly the bytes that it cost.
+    fn answer_want(&mut self, want: Want) -> (Option<Message>, usize) {
+        let list_bytes = self.cx.roster.slots() * size_of::<Entry>();
+        match want {
+            Want::Batch(id) => {
+                let sealed = self.lock.seals.iter().map(|seal| &seal.batch).find(|b| b.id() == id);
+                let batch = sealed.or(self.voucher.batches.get(id));
+                (batch.map(|batch| Message::Batch(batch.entries().to_vec())), list_bytes)
+            }
+            Want::View(above) => {
+                let snapshot = self.chain.snapshot.clone();
+                if snapshot.certificate.height() <= above {
+                    return (None, 0);
+                }
+                self.supply.pin(&snapshot, self.cx.now);
+                let certificate = Box::new(snapshot.certificate.clone());
+                (Some(Message::View(certificate, snapshot.view.clone())), list_bytes)
+            }
+            Want::Entries(wanted) => {
+                let entries =
+                    chunks(wanted.iter().flat_map(|wanted| self.find_entry(wanted))).next();
+                for (snapshot, used_at) in &mut self.supply.pinned {
+                    if wanted.iter().all(|wanted| snapshot.view.seq(wanted.slot) == wanted.seq) {
+                        *used_at = self.cx.now;
+                    }
+                }
+                let sizes = entries.iter().flatten().map(|entry| entry.value.len());
+                let bytes = sizes.sum::<usize>() + wanted.len() * ENTRY_OVERHEAD_BYTES;
+                (entries.map(Message::Entries), bytes)
+            }
+        }
+    }
+
+    fn find_entry(&self, &Wanted { slot, seq, digest }: &Wanted) -> Option<Published> {
+        let batched = self
+            .sealer
+            .at(slot, seq)
+            .filter(|held| digest.is_none_or(|d| d == held.signed.entry.digest));
+        let Some(digest) = digest else {
+            return batched.or(self.pool.at(slot, seq)).map(|held| held.published());
+        };
+        let entry = Entry { slot, seq, digest };
+        match batched.or(self.pool.get(&entry)).filter(|held| held.check != Check::Invalid) {
+            Some(held) => Some(held.published()),
+            None => {
+                Some(Published { slot, seq, signature: [0; 64], value: self.find_value(&entry)? })
+            }
+        }
+    }
+}
