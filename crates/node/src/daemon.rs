@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use prometheus_client::registry::Registry;
@@ -28,6 +28,9 @@ use crate::transport::Transport;
 const BACKLOG: i32 = 4096;
 const STRANGERS_MAX: u64 = 1024;
 
+/// Time for waiting clients to be told why the node has stopped.
+const PARTING: Duration = Duration::from_millis(100);
+
 /// Runs a node until SIGINT or SIGTERM, or until it must stop.
 pub fn run(config: Config) -> Result<()> {
     run_with(config, |node| node)
@@ -36,6 +39,8 @@ pub fn run(config: Config) -> Result<()> {
 /// [`run`], with whatever `wrap` makes of the core in its place.
 pub fn run_with<P: Protocol>(config: Config, wrap: impl FnOnce(Node) -> P) -> Result<()> {
     let _span = tracing::error_span!("node", slot = config.me).entered();
+    let protection = protection(config.api.clone());
+    protection.check(config.api.listen)?;
     let folder = Locked::take(&config.data)?;
     let peer_listener = listen(config.peer_listen, "peers")?;
     let api_listener = listen(config.api.listen, "clients")?;
@@ -70,7 +75,7 @@ pub fn run_with<P: Protocol>(config: Config, wrap: impl FnOnce(Node) -> P) -> Re
     let (stop, stopped) = oneshot::channel();
     let server = std::thread::Builder::new()
         .name("clients".into())
-        .spawn(move || serve_clients(api_listener, handle, api, stopped))?;
+        .spawn(move || serve_clients(api_listener, handle, protection, stopped))?;
     let core = wrap(Node::new(roster, me, keys, tuning, records, random(), Time::ZERO));
     let driver = Driver {
         core,
@@ -83,24 +88,30 @@ pub fn run_with<P: Protocol>(config: Config, wrap: impl FnOnce(Node) -> P) -> Re
         asked: HashMap::new(),
     };
     let outcome = driver.run();
+    if outcome.is_err() {
+        std::thread::sleep(PARTING);
+    }
     stop.send(()).ok();
     outcome.and(server.join().expect("a panic ends the process"))?;
     tracing::info!("stopped");
     Ok(())
 }
 
+fn protection(api: ApiSettings) -> stillframe_api::Settings {
+    let tls = api.tls_certificate.zip(api.tls_key);
+    stillframe_api::Settings {
+        tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
+        token_file: api.token_file,
+    }
+}
+
 /// Returning drops every [`Handle`], which is what stops the driver.
 fn serve_clients(
     listener: TcpListener,
     handle: Handle,
-    api: ApiSettings,
+    settings: stillframe_api::Settings,
     stopped: oneshot::Receiver<()>,
 ) -> Result<()> {
-    let tls = api.tls_certificate.zip(api.tls_key);
-    let settings = stillframe_api::Settings {
-        tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
-        token_file: api.token_file,
-    };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener = tokio::net::TcpListener::from_std(listener)?;
         tokio::select! {

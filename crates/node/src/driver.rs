@@ -8,13 +8,13 @@ use std::time::Instant;
 use anyhow::Result;
 use prometheus_client::metrics::histogram::Histogram;
 use stillframe_api::{Command, Inbox};
-use stillframe_core::{Output, RequestId, Time};
+use stillframe_core::{Message, NodeId, Output, RequestId, Time};
 
 use crate::Protocol;
 use crate::metrics::RequestMetrics;
 use crate::report::Reporter;
 use crate::store::Store;
-use crate::transport::{Event, Transport};
+use crate::transport::{Sink, Transport};
 
 /// The most commands that clients get through before peers have another turn.
 const COMMANDS_MAX: usize = 1024;
@@ -35,16 +35,21 @@ pub struct Driver<P> {
 impl<P: Protocol> Driver<P> {
     /// Runs until the client server has gone, or the node must stop.
     pub fn run(mut self) -> Result<()> {
+        let outcome = self.turn_over();
+        if let Err(cause) = &outcome {
+            self.inbox.halt(format!("{cause:#}"));
+        }
+        outcome
+    }
+
+    fn turn_over(&mut self) -> Result<()> {
         let waker = self.transport.waker();
         loop {
             let (core, now) = (&mut self.core, self.epoch.elapsed());
             if let Some(number) = self.store.poll_synced()? {
                 core.handle_synced(now, number);
             }
-            self.transport.receive(|event| match event {
-                Event::Message { from, message } => core.handle_message(now, from, message),
-                Event::Link { peer, up } => core.handle_link(now, peer, up),
-            });
+            self.transport.receive(&mut Delivery { core, now });
             if !self.take_commands(now, &waker) {
                 return Ok(());
             }
@@ -101,7 +106,14 @@ impl<P: Protocol> Driver<P> {
         };
         while let Some(output) = self.core.poll_output() {
             match output {
-                Output::Send { to, message } => self.transport.send(&to, &message),
+                Output::Send { to, message } => {
+                    self.transport.send(
+                        &to,
+                        message.lane(),
+                        ["control", "bulk"][message.lane() as usize],
+                        message.encode(),
+                    );
+                }
                 Output::Write(write) => self.store.push(write),
                 Output::Updated { request, seq, superseded, snapshot } => {
                     time(request, &self.metrics.update_seconds);
@@ -118,5 +130,21 @@ impl<P: Protocol> Driver<P> {
         self.store.flush();
         self.transport.flush();
         Ok(())
+    }
+}
+
+struct Delivery<'a, P> {
+    core: &'a mut P,
+    now: Time,
+}
+
+impl<P: Protocol> Sink for Delivery<'_, P> {
+    fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> std::io::Result<()> {
+        self.core.handle_message(self.now, from, Message::decode(frame)?);
+        Ok(())
+    }
+
+    fn handle_link(&mut self, peer: NodeId, up: bool) {
+        self.core.handle_link(self.now, peer, up);
     }
 }

@@ -9,7 +9,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use rustix::time::{ClockId, clock_gettime};
-use stillframe_core::{Message, Roster, Status};
+use stillframe_core::{Roster, Status};
 
 fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
     let metric = M::default();
@@ -56,8 +56,8 @@ impl PeerMetrics {
         }
     }
 
-    pub fn count_sent(&self, message: &Message, recipients: u64, bytes: usize) {
-        let kind = [("kind", if message.lane() as u8 == 0 { "control" } else { "bulk" })];
+    pub fn count_sent(&self, kind: &'static str, recipients: u64, bytes: usize) {
+        let kind = [("kind", kind)];
         self.messages_sent.inc_by(recipients);
         self.messages_by_kind.get_or_create(&kind).inc_by(recipients);
         self.bytes_by_kind.get_or_create(&kind).inc_by(recipients * bytes as u64);

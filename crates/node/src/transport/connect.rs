@@ -12,7 +12,7 @@ use stillframe_core::message::Lane;
 use super::link::LinkId;
 use super::queue::Queue;
 use super::stream::Stream;
-use super::{Connection, Event, Fault, LANES, Stage, Transport, hello};
+use super::{Connection, Fault, LANES, Stage, Transport, hello};
 
 const ACCEPTS_MAX: usize = 16;
 
@@ -163,7 +163,7 @@ impl Transport {
             link.make_due(id, &mut self.due);
         }
         tracing::debug!(peer, lane = ?id.lane, "connected");
-        self.hints.push(Event::Link { peer, up: true });
+        self.hints.push((peer, true));
     }
 
     /// The newer connection wins, since the older may be left over from before the peer's restart.
@@ -231,7 +231,7 @@ impl Transport {
         tracing::debug!(peer, lane = ?id.lane, "disconnected: {fault}");
         if link.writer.is_none() {
             self.redials.insert((link.back_off(self.now), id));
-            self.hints.push(Event::Link { peer, up: false });
+            self.hints.push((peer, false));
         }
     }
 

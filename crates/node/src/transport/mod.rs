@@ -10,6 +10,8 @@ mod queue;
 mod receive;
 mod resolver;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod upkeep;
 
@@ -47,9 +49,11 @@ const QUEUE_BYTES_MAX: [usize; 2] = [1 << 20, 8 << 20];
 /// Caps all queues together, and all inboxes together, in the same way.
 const HELD_BYTES_MAX: usize = 32 << 20;
 
-pub enum Event {
-    Message { from: NodeId, message: Message },
-    Link { peer: NodeId, up: bool },
+/// Takes what the transport receives.
+pub trait Sink {
+    /// An error ends the connection.
+    fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> io::Result<()>;
+    fn handle_link(&mut self, peer: NodeId, up: bool);
 }
 
 /// Why a connection ends.
@@ -135,7 +139,7 @@ pub struct Transport {
     /// For each lane, the peers with output, in the order in which they were given.
     due: [Vec<NodeId>; 2],
     redials: BTreeSet<(Instant, LinkId)>,
-    hints: Vec<Event>,
+    hints: Vec<(NodeId, bool)>,
     queued: Gauge,
     inbox_bytes: usize,
     scratch: Vec<u8>,
@@ -232,9 +236,9 @@ impl Transport {
         Ok(())
     }
 
-    /// Queues `message`, dropping older ones where there is no room.
-    pub fn send(&mut self, to: &[NodeId], message: &Message) {
-        let (lane, frame) = (message.lane(), Frame::new(message.encode(), &self.queued, self.now));
+    /// Queues a message, dropping older ones where there is no room. `kind` labels its metrics.
+    pub fn send(&mut self, to: &[NodeId], lane: Lane, kind: &'static str, message: Vec<u8>) {
+        let frame = Frame::new(message, &self.queued, self.now);
         let frame_bytes_max = self.directory.frame_bytes_max;
         if frame.body.len() > frame_bytes_max {
             let cause = format!("a message of {} bytes is too long to send", frame.body.len());
@@ -252,7 +256,7 @@ impl Transport {
             link.make_due(id, &mut self.due);
             recipients += 1;
         }
-        self.metrics.count_sent(message, recipients, frame.bytes());
+        self.metrics.count_sent(kind, recipients, frame.bytes());
         self.metrics.dropped.inc_by(dropped);
     }
 

@@ -2,10 +2,9 @@
 
 use std::collections::VecDeque;
 
-use stillframe_core::Message;
 use stillframe_core::message::Lane;
 
-use super::{Connection, Event, Fault, Stage, Transport, hello};
+use super::{Connection, Fault, Sink, Stage, Transport, hello};
 
 /// The most that one connection may have read from it, and handed on, in one turn.
 pub const READ_BYTES: usize = 128 << 10;
@@ -42,8 +41,8 @@ impl Connection {
 }
 
 impl Transport {
-    /// Hands `deliver` one turn's share of what has arrived.
-    pub fn receive(&mut self, mut deliver: impl FnMut(Event)) {
+    /// Hands `sink` one turn's share of what has arrived.
+    pub fn receive(&mut self, sink: &mut impl Sink) {
         for line in [Line::Control, Line::Bulk, Line::Opening] {
             let mut bytes = 0;
             for served in 0..self.lines[line as usize].len() {
@@ -54,17 +53,17 @@ impl Transport {
                 };
                 let next = if is_spent { None } else { self.lines[line as usize].pop_front() };
                 let Some(key) = next else { break };
-                bytes += self.serve(key, &mut deliver);
+                bytes += self.serve(key, sink);
             }
         }
-        self.hints.drain(..).for_each(deliver);
+        self.hints.drain(..).for_each(|(peer, up)| sink.handle_link(peer, up));
     }
 
     /// Returns the bytes read.
-    fn serve(&mut self, key: usize, deliver: &mut impl FnMut(Event)) -> usize {
+    fn serve(&mut self, key: usize, sink: &mut impl Sink) -> usize {
         self.connections[key].is_in_line = false;
         let held = self.connections[key].stream.held_bytes();
-        let outcome = self.read(key, deliver);
+        let outcome = self.read(key, sink);
         let connection = &mut self.connections[key];
         self.inbox_bytes = self.inbox_bytes - held + connection.stream.held_bytes();
         match outcome {
@@ -85,7 +84,7 @@ impl Transport {
         }
     }
 
-    fn read(&mut self, key: usize, deliver: &mut impl FnMut(Event)) -> Result<usize, Fault> {
+    fn read(&mut self, key: usize, sink: &mut impl Sink) -> Result<usize, Fault> {
         let (now, connection) = (self.now, &mut self.connections[key]);
         let bytes = connection.stream.fill(&mut self.scratch, now)?;
         if bytes > 0 {
@@ -106,20 +105,16 @@ impl Transport {
         }
         let connection = &mut self.connections[key];
         let Stage::Open(id) = connection.stage else { return Ok(bytes) };
-        self.hints.drain(..).for_each(&mut *deliver);
+        self.hints.drain(..).for_each(|(peer, up)| sink.handle_link(peer, up));
+        let malformed = |error| Fault::Refused(format!("it sent a malformed message: {error}"));
         for _ in 0..MESSAGES_MAX {
-            let frame_bytes_max = self.directory.frame_bytes_max;
-            let Some(message) = connection.stream.take_frame(frame_bytes_max, now, decode)? else {
+            let deliver = |frame: &[u8]| sink.handle_frame(id.peer, frame).map_err(malformed);
+            if connection.stream.take_frame(self.directory.frame_bytes_max, now, deliver)?.is_none()
+            {
                 break;
-            };
+            }
             self.metrics.messages_received.inc();
-            deliver(Event::Message { from: id.peer, message });
         }
         Ok(bytes)
     }
-}
-
-fn decode(frame: &[u8]) -> Result<Message, Fault> {
-    Message::decode(frame)
-        .map_err(|error| Fault::Refused(format!("it sent a malformed message: {error}")))
 }

@@ -1,0 +1,282 @@
+//! Transports on loopback, all turned by the test's own thread.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use prometheus_client::registry::Registry;
+use stillframe_config::{ApiSettings, Config};
+use stillframe_core::crypto::SecretKeys;
+use stillframe_core::message::Lane::{self, Bulk, Control};
+use stillframe_core::roster::{Listing, Member};
+use stillframe_core::{NodeId, Roster, Tuning};
+
+use super::link::LinkId;
+use super::{HELD_BYTES_MAX, QUEUE_FRAMES_MAX, Sink, Transport, hello};
+use crate::daemon::listen;
+use crate::metrics::PeerMetrics;
+
+const STRANGERS_MAX: usize = 32;
+
+#[derive(Default)]
+struct Heard {
+    frames: Vec<(NodeId, Vec<u8>)>,
+    links: Vec<(NodeId, bool)>,
+}
+
+impl Sink for Heard {
+    fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> io::Result<()> {
+        self.frames.push((from, frame.to_vec()));
+        Ok(())
+    }
+
+    fn handle_link(&mut self, peer: NodeId, up: bool) {
+        self.links.push((peer, up));
+    }
+}
+
+struct End {
+    transport: Transport,
+    heard: Heard,
+    config: Config,
+}
+
+fn keys(seed: usize) -> SecretKeys {
+    SecretKeys::from_seed(&[seed as u8; 32])
+}
+
+fn any_port() -> std::net::TcpListener {
+    listen(([127, 0, 0, 1], 0).into(), "peers").unwrap()
+}
+
+impl End {
+    fn new(config: Config, listener: std::net::TcpListener) -> Self {
+        let metrics = PeerMetrics::new(&mut Registry::default());
+        let transport = Transport::new(&config, listener, STRANGERS_MAX, metrics).unwrap();
+        Self { transport, heard: Heard::default(), config }
+    }
+
+    /// The same member at the same address, told otherwise.
+    fn restart(self, change: impl FnOnce(&mut Listing, &mut SecretKeys)) -> Self {
+        let Self { transport, mut config, .. } = self;
+        drop(transport);
+        let mut listing = config.roster.listing().clone();
+        change(&mut listing, &mut config.keys);
+        config.roster = Arc::new(Roster::new(listing).unwrap());
+        let listener = listen(config.peer_listen, "peers").unwrap();
+        Self::new(config, listener)
+    }
+
+    fn send(&mut self, to: NodeId, lane: Lane, message: &[u8]) {
+        self.transport.send(&[to], lane, "test", message.to_vec());
+    }
+
+    fn turn(&mut self) {
+        self.transport.flush();
+        self.transport.wait(Instant::now()).unwrap();
+        self.transport.receive(&mut self.heard);
+        self.transport.flush();
+    }
+
+    fn has(&self, from: NodeId, message: &[u8]) -> bool {
+        self.heard.frames.iter().any(|(sender, frame)| (*sender, &frame[..]) == (from, message))
+    }
+
+    fn refusals(&self) -> u64 {
+        self.transport.metrics.refused.get()
+    }
+
+    /// Sends plaintext with no framing, as only a faulty member would.
+    fn send_raw(&mut self, peer: NodeId, lane: Lane, bytes: &[u8]) {
+        let link = &self.transport.links[LinkId { peer, lane }.index()];
+        let key = link.writer.unwrap();
+        self.transport.connections[key].stream.session.writer().write_all(bytes).unwrap();
+        self.transport.write(key, None);
+    }
+}
+
+fn ends(count: usize) -> Vec<End> {
+    let listeners: Vec<_> = (0..count).map(|_| any_port()).collect();
+    let addresses: Vec<SocketAddr> = listeners.iter().map(|at| at.local_addr().unwrap()).collect();
+    let member = |(id, address): (usize, &SocketAddr)| Member {
+        keys: keys(id).public(),
+        address: address.to_string(),
+        region: String::new(),
+    };
+    let members = addresses.iter().enumerate().map(member).collect();
+    let roster =
+        Arc::new(Roster::new(Listing { cluster: [1; 16], number: 0, faults: 0, members }).unwrap());
+    let config = |id: usize| Config {
+        roster: roster.clone(),
+        me: id as NodeId,
+        keys: keys(id),
+        tuning: Tuning::default(),
+        api: ApiSettings::default(),
+        peer_listen: addresses[id],
+        routes: Default::default(),
+        data: Default::default(),
+    };
+    listeners.into_iter().enumerate().map(|(id, listener)| End::new(config(id), listener)).collect()
+}
+
+#[track_caller]
+fn run_until(ends: &mut [End], mut is_done: impl FnMut(&mut [End]) -> bool) {
+    let start = Instant::now();
+    while !is_done(ends) {
+        assert!(start.elapsed() < Duration::from_secs(30), "stuck");
+        ends.iter_mut().for_each(End::turn);
+        std::thread::sleep(Duration::from_micros(100));
+    }
+}
+
+/// Ends in which everyone has dialled member 0 on `lane`, and nothing has been heard yet.
+fn connected(count: usize, lane: Lane) -> Vec<End> {
+    let mut ends = ends(count);
+    for from in 1..count {
+        ends[from].send(0, lane, b"hi");
+        run_until(&mut ends, |ends| {
+            ends[0].has(from as NodeId, b"hi") && ends[from].heard.links == [(0, true)]
+        });
+    }
+    ends.iter_mut().for_each(|end| end.heard = Heard::default());
+    ends
+}
+
+#[test]
+fn messages_of_every_size_arrive_in_order_over_one_connection() {
+    let mut ends = ends(2);
+    let sizes = [0, 1, 16_380, 5, 131_072, ends[0].transport.directory.frame_bytes_max, 0, 70_000];
+    let messages = sizes.map(|size| (0..size).map(|_| fastrand::u8(..)).collect::<Vec<_>>());
+    for (from, to) in [(0, 1), (1, 0)] {
+        messages.iter().for_each(|message| ends[from].send(to as NodeId, Bulk, message));
+        run_until(&mut ends, |ends| ends[to].heard.frames.len() == sizes.len());
+        assert!(ends[to].heard.frames.iter().map(|(_, frame)| frame).eq(&messages));
+        assert_eq!(ends[to].heard.links, [(from as NodeId, true)]);
+    }
+    assert_eq!(ends[0].transport.connections.len(), 1);
+    assert_eq!((ends[0].transport.inbox_bytes, ends[0].transport.queued.bytes()), (0, 0));
+}
+
+#[test]
+fn crossed_dials_lose_nothing_and_a_restart_is_noticed() {
+    let mut ends = ends(2);
+    ends[0].send(1, Control, b"a");
+    ends[1].send(0, Control, b"b");
+    run_until(&mut ends, |ends| ends[1].has(0, b"a") && ends[0].has(1, b"b"));
+
+    let restarted = ends.pop().unwrap().restart(|_, _| {});
+    run_until(&mut ends, |ends| ends[0].heard.links.last() == Some(&(1, false)));
+    ends[0].send(1, Control, b"again");
+    ends.push(restarted);
+    run_until(&mut ends, |ends| ends[1].has(0, b"again"));
+}
+
+#[test]
+fn an_idle_connection_closes_without_alarm() {
+    let mut ends = connected(2, Control);
+    ends[0].transport.now += Duration::from_secs(61);
+    ends[0].transport.keep_up();
+    run_until(&mut ends, |ends| ends.iter().all(|end| end.transport.connections.is_empty()));
+    ends[1].send(0, Control, b"later");
+    run_until(&mut ends, |ends| ends[0].has(1, b"later"));
+    assert!(ends.iter().flat_map(|end| &end.heard.links).all(|(_, up)| *up));
+}
+
+#[test]
+fn an_outsider_neither_hears_nor_is_heard() {
+    let wrong_key = |listing: &mut Listing, secret: &mut SecretKeys| {
+        *secret = keys(99);
+        listing.members[2].keys = secret.public();
+    };
+    let another_members_key = |_: &mut Listing, secret: &mut SecretKeys| *secret = keys(1);
+    let wrong_cluster = |listing: &mut Listing, _: &mut SecretKeys| listing.cluster = [2; 16];
+    type Change = fn(&mut Listing, &mut SecretKeys);
+    let cases: [(Change, &[usize]); 3] =
+        [(wrong_key, &[0, 2]), (wrong_cluster, &[0, 2]), (another_members_key, &[0])];
+    for (change, diallers) in cases {
+        for &from in diallers {
+            let mut ends = ends(3);
+            let outsider = ends.pop().unwrap().restart(change);
+            ends.push(outsider);
+            ends[from].send(2 - from as NodeId, Control, b"secret");
+            run_until(&mut ends, |ends| ends[0].refusals() > 0);
+            assert!(ends.iter().all(|end| end.heard.frames.is_empty()));
+            assert!(!ends[0].heard.links.contains(&(2, true)));
+        }
+    }
+}
+
+#[test]
+fn another_wire_version_is_named() {
+    let mut greeting = hello::encode(&[1; 16], Bulk);
+    assert_eq!(hello::check(&[1; 16], &greeting).unwrap(), Bulk);
+    greeting[..2].copy_from_slice(&999u16.to_le_bytes());
+    assert!(
+        hello::check(&[1; 16], &greeting).unwrap_err().to_string().contains("wire version 999")
+    );
+}
+
+#[test]
+fn strangers_cannot_lock_out_a_member() {
+    let mut ends = ends(2);
+    let mut strangers = Vec::new();
+    let mut crowd = |ends: &mut [End]| {
+        for says in [&b""[..], b"\x16"] {
+            let mut stranger = TcpStream::connect(ends[0].config.peer_listen).unwrap();
+            stranger.write_all(says).unwrap();
+            strangers.push(stranger);
+        }
+        assert!(ends[0].transport.connections.len() <= STRANGERS_MAX + 1);
+        strangers.len()
+    };
+    run_until(&mut ends, |ends| crowd(ends) > 4 * STRANGERS_MAX);
+    ends[1].send(0, Control, b"member");
+    run_until(&mut ends, |ends| crowd(ends) > 0 && ends[0].has(1, b"member"));
+    assert!(!ends[1].heard.links.contains(&(0, false)));
+    assert_eq!(strangers[0].read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn a_flood_does_not_delay_other_peers() {
+    let mut ends = connected(3, Control);
+    (0..QUEUE_FRAMES_MAX).for_each(|_| ends[1].send(0, Control, b"flood"));
+    ends[1].turn();
+    ends[2].send(0, Control, b"polite");
+    run_until(&mut ends, |ends| ends[0].has(2, b"polite"));
+    assert!(ends[0].heard.frames.len() < QUEUE_FRAMES_MAX / 4);
+    run_until(&mut ends, |ends| ends[0].heard.frames.len() == QUEUE_FRAMES_MAX + 1);
+}
+
+#[test]
+fn peers_that_do_not_read_cost_bounded_memory_and_get_the_newest() {
+    let mut ends = connected(9, Bulk);
+    let (sender, readers) = ends.split_first_mut().unwrap();
+    for _ in 0..30 {
+        (1..9).for_each(|to| sender.send(to, Bulk, &[0; 500_000]));
+        sender.turn();
+        assert!(sender.transport.queued.bytes() < HELD_BYTES_MAX + (3 << 20));
+    }
+    assert!(sender.transport.metrics.dropped.get() > 0);
+    sender.send(1, Bulk, b"newest");
+    sender.send(1, Control, b"urgent");
+    assert!(readers[0].heard.frames.is_empty());
+    run_until(&mut ends[..2], |ends| ends[1].has(0, b"newest"));
+    assert!(ends[1].has(0, b"urgent"));
+}
+
+#[test]
+fn oversized_and_unfinished_messages_cost_bounded_memory() {
+    let mut ends = connected(50, Bulk);
+    let bytes_max = ends[0].transport.directory.frame_bytes_max;
+    ends[1].send_raw(0, Bulk, &(bytes_max as u32 + 1).to_le_bytes());
+    run_until(&mut ends, |ends| ends[0].refusals() == 1);
+
+    let unfinished = [&(bytes_max as u32).to_le_bytes()[..], &vec![0; bytes_max - 1]].concat();
+    ends[2..].iter_mut().for_each(|end| end.send_raw(0, Bulk, &unfinished));
+    run_until(&mut ends, |ends| {
+        assert!(ends[0].transport.inbox_bytes <= HELD_BYTES_MAX + 2 * bytes_max);
+        ends[0].refusals() > 10
+    });
+    assert!(ends[0].heard.frames.is_empty());
+}
