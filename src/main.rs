@@ -1,1 +1,77 @@
-fn main() {}
+//! The `stillframe` program.
+
+mod commands;
+mod logging;
+
+use std::io::Write;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::commands::{init, keygen, node, roster, up};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine, making it first if need be
+    Up(up::Args),
+    /// Make a cluster's roster and a folder for each node
+    Init(init::Args),
+    /// Make one site's folder and keys, so that no secret has to travel
+    Keygen(keygen::Args),
+    /// Assemble a roster from a host list and the sites' public keys
+    Roster(roster::Args),
+    /// Run one node in the foreground
+    Node(node::Args),
+    #[command(flatten)]
+    Client(stillframe_cli::ClientCommand),
+    /// Put a cluster under load, measure it and record a history
+    Bench(Box<stillframe_bench::BenchArgs>),
+    /// Check recorded histories against Stillframe's promises
+    Check(stillframe_bench::CheckArgs),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    let outcome = match Cli::parse().command {
+        Command::Up(args) => block_on(up::run(args)),
+        Command::Init(args) => init::run(&args),
+        Command::Keygen(args) => keygen::run(&args),
+        Command::Roster(args) => roster::run(&args),
+        Command::Node(args) => return node::run(&args),
+        Command::Client(command) => block_on(stillframe_cli::run(command)),
+        Command::Bench(args) => stillframe_bench::bench(*args),
+        Command::Check(args) => stillframe_bench::check(args),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "stillframe", &mut script);
+            std::io::stdout().write_all(&script).map_err(Into::into)
+        }
+    };
+    outcome.map_or_else(
+        |error| {
+            eprintln!("error: {error:#}");
+            stillframe_cli::exit_code(&error)
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // A read of standard input may still be blocking one of its threads.
+    runtime.shutdown_background();
+    outcome
+}

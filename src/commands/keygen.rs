@@ -1,0 +1,26 @@
+//! `stillframe keygen`.
+
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use stillframe_config::{ApiSettings, Folder};
+use stillframe_node::provision::create_member;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's folder
+    #[arg(long)]
+    dir: PathBuf,
+    /// The port on which it will serve clients
+    #[arg(long, default_value_t = ApiSettings::PORT_DEFAULT, value_parser = super::port())]
+    api_port: u16,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let folder = Folder(args.dir.clone());
+    create_member(&folder, (Ipv4Addr::LOCALHOST, args.api_port).into())?;
+    println!("Send {} to whoever runs `stillframe roster`.", folder.public_key().display());
+    println!("Save the roster that comes back as {}.", folder.roster().display());
+    Ok(())
+}

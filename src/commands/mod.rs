@@ -1,0 +1,33 @@
+//! The operator's commands.
+
+pub mod init;
+pub mod keygen;
+pub mod node;
+pub mod roster;
+pub mod up;
+
+use std::path::Path;
+
+use anyhow::Result;
+use stillframe_config::hosts::{self, Host};
+use stillframe_core::Roster;
+
+const CLUSTER_DIR_DEFAULT: &str = "stillframe-cluster";
+const PEER_PORT_DEFAULT: u16 = 11400;
+
+fn port() -> clap::builder::RangedI64ValueParser<u16> {
+    clap::value_parser!(u16).range(1..)
+}
+
+fn read_hosts(path: &Path) -> Result<Vec<Host>> {
+    let list = hosts::read(path)?;
+    for heading in list.ignored {
+        eprintln!("note: the column {heading:?} is ignored; host, region, nodes and port are read");
+    }
+    Ok(list.hosts)
+}
+
+fn describe(roster: &Roster) -> String {
+    let (nodes, faults, quorum) = (roster.slots(), roster.faults(), roster.quorum());
+    format!("a cluster of {nodes}, with a quorum of {quorum}, in which {faults} may fail or lie")
+}

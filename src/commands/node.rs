@@ -1,0 +1,49 @@
+//! `stillframe node`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use stillframe_config::Folder;
+
+use crate::logging;
+
+/// How long a node that has stopped waits to write its last lines to a blocked log.
+const LAST_WORDS: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's folder
+    #[arg(long)]
+    dir: PathBuf,
+    /// Override a setting of node.toml, as in --set tuning.patience_min_ms=300
+    #[arg(long, env = "STILLFRAME_SET", value_name = "SECTION.KEY=VALUE", value_delimiter = ',')]
+    set: Vec<String>,
+    #[command(flatten)]
+    log: logging::Args,
+    /// Die with this parent process, however it ends
+    #[arg(long, hide = true)]
+    parent: Option<u32>,
+}
+
+pub fn run(args: &Args) -> ExitCode {
+    let _log = logging::start(&args.log);
+    let outcome = serve(args).inspect_err(|error| tracing::error!("{error:#}"));
+    let code = u8::from(outcome.is_err());
+    std::thread::spawn(move || {
+        std::thread::sleep(LAST_WORDS);
+        std::process::exit(code.into());
+    });
+    code.into()
+}
+
+fn serve(args: &Args) -> Result<()> {
+    if let Some(parent) = args.parent {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(std::os::unix::process::parent_id() == parent, "the parent process has ended");
+    }
+    let overrides: Vec<_> = args.set.iter().filter(|set| !set.is_empty()).cloned().collect();
+    stillframe_node::run(Folder(args.dir.clone()).load(&overrides)?)
+}

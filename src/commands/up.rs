@@ -1,0 +1,138 @@
+//! `stillframe up`.
+
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use stillframe_client::Client;
+use stillframe_config::hosts::Host;
+use stillframe_config::{Folder, ROSTER_FILE, read_roster};
+use tokio::process::Command;
+use tokio::task::JoinSet;
+
+use super::{CLUSTER_DIR_DEFAULT, init};
+
+const NODES_DEFAULT: usize = 7;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many nodes a new cluster gets [default: 7]
+    #[arg(long)]
+    nodes: Option<usize>,
+    /// The cluster's folder
+    #[arg(long, default_value = CLUSTER_DIR_DEFAULT)]
+    dir: PathBuf,
+    /// Simulate a fleet of batteries, and show live scans
+    #[arg(long)]
+    demo: bool,
+    #[command(flatten, next_help_heading = "Ports of a new cluster")]
+    ports: init::Ports,
+}
+
+/// Each task waits for one node's process, and kills it if dropped.
+type Nodes = JoinSet<(usize, std::io::Result<ExitStatus>)>;
+
+pub async fn run(args: Args) -> Result<()> {
+    let urls = prepare(&args)?;
+    let interruption = stillframe_node::interruption()?;
+    let (stop, stopped) = tokio::sync::watch::channel(());
+    let mut nodes = Nodes::new();
+    for slot in 0..urls.len() {
+        let mut child = node_command(&Folder::of(&args.dir, slot).0)?
+            .spawn()
+            .with_context(|| format!("cannot start node {slot}"))?;
+        let mut stopped = stopped.clone();
+        nodes.spawn(async move {
+            tokio::select! {
+                _ = child.wait() => {}
+                // A node needs no warning: all that it has promised is on disk.
+                _ = stopped.changed() => { child.start_kill().ok(); }
+            }
+            (slot, child.wait().await)
+        });
+    }
+    let outcome = tokio::select! {
+        biased;
+        () = interruption => Ok(()),
+        outcome = supervise(&args, urls, &mut nodes) => outcome,
+    };
+    drop(stop);
+    nodes.join_all().await;
+    outcome
+}
+
+/// Makes the cluster if there is none, and returns its nodes' URLs.
+fn prepare(args: &Args) -> Result<Vec<String>> {
+    let roster = args.dir.join(ROSTER_FILE);
+    if !roster.exists() {
+        let hosts = [Host::loopback(args.nodes.unwrap_or(NODES_DEFAULT))];
+        init::create(&args.dir, &hosts, &args.ports)?;
+    }
+    let count = read_roster(&roster)?.slots();
+    ensure!(
+        args.nodes.is_none_or(|asked| asked == count),
+        "{} already holds a cluster of {count}: leave out --nodes, or choose another --dir",
+        args.dir.display()
+    );
+    let url =
+        |slot| Ok(format!("http://{}", Folder::of(&args.dir, slot).read_settings(&[])?.api.listen));
+    (0..count).map(url).collect()
+}
+
+fn node_command(dir: &Path) -> Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg("node").arg("--dir").arg(dir).arg(format!("--parent={}", std::process::id()));
+    if std::env::var_os("STILLFRAME_LOG_LEVEL").is_none() {
+        command.arg("--log-level=warn");
+    }
+    command.stdin(Stdio::null()).kill_on_drop(true);
+    Ok(command)
+}
+
+async fn supervise(args: &Args, urls: Vec<String>, nodes: &mut Nodes) -> Result<()> {
+    tokio::select! {
+        biased;
+        Some(ended) = nodes.join_next() => {
+            let (slot, status) = ended?;
+            bail!("node {slot} did not start ({}): its own message is above", status?);
+        }
+        ready = all_ready(&urls) => ready?,
+    }
+    println!("The cluster is up. Node 0 serves clients, and its status page, at {}/", urls[0]);
+    println!("Press Ctrl-C to stop it.");
+    tokio::select! {
+        outcome = stillframe_bench::demo(urls), if args.demo => outcome,
+        outcome = report_deaths(&args.dir, nodes) => outcome,
+    }
+}
+
+async fn all_ready(urls: &[String]) -> Result<()> {
+    for url in urls {
+        let client = Client::new(url)?;
+        // The pause comes first, so that a node can report a taken port before whatever holds
+        // that port is mistaken for it.
+        let mut pause = Duration::from_millis(if url == &urls[0] { 300 } else { 0 });
+        loop {
+            tokio::time::sleep(pause).await;
+            if client.is_ready().await {
+                break;
+            }
+            pause = Duration::from_millis(100);
+        }
+    }
+    Ok(())
+}
+
+/// The others carry on when a node dies, since trying that is half the point.
+async fn report_deaths(dir: &Path, nodes: &mut Nodes) -> Result<()> {
+    while let Some(ended) = nodes.join_next().await {
+        let (slot, status) = ended?;
+        eprintln!(
+            "Node {slot} ended ({}). Start it again with: stillframe node --dir {}",
+            status?,
+            Folder::of(dir, slot).0.display()
+        );
+    }
+    bail!("every node has ended")
+}

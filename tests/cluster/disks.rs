@@ -1,0 +1,102 @@
+//! No vote or answer rests on a disk that failed.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use crate::common::{Cluster, Process, succeed};
+
+/// Four nodes, of which `faulty` has a disk that breaks while a file in the returned folder says so.
+async fn with_faulty_disk(faulty: usize) -> (Cluster, PathBuf) {
+    let mut cluster = Cluster::init(4);
+    let faults = cluster.dir.path().to_owned();
+    let library = faults.join("faulty_disk.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/faulty_disk.c");
+    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    let mut command = cluster.command(faulty);
+    command.env("LD_PRELOAD", library).env("FAULTS", &faults);
+    cluster.nodes[faulty] = Some(Process::spawn(&mut command));
+    cluster.start_all().await;
+    (cluster, faults)
+}
+
+#[tokio::test]
+async fn a_full_disk_or_a_failed_fsync_stops_the_node_before_it_votes() {
+    for (fault, cause) in [("full", "No space left on device"), ("fsync", "fsync failed")] {
+        let (mut cluster, faults) = with_faulty_disk(3).await;
+        // From here on, every quorum needs the faulty node.
+        cluster.kill(2);
+        cluster.update(0, "saved").await;
+        fs::write(faults.join(fault), "").unwrap();
+        let client = cluster.client(1).with_timeout(Duration::from_secs(2));
+        assert!(client.update("rests on nothing").await.is_err());
+        cluster.nodes[3].take().unwrap().fails_with(cause).await;
+
+        cluster.start(3);
+        cluster.ready(3).await;
+        assert_eq!(cluster.scan(3).await[0], "saved");
+        assert_eq!(cluster.metric(3, "stillframe_disk_damaged").await, 0.0);
+    }
+}
+
+#[tokio::test]
+async fn a_hung_disk_stops_no_other_node() {
+    for faulty in 0..4 {
+        let (cluster, faults) = with_faulty_disk(faulty).await;
+        fs::write(faults.join("hang"), "").unwrap();
+        let other = (faulty + 1) % 4;
+        for value in ["one", "two", "three"] {
+            cluster.update(other, value).await;
+            assert_eq!(cluster.scan((other + 1) % 4).await[other], value);
+        }
+        fs::remove_file(faults.join("hang")).unwrap();
+        cluster.update(faulty, "back").await;
+    }
+}
+
+#[tokio::test]
+async fn a_flipped_bit_is_repaired_from_peers() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(3, "intact").await;
+    cluster.kill(3);
+    let mut log = fs::read(cluster.log_file(3)).unwrap();
+    let at = log.len() / 2;
+    log[at] ^= 4;
+    fs::write(cluster.log_file(3), log).unwrap();
+
+    cluster.start_all().await;
+    cluster.process(3).logs("fails its checksum").await;
+    assert_eq!(cluster.metric(3, "stillframe_disk_damaged").await, 1.0);
+    cluster.kill(0);
+    assert_eq!(cluster.scan(3).await[3], "intact");
+}
+
+#[tokio::test]
+async fn a_torn_tail_needs_no_peer() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.update(0, "saved").await;
+    cluster.kill(0);
+    let log = fs::read(cluster.log_file(0)).unwrap();
+    fs::write(cluster.log_file(0), [&log[..], b"half of a record"].concat()).unwrap();
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(0).await, ["saved"]);
+}
+
+#[tokio::test]
+async fn space_is_reclaimed() {
+    let mut cluster = Cluster::init(1);
+    let mut command = cluster.command(0);
+    command.arg("--set=tuning.checkpoint_after_bytes=100000");
+    cluster.nodes[0] = Some(Process::spawn(&mut command));
+    cluster.ready(0).await;
+    let mut value = String::new();
+    for _ in 0..40 {
+        value = (0..20_000).map(|_| fastrand::alphanumeric()).collect();
+        cluster.update(0, &value).await;
+    }
+    cluster.kill(0);
+    assert!(cluster.log_file(0).metadata().unwrap().len() < 300_000);
+    cluster.start_all().await;
+    assert!(cluster.scan(0).await == [value]);
+}

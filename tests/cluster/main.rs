@@ -1,0 +1,11 @@
+//! The program as an operator runs it: real processes, sockets and files.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod commands;
+mod disks;
+mod mistakes;
+mod neighbours;
+mod restarts;
+mod systemd;
