@@ -13,6 +13,7 @@ mod value;
 mod workload;
 
 use anyhow::{Context, Result, ensure};
+use stillframe_history::{Assumptions, History};
 
 pub use args::{BenchArgs, CheckArgs};
 pub use demo::demo;
@@ -36,6 +37,16 @@ pub fn bench(args: BenchArgs) -> Result<()> {
 
 /// Merges recordings, then reports on them.
 pub fn check(args: CheckArgs) -> Result<()> {
+    conclude(&merge(&args)?, &args.report)
+}
+
+/// What [`check`] would judge, for another checker to judge too.
+pub fn history(args: &CheckArgs) -> Result<(History, Assumptions)> {
+    let Recording { timings, history } = merge(args)?;
+    Ok((history, report::assumptions(&timings, &args.report)))
+}
+
+fn merge(args: &CheckArgs) -> Result<Recording> {
     let mut merged: Option<Recording> = None;
     for path in &args.recordings {
         let next = Recording::read(path).with_context(|| format!("read {path:?}"))?;
@@ -44,7 +55,7 @@ pub fn check(args: CheckArgs) -> Result<()> {
             None => merged = Some(next),
         }
     }
-    conclude(&merged.context("name at least one recording")?, &args.report)
+    merged.context("name at least one recording")
 }
 
 fn conclude(recording: &Recording, args: &ReportArgs) -> Result<()> {

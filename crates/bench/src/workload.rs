@@ -77,6 +77,8 @@ pub(crate) enum Scans {
     Changed,
     /// Every slot, in CBOR
     Cbor,
+    /// Every slot, in JSON
+    Json,
 }
 
 fn size() -> clap::builder::RangedI64ValueParser<u32> {

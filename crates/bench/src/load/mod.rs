@@ -26,6 +26,8 @@ use clock::Clock;
 
 const SITES_A_THREAD: usize = 25;
 const READY_POLL: Duration = Duration::from_millis(200);
+/// The least time that nodes get to say that they are ready, and the time left for a first scan.
+const READY_MIN: Time = 1_000_000;
 /// Time for the threads to start, when no start time is given.
 const LEAD_IN: Time = 200_000;
 
@@ -103,7 +105,10 @@ async fn locate(args: &BenchArgs) -> Result<Vec<(Node, Url)>> {
 async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
     let clock = Clock::new();
     let start_at = args.start_at.map(micros);
-    let deadline = start_at.unwrap_or(clock.now() + micros(args.ready_timeout.into()));
+    let deadline = match start_at {
+        Some(start) => start.saturating_sub(READY_MIN).max(clock.now() + READY_MIN),
+        None => clock.now() + micros(args.ready_timeout.into()),
+    };
     if let Some(late) = start_at.and_then(|start| clock.now().checked_sub(start)) {
         ensure!(
             late < micros(args.workload.warmup),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use stillframe_client::{Ack, Client, Error, Scanner, View};
+use stillframe_client::{Ack, Client, Error, Format, Scanner, View};
 use stillframe_history::{Cell, Node, Outcome, Scan, Seen, Time, Update, Value};
 use tokio_util::task::TaskTracker;
 use url::Url;
@@ -30,8 +30,9 @@ pub(super) async fn drive_all(run: &Arc<Run>, sites: &[(Node, Url)]) -> Result<(
     let workload = &run.workload;
     let tasks = TaskTracker::new();
     for (node, url) in sites {
+        let format = if workload.scans == Scans::Json { Format::Json } else { Format::Cbor };
         let timeout = Duration::from_millis(workload.timeout_ms.into());
-        let client = Client::new(url.as_str())?.with_timeout(timeout);
+        let client = Client::new(url.as_str())?.with_timeout(timeout).with_format(format);
         let scanner = (workload.scans == Scans::Changed).then(|| client.scanner());
         let site = Arc::new(Site { run: run.clone(), node: *node, client, scanner });
         let stop = || run.stop.clone();

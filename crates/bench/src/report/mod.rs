@@ -157,7 +157,7 @@ impl<'a> Measured<'a> {
     }
 }
 
-fn assumptions(timings: &Timings, args: &ReportArgs) -> Assumptions {
+pub(crate) fn assumptions(timings: &Timings, args: &ReportArgs) -> Assumptions {
     let down =
         args.down.iter().map(|down| Excuse { nodes: Some(down.0.clone()), ..Excuse::ALWAYS });
     let outages = (args.outage.iter())
