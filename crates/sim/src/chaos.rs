@@ -1,0 +1,241 @@
+//! Turns a seed into a run: a cluster, a load and faults, and then a quorum that must recover.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use stillframe_core::members::Members;
+use stillframe_core::{NodeId, Tuning, VALUE_BYTES_MAX};
+use stillframe_history::{Assumptions, Excuse, check};
+
+use crate::load::{Load, ValueKind};
+use crate::nemesis::{self, Nemesis};
+use crate::network::{Cut, Geography, Noise};
+use crate::process::Pid;
+use crate::trace::Trace;
+use crate::{Fault, Hints, Setup, Violation, World, ms, spread, spread_ms};
+
+/// How long the healed members have to finish an operation.
+pub const RECOVERY_MAX: Duration = Duration::from_secs(60);
+
+/// All that a seed decides before the run begins.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub setup: Setup,
+    pub load: Load,
+    /// Whether members' rates differ widely, with some at none.
+    pub uneven: bool,
+    pub hints: Hints,
+    pub faults: Vec<Fault>,
+    pub fault_gap: Duration,
+    pub span: Duration,
+    /// Long delays and wild clocks go on after the healing, though nothing is lost.
+    pub asynchronous: bool,
+}
+
+impl Plan {
+    /// `members` overrides the size that the seed picks.
+    pub fn new(seed: u64, members: Option<usize>) -> Self {
+        let rng = &mut Rng::with_seed(seed);
+        let picked = match rng.u32(..10_000) {
+            0 => 600,
+            1..20 => 100,
+            20..500 => rng.usize(17..=40),
+            500..1500 => rng.usize(8..=16),
+            1500..2000 => rng.usize(1..=3),
+            2000..4500 => rng.usize(5..=7),
+            _ => 4,
+        };
+        let members = members.unwrap_or(picked);
+        // The work grows with the square of the size, so large runs are short and lightly loaded.
+        let is_large = members > 40;
+        let geography = Geography {
+            regions: rng.usize(1..=members.min(5)),
+            round_trip_near: spread_ms(rng, 0.2, 10.0),
+            round_trip_far: spread_ms(rng, 5.0, 150.0),
+        };
+        let mut tuning =
+            Tuning { leaderless: rng.u8(..8) == 0 && members <= 16, ..Tuning::default() };
+        if rng.bool() {
+            tuning.wave_gap_min = spread_ms(rng, if is_large { 50.0 } else { 5.0 }, 200.0);
+            tuning.patience_min = spread_ms(rng, if is_large { 100.0 } else { 10.0 }, 500.0);
+            tuning.checkpoint_after_bytes = spread(rng, 1e3, 1e6) as u64;
+        }
+        if rng.u8(..4) == 0 && !is_large {
+            tuning.grid_levels = Some(rng.usize(1..=3));
+        }
+        let values = match rng.u8(..20) {
+            _ if is_large => ValueKind::Tiny,
+            0 if members <= 20 => ValueKind::Random(VALUE_BYTES_MAX),
+            1 | 2 => ValueKind::Telemetry,
+            3 | 4 => ValueKind::Random(spread(rng, 20.0, 5000.0) as usize),
+            _ => ValueKind::Tiny,
+        };
+        let mut rate = |most| if rng.u8(..10) == 0 { 0.0 } else { spread(rng, 0.3, most) };
+        let (updates_per_second, scans_per_second) = (rate(30.0), rate(20.0));
+        let impatience = if rng.u8(..3) == 0 { rng.f64() } else { 0.0 };
+        let share = rng.f64();
+        let (disk_latency, grain) = (spread_ms(rng, 0.2, 30.0), spread_ms(rng, 0.001, 3.0));
+        Self {
+            setup: Setup {
+                members,
+                geography,
+                tuning,
+                disk_latency,
+                grain,
+                measuring: false,
+                seed,
+            },
+            load: Load { updates_per_second, scans_per_second, values, impatience },
+            uneven: rng.u8(..3) == 0,
+            hints: [Hints::Right, Hints::Right, Hints::Absent, Hints::Wrong][rng.usize(..4)],
+            faults: Fault::ALL.into_iter().filter(|_| rng.f64() < share).collect(),
+            fault_gap: spread_ms(rng, 30.0, 1000.0),
+            span: spread_ms(rng, 1000.0, if is_large { 2000.0 } else { 10_000.0 }),
+            asynchronous: rng.u8(..8) == 0 && !is_large,
+        }
+    }
+
+    /// Returns the world as it ended, for a closer look.
+    pub fn run(&self, trace: Option<Trace>) -> Result<World, Violation> {
+        let mut world = World::new(self.setup.clone());
+        let mut rng = world.rng.fork();
+        world.trace = trace;
+        world.transport.hints = self.hints;
+        for load in &mut world.clients.loads {
+            *load = self.load;
+            if self.uneven {
+                load.updates_per_second *= rng.f64().powi(3).mul_add(3.0, -0.1).max(0.0);
+                load.scans_per_second *= rng.f64().powi(3).mul_add(3.0, -0.1).max(0.0);
+            }
+        }
+        world.start_all();
+        Nemesis::new(rng.fork()).rage(&mut world, &self.faults, self.fault_gap, self.span)?;
+        let healed = self.heal(&mut world, &mut rng);
+
+        // First under the load, which must starve no one, and then in the quiet.
+        world.serve(&healed)?;
+        world.clients.loads.fill(Load::default());
+        world.serve(&healed)?;
+        world.check_history()?;
+        Ok(world)
+    }
+
+    /// Heals n-f correct members, and leaves the others broken for ever.
+    fn heal(&self, world: &mut World, rng: &mut Rng) -> Vec<Pid> {
+        let (members, faulty) = (self.setup.members, world.faulty());
+        let mut pids: Vec<_> = (0..members).collect();
+        rng.shuffle(&mut pids);
+        pids.sort_by_key(|pid| faulty.contains(*pid as NodeId));
+        let mut abandoned = pids.split_off(world.roster.correct());
+        // Those with a lost disk may be healed too: they must then catch up.
+        if rng.u8(..3) == 0 {
+            pids.extend(
+                abandoned.extract_if(.., |pid| !world.watch.dishonest.contains(*pid as NodeId)),
+            );
+        }
+        pids.sort_unstable();
+        world.note(&[], "fault", format_args!("HEALS {pids:?}"));
+        let healed: Members = pids.iter().map(|pid| *pid as NodeId).collect();
+        world.network.noise = Noise::default();
+        if self.asynchronous {
+            world.network.noise =
+                Noise { straggle_max: ms(1000), loss: 0.0, ..nemesis::noise(rng) };
+        }
+        if world.transport.hints == Hints::Wrong {
+            world.transport.hints = Hints::Absent;
+        }
+        for &pid in &pids {
+            world.processes[pid].outputs_left = None;
+            world.start(pid);
+            world.set_paused(pid, false);
+            world.set_disk(pid, self.setup.disk_latency, false);
+            world.set_link_rate(pid, None);
+            let percent = if self.asynchronous { spread(rng, 50.0, 1000.0) as u32 } else { 100 };
+            world.set_clock(pid, Duration::ZERO, percent);
+        }
+        for pid in abandoned {
+            let (one, all) = (Members::from_iter([pid as NodeId]), healed.clone());
+            match rng.u8(..8) {
+                0 | 1 => world.crash(pid),
+                2 => world.set_paused(pid, true),
+                3 => world.set_disk(pid, self.setup.disk_latency, true),
+                4 => world.cut(Cut { from: one, to: all, holds: false }),
+                5 => world.cut(Cut { from: all, to: one, holds: false }),
+                _ => {}
+            }
+        }
+        world.network.healed = healed;
+        world.release();
+        pids
+    }
+}
+
+impl World {
+    /// Adds an update and a scan at each of `pids`, and waits for all that has been asked of them.
+    pub fn serve(&mut self, pids: &[Pid]) -> Result<(), Violation> {
+        let mut last = 0;
+        for &pid in pids {
+            self.update(pid);
+            last = self.scan(pid);
+        }
+        let waiting = |world: &Self| {
+            let pending = world.clients.pending().take_while(|(request, _)| *request <= last);
+            Vec::from_iter(
+                pending.filter(|(_, op)| pids.contains(&op.pid)).map(|(request, _)| request),
+            )
+        };
+        let end = self.now() + RECOVERY_MAX;
+        while let Some(&request) = waiting(self).first() {
+            if self.now() >= end {
+                let op = &self.clients.operations[request as usize];
+                let kind = if op.value.is_some() { "update" } else { "scan" };
+                let (node, start, count) = (op.node, op.start, waiting(self).len());
+                return Err(self.stall(&format!(
+                    "{kind} {request} at node {node}, begun at {start:.3?}, is one of {count} unfinished"
+                )));
+            }
+            self.run_for(ms(50))?;
+        }
+        self.check_statuses();
+        self.watch.verdict()
+    }
+
+    /// Checks all that clients have been told against P1 to P4.
+    pub fn check_history(&self) -> Result<(), Violation> {
+        let history = self.clients.history(&self.watch.dishonest);
+        let faulty = self.watch.dishonest.iter().map(u32::from).collect();
+        let assumptions = Assumptions { faulty, clock_error: 0, excuses: vec![Excuse::ALWAYS] };
+        let verdict = check(&history, &assumptions);
+        if verdict.passed() {
+            return Ok(());
+        }
+        Err(Violation { kind: "history", at: self.now(), detail: format!("{verdict}") })
+    }
+
+    /// A report of a lack of progress, with each node's account of itself on a line of its own.
+    pub fn stall(&self, what: &str) -> Violation {
+        let mut detail = what.to_owned();
+        for (pid, process) in self.processes.iter().enumerate().take(48) {
+            let flags = [
+                (self.network.healed.contains(process.id), " healed"),
+                (self.watch.dishonest.contains(process.id), " dishonest"),
+                (process.amnesiac, " old-disk"),
+                (process.paused, " paused"),
+                (process.disk.hung, " hung-disk"),
+            ];
+            let flags: String = flags.iter().filter(|(on, _)| *on).map(|(_, flag)| *flag).collect();
+            let status = self.status(pid).map_or("down".into(), |status| format!("{status:?}"));
+            let waiting = self.clients.pending().filter(|(_, op)| op.pid == pid).count();
+            detail += &format!("\n  node {}{flags}, {waiting} waiting: {status:.300}", process.id);
+        }
+        Violation { kind: "stall", at: self.now(), detail }
+    }
+
+    pub(crate) fn check_statuses(&mut self) {
+        for process in &self.processes {
+            if let Some(status) = process.status(self.now) {
+                self.watch.status(process.id, &status);
+            }
+        }
+    }
+}

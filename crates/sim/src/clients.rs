@@ -1,0 +1,238 @@
+//! The clients: what they ask, and a record of what they are told.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::{Round, Seq, View};
+use stillframe_core::members::Members;
+use stillframe_core::{NodeId, RequestId, Snapshot, Time};
+use stillframe_history as history;
+
+use crate::load::{Load, Values};
+use crate::process::{Input, Pid};
+use crate::world::{Event, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Update,
+    Scan,
+}
+
+#[derive(Clone, Debug)]
+pub struct Operation {
+    pub pid: Pid,
+    pub node: NodeId,
+    /// The digest of an update's value. A scan has none.
+    pub value: Option<Digest>,
+    pub start: Time,
+    pub answer: Option<Answer>,
+    /// When it began, in a count of all beginnings and answers.
+    tick: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Answer {
+    pub at: Time,
+    pub round: Round,
+    pub view: Arc<View>,
+    /// An update's seq, and whether it was superseded.
+    pub saved: Option<(Seq, bool)>,
+    tick: u64,
+}
+
+pub struct Clients {
+    /// Indexed by request.
+    pub operations: Vec<Operation>,
+    pending: BTreeSet<RequestId>,
+    /// Each member's steady load. A change applies at its next request or start.
+    pub loads: Vec<Load>,
+    values: Values,
+    views: BTreeMap<Digest, Arc<View>>,
+    ticks: u64,
+    rng: Rng,
+}
+
+impl Clients {
+    pub(crate) fn new(members: usize, mut rng: Rng) -> Self {
+        Self {
+            operations: Vec::new(),
+            pending: BTreeSet::new(),
+            loads: vec![Load::default(); members],
+            values: Values::new(rng.fork()),
+            views: BTreeMap::new(),
+            ticks: 0,
+            rng,
+        }
+    }
+
+    /// The requests whose clients are still waiting, oldest first.
+    pub fn pending(&self) -> impl Iterator<Item = (RequestId, &Operation)> {
+        self.pending.iter().map(|request| (*request, &self.operations[*request as usize]))
+    }
+
+    pub fn answer(&self, request: RequestId) -> Option<&Answer> {
+        self.operations[request as usize].answer.as_ref()
+    }
+
+    pub(crate) fn abandon(&mut self, pid: Pid) {
+        self.pending.retain(|request| self.operations[*request as usize].pid != pid);
+    }
+
+    fn tick(&mut self) -> u64 {
+        self.ticks += 1;
+        self.ticks
+    }
+
+    /// All that was asked of honest members. An acknowledgment's view counts as a scan too.
+    pub fn history(&self, dishonest: &Members) -> history::History {
+        let slots = self.loads.len() as NodeId;
+        let honest = (0..slots).filter(|id| !dishonest.contains(*id)).map(u32::from);
+        let mut record = history::History::for_owners(slots.into(), honest);
+        let name = |digest: Digest| u64::from_le_bytes(std::array::from_fn(|at| digest.0[at]));
+        let mut views = BTreeMap::new();
+        for operation in self.operations.iter().filter(|op| !dishonest.contains(op.node)) {
+            let (node, start, answer) = (operation.node.into(), operation.tick, &operation.answer);
+            let end = answer.as_ref().map_or(self.ticks + 1, |answer| answer.tick);
+            let saved = answer.as_ref().and_then(|answer| answer.saved);
+            if let Some(value) = operation.value.map(name) {
+                let outcome = saved.map_or(history::Outcome::Unknown, |(seq, superseded)| {
+                    history::Outcome::Saved { seq, superseded }
+                });
+                let arrived_by = Some(start);
+                record.record_update(history::Update {
+                    node,
+                    start,
+                    arrived_by,
+                    end,
+                    value,
+                    outcome,
+                });
+            }
+            if let Some(Answer { round, view, .. }) = answer {
+                let view = *views.entry(Arc::as_ptr(view)).or_insert_with(|| {
+                    let cells = view
+                        .0
+                        .iter()
+                        .map(|slot| history::Cell { seq: slot.seq, value: name(slot.digest) });
+                    record.view(&Vec::from_iter(cells))
+                });
+                let own_seq = saved.map_or(0, |(seq, _)| seq);
+                let seen = Some(history::Seen { round: *round, view, own_seq });
+                record.record_scan(history::Scan { node, start, end, seen });
+            }
+        }
+        record
+    }
+}
+
+impl World {
+    /// Asks process `pid` to save a value that has never been used.
+    pub fn update(&mut self, pid: Pid) -> RequestId {
+        let Clients { operations, values, loads, .. } = &mut self.clients;
+        let kind = loads[usize::from(self.processes[pid].id)].values;
+        let value = values.next(pid, operations.len() as RequestId, kind);
+        self.request(pid, Some(value))
+    }
+
+    pub fn scan(&mut self, pid: Pid) -> RequestId {
+        self.request(pid, None)
+    }
+
+    fn request(&mut self, pid: Pid, value: Option<Bytes>) -> RequestId {
+        let (request, node) = (self.clients.operations.len() as RequestId, self.processes[pid].id);
+        let (digest, tick) = (value.as_deref().map(Digest::of), self.clients.tick());
+        match digest {
+            Some(digest) => {
+                self.note(&[node], "client", format_args!("update {request}: {digest:?}"))
+            }
+            None => self.note(&[node], "client", format_args!("scan {request}")),
+        }
+        let operation = Operation { pid, node, value: digest, start: self.now, answer: None, tick };
+        self.clients.operations.push(operation);
+        if self.processes[pid].is_up() {
+            self.clients.pending.insert(request);
+            self.feed(
+                pid,
+                value.map_or(Input::Scan(request), |value| Input::Update(request, value)),
+            );
+            self.wake(pid, self.now);
+        }
+        request
+    }
+
+    /// The client gives up, unless it has had its answer.
+    pub fn cancel(&mut self, request: RequestId) {
+        if self.clients.pending.remove(&request) {
+            let Operation { pid, node, .. } = self.clients.operations[request as usize];
+            self.note(&[node], "client", format_args!("gives up on {request}"));
+            self.feed(pid, Input::Cancel(request));
+            self.wake(pid, self.now);
+        }
+    }
+
+    pub(crate) fn answer(
+        &mut self,
+        pid: Pid,
+        request: RequestId,
+        saved: Option<(Seq, bool)>,
+        snapshot: &Arc<Snapshot>,
+    ) {
+        let (id, round) = (self.processes[pid].id, snapshot.round());
+        self.note(
+            &[id],
+            "client",
+            format_args!("answers {request}: round {round}, saved {saved:?}"),
+        );
+        self.watch.answered(id, snapshot);
+        if saved.is_none() {
+            self.meter.scanned(self.now, snapshot, &self.clients.operations);
+        }
+        let (clients, at) = (&mut self.clients, self.now);
+        let tick = clients.tick();
+        let is_awaited = |op: &&mut Operation| {
+            op.pid == pid && op.answer.is_none() && op.value.is_some() == saved.is_some()
+        };
+        let Some(operation) = clients.operations.get_mut(request as usize).filter(is_awaited)
+        else {
+            return self.watch.report(id, "answer", format!("request {request} is not awaited"));
+        };
+        let view = clients.views.entry(snapshot.certificate.ballot.view);
+        let view = view.or_insert_with(|| Arc::new(snapshot.view.clone())).clone();
+        operation.answer = Some(Answer { at, round, view, saved, tick });
+        clients.pending.remove(&request);
+    }
+
+    /// Starts the steady load at a process that has had none.
+    pub fn begin_load(&mut self, pid: Pid) {
+        self.plan_request(pid, Kind::Update);
+        self.plan_request(pid, Kind::Scan);
+    }
+
+    fn load(&self, pid: Pid) -> Load {
+        self.clients.loads[usize::from(self.processes[pid].id)]
+    }
+
+    fn plan_request(&mut self, pid: Pid, kind: Kind) {
+        let rate = self.load(pid).rate(kind);
+        if rate > 0.0 {
+            let gap = Duration::from_secs_f64(-(1.0 - self.clients.rng.f64()).ln() / rate);
+            self.schedule(self.now + gap, pid, Event::Request(kind));
+        }
+    }
+
+    pub(crate) fn continue_load(&mut self, pid: Pid, kind: Kind) {
+        let load = self.load(pid);
+        if load.rate(kind) > 0.0 {
+            let request = if kind == Kind::Update { self.update(pid) } else { self.scan(pid) };
+            if self.clients.rng.f64() < load.impatience {
+                let patience = crate::spread_ms(&mut self.clients.rng, 1.0, 2000.0);
+                self.schedule(self.now + patience, pid, Event::GiveUp(request));
+            }
+            self.plan_request(pid, kind);
+        }
+    }
+}

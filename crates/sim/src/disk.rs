@@ -1,0 +1,74 @@
+//! A store that syncs in order. A crash keeps every synced write and any prefix of the others.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stillframe_core::Time;
+use stillframe_core::io::Write;
+
+/// What a store holds: its last checkpoint and all that follows.
+pub type Image = Vec<Bytes>;
+
+#[derive(Debug, Default)]
+pub struct Disk {
+    pub durable: Image,
+    /// When the newest durable write was made.
+    pub(crate) durable_as_of: Time,
+    /// How long one sync takes.
+    pub latency: Duration,
+    /// No sync completes while this is set.
+    pub hung: bool,
+    /// Counts bytes but keeps none, for runs with no restart.
+    pub(crate) forgetful: bool,
+    unsynced: VecDeque<(Time, Write)>,
+    /// How many of the unsynced writes the running sync covers.
+    syncing: usize,
+}
+
+impl Disk {
+    pub(crate) fn write(&mut self, now: Time, mut write: Write) {
+        if self.forgetful {
+            write.record = Vec::new();
+        }
+        self.unsynced.push_back((now, write));
+    }
+
+    /// Starts a sync of all that has been written, if there is a need and none is running.
+    pub(crate) fn begin_sync(&mut self) -> bool {
+        let begins = self.syncing == 0 && !self.unsynced.is_empty() && !self.hung;
+        if begins {
+            self.syncing = self.unsynced.len();
+        }
+        begins
+    }
+
+    /// The number of the last write that the running sync made durable.
+    pub(crate) fn end_sync(&mut self) -> Option<u64> {
+        let count = std::mem::take(&mut self.syncing);
+        self.persist(if self.hung { 0 } else { count })
+    }
+
+    pub fn unsynced(&self) -> usize {
+        self.unsynced.len()
+    }
+
+    pub(crate) fn cut_power(&mut self, survivors: usize) {
+        self.persist(survivors.min(self.unsynced.len()));
+        self.unsynced.clear();
+        self.syncing = 0;
+    }
+
+    fn persist(&mut self, count: usize) -> Option<u64> {
+        let mut last = None;
+        for (at, write) in self.unsynced.drain(..count) {
+            if write.checkpoint {
+                self.durable.clear();
+            }
+            self.durable.push(write.record.into());
+            self.durable_as_of = at;
+            last = Some(write.number);
+        }
+        last
+    }
+}

@@ -1,0 +1,42 @@
+//! A deterministic simulator of whole clusters, which drives the real protocol core.
+//!
+//! [`World`] holds the machines, their network and their clients, and checks every message and
+//! answer as it runs. [`chaos`] turns a seed into a run with faults, [`measure`] reports the cost
+//! of a run without them, and the tests script the rare cases by hand.
+
+pub mod chaos;
+pub mod clients;
+mod clock;
+pub mod disk;
+mod faults;
+pub mod load;
+pub mod measure;
+mod meter;
+mod nemesis;
+pub mod network;
+pub mod process;
+pub mod trace;
+mod transport;
+pub mod watch;
+pub mod wire;
+mod world;
+
+use std::time::Duration;
+
+pub use nemesis::Fault;
+pub use transport::{Hints, Verdict};
+pub use watch::Violation;
+pub use world::{Setup, World, Wrapper};
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// Between `least` and `most`, with every order of magnitude as likely as any other.
+fn spread(rng: &mut fastrand::Rng, least: f64, most: f64) -> f64 {
+    least * (most / least).powf(rng.f64())
+}
+
+fn spread_ms(rng: &mut fastrand::Rng, least: f64, most: f64) -> Duration {
+    Duration::from_secs_f64(spread(rng, least, most) / 1e3)
+}

@@ -1,0 +1,251 @@
+//! Latency and cost under a steady load. Computing takes no simulated time.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use comfy_table::{CellAlignment, Table, presets};
+use humantime::parse_duration;
+use stillframe_core::Tuning;
+use stillframe_core::io::Standing;
+
+use crate::clients::Operation;
+use crate::load::{Load, ValueKind};
+use crate::meter::{Meter, Traffic};
+use crate::network::Geography;
+use crate::trace::Trace;
+use crate::{Hints, Setup, Violation, World, ms};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Members
+    #[arg(short, default_value_t = 100)]
+    n: usize,
+    #[arg(long, default_value_t = 4)]
+    regions: usize,
+    /// Between regions
+    #[arg(long, default_value = "20ms", value_parser = parse_duration)]
+    round_trip: Duration,
+    /// Inside a region
+    #[arg(long, default_value = "500us", value_parser = parse_duration)]
+    round_trip_near: Duration,
+    /// The most that is added at random to each message's delay
+    #[arg(long, default_value = "0ms", value_parser = parse_duration)]
+    jitter: Duration,
+    /// The percentage of packets that TCP has to send again
+    #[arg(long, default_value_t = 0.0)]
+    loss: f64,
+    /// Each member's link, each way [default: no limit]
+    #[arg(long)]
+    link_mbit: Option<f64>,
+    /// The mean time that a sync takes
+    #[arg(long, default_value = "3ms", value_parser = parse_duration)]
+    sync: Duration,
+    /// A second, at each member
+    #[arg(long, default_value_t = 20.0)]
+    updates: f64,
+    /// A second, at each member
+    #[arg(long, default_value_t = 5.0)]
+    scans: f64,
+    /// The size of each random value
+    #[arg(long, default_value_t = 2048)]
+    value_bytes: usize,
+    /// Write slowly changing JSON instead of random bytes
+    #[arg(long)]
+    telemetry: bool,
+    /// The budget that paces waves of values, in bytes a second [default: the node's]
+    #[arg(long)]
+    wave_budget: Option<u64>,
+    /// Hops that a value takes [default: the node's]
+    #[arg(long)]
+    grid_levels: Option<usize>,
+    /// Members, picked at random, that never start
+    #[arg(long, default_value_t = 0)]
+    dead: usize,
+    /// Kill members this long into the measured span
+    #[arg(long, value_parser = parse_duration)]
+    kill_at: Option<Duration>,
+    /// Which members to kill [default: the lead]
+    #[arg(long, value_delimiter = ',', requires = "kill_at")]
+    kill: Vec<usize>,
+    /// They hang with their connections open instead of dying
+    #[arg(long, requires = "kill_at")]
+    hang: bool,
+    /// Tell no node about its links
+    #[arg(long)]
+    no_hints: bool,
+    #[arg(long, default_value = "1500ms", value_parser = parse_duration)]
+    warm_up: Duration,
+    /// The measured span
+    #[arg(long, default_value = "3s", value_parser = parse_duration)]
+    span: Duration,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+/// Runs the load, and returns the report.
+pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation> {
+    let mut world = options.world();
+    world.trace = trace;
+    let mut live: Vec<_> = (0..options.n).collect();
+    world.rng.shuffle(&mut live);
+    live.truncate(options.n.saturating_sub(options.dead));
+    live.sort_unstable();
+    live.iter().for_each(|pid| world.start(*pid));
+    while !live.iter().all(|pid| world.status(*pid).is_some_and(|s| s.standing == Standing::Voting))
+    {
+        world.run_for(ms(50))?;
+        if world.now() > ms(30_000) {
+            return Err(world.stall("not every live member is voting"));
+        }
+    }
+    let mut report = format!("all voting after {:.2?}\n", world.now());
+
+    world.clients.loads.fill(options.load());
+    live.iter().for_each(|pid| world.begin_load(*pid));
+    world.run_for(options.warm_up)?;
+    world.meter = Meter::new(options.n);
+    world.meter.live = live.iter().map(|pid| world.processes[*pid].id).collect();
+    let round = |world: &World| live.iter().filter_map(|pid| Some(world.status(*pid)?.round)).max();
+    let (first, first_round, start) = (world.clients.operations.len(), round(&world), world.now());
+    let mut killed = Vec::new();
+    if let Some(kill_at) = options.kill_at {
+        world.run_for(kill_at)?;
+        killed = options.strike(&mut world, live[0]);
+        report += &format!("killed {killed:?} at {:.3?}\n", world.now());
+    }
+    world.run_for((start + options.span).saturating_sub(world.now()))?;
+    let rounds = round(&world).unwrap_or(0) - first_round.unwrap_or(0);
+    let (meter, last) = (world.meter.clone(), world.clients.operations.len());
+    live.retain(|pid| !killed.contains(pid));
+    world.run_until(ms(10_000), |world| {
+        let oldest = world.clients.pending().find(|(_, op)| !killed.contains(&op.pid));
+        oldest.is_none_or(|(request, _)| request as usize >= last)
+    })?;
+
+    let operations = world.clients.operations[first..last].iter();
+    let operations: Vec<_> = operations.filter(|op| !killed.contains(&op.pid)).collect();
+    let seconds = options.span.as_secs_f64();
+    let messages: u64 = meter.traffic.values().flatten().map(|node| node.messages_out).sum();
+    let _ = write!(
+        report,
+        "{:.1} rounds a second, {:.1} messages an operation\n\n{}\n\n{}\n",
+        rounds as f64 / seconds,
+        messages as f64 / (last - first) as f64,
+        latencies(&operations, &meter.ages, options.n),
+        costs(&meter, &live, seconds),
+    );
+    Ok(report)
+}
+
+impl Options {
+    fn world(&self) -> World {
+        let (regions, round_trip_near) = (self.regions, self.round_trip_near);
+        let mut tuning = Tuning { grid_levels: self.grid_levels, ..Tuning::default() };
+        tuning.wave_bytes_per_second = self.wave_budget.unwrap_or(tuning.wave_bytes_per_second);
+        let mut world = World::new(Setup {
+            members: self.n,
+            geography: Geography { regions, round_trip_near, round_trip_far: self.round_trip },
+            tuning,
+            disk_latency: self.sync,
+            grain: Duration::from_micros(250),
+            measuring: true,
+            seed: self.seed,
+        });
+        world.network.noise.jitter = self.jitter;
+        world.network.noise.packet_loss = self.loss / 100.0;
+        world.transport.hints = if self.no_hints { Hints::Absent } else { Hints::Right };
+        for pid in 0..self.n {
+            world.set_link_rate(pid, self.link_mbit.map(|mbit| (mbit * 1e6) as u64));
+        }
+        world
+    }
+
+    fn load(&self) -> Load {
+        Load {
+            updates_per_second: self.updates,
+            scans_per_second: self.scans,
+            values: if self.telemetry {
+                ValueKind::Telemetry
+            } else {
+                ValueKind::Random(self.value_bytes)
+            },
+            impatience: 0.0,
+        }
+    }
+
+    fn strike(&self, world: &mut World, witness: usize) -> Vec<usize> {
+        let lead = world.status(witness).map(|status| usize::from(status.lead));
+        let victims = if self.kill.is_empty() { Vec::from_iter(lead) } else { self.kill.clone() };
+        for &pid in &victims {
+            world.meter.live.remove(world.processes[pid].id);
+            if self.hang { world.set_paused(pid, true) } else { world.crash(pid) }
+        }
+        victims
+    }
+}
+
+fn table(header: &[&str]) -> Table {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header(header);
+    table
+        .column_iter_mut()
+        .skip(1)
+        .for_each(|column| column.set_cell_alignment(CellAlignment::Right));
+    table
+}
+
+fn quantile(samples: &mut [f64], share: f64) -> f64 {
+    samples.sort_by(f64::total_cmp);
+    let rank = (samples.len() as f64 * share).ceil() as usize;
+    samples.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
+}
+
+/// An operation that never finished counts as infinitely slow.
+fn latencies(operations: &[&Operation], ages: &[Duration], members: usize) -> Table {
+    let mut table = table(&["ms", "count", "p50", "p90", "p99", "max", "worst node's p99"]);
+    let mut add = |name: &str, mut by_node: Vec<Vec<f64>>| {
+        let mut all = by_node.concat();
+        let worst = by_node.iter_mut().map(|waits| quantile(waits, 0.99)).fold(f64::NAN, f64::max);
+        let figures = [0.5, 0.9, 0.99, 1.0].map(|share| quantile(&mut all, share));
+        let figures = figures.into_iter().chain([worst]).map(|wait| format!("{:.1}", wait * 1e3));
+        table.add_row([name.into(), all.len().to_string()].into_iter().chain(figures));
+    };
+    for (name, is_update) in [("scan", false), ("update", true)] {
+        let mut by_node = vec![Vec::new(); members];
+        for op in operations.iter().filter(|op| op.value.is_some() == is_update) {
+            let wait = op.answer.as_ref().map(|answer| (answer.at - op.start).as_secs_f64());
+            by_node[op.pid].push(wait.unwrap_or(f64::INFINITY));
+        }
+        add(name, by_node);
+    }
+    add("oldest slot's age", vec![ages.iter().map(Duration::as_secs_f64).collect()]);
+    table
+}
+
+fn costs(meter: &Meter, live: &[usize], seconds: f64) -> Table {
+    let header = ["a second: median / busiest", "messages out", "messages in", "KB out", "KB in"];
+    let mut table = table(&header);
+    let cell = |unit: f64, count: &dyn Fn(usize) -> u64| {
+        let mut rates: Vec<_> =
+            live.iter().map(|pid| count(*pid) as f64 / seconds / unit).collect();
+        format!("{:.1} / {:7.1}", quantile(&mut rates, 0.5), quantile(&mut rates, 1.0))
+    };
+    let row = |name: &str, kinds: &[&Vec<Traffic>]| {
+        let column = |unit, field: fn(&Traffic) -> u64| {
+            cell(unit, &|pid| kinds.iter().map(|nodes| field(&nodes[pid])).sum())
+        };
+        [
+            name.into(),
+            column(1.0, |node| node.messages_out),
+            column(1.0, |node| node.messages_in),
+            column(1e3, |node| node.bytes_out),
+            column(1e3, |node| node.bytes_in),
+        ]
+    };
+    table.add_rows(meter.traffic.iter().map(|(kind, nodes)| row(kind, &[nodes])));
+    table.add_row(row("all messages", &Vec::from_iter(meter.traffic.values())));
+    let (writes, bytes) =
+        (cell(1.0, &|pid| meter.disks[pid].0), cell(1e3, &|pid| meter.disks[pid].1));
+    table.add_row(["disk writes", &writes, "", &bytes]);
+    table
+}

@@ -1,0 +1,160 @@
+//! Decides when each message arrives, if it does.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use stillframe_core::members::Members;
+use stillframe_core::message::Lane;
+use stillframe_core::{NodeId, Time};
+
+/// A link drops what would have to queue for longer than this.
+const BACKLOG_MAX: Duration = Duration::from_secs(5);
+const PACKET_BYTES: usize = 1460;
+
+/// The network when nothing is wrong with it.
+#[derive(Clone, Debug)]
+pub struct Geography {
+    pub regions: usize,
+    pub round_trip_near: Duration,
+    pub round_trip_far: Duration,
+}
+
+impl Default for Geography {
+    fn default() -> Self {
+        let (round_trip_near, round_trip_far) =
+            (Duration::from_micros(500), Duration::from_millis(20));
+        Self { regions: 1, round_trip_near, round_trip_far }
+    }
+}
+
+/// What may befall any one message. Each figure but the delays is a probability.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Noise {
+    pub loss: f64,
+    pub duplication: f64,
+    /// Every message waits up to this much longer, which reorders them.
+    pub jitter: Duration,
+    pub straggling: f64,
+    /// The longest wait of a straggler or a duplicate.
+    pub straggle_max: Duration,
+    /// Of each packet. As in TCP, a loss holds up the message and those behind it.
+    pub packet_loss: f64,
+}
+
+/// Stops messages from one set of members to another, one way.
+#[derive(Clone, Debug)]
+pub struct Cut {
+    pub from: Members,
+    pub to: Members,
+    /// Whether they arrive when the cut is mended, or never.
+    pub holds: bool,
+}
+
+/// One direction of a machine's link. Control messages overtake bulk ones.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pipe {
+    pub bits_per_second: Option<u64>,
+    control_free: Time,
+    bulk_free: Time,
+}
+
+impl Pipe {
+    /// When the last of `bytes` has passed, unless the queue is full.
+    pub(crate) fn pass(&mut self, now: Time, lane: Lane, bytes: usize) -> Option<Time> {
+        let Some(rate) = self.bits_per_second else { return Some(now) };
+        let takes = Duration::from_secs_f64(bytes as f64 * 8.0 / rate as f64);
+        let free = if lane == Lane::Bulk { self.bulk_free } else { self.control_free };
+        if free > now + BACKLOG_MAX {
+            return None;
+        }
+        self.bulk_free = self.bulk_free.max(now) + takes;
+        if lane == Lane::Bulk {
+            return Some(self.bulk_free);
+        }
+        self.control_free = self.control_free.max(now) + takes;
+        Some(self.control_free)
+    }
+}
+
+#[derive(Debug)]
+pub struct Network {
+    pub geography: Geography,
+    pub noise: Noise,
+    pub cuts: Vec<Cut>,
+    /// No cut applies between two of these, and no message between them is lost.
+    pub healed: Members,
+    /// Added to all that a member sends or receives.
+    pub lag: Vec<Duration>,
+    /// Connections that wait for a packet to be sent again, and until when.
+    stalled: BTreeMap<(NodeId, NodeId, Lane), Time>,
+    rng: Rng,
+}
+
+impl Network {
+    pub(crate) fn new(members: usize, geography: Geography, rng: Rng) -> Self {
+        Self {
+            geography,
+            noise: Noise::default(),
+            cuts: Vec::new(),
+            healed: Members::default(),
+            lag: vec![Duration::ZERO; members],
+            stalled: BTreeMap::new(),
+            rng,
+        }
+    }
+
+    fn is_healed(&self, from: NodeId, to: NodeId) -> bool {
+        self.healed.contains(from) && self.healed.contains(to)
+    }
+
+    pub(crate) fn cut_between(&self, from: NodeId, to: NodeId) -> Option<&Cut> {
+        let cut = self.cuts.iter().find(|cut| cut.from.contains(from) && cut.to.contains(to));
+        cut.filter(|_| !self.is_healed(from, to))
+    }
+
+    pub(crate) fn one_way(&self, from: NodeId, to: NodeId) -> Duration {
+        let (from, to) = (usize::from(from), usize::from(to));
+        let Geography { regions, round_trip_near, round_trip_far } = self.geography;
+        let region = |id| id * regions / self.lag.len();
+        let round_trip = if region(from) == region(to) { round_trip_near } else { round_trip_far };
+        round_trip / 2 + self.lag[from] + self.lag[to]
+    }
+
+    /// When the message and its duplicate arrive, given when it left.
+    pub(crate) fn arrivals(
+        &mut self,
+        left: Time,
+        connection @ (from, to, _): (NodeId, NodeId, Lane),
+        bytes: usize,
+    ) -> [Option<Time>; 2] {
+        let (noise, one_way) = (self.noise, self.one_way(from, to));
+        if self.rng.f64() < noise.loss && !self.is_healed(from, to) {
+            return [None, None];
+        }
+        let mut at = left + one_way + noise.jitter.mul_f64(self.rng.f64());
+        if noise.packet_loss > 0.0 {
+            at += self.resend_wait(bytes, 2 * one_way);
+            let in_order = self.stalled.entry(connection).or_default();
+            at = at.max(*in_order);
+            *in_order = at;
+        }
+        let mut late = |chance| {
+            (self.rng.f64() < chance)
+                .then(|| at + noise.straggle_max.mul_f64(self.rng.f64().powi(2)))
+        };
+        [late(noise.straggling).or(Some(at)), late(noise.duplication)]
+    }
+
+    /// TCP notices a loss within a round trip if more packets follow, and otherwise by timeout.
+    fn resend_wait(&mut self, bytes: usize, round_trip: Duration) -> Duration {
+        let arrives = 1.0 - self.noise.packet_loss;
+        if self.rng.f64() > arrives {
+            round_trip + Duration::from_millis(200)
+        } else if self.rng.f64() > arrives.powf((bytes / PACKET_BYTES) as f64) {
+            round_trip
+        } else {
+            Duration::ZERO
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! One machine, and the node that runs on it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stillframe_core::message::Lane;
+use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Status, Time};
+
+use crate::clock::Clock;
+use crate::disk::Disk;
+use crate::network::Pipe;
+
+/// Numbers the machines. It equals the member's id, except for the second of two twins.
+pub type Pid = usize;
+
+/// A node, or a liar in its place.
+pub type Running = Box<dyn Machine + Send>;
+
+/// A message on its way, shared by all its recipients.
+#[derive(Debug)]
+pub struct Parcel {
+    pub from: NodeId,
+    pub message: Message,
+    pub kind: String,
+    pub lane: Lane,
+    pub bytes: usize,
+}
+
+#[derive(Debug)]
+pub(crate) enum Input {
+    Message(Arc<Parcel>),
+    Link(NodeId, bool),
+    Update(RequestId, Bytes),
+    Scan(RequestId),
+    Cancel(RequestId),
+    Synced(u64),
+}
+
+pub struct Process {
+    pub id: NodeId,
+    pub clock: Clock,
+    pub disk: Disk,
+    pub uplink: Pipe,
+    pub downlink: Pipe,
+    /// Its inputs pile up, and reach it when it resumes.
+    pub(crate) paused: bool,
+    /// It started from an old or empty disk, and counts among the f until it has caught up.
+    pub(crate) amnesiac: bool,
+    /// Loses power as it is about to give out this many more outputs.
+    pub(crate) outputs_left: Option<usize>,
+    pub(crate) machine: Option<Running>,
+    /// Counts starts, so that events for an earlier life are ignored.
+    pub(crate) life: u32,
+    /// The last hint given about each peer.
+    pub(crate) links: Vec<Option<bool>>,
+    pub(crate) inbox: Vec<Input>,
+    pub(crate) outbox: Vec<Output>,
+    pub(crate) due: bool,
+    pub(crate) wake_at: Option<Time>,
+    /// Turns in a row with no input and a deadline that had passed already.
+    pub(crate) spins: u32,
+}
+
+impl Process {
+    pub(crate) fn new(id: NodeId, disk: Disk) -> Self {
+        Self {
+            id,
+            clock: Clock::new(Time::ZERO, Time::ZERO),
+            disk,
+            uplink: Pipe::default(),
+            downlink: Pipe::default(),
+            paused: false,
+            amnesiac: false,
+            outputs_left: None,
+            machine: None,
+            life: 0,
+            links: Vec::new(),
+            inbox: Vec::new(),
+            outbox: Vec::new(),
+            due: false,
+            wake_at: None,
+            spins: 0,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.machine.is_some()
+    }
+
+    pub fn is_amnesiac(&self) -> bool {
+        self.amnesiac
+    }
+
+    pub fn status(&self, now: Time) -> Option<Status> {
+        self.machine.as_ref().map(|machine| machine.status(self.clock.read(now)))
+    }
+
+    /// Feeds the node its inbox and fills its outbox.
+    pub(crate) fn turn(&mut self, now: Time) {
+        let Some(machine) = &mut self.machine else { return };
+        let now = self.clock.read(now);
+        let was_idle = self.inbox.is_empty();
+        for input in self.inbox.drain(..) {
+            match input {
+                Input::Message(parcel) => {
+                    machine.handle_message(now, parcel.from, parcel.message.clone());
+                }
+                Input::Link(peer, up) => machine.handle_link(now, peer, up),
+                Input::Update(request, value) => machine.handle_update(now, request, value),
+                Input::Scan(request) => machine.handle_scan(now, request),
+                Input::Cancel(request) => machine.handle_cancel(request),
+                Input::Synced(number) => machine.handle_synced(now, number),
+            }
+        }
+        machine.advance(now);
+        self.outbox.extend(std::iter::from_fn(|| machine.poll_output()));
+        self.spins = if was_idle && machine.deadline() <= now { self.spins + 1 } else { 0 };
+    }
+}

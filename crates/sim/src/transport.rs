@@ -1,0 +1,142 @@
+//! Carries messages between processes, and tells nodes about their links.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stillframe_core::members::Members;
+use stillframe_core::{Message, NodeId};
+
+use crate::process::{Input, Parcel, Pid};
+use crate::world::{Event, World};
+use crate::{ms, wire};
+
+/// What a script does with one message to one recipient.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Pass,
+    Drop,
+    /// Until [`World::release`].
+    Hold,
+}
+
+/// What nodes are told about their connections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Hints {
+    #[default]
+    Right,
+    Absent,
+    /// One time in twenty, the opposite of the truth.
+    Wrong,
+}
+
+type Filter = Box<dyn FnMut(&Parcel, NodeId) -> Verdict>;
+
+#[derive(Default)]
+pub struct Transport {
+    pub hints: Hints,
+    /// Every message that is sent, if a script has asked for that by setting this.
+    pub log: Option<Vec<Arc<Parcel>>>,
+    /// For each member with a twin: the twin, and the members that talk to it instead.
+    pub(crate) twins: BTreeMap<NodeId, (Pid, Members)>,
+    filter: Option<Filter>,
+    held: Vec<(NodeId, Arc<Parcel>)>,
+}
+
+impl World {
+    /// Judges every message from now on, given its recipient. It replaces the last filter.
+    pub fn filter(&mut self, filter: impl FnMut(&Parcel, NodeId) -> Verdict + 'static) {
+        self.transport.filter = Some(Box::new(filter));
+    }
+
+    /// Sends the held messages on. The filter and the cuts may hold them again.
+    pub fn release(&mut self) {
+        for (to, parcel) in std::mem::take(&mut self.transport.held) {
+            self.carry(parcel.from.into(), to, &parcel);
+        }
+    }
+
+    /// Sends a message as process `pid`. A script speaks for a liar this way.
+    pub fn send(&mut self, pid: Pid, to: &[NodeId], message: Message) {
+        let (from, encoded) = (self.processes[pid].id, message.encode());
+        let (kind, lane) = (wire::kind(&message), message.lane());
+        let parcel = Arc::new(Parcel { from, kind, lane, bytes: encoded.len(), message });
+        if self.trace.is_some() {
+            let (nodes, message) = ([&[from], to].concat(), &parcel.message);
+            let twin = if pid == usize::from(from) { "" } else { "(twin) " };
+            self.note(&nodes, &parcel.kind, format_args!("{twin}-> {to:?} {message:?}"));
+        }
+        self.watch.sent(&self.processes[pid], to, &parcel, &encoded);
+        self.meter.sent(&parcel, to.len());
+        if let Some(log) = &mut self.transport.log {
+            log.push(parcel.clone());
+        }
+        let members = self.setup.members;
+        for &to in to.iter().filter(|to| usize::from(**to) < members) {
+            self.carry(pid, to, &parcel);
+        }
+    }
+
+    fn carry(&mut self, sender: Pid, to: NodeId, parcel: &Arc<Parcel>) {
+        let from = parcel.from;
+        let recipient = match self.transport.twins.get(&to) {
+            Some((twin, audience)) if audience.contains(from) => *twin,
+            _ => to.into(),
+        };
+        let cut = self.network.cut_between(from, to).map(|cut| cut.holds);
+        let is_open = cut.is_none() && self.processes[recipient].is_up();
+        self.hint(sender, to, is_open);
+        let verdict = match (cut, &mut self.transport.filter) {
+            (Some(true), _) => Verdict::Hold,
+            (Some(false), _) => Verdict::Drop,
+            (None, Some(filter)) => filter(parcel, to),
+            (None, None) => Verdict::Pass,
+        };
+        if verdict == Verdict::Hold {
+            self.transport.held.push((to, parcel.clone()));
+        }
+        if verdict != Verdict::Pass || !is_open {
+            return;
+        }
+        let uplink = &mut self.processes[sender].uplink;
+        let Some(left) = uplink.pass(self.now, parcel.lane, parcel.bytes) else { return };
+        let arrivals = self.network.arrivals(left, (from, to, parcel.lane), parcel.bytes);
+        for at in arrivals.into_iter().flatten() {
+            self.schedule(at, recipient, Event::Arrive(parcel.clone()));
+        }
+    }
+
+    pub(crate) fn arrive(&mut self, pid: Pid, parcel: Arc<Parcel>) {
+        self.hint(pid, parcel.from, true);
+        match self.processes[pid].downlink.pass(self.now, parcel.lane, parcel.bytes) {
+            Some(at) if at == self.now => self.feed(pid, Input::Message(parcel)),
+            Some(at) => self.schedule(at, pid, Event::Input(Input::Message(parcel))),
+            None => {}
+        }
+    }
+
+    /// A node learns of a link's state when it uses the link.
+    fn hint(&mut self, pid: Pid, peer: NodeId, up: bool) {
+        let up = match self.transport.hints {
+            Hints::Right => up,
+            Hints::Absent => return,
+            Hints::Wrong => up != (self.rng.u8(..20) == 0),
+        };
+        let process = &mut self.processes[pid];
+        let id = process.id;
+        let Some(last) = process.links.get_mut(usize::from(peer)) else { return };
+        if last.replace(up) != Some(up) && peer != id {
+            let at = self.now + self.network.one_way(id, peer) * 2 + ms(1);
+            self.schedule(at, pid, Event::Input(Input::Link(peer, up)));
+        }
+    }
+
+    /// Those who had a connection to the member notice that it has closed, or could be reopened.
+    pub(crate) fn announce(&mut self, pid: Pid, up: bool) {
+        let id = self.processes[pid].id;
+        for peer in 0..self.processes.len() {
+            if self.processes[peer].links.get(usize::from(id)) == Some(&Some(!up)) {
+                self.hint(peer, id, up);
+            }
+        }
+    }
+}

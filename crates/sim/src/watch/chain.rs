@@ -1,0 +1,34 @@
+//! Ballots that must form one rising chain: all certified ones, or all that one voter signed.
+
+use std::collections::BTreeMap;
+
+use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::{Ballot, Height};
+
+#[derive(Clone, Default)]
+pub(super) struct Chain(BTreeMap<Height, Digest>);
+
+impl Chain {
+    pub fn top(&self) -> Height {
+        self.0.last_key_value().map_or(Height::default(), |(height, _)| *height)
+    }
+
+    pub fn holds(&self, ballot: &Ballot) -> bool {
+        self.0.get(&ballot.height()) == Some(&ballot.view)
+    }
+
+    /// A higher ballot's view must weigh more, or be the same. The error names both ballots.
+    pub fn add(&mut self, ballot: &Ballot) -> Result<(), String> {
+        let new = (&ballot.height(), &ballot.view);
+        let rises = |low: (&Height, &Digest), high: (&Height, &Digest)| {
+            low.0.weight < high.0.weight || low.1 == high.1
+        };
+        let below = self.0.range(..=new.0).next_back().filter(|below| !rises(*below, new));
+        let above = self.0.range(new.0..).next().filter(|above| !rises(new, *above));
+        if let Some(rival) = below.or(above) {
+            return Err(format!("both {new:?} and {rival:?}"));
+        }
+        self.0.insert(*new.0, *new.1);
+        Ok(())
+    }
+}

@@ -1,0 +1,264 @@
+//! Invariants that are checked on every message and output, beyond what clients can see.
+
+mod chain;
+mod entries;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stillframe_core::crypto::{Digest, Statement};
+use stillframe_core::io::{Halt, Standing};
+use stillframe_core::lattice::{Ballot, Certificate, Height, View};
+use stillframe_core::members::Members;
+use stillframe_core::{Message, NodeId, Roster, Snapshot, Status, Time};
+
+use self::chain::Chain;
+use self::entries::Entries;
+use crate::process::{Parcel, Pid, Process};
+use crate::wire;
+
+#[derive(Clone, thiserror::Error)]
+#[error("{kind} at {at:.6?}: {detail}")]
+pub struct Violation {
+    /// A word for the broken invariant.
+    pub kind: &'static str,
+    pub at: Time,
+    pub detail: String,
+}
+
+/// Keeps the lines of a report apart when a test prints it.
+impl std::fmt::Debug for Violation {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        std::fmt::Display::fmt(self, f)
+    }
+}
+
+pub struct Watch {
+    /// Liars and twins. Nothing is expected of them.
+    pub dishonest: Members,
+    pub(crate) now: Time,
+    roster: Arc<Roster>,
+    enabled: bool,
+    violation: Option<Violation>,
+    certified: Chain,
+    /// What each member has voted for since it last lost its disk.
+    votes: BTreeMap<NodeId, Chain>,
+    /// Every ballot that has been proposed, by what a voter signs.
+    ballots: BTreeMap<Digest, Ballot>,
+    /// When a ballot of each height was first proposed.
+    proposed_at: BTreeMap<Height, Time>,
+    entries: Entries,
+    /// Every certified view that a node has given out, by weight.
+    views: BTreeMap<u64, View>,
+    /// Values that are known to match their digests.
+    values: BTreeMap<Digest, Bytes>,
+    /// For each life of each process, the last view that it held.
+    held: BTreeMap<(Pid, u32), Height>,
+    /// Snapshots that have been checked. Holding them keeps their addresses unique.
+    last_snapshots: BTreeMap<NodeId, Arc<Snapshot>>,
+    /// Those who have been shown to an operator as equivocators, or shunned.
+    pub caught: BTreeSet<NodeId>,
+}
+
+impl Watch {
+    pub(crate) fn new(roster: Arc<Roster>, enabled: bool) -> Self {
+        Self {
+            dishonest: Members::default(),
+            now: Time::ZERO,
+            roster,
+            enabled,
+            violation: None,
+            certified: Chain::default(),
+            votes: BTreeMap::new(),
+            ballots: BTreeMap::new(),
+            proposed_at: BTreeMap::new(),
+            entries: Entries::default(),
+            views: BTreeMap::new(),
+            values: BTreeMap::new(),
+            held: BTreeMap::new(),
+            last_snapshots: BTreeMap::new(),
+            caught: BTreeSet::new(),
+        }
+    }
+
+    /// The first violation, if there has been one.
+    pub fn verdict(&self) -> Result<(), Violation> {
+        self.violation.clone().map_or(Ok(()), Err)
+    }
+
+    /// The highest certificate that any member has formed.
+    pub fn height(&self) -> Height {
+        self.certified.top()
+    }
+
+    /// Blames node `id`, unless it is dishonest.
+    pub(crate) fn report(&mut self, id: NodeId, kind: &'static str, detail: String) {
+        if !self.dishonest.contains(id) {
+            self.fail(kind, format!("node {id}: {detail}"));
+        }
+    }
+
+    fn fail(&mut self, kind: &'static str, detail: String) {
+        self.violation.get_or_insert(Violation { kind, at: self.now, detail });
+    }
+
+    pub(crate) fn forget_votes(&mut self, id: NodeId) {
+        self.votes.remove(&id);
+    }
+
+    /// The ballot that a reply on `topic` votes for.
+    pub fn ballot(&self, topic: Digest) -> Option<&Ballot> {
+        self.ballots.get(&topic)
+    }
+
+    /// A power cut alone never costs a node its disk (R12).
+    pub(crate) fn started(&mut self, process: &Process) {
+        let is_blank = |status: Status| status.standing == Standing::Blank;
+        if self.enabled && !process.amnesiac && process.status(self.now).is_some_and(is_blank) {
+            self.report(process.id, "recovery", "takes its sound disk for a damaged one".into());
+        }
+    }
+
+    pub(crate) fn sent(
+        &mut self,
+        sender: &Process,
+        to: &[NodeId],
+        parcel: &Parcel,
+        encoded: &[u8],
+    ) {
+        let (id, Parcel { kind, bytes, message, .. }) = (sender.id, parcel);
+        if *bytes > Message::bytes_max(&self.roster) {
+            self.report(id, "oversized", format!("sent a {kind} of {bytes} bytes"));
+        }
+        if to.iter().any(|to| *to == id || !self.roster.voters().contains(*to)) {
+            self.report(id, "recipient", format!("sent a {kind} to {to:?}"));
+        }
+        if !self.enabled {
+            return;
+        }
+        if Message::decode(encoded).ok().as_ref() != Some(message) {
+            self.report(id, "encoding", format!("a {kind} does not survive the wire"));
+        }
+        wire::certificates(message).for_each(|certificate| self.certificate(certificate));
+        for entry in wire::entries(message) {
+            if self.entries.is_rival(&self.roster, entry) {
+                self.report(entry.slot, "equivocation", format!("signed seq {} twice", entry.seq));
+            }
+        }
+        for seal in wire::seals(message) {
+            if let Some(entry) = self.entries.conflict(&self.roster, seal) {
+                self.fail("seals", format!("{entry:?} and a rival are both sealed"));
+            }
+        }
+        if let Some(ballot) = wire::proposal(message) {
+            self.ballots.insert(Statement::Vote(ballot).topic(&self.roster), *ballot);
+            self.proposed_at.entry(ballot.height()).or_insert(self.now);
+        }
+        let reply = wire::signatures(message).filter(|(_, sum)| sum.signers.contains(id));
+        let reply = reply.and_then(|(topic, _)| self.ballot(topic).copied());
+        let own = |won: &&Certificate| won.ballot.proposer == id && won.votes.signers.contains(id);
+        if let Some(ballot) = reply.or(wire::outcome(message).filter(own).map(|won| won.ballot)) {
+            self.vote(sender, &ballot);
+        }
+    }
+
+    /// R7 and R8, seen from outside: a voter's ballots form a chain across restarts, and something
+    /// that it wrote after a ballot of this height was first proposed is on its disk.
+    fn vote(&mut self, voter: &Process, ballot: &Ballot) {
+        if voter.amnesiac {
+            return;
+        }
+        if let Err(both) = self.votes.entry(voter.id).or_default().add(ballot) {
+            self.report(voter.id, "votes", format!("voted for {both}"));
+        }
+        let proposed_at = self.proposed_at.get(&ballot.height());
+        if proposed_at.is_some_and(|at| *at > voter.disk.durable_as_of) {
+            self.report(voter.id, "unsynced", format!("sent a vote for {ballot:?} before a sync"));
+        }
+    }
+
+    fn certificate(&mut self, certificate: &Certificate) {
+        if !self.certified.holds(&certificate.ballot)
+            && certificate.is_valid(&self.roster)
+            && let Err(both) = self.certified.add(&certificate.ballot)
+        {
+            self.fail("fork", format!("{both} are certified"));
+        }
+    }
+
+    pub(crate) fn advanced(&mut self, life: (Pid, u32), id: NodeId, snapshot: &Arc<Snapshot>) {
+        self.answered(id, snapshot);
+        let height = snapshot.certificate.height();
+        if let Some(before) = self.held.insert(life, height).filter(|before| *before > height) {
+            self.report(id, "regress", format!("went back from {before:?} to {height:?}"));
+        }
+    }
+
+    /// A snapshot is whole, certified, and comparable with all others.
+    pub(crate) fn answered(&mut self, id: NodeId, snapshot: &Arc<Snapshot>) {
+        if !self.enabled || self.dishonest.contains(id) {
+            return;
+        }
+        let last = self.last_snapshots.insert(id, snapshot.clone());
+        if last.is_some_and(|last| Arc::ptr_eq(&last, snapshot)) {
+            return;
+        }
+        let Snapshot { certificate, view, values } = &**snapshot;
+        let ballot = certificate.ballot;
+        if !certificate.is_valid(&self.roster)
+            || (ballot.view, ballot.weight) != (view.hash(), view.weight())
+            || values.len() != self.roster.slots()
+        {
+            return self.report(id, "uncertified", format!("gave out {view:?} as {ballot:?}"));
+        }
+        self.certificate(certificate);
+        for entry in view.entries() {
+            let value = &values[usize::from(entry.slot)];
+            if !self.values.get(&entry.digest).is_some_and(|known| is_same(known, value)) {
+                if Digest::of(value) != entry.digest {
+                    return self.report(
+                        id,
+                        "value",
+                        format!("gave out a wrong value for {entry:?}"),
+                    );
+                }
+                self.values.insert(entry.digest, value.clone());
+            }
+        }
+        self.view(view);
+    }
+
+    fn view(&mut self, view: &View) {
+        let weight = view.weight();
+        let covers = |high: &View, low: &View| {
+            high.0.iter().zip(&low.0).all(|(high, low)| high.seq > low.seq || high == low)
+        };
+        let below = self.views.range(..=weight).next_back().filter(|(_, low)| !covers(view, low));
+        let above = self.views.range(weight..).next().filter(|(_, high)| !covers(high, view));
+        if let Some((_, rival)) = below.or(above) {
+            self.fail("fork", format!("{view:?} and {rival:?} are both certified"));
+        }
+        self.views.entry(weight).or_insert_with(|| view.clone());
+    }
+
+    pub(crate) fn halted(&mut self, id: NodeId, halt: Halt) {
+        self.report(id, "halt", halt.to_string());
+    }
+
+    pub(crate) fn status(&mut self, id: NodeId, status: &Status) {
+        let named = status.equivocations.iter().map(|proof| proof.0.entry.slot);
+        for accused in named.chain(status.shunned.iter().copied()) {
+            if self.dishonest.contains(accused) {
+                self.caught.insert(accused);
+            } else {
+                self.report(id, "slander", format!("accuses honest node {accused}: {status:?}"));
+            }
+        }
+    }
+}
+
+/// Nodes share most values, so there is seldom a need to read them.
+fn is_same(a: &Bytes, b: &Bytes) -> bool {
+    std::ptr::eq(&**a, &**b) || a == b
+}

@@ -1,0 +1,330 @@
+//! The event loop.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use rayon::prelude::*;
+use stillframe_core::crypto::SecretKeys;
+use stillframe_core::io::Standing;
+use stillframe_core::{Node, NodeId, Output, RequestId, Roster, Status, Time, Tuning};
+
+use crate::clients::{Clients, Kind};
+use crate::clock::Clock;
+use crate::disk::Disk;
+use crate::meter::Meter;
+use crate::network::{Geography, Network};
+use crate::process::{Input, Parcel, Pid, Process, Running};
+use crate::trace::Trace;
+use crate::transport::Transport;
+use crate::watch::{Violation, Watch};
+
+/// How often in a row a node may wake for nothing and still ask to be woken at once.
+const SPINS_MAX: u32 = 100;
+
+/// Turns a member's honest node into what runs in its place, each time it starts.
+pub type Wrapper = Box<dyn Fn(Node) -> Running>;
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub members: usize,
+    pub geography: Geography,
+    pub tuning: Tuning,
+    pub disk_latency: Duration,
+    /// Events are put off to a multiple of this, so that a node takes several in one turn.
+    pub grain: Duration,
+    /// Skips the checks, keeps no disk contents and runs nodes in parallel.
+    pub measuring: bool,
+    pub seed: u64,
+}
+
+impl Setup {
+    pub fn new(members: usize) -> Self {
+        Self {
+            members,
+            geography: Geography::default(),
+            tuning: Tuning::default(),
+            disk_latency: crate::ms(2),
+            grain: Duration::from_micros(1),
+            measuring: false,
+            seed: 0,
+        }
+    }
+}
+
+pub(crate) enum Event {
+    /// A message reaches a machine's link.
+    Arrive(Arc<Parcel>),
+    Input(Input),
+    Wake,
+    SyncEnds,
+    /// The steady load's next request.
+    Request(Kind),
+    GiveUp(RequestId),
+}
+
+/// A cluster with its network and clients. Nothing runs until [`World::start`].
+pub struct World {
+    pub setup: Setup,
+    pub roster: Arc<Roster>,
+    pub keys: Vec<SecretKeys>,
+    pub processes: Vec<Process>,
+    pub network: Network,
+    pub transport: Transport,
+    pub clients: Clients,
+    pub watch: Watch,
+    pub(crate) meter: Meter,
+    pub trace: Option<Trace>,
+    pub(crate) wrappers: BTreeMap<NodeId, Wrapper>,
+    pub(crate) now: Time,
+    pub(crate) rng: Rng,
+    /// Each event is for one life of one process.
+    events: BTreeMap<Time, Vec<(Pid, u32, Event)>>,
+    due: Vec<Pid>,
+}
+
+impl World {
+    pub fn new(setup: Setup) -> Self {
+        let mut rng = Rng::with_seed(setup.seed);
+        let (roster, keys) = Roster::stand_in(setup.members, setup.geography.regions);
+        let roster = Arc::new(roster);
+        let process = |id| {
+            let mut disk = Disk::default();
+            disk.durable = vec![Node::first_record().into()];
+            (disk.latency, disk.forgetful) = (setup.disk_latency, setup.measuring);
+            Process::new(id, disk)
+        };
+        Self {
+            processes: roster.voters().iter().map(process).collect(),
+            network: Network::new(setup.members, setup.geography.clone(), rng.fork()),
+            transport: Transport::default(),
+            clients: Clients::new(setup.members, rng.fork()),
+            watch: Watch::new(roster.clone(), !setup.measuring),
+            meter: Meter::new(setup.members),
+            trace: None,
+            wrappers: BTreeMap::new(),
+            now: Time::ZERO,
+            events: BTreeMap::new(),
+            due: Vec::new(),
+            setup,
+            roster,
+            keys,
+            rng,
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// Starts a process from its disk, unless it is running.
+    pub fn start(&mut self, pid: Pid) {
+        let process = &mut self.processes[pid];
+        if process.is_up() {
+            return;
+        }
+        let (id, local) = (process.id, Duration::from_millis(self.rng.u64(..100_000)));
+        let records = process.disk.durable.iter().map(|record| record.to_vec()).collect();
+        let (keys, tuning) = (self.keys[usize::from(id)].clone(), self.setup.tuning.clone());
+        let entropy = std::array::from_fn(|_| self.rng.u8(..));
+        let node = Node::new(self.roster.clone(), id, keys, tuning, records, entropy, local);
+        process.machine = Some(match self.wrappers.get(&id) {
+            Some(wrap) => wrap(node),
+            None => Box::new(node),
+        });
+        process.clock = Clock::new(self.now, local);
+        process.links = vec![None; self.setup.members];
+        self.watch.started(process);
+        self.note(&[id], "fault", format_args!("STARTS"));
+        self.wake(pid, self.now);
+        self.announce(pid, true);
+        self.begin_load(pid);
+    }
+
+    pub fn start_all(&mut self) {
+        (0..self.processes.len()).for_each(|pid| self.start(pid));
+    }
+
+    pub fn status(&self, pid: Pid) -> Option<Status> {
+        self.processes[pid].status(self.now)
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Result<(), Violation> {
+        self.run_until(span, |_| false).map(drop)
+    }
+
+    /// Runs until `is_done`, and says whether that came within `limit`.
+    pub fn run_until(
+        &mut self,
+        limit: Duration,
+        mut is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Violation> {
+        let end = self.now + limit;
+        loop {
+            self.watch.verdict()?;
+            if is_done(self) {
+                return Ok(true);
+            }
+            let Some(next) = self.events.first_entry().filter(|next| *next.key() <= end) else {
+                (self.now, self.watch.now) = (end, end);
+                return Ok(false);
+            };
+            let (at, events) = next.remove_entry();
+            self.now = at;
+            self.watch.now = at;
+            for (pid, life, event) in events {
+                if self.processes[pid].life == life && self.processes[pid].is_up() {
+                    self.handle(pid, event);
+                }
+            }
+            self.take_turns();
+        }
+    }
+
+    pub(crate) fn schedule(&mut self, at: Time, pid: Pid, event: Event) {
+        let at = self.on_grain(at);
+        self.events.entry(at).or_default().push((pid, self.processes[pid].life, event));
+    }
+
+    fn on_grain(&self, at: Time) -> Time {
+        let grain = self.setup.grain.as_nanos() as u64;
+        Duration::from_nanos((at.as_nanos() as u64).next_multiple_of(grain))
+    }
+
+    pub(crate) fn wake(&mut self, pid: Pid, at: Time) {
+        let at = self.on_grain(at);
+        if self.processes[pid].wake_at.is_none_or(|planned| at < planned) {
+            self.processes[pid].wake_at = Some(at);
+            self.schedule(at, pid, Event::Wake);
+        }
+    }
+
+    pub(crate) fn note(&self, nodes: &[NodeId], kind: &str, text: fmt::Arguments) {
+        if let Some(trace) = &self.trace {
+            trace.print(self.now, nodes, kind, text);
+        }
+    }
+
+    fn handle(&mut self, pid: Pid, event: Event) {
+        match event {
+            Event::Arrive(parcel) => self.arrive(pid, parcel),
+            Event::Input(input) => self.feed(pid, input),
+            Event::Wake if self.processes[pid].wake_at == Some(self.now) => {
+                self.processes[pid].wake_at = None;
+                self.make_due(pid);
+            }
+            Event::Wake => {}
+            Event::SyncEnds => {
+                if let Some(number) = self.processes[pid].disk.end_sync() {
+                    self.feed(pid, Input::Synced(number));
+                }
+                self.sync(pid);
+            }
+            Event::Request(kind) => self.continue_load(pid, kind),
+            Event::GiveUp(request) => self.cancel(request),
+        }
+    }
+
+    pub(crate) fn feed(&mut self, pid: Pid, input: Input) {
+        let id = self.processes[pid].id;
+        match &input {
+            Input::Message(parcel) => {
+                let Parcel { from, message, .. } = &**parcel;
+                self.note(&[id], "recv", format_args!("<- {from} {message:?}"));
+                self.meter.received(id, parcel);
+            }
+            Input::Link(peer, up) => self.note(&[id], "link", format_args!("link {peer} up={up}")),
+            Input::Synced(number) => self.note(&[id], "synced", format_args!("synced #{number}")),
+            _ => {}
+        }
+        self.processes[pid].inbox.push(input);
+        self.make_due(pid);
+    }
+
+    fn make_due(&mut self, pid: Pid) {
+        let process = &mut self.processes[pid];
+        if !process.paused && !std::mem::replace(&mut process.due, true) {
+            self.due.push(pid);
+        }
+    }
+
+    pub(crate) fn sync(&mut self, pid: Pid) {
+        let disk = &mut self.processes[pid].disk;
+        if disk.begin_sync() {
+            let takes = disk.latency.mul_f64(0.5 + self.rng.f64());
+            self.schedule(self.now + takes, pid, Event::SyncEnds);
+        }
+    }
+
+    /// A turn touches only its own node, so turns at one instant may run side by side.
+    fn take_turns(&mut self) {
+        let (due, now) = (std::mem::take(&mut self.due), self.now);
+        if self.setup.measuring && due.len() > 4 {
+            let due: Vec<_> = self.processes.iter_mut().filter(|process| process.due).collect();
+            due.into_par_iter().for_each(|process| process.turn(now));
+        } else {
+            due.iter().for_each(|pid| self.processes[*pid].turn(now));
+        }
+        due.into_iter().for_each(|pid| self.end_turn(pid));
+    }
+
+    fn end_turn(&mut self, pid: Pid) {
+        self.processes[pid].due = false;
+        for output in std::mem::take(&mut self.processes[pid].outbox) {
+            match &mut self.processes[pid].outputs_left {
+                Some(0) => self.crash(pid),
+                Some(left) => *left -= 1,
+                None => {}
+            }
+            if self.processes[pid].is_up() {
+                self.carry_out(pid, output);
+            }
+        }
+        self.sync(pid);
+        let process = &mut self.processes[pid];
+        let Some(machine) = &process.machine else { return };
+        let (id, at) = (process.id, process.clock.when(self.now, machine.deadline()));
+        if process.spins > SPINS_MAX {
+            self.watch.report(id, "spin", "its deadline stays in the past".into());
+        }
+        if process.amnesiac
+            && process.status(self.now).is_some_and(|status| status.standing == Standing::Voting)
+        {
+            process.amnesiac = false;
+            self.note(&[id], "fault", format_args!("has caught up, and is correct again"));
+        }
+        self.wake(pid, at);
+    }
+
+    fn carry_out(&mut self, pid: Pid, output: Output) {
+        let id = self.processes[pid].id;
+        match output {
+            Output::Send { to, message } => self.send(pid, &to, message),
+            Output::Write(write) => {
+                let (number, bytes) = (write.number, write.record.len());
+                let kind = if write.checkpoint { "checkpoint" } else { "record" };
+                self.note(&[id], "write", format_args!("writes #{number}: {kind}, {bytes} bytes"));
+                self.meter.written(id, bytes);
+                self.processes[pid].disk.write(self.now, write);
+            }
+            Output::Updated { request, seq, superseded, snapshot } => {
+                self.answer(pid, request, Some((seq, superseded)), &snapshot);
+            }
+            Output::Scanned { request, snapshot } => self.answer(pid, request, None, &snapshot),
+            Output::Advanced(snapshot) => {
+                let seqs = fmt::from_fn(|f| {
+                    f.debug_list().entries(snapshot.view.0.iter().map(|slot| slot.seq)).finish()
+                });
+                self.note(&[id], "view", format_args!("holds round {} {seqs}", snapshot.round()));
+                self.watch.advanced((pid, self.processes[pid].life), id, &snapshot);
+            }
+            Output::Halt(halt) => {
+                self.note(&[id], "fault", format_args!("HALTS: {halt}"));
+                self.watch.halted(id, halt);
+                self.crash(pid);
+            }
+        }
+    }
+}
