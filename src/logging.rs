@@ -14,7 +14,7 @@ enum Format {
 }
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct Options {
     /// The least important lines to log: error, warn, info or debug
     #[arg(long, env = "STILLFRAME_LOG_LEVEL", default_value = "info", value_name = "LEVEL")]
     log_level: LevelFilter,
@@ -23,7 +23,7 @@ pub struct Args {
 }
 
 /// Dropping the guard writes out the lines that are waiting.
-pub fn start(args: &Args) -> WorkerGuard {
+pub fn start(args: &Options) -> WorkerGuard {
     let builder = NonBlockingBuilder::default().buffered_lines_limit(LINES_WAITING_MAX);
     let (writer, guard) = builder.thread_name("log").finish(std::io::stderr());
     let log = tracing_subscriber::fmt().with_writer(writer).with_ansi(false);

@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, env = "STILLFRAME_SET", value_name = "SECTION.KEY=VALUE", value_delimiter = ',')]
     set: Vec<String>,
     #[command(flatten)]
-    log: logging::Args,
+    log: logging::Options,
     /// Die with this parent process, however it ends
     #[arg(long, hide = true)]
     parent: Option<u32>,

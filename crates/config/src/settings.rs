@@ -1,7 +1,7 @@
 //! `node.toml`. `docs/configuration.md` describes each setting.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::{NonZeroU32, NonZeroU64};
+use std::num::{NonZeroU8, NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -50,6 +50,7 @@ pub(crate) struct PeerSettings {
 struct TuningSettings {
     wave_bytes_per_second: Option<NonZeroU64>,
     wave_gap_min_ms: Option<u32>,
+    grid_levels: Option<NonZeroU8>,
     patience_min_ms: Option<NonZeroU32>,
     checkpoint_after_bytes: Option<NonZeroU64>,
     leaderless: Option<bool>,
@@ -94,6 +95,7 @@ impl Settings {
         let (given, mut tuning) = (&self.tuning, Tuning::default());
         set(&mut tuning.wave_bytes_per_second, given.wave_bytes_per_second);
         set(&mut tuning.wave_gap_min, given.wave_gap_min_ms.map(ms));
+        set(&mut tuning.grid_levels, given.grid_levels.map(|levels| usize::from(levels.get())));
         set(&mut tuning.patience_min, given.patience_min_ms.map(|given| ms(given.get())));
         set(&mut tuning.checkpoint_after_bytes, given.checkpoint_after_bytes);
         set(&mut tuning.leaderless, given.leaderless);

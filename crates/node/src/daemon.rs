@@ -12,11 +12,10 @@ use socket2::{Domain, Socket, Type};
 use stillframe_api::{Handle, TlsFiles};
 use stillframe_config::keys::random;
 use stillframe_config::{ApiSettings, Config};
-use stillframe_core::{Node, Time};
+use stillframe_core::{Machine, Node, Time};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
-use crate::Protocol;
 use crate::driver::Driver;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
@@ -37,7 +36,7 @@ pub fn run(config: Config) -> Result<()> {
 }
 
 /// [`run`], with whatever `wrap` makes of the core in its place.
-pub fn run_with<P: Protocol>(config: Config, wrap: impl FnOnce(Node) -> P) -> Result<()> {
+pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Node) -> P) -> Result<()> {
     let _span = tracing::error_span!("node", slot = config.me).entered();
     let protection = protection(config.api.clone());
     protection.check(config.api.listen)?;

@@ -8,9 +8,8 @@ use std::time::Instant;
 use anyhow::Result;
 use prometheus_client::metrics::histogram::Histogram;
 use stillframe_api::{Command, Inbox};
-use stillframe_core::{Message, NodeId, Output, RequestId, Time};
+use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Time};
 
-use crate::Protocol;
 use crate::metrics::RequestMetrics;
 use crate::report::Reporter;
 use crate::store::Store;
@@ -32,7 +31,7 @@ pub struct Driver<P> {
     pub asked: HashMap<RequestId, Time>,
 }
 
-impl<P: Protocol> Driver<P> {
+impl<P: Machine> Driver<P> {
     /// Runs until the client server has gone, or the node must stop.
     pub fn run(mut self) -> Result<()> {
         let outcome = self.turn_over();
@@ -107,12 +106,7 @@ impl<P: Protocol> Driver<P> {
         while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Send { to, message } => {
-                    self.transport.send(
-                        &to,
-                        message.lane(),
-                        ["control", "bulk"][message.lane() as usize],
-                        message.encode(),
-                    );
+                    self.transport.send(&to, message.lane(), message.kind(), message.encode());
                 }
                 Output::Write(write) => self.store.push(write),
                 Output::Updated { request, seq, superseded, snapshot } => {
@@ -138,7 +132,7 @@ struct Delivery<'a, P> {
     now: Time,
 }
 
-impl<P: Protocol> Sink for Delivery<'_, P> {
+impl<P: Machine> Sink for Delivery<'_, P> {
     fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> std::io::Result<()> {
         self.core.handle_message(self.now, from, Message::decode(frame)?);
         Ok(())

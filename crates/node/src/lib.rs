@@ -6,11 +6,9 @@
 mod daemon;
 mod driver;
 mod metrics;
-mod protocol;
 pub mod provision;
 mod report;
 pub mod store;
 mod transport;
 
 pub use daemon::{interruption, run, run_with};
-pub use protocol::Protocol;
