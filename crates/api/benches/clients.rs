@@ -68,33 +68,12 @@ async fn time<T>(name: &str, call: impl AsyncFn() -> Result<T, stillframe_client
     );
 }
 
-/// The least that a client can do: it reads from the socket straight into the answer's buffer.
-async fn scan_http1(
-    stream: &mut tokio::net::TcpStream,
-) -> Result<impl Sized + use<>, stillframe_client::Error> {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    stream.write_all(b"GET /v1/scan HTTP/1.1\r\nAccept: application/cbor\r\n\r\n").await.unwrap();
-    let mut first = Vec::with_capacity(1024);
-    stream.read_buf(&mut first).await.unwrap();
-    let end = first.windows(4).position(|four| four == b"\r\n\r\n").unwrap();
-    let mut head = str::from_utf8(&first[..end]).unwrap().lines();
-    let length =
-        head.find_map(|line| line.strip_prefix("content-length: ")).unwrap().parse().unwrap();
-    let mut body = Vec::with_capacity(length);
-    body.extend_from_slice(&first[end + 4..]);
-    while body.len() < length {
-        stream.read_buf(&mut body).await.unwrap();
-    }
-    stillframe_client::wire::Answer::decode(Format::Cbor, &body.into())
-}
-
 #[tokio::main(flavor = "current_thread")]
 async fn compare() {
     println!("{:<44}  median     p99  node CPU  client CPU", "microseconds a call");
-    for (slots, one_in) in [(600, 1)] {
+    for (slots, one_in) in [(16, 1), (600, 1), (600, 10)] {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap();
-        let cbor = Client::new(&address.to_string()).unwrap();
+        let cbor = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
         std::thread::spawn(move || node(listener, slots, one_in));
         let (json, scanner) = (cbor.clone().with_format(Format::Json), cbor.scanner());
         let name = |call| format!("{slots} slots, 1 in {one_in} changed: {call}");
@@ -103,9 +82,6 @@ async fn compare() {
             time(&name("update"), async || cbor.update(value.clone()).await).await;
             time(&name("JSON"), async || json.scan().await).await;
             time(&name("CBOR"), async || cbor.scan().await).await;
-            let stream =
-                tokio::sync::Mutex::new(tokio::net::TcpStream::connect(address).await.unwrap());
-            time(&name("HTTP/1.1"), async || scan_http1(&mut *stream.lock().await).await).await;
         }
         time(&name("scanner"), async || scanner.scan().await).await;
     }

@@ -13,12 +13,7 @@ use stillframe_core::lattice::Seq;
 use stillframe_core::{NodeId, Snapshot};
 
 /// A chunk ends before the first slot that would take it past this size.
-static CHUNK_BYTES: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| trial("CHUNK_KIB", 64) << 10);
-
-pub(crate) fn trial(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |text| text.parse().unwrap())
-}
+const CHUNK_BYTES: usize = 64 << 10;
 
 /// All of an answer but its slots.
 #[derive(Serialize)]
@@ -67,24 +62,6 @@ impl Chunks {
         Self { format, snapshot, opening, slots: slots.into_iter().peekable(), remaining }
     }
 
-    /// CBOR as pieces that share the values' memory.
-    pub fn vectored(self) -> Vec<Bytes> {
-        let mut pieces = vec![Bytes::from(self.opening)];
-        for slot in self.slots {
-            let value = &self.snapshot.values[usize::from(slot)];
-            let mut prefix = minicbor::Encoder::new(Vec::with_capacity(40));
-            (prefix.map(3).and_then(|map| map.str("slot")?.u16(slot)?.str("seq")))
-                .and_then(|map| {
-                    map.u64(self.snapshot.view.seq(slot))?
-                        .str("value")?
-                        .bytes_len(value.len() as u64)
-                })
-                .expect(IN_MEMORY);
-            pieces.extend([prefix.into_writer().into(), value.clone()]);
-        }
-        pieces
-    }
-
     /// How many bytes are still to come.
     pub fn remaining(&self) -> usize {
         self.remaining
@@ -98,14 +75,14 @@ impl Iterator for Chunks {
         if self.remaining == 0 {
             return None;
         }
-        let mut chunk = Vec::with_capacity(self.remaining.min(*CHUNK_BYTES));
+        let mut chunk = Vec::with_capacity(self.remaining.min(CHUNK_BYTES));
         chunk.append(&mut self.opening);
         let Self { format, snapshot, slots, .. } = self;
         while let Some(&slot) = slots.peek() {
             let seq = snapshot.view.seq(slot);
             let value = (seq > 0).then(|| &snapshot.values[usize::from(slot)]);
             let length = slot_length(*format, slot, seq, value) + JSON_CLOSING.len();
-            if !chunk.is_empty() && chunk.len() + length > *CHUNK_BYTES {
+            if !chunk.is_empty() && chunk.len() + length > CHUNK_BYTES {
                 break;
             }
             chunk.reserve_exact(length.min(self.remaining - chunk.len()));

@@ -65,11 +65,7 @@ async fn connect(
 ) -> std::io::Result<()> {
     stream.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&stream)
-        .set_tcp_notsent_lowat(
-            (crate::encode::trial("UNSENT_KIB", UNSENT_BYTES_MAX as usize >> 10) << 10) as u32,
-        )
-        .ok();
+    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX).ok();
     match tls {
         Some(tls) => {
             Box::pin(async { converse(tls.accept(stream).await?, router, account).await }).await
@@ -97,15 +93,12 @@ async fn converse(
         }
     });
     let mut builder = Builder::new(TokioExecutor::new());
-    builder
-        .http1()
-        .max_buf_size(crate::encode::trial("BUFFER_KIB", BUFFER_BYTES_MAX >> 10) << 10)
-        .writev(true);
+    builder.http1().max_buf_size(BUFFER_BYTES_MAX).writev(true);
     // A node that was paused finds its clients' cancellations queued, which is no attack.
     builder
         .http2()
         .max_concurrent_streams(STREAMS_MAX)
         .max_pending_accept_reset_streams(STREAMS_MAX as usize)
-        .max_send_buf_size(crate::encode::trial("BUFFER_KIB", BUFFER_BYTES_MAX >> 10) << 10);
+        .max_send_buf_size(BUFFER_BYTES_MAX);
     builder.serve_connection(TokioIo::new(stream), service).await.map_err(std::io::Error::other)
 }

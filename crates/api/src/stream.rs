@@ -105,14 +105,11 @@ impl Reader {
         let view_charge = account.charge_view(&snapshot);
         let chunks = Chunks::new(self.format, head, snapshot, held);
         let length = chunks.remaining();
-        if self.format == Format::Cbor && crate::encode::trial("VECTORED", 0) == 1 {
-            return (length, stream::iter(chunks.vectored()).left_stream());
-        }
         let charged = chunks.map(move |chunk| {
             let _until_the_last_chunk = &view_charge;
             account.charged(chunk)
         });
-        (length, stream::iter(charged).right_stream())
+        (length, stream::iter(charged))
     }
 }
 
