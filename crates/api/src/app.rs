@@ -16,7 +16,7 @@ use utoipa_axum::routes;
 
 use crate::failure::Failure;
 use crate::recent::{SentViews, Waits};
-use crate::{Handle, guard, monitor, operations, status};
+use crate::{Handle, guard, monitor, operations, page, status};
 
 /// How long the driver may take to describe itself.
 const STATUS_WAIT: Duration = Duration::from_secs(2);
@@ -66,6 +66,7 @@ pub(crate) fn router(handle: Handle, token: Option<Digest>) -> Router {
     };
     router
         .route("/openapi.json", get(async move || Json((*description).clone())))
+        .merge(page::router())
         .fallback(not_found)
         .method_not_allowed_fallback(wrong_method)
         .layer(middleware::from_fn_with_state(token, guard::guard))

@@ -12,9 +12,12 @@ use stillframe_core::crypto::Digest;
 use subtle::ConstantTimeEq;
 
 use crate::failure::Failure;
+use crate::page;
 
 /// These say nothing about the cluster, and the page must load before it can ask for the token.
-const PUBLIC_PATHS: [&str; 5] = ["/healthz", "/openapi.json", "/", "/page.css", "/page.js"];
+fn is_public(path: &str) -> bool {
+    ["/healthz", "/openapi.json"].contains(&path) || page::FILES.iter().any(|file| file.0 == path)
+}
 
 pub(crate) async fn guard(
     State(token): State<Option<Digest>>,
@@ -42,7 +45,7 @@ fn refusal(token: Option<Digest>, request: &Request) -> Option<Response> {
         None if !host.is_none_or(is_beyond_dns) => forbid(
             "without a token, a node answers only to `localhost` or an IP address: use one in the URL",
         ),
-        Some(token) if !PUBLIC_PATHS.contains(&request.uri().path()) && !shows(request, token) => {
+        Some(token) if !is_public(request.uri().path()) && !shows(request, token) => {
             let message = "the token is missing or wrong: send `Authorization: Bearer <token>`, \
                            or give a command --token-file";
             let failure = Failure::new(StatusCode::UNAUTHORIZED, "unauthorized", message);

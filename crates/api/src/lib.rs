@@ -12,6 +12,7 @@ mod ledger;
 mod monitor;
 mod operations;
 mod order;
+mod page;
 mod recent;
 mod request;
 mod server;

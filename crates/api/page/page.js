@@ -1,0 +1,192 @@
+// Polls /v1/overview and draws it. Whatever a node sends reaches the page only as text.
+
+const POLL_MS = 500;
+const TREND_POINTS = 120;
+const STATES = {
+  fresh: "Under 1 s",
+  recent: "Under 10 s",
+  old: "Older",
+  empty: "Never written",
+  unheard: "Unheard",
+  shunned: "Ignored",
+  lying: "Caught lying",
+};
+
+const $ = (id) => document.getElementById(id);
+const main = document.querySelector("main");
+const trends = { round: [], scans: [], updates: [] };
+let token = null;
+let chosen = null;
+let cells = [];
+let layout = null;
+let rounds = [];
+
+/** Leaves equal text alone, so that a selection survives. */
+function write(id, text) {
+  if ($(id).textContent !== String(text)) $(id).textContent = text;
+}
+
+function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+const number = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
+
+function span(ms) {
+  const units = [[86_400_000, "d"], [3_600_000, "h"], [60_000, "min"], [1000, "s"]];
+  const [size, unit] = units.find(([size]) => ms >= size) ?? [1, "ms"];
+  return `${number(ms / size)} ${unit}`;
+}
+
+function drawHeader(state, tone, summary) {
+  document.body.dataset.tone = tone;
+  document.title = `${state} · Stillframe`;
+  write("state", state);
+  write("summary", summary);
+}
+
+function drawTrend(name, value) {
+  const trend = (trends[name] = [...trends[name], value].slice(-TREND_POINTS));
+  const top = Math.max(...trend) || 1;
+  const step = (TREND_POINTS - 1) / Math.max(trend.length - 1, 1);
+  const points = trend.map((value, at) => `${at * step},${32 - (28 * value) / top}`);
+  $(`${name}-trend`).setAttribute("points", points.join(" "));
+}
+
+function drawTiles(status) {
+  const { margin, members, quorum, round } = status;
+  write("margin", Math.abs(margin));
+  write("margin-unit", margin < 0 ? "short of a quorum" : "more can fail");
+  write("heard", `${margin + quorum} of ${members} nodes count · quorum ${quorum}`);
+  $("heard-bar").style.width = `${(100 * (margin + quorum)) / members}%`;
+  $("quorum-mark").style.left = `${(100 * quorum) / members}%`;
+
+  const now = performance.now();
+  rounds = [...rounds.filter((seen) => seen.round <= round && now - seen.at < 3000), { round, at: now }];
+  const rate = (1000 * (round - rounds[0].round)) / Math.max(now - rounds[0].at, POLL_MS);
+  write("round", round.toLocaleString("en"));
+  write("round-rate", `${number(rate)} a second`);
+  write("round-note", `Lead: node ${status.lead} · round trip ${span(status.round_trip_ms)}`);
+  drawTrend("round", rate);
+
+  for (const kind of ["scans", "updates"]) {
+    const waits = status[kind];
+    write(kind, waits ? number(waits.p99_ms) : "–");
+    write(`${kind}-note`, waits ? `Median ${span(waits.p50_ms)} · the last ${waits.samples}` : "None yet");
+    if (waits) drawTrend(kind, waits.p99_ms);
+  }
+}
+
+function statesOf({ status, slots }) {
+  const byAge = (age) => (age < 1000 ? "fresh" : age < 10_000 ? "recent" : "old");
+  const states = slots.map((slot) => (slot.seq ? byAge(slot.age_ms ?? Infinity) : "empty"));
+  const troubles = { unheard: status.unheard, shunned: status.shunned, lying: status.equivocators };
+  for (const [state, ids] of Object.entries(troubles)) ids.forEach((id) => (states[id] = state));
+  return states;
+}
+
+/** Makes a button for each slot, grouped by region. */
+function layOut(slots) {
+  const choose = (id) => () => (chosen = id);
+  cells = slots.map((_, id) => element("button", { className: "slot", onclick: choose(id) }, id));
+  const regions = [...Map.groupBy(cells, (_, id) => slots[id].region)];
+  const group = ([region, members]) =>
+    element("section", {}, element("h3", { hidden: regions.length < 2 }, region), element("div", {}, ...members));
+  $("map").replaceChildren(...regions.map(group));
+  $("map").dataset.size = slots.length <= 24 ? "large" : slots.length <= 160 ? "medium" : "small";
+}
+
+function drawMap(slots, states) {
+  const wanted = JSON.stringify(slots.map((slot) => slot.region));
+  if (layout !== wanted) layOut(slots);
+  layout = wanted;
+  cells.forEach((cell, id) => {
+    const age = slots[id].age_ms;
+    cell.dataset.state = states[id];
+    cell.dataset.note = age === null ? STATES[states[id]] : span(age);
+    cell.title = cell.ariaLabel = `Slot ${id}: ${STATES[states[id]]}`;
+    cell.ariaPressed = id === chosen;
+  });
+  const key = ([state, name]) => {
+    const swatch = element("i", { className: "slot" });
+    swatch.dataset.state = state;
+    const count = states.filter((other) => other === state).length;
+    return element("li", {}, swatch, name, element("b", {}, count));
+  };
+  $("legend").replaceChildren(...Object.entries(STATES).map(key));
+}
+
+/** Text as it is, but with invisible characters spelt out. Anything else in hex. */
+function readable(base64) {
+  const bytes = Uint8Array.from(atob(base64), (byte) => byte.charCodeAt(0));
+  try {
+    const text = new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+    return text.replace(/(?![\n\t]|\r\n)[\p{Cc}\p{Cf}]/gu, (odd) => `\\u{${odd.codePointAt(0).toString(16)}}`);
+  } catch {
+    const hex = Array.from(bytes.subarray(0, 256), (byte) => byte.toString(16).padStart(2, "0"));
+    return hex.join(" ") + (bytes.length > 256 ? " …" : "");
+  }
+}
+
+function drawSlot({ status, slots, chosen: { slot: id, value } }, states) {
+  const slot = slots[id];
+  const roles = [id === status.slot && "this node", id === status.lead && "the lead"];
+  const heard = ["unheard", "shunned", "lying"].includes(states[id]) ? STATES[states[id]] : "Heard";
+  const unseen = slot.seq ? "Before this node started" : "Never";
+  write("slot-name", [`Slot ${id}`, ...roles.filter(Boolean)].join(" · "));
+  write("slot-state", heard);
+  write("slot-age", slot.age_ms === null ? unseen : `${span(slot.age_ms)} ago`);
+  write("slot-seq", slot.seq.toLocaleString("en"));
+  write("slot-size", `${number(slot.bytes)} bytes`);
+  write("slot-address", slot.address);
+  write("slot-value", readable(value ?? ""));
+}
+
+function draw(overview) {
+  const { status } = overview;
+  const waiting = { empty_disk: "Empty disk", catching_up: "Catching up", voting: "No quorum" };
+  const serving = status.ready && status.margin >= 0;
+  const tone = !serving ? "bad" : status.warnings.length ? "warn" : "good";
+  drawHeader(serving ? "Serving" : waiting[status.standing], tone, status.summary);
+  drawTiles(status);
+  $("warnings").replaceChildren(...status.warnings.map((warning) => element("li", {}, warning)));
+  $("calm").hidden = status.warnings.length > 0;
+  const states = statesOf(overview);
+  if (overview.chosen) drawSlot(overview, states);
+  else chosen = status.slot;
+  drawMap(overview.slots, states);
+}
+
+async function refresh() {
+  const response = await fetch(`/v1/overview${chosen === null ? "" : `?slot=${chosen}`}`, {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(5000),
+  });
+  const body = await response.json();
+  $("login").hidden = response.status !== 401;
+  if (response.status === 401) {
+    main.hidden = true;
+    return drawHeader("Locked", "warn", token ? "That token is wrong." : "");
+  }
+  if (!response.ok) throw new Error(body.message);
+  main.hidden = false;
+  main.classList.remove("lost");
+  draw(body);
+}
+
+$("login").onsubmit = (event) => {
+  event.preventDefault();
+  token = $("token").value.trim();
+};
+
+for (;;) {
+  if (!document.hidden) {
+    await refresh().catch((error) => {
+      main.classList.add("lost");
+      drawHeader("No answer", "bad", `What is shown is out of date: ${error.message}`);
+    });
+  }
+  await new Promise((resume) => setTimeout(resume, POLL_MS));
+}
