@@ -32,7 +32,7 @@ impl World {
         process.life += 1;
         process.inbox.clear();
         process.links.clear();
-        (process.paused, process.outputs_left, process.wake_at) = (false, None, None);
+        (process.paused, process.outputs_left) = (false, None);
         self.note_fault(pid, format_args!("CRASHES, keeps {survivors} of {unsynced} unsynced"));
         self.clients.abandon(pid);
         self.announce(pid, false);

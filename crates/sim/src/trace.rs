@@ -45,16 +45,32 @@ impl Trace {
             && !is_in(&self.skip);
         if wanted {
             let node = nodes.first().map_or(String::new(), NodeId::to_string);
-            let text = text.to_string();
-            let (text, width) = (NOISE.replace_all(&text, ".."), self.width.unwrap_or(240));
+            let shorten = |text: String, (pattern, short): &(Regex, &str)| {
+                pattern.replace_all(&text, *short).into_owned()
+            };
+            let text = SHORTHAND.iter().fold(text.to_string(), shorten);
+            let width = self.width.unwrap_or(240);
             println!("{:11.6} {node:>4}  {text:.width$}", now.as_secs_f64());
         }
     }
 }
 
-/// Values, signatures and keys, which tell a reader nothing.
-static NOISE: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"b"([^"\\]|\\.)*"|\[(\d+, ){15,}\d+\]"#).expect("the pattern is valid")
+/// Rewrites what `Debug` prints, in order. Values and signatures tell a reader nothing.
+static SHORTHAND: LazyLock<Vec<(Regex, &str)>> = LazyLock::new(|| {
+    let rules = [
+        (r#"b"([^"\\]|\\.)*"|\[(\d+, ){47,}\d+\]"#, ".."),
+        (r", (signature|value): \.\.|serial: \d+, heads: \[[^]]*\], |, challenge: \w+", ""),
+        (
+            r"Ballot \{ round: (\d+), view: (\w+), weight: (\d+), term: (\d+), proposer: (\d+) \}",
+            "<r$1 w$3 $2 t$4 by $5>",
+        ),
+        (r"Height \{ round: (\d+), weight: (\d+) \}", "<r$1 w$2>"),
+        (r"Certificate \{ ballot: (<[^>]*>), votes: (\{[^}]*\}) \}", "$1$2"),
+        (r"Published \{ slot: (\d+), seq: (\d+) \}", "$1@$2"),
+        (r"SignedCall \{ call: Call \{ proposer: (\d+), term: (\d+), certificate:", "by $1 t$2 on"),
+        (r"\b(body|ballot|batch|outcome|slots_by_seq): |\w+Name |Outcome ", ""),
+    ];
+    rules.map(|(pattern, short)| (Regex::new(pattern).expect("a valid pattern"), short)).into()
 });
 
 /// The name of an enum's variant.

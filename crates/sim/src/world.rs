@@ -134,7 +134,7 @@ impl World {
             Some(wrap) => wrap(node),
             None => Box::new(node),
         });
-        process.clock = Clock::new(self.now, local);
+        (process.clock, process.wake_at) = (Clock::new(self.now, local), None);
         process.links = vec![None; self.setup.members];
         self.watch.started(process);
         self.note(&[id], "fault", format_args!("STARTS"));
