@@ -164,8 +164,8 @@ impl Node {
         if !is_relayed {
             self.relay_call(signed, &route, is_new);
         }
-        if self.is_followed(call) && is_new {
-            self.note_lead_call(call, from, &route);
+        if self.is_followed(call) {
+            self.note_lead_call(call, from, &route, is_new);
         }
         match &call.body {
             Body::Notice(notice) => self.on_notice(call, notice, is_new),

@@ -68,6 +68,11 @@ impl Heads {
         }
     }
 
+    /// Whether `voter` was in the last sum from the head of its `row`.
+    pub(super) fn is_prompt(&self, row: usize, voter: NodeId) -> bool {
+        self.rows[row].prompt.contains(voter)
+    }
+
     pub fn call_directly(&mut self, voter: NodeId, now: Time) {
         self.direct.insert(voter, now + DIRECT_FOR);
     }

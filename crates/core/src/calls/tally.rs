@@ -148,7 +148,9 @@ impl Node {
     fn remember_detours(&mut self, tally: &Tally, keys: &[(NodeId, bool)]) {
         for (sender, _) in keys.iter().filter(|(sender, _)| !tally.call.call.heads.contains(sender))
         {
-            self.heads.call_directly(*sender, self.cx.now);
+            if !self.heads.is_prompt(self.cx.grid.row_of(*sender), *sender) {
+                self.heads.call_directly(*sender, self.cx.now);
+            }
         }
     }
 

@@ -138,9 +138,15 @@ impl Node {
                 || call.proposer == self.cx.me)
     }
 
-    pub(crate) fn note_lead_call(&mut self, call: &Call, from: NodeId, route: &Route) {
+    pub(crate) fn note_lead_call(
+        &mut self,
+        call: &Call,
+        from: NodeId,
+        route: &Route,
+        is_new: bool,
+    ) {
         let (follower, now) = (&mut self.follower, self.cx.now);
-        if call.term == follower.term {
+        if call.term == follower.term && is_new {
             follower.lead_heard_at = now;
         }
         let head = call.heads[self.cx.grid.row_of(self.cx.me)];
