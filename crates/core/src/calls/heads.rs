@@ -21,13 +21,13 @@ struct Row {
     silent_since: Option<Time>,
     /// A sum from this row has been bad, so its head checks each before sending it.
     strict: bool,
-    /// Who was in the head's last sum.
-    prompt: Members,
 }
 
 pub(crate) struct Heads {
     rows: Vec<Row>,
     direct: BTreeMap<NodeId, Time>,
+    /// When each voter was last in its head's sum.
+    delivered_at: Vec<Time>,
     pub called_at: Time,
 }
 
@@ -40,11 +40,11 @@ impl Heads {
                 appointed_at: cx.now,
                 silent_since: None,
                 strict: false,
-                prompt: Members::default(),
             }
         };
         let rows = (0..cx.grid.rows().len()).map(row).collect();
-        Self { rows, direct: BTreeMap::new(), called_at: Time::ZERO }
+        let delivered_at = vec![Time::ZERO; cx.roster.slots()];
+        Self { rows, delivered_at, direct: BTreeMap::new(), called_at: Time::ZERO }
     }
 
     /// A successor starts with the heads that work now.
@@ -61,16 +61,21 @@ impl Heads {
         self.rows.iter().any(|row| row.head == peer)
     }
 
-    pub fn note_sum(&mut self, row: usize, from: NodeId, signers: &Members) {
+    pub fn note_sum(&mut self, row: usize, from: NodeId, signers: &Members, now: Time) {
         let row = &mut self.rows[row];
         if row.head == from {
-            (row.silent_since, row.prompt) = (None, signers.clone());
+            row.silent_since = None;
+            signers.iter().for_each(|id| self.delivered_at[usize::from(id)] = now);
         }
     }
 
-    /// Whether `voter` was in the last sum from the head of its `row`.
-    pub(super) fn is_prompt(&self, row: usize, voter: NodeId) -> bool {
-        self.rows[row].prompt.contains(voter)
+    /// Whether `voter`'s head has passed on a share of its since then.
+    pub(super) fn is_delivered(&self, voter: NodeId, since: Time) -> bool {
+        self.delivered_at[usize::from(voter)] >= since
+    }
+
+    pub(super) fn is_direct(&self, voter: NodeId) -> bool {
+        self.direct.contains_key(&voter)
     }
 
     pub fn call_directly(&mut self, voter: NodeId, now: Time) {
@@ -122,14 +127,19 @@ impl Node {
         for at in 0..self.heads.rows.len() {
             let (row, members) = (&self.heads.rows[at], self.cx.grid.row_members(at));
             let is_settled = now > row.appointed_at + patience;
-            let left_out = || {
-                let is_direct = |id: &&NodeId| self.heads.direct.contains_key(id);
-                members.iter().filter(is_direct).filter(|id| !row.prompt.contains(**id)).count()
+            let leaves_most_out = || {
+                let is_delivered = |id: &&NodeId| {
+                    self.heads.is_delivered(**id, now.saturating_sub(self.wave_patience()))
+                };
+                let (delivered, rest): (Vec<NodeId>, Vec<NodeId>) =
+                    members.iter().partition(is_delivered);
+                rest.into_iter().filter(|id: &NodeId| self.heads.is_direct(*id)).count()
+                    > delivered.len()
             };
             let has_failed = (!self.peers.is_usable(row.head, now)
                 && now > row.appointed_at + self.row_linger())
                 || row.silent_since.is_some_and(|since| now > since + silence_max)
-                || (is_settled && !self.heads.direct.is_empty() && left_out() > row.prompt.len());
+                || (is_settled && !self.heads.direct.is_empty() && leaves_most_out());
             if !has_failed || members.len() == 1 {
                 continue;
             }

@@ -148,7 +148,12 @@ impl Node {
     fn remember_detours(&mut self, tally: &Tally, keys: &[(NodeId, bool)]) {
         for (sender, _) in keys.iter().filter(|(sender, _)| !tally.call.call.heads.contains(sender))
         {
-            if !self.heads.is_prompt(self.cx.grid.row_of(*sender), *sender) {
+            let was_missed = tally.repeats > 0 && !self.heads.is_direct(*sender);
+            if was_missed
+                || !self
+                    .heads
+                    .is_delivered(*sender, tally.opened_at.saturating_sub(self.patience()))
+            {
                 self.heads.call_directly(*sender, self.cx.now);
             }
         }
