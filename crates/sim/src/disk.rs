@@ -53,6 +53,10 @@ impl Disk {
         self.unsynced.len()
     }
 
+    pub(crate) fn has_synced_up_to(&self, time: Time) -> bool {
+        self.unsynced.front().is_none_or(|(at, _)| *at > time)
+    }
+
     pub(crate) fn cut_power(&mut self, survivors: usize) {
         self.persist(survivors.min(self.unsynced.len()));
         self.unsynced.clear();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stillframe_core::io::Standing;
 use stillframe_core::message::Lane;
 use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Status, Time};
 
@@ -46,6 +47,8 @@ pub struct Process {
     pub(crate) paused: bool,
     /// It started from an old or empty disk, and counts among the f until it has caught up.
     pub(crate) amnesiac: bool,
+    /// When an amnesiac was first seen to be voting in this life.
+    pub(crate) voting_since: Option<Time>,
     /// Loses power as it is about to give out this many more outputs.
     pub(crate) outputs_left: Option<usize>,
     pub(crate) machine: Option<Running>,
@@ -71,6 +74,7 @@ impl Process {
             downlink: Pipe::default(),
             paused: false,
             amnesiac: false,
+            voting_since: None,
             outputs_left: None,
             machine: None,
             life: 0,
@@ -93,6 +97,12 @@ impl Process {
 
     pub fn status(&self, now: Time) -> Option<Status> {
         self.machine.as_ref().map(|machine| machine.status(self.clock.read(now)))
+    }
+
+    /// Whether it votes, and has synced all that it wrote on the way there.
+    pub(crate) fn has_caught_up(&mut self, now: Time) -> bool {
+        self.status(now).is_some_and(|status| status.standing == Standing::Voting)
+            && self.disk.has_synced_up_to(*self.voting_since.get_or_insert(now))
     }
 
     /// Feeds the node its inbox and fills its outbox.

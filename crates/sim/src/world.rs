@@ -8,7 +8,6 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use stillframe_core::crypto::SecretKeys;
-use stillframe_core::io::Standing;
 use stillframe_core::{Node, NodeId, Output, RequestId, Roster, Status, Time, Tuning};
 
 use crate::clients::{Clients, Kind};
@@ -135,6 +134,7 @@ impl World {
             None => Box::new(node),
         });
         (process.clock, process.wake_at) = (Clock::new(self.now, local), None);
+        process.voting_since = None;
         process.links = vec![None; self.setup.members];
         self.watch.started(process);
         self.note(&[id], "fault", format_args!("STARTS"));
@@ -289,9 +289,7 @@ impl World {
         if process.spins > SPINS_MAX {
             self.watch.report(id, "spin", "its deadline stays in the past".into());
         }
-        if process.amnesiac
-            && process.status(self.now).is_some_and(|status| status.standing == Standing::Voting)
-        {
+        if process.amnesiac && process.has_caught_up(self.now) {
             process.amnesiac = false;
             self.note(&[id], "fault", format_args!("has caught up, and is correct again"));
         }

@@ -1,0 +1,47 @@
+//! What an owner signs (R1, R2).
+
+use stillframe_core::crypto::Digest;
+use stillframe_core::io::Standing;
+use stillframe_sim::{Verdict, ms};
+
+use crate::script::{carries_entry_of, cluster, entries_of, is};
+
+#[test]
+fn an_entry_from_before_a_restart_is_certified_after_it_and_is_no_twin() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.block(Verdict::Hold, move |_, _, message| carries_entry_of(message, x));
+    script.update(x);
+    script.until("X signs", |world| !entries_of(world, x).is_empty());
+    let old = entries_of(&script, x)[0].signed_entry().entry;
+    script.restart(x);
+    script.until("X votes again", |world| is(world, x, Standing::Voting));
+    let scan = script.scan(x);
+    assert!(!script.answer(scan).view.holds(&old));
+
+    script.unblock();
+    script.wait(ms(1000));
+    let scan = script.scan(x);
+    assert!(script.answer(scan).view.holds(&old));
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn an_update_is_not_signed_again_after_a_newer_one_that_timed_out() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.clients.loads[y].updates_per_second = 20.0;
+    script.begin_load(y);
+    script.block(Verdict::Drop, move |_, _, message| carries_entry_of(message, x));
+    let first = script.update(x);
+    script.until("X signs the first", |world| entries_of(world, x).len() == 1);
+    let second = script.update(x);
+    script.until("X signs the second", |world| entries_of(world, x).len() == 2);
+    script.cancel(second);
+
+    script.until("X signs again", |world| entries_of(world, x).len() == 3);
+    let signed = entries_of(&script, x).into_iter().map(|entry| Some(Digest::of(&entry.value)));
+    let values = [first, second, second].map(|it| script.clients.operations[it as usize].value);
+    assert_eq!(Vec::from_iter(signed), values);
+    script.unblock();
+    assert!(script.answer(first).saved.is_some_and(|(_, superseded)| superseded));
+    script.finish(&[b, x, y, z]);
+}

@@ -1,0 +1,117 @@
+//! Coming back (R10 to R12).
+
+use stillframe_core::NodeId;
+use stillframe_core::io::Standing;
+use stillframe_sim::{Verdict, ms, wire};
+
+use crate::lies;
+use crate::script::{carries_entry_of, cluster, entries_of, is, sent_by, votes_of};
+
+#[test]
+fn a_node_that_was_rolled_back_does_not_answer_a_scan() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let backup = script.processes[x].disk.durable.clone();
+    script.block(Verdict::Drop, move |from, to, _| from == z || to == z);
+    let update = script.update(y);
+    let (seq, _) = script.answer(update).saved.unwrap();
+
+    script.block(Verdict::Drop, move |from, to, _| from == y || to == y || to == b);
+    script.set_paused(b, true);
+    script.watch.dishonest.insert(b as NodeId);
+    script.wait(ms(10));
+    script.swap_disk(x, backup);
+    script.start(x);
+    let (scan, mut lies_told) = (script.scan(z), 0);
+    for _ in 0..1000 {
+        script.forget();
+        script.wait(ms(10));
+        let replies =
+            sent_by(&script, z).filter_map(|it| lies::answer_from_the_past(&script, b, it));
+        for reply in Vec::from_iter(replies) {
+            script.send(b, &[z as NodeId], reply);
+            lies_told += 1;
+        }
+    }
+    assert!(lies_told > 0);
+    assert!(script.clients.answer(scan).is_none());
+
+    script.unblock();
+    script.set_paused(b, false);
+    assert!(script.answer(scan).view.seq(y as NodeId) >= seq);
+    script.finish(&[x, y, z]);
+}
+
+#[test]
+fn an_owner_signs_no_seq_twice_across_a_blackout() {
+    let (mut script, [_, x, y, z]) = cluster();
+    script.block(Verdict::Hold, move |_, _, message| carries_entry_of(message, x));
+    script.update(x);
+    script.until("X signs", |world| !entries_of(world, x).is_empty());
+    let before = entries_of(&script, x)[0].seq;
+
+    script.blackout(&[x, y, z]);
+    script.forget();
+    script.update(x);
+    script.until("X votes from its disk", |world| is(world, x, Standing::Mustered));
+    script.until("X signs again", |world| !entries_of(world, x).is_empty());
+    assert!(entries_of(&script, x)[0].seq > before);
+    script.finish(&[x, y, z]);
+}
+
+#[test]
+fn a_wiped_node_that_crashes_while_catching_up_is_still_blank() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.clients.loads[y].updates_per_second = 100.0;
+    script.begin_load(y);
+    script.set_disk(x, ms(0), false);
+    script.swap_disk(x, Vec::new());
+    script.start(x);
+    script.until("X has half a disk", |world| !world.processes[x].disk.durable.is_empty());
+    script.crash(b);
+    script.restart(x);
+    script.forget();
+    script.wait(ms(10_000));
+    // Either its first write says that it is blank, or it wrote nothing until it had caught up.
+    if script.processes[x].is_amnesiac() {
+        assert!(is(&script, x, Standing::Blank));
+        assert_eq!(votes_of(&script, x).count(), 0);
+    }
+    script.start(b);
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn an_owner_whose_entry_was_sealed_without_it_votes_after_a_blackout() {
+    let (mut script, [_, x, y, z]) = cluster();
+    script.block(Verdict::Drop, move |_, to, _| to == x);
+    let weight = script.watch.height().weight;
+    script.update(x);
+    script.until("the others lock it", |world| {
+        [y, z].iter().all(|pid| votes_of(world, *pid).any(|ballot| ballot.weight > weight))
+    });
+    script.blackout(&[x, y, z]);
+    script.forget();
+    script.finish(&[x, y, z]);
+    assert!(script.status(x).unwrap().lead == x as NodeId || votes_of(&script, x).count() > 0);
+}
+
+/// Its lost vote in round r+1 could still complete a certificate that its new lock does not cover.
+#[test]
+fn a_wiped_node_does_not_vote_again_at_r_plus_1() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let r = script.round();
+    script.block(Verdict::Drop, move |_, _, message| {
+        wire::proposal(message).is_some_and(|ballot| ballot.round > r + 1)
+    });
+    script.swap_disk(x, Vec::new());
+    script.start(x);
+    script.until("X holds round r+1", |world| world.status(x).unwrap().round == r + 1);
+    script.wait(ms(3000));
+    assert_eq!(script.round(), r + 1);
+    assert!(is(&script, x, Standing::Blank));
+
+    script.unblock();
+    script.until("X votes again", |world| is(world, x, Standing::Voting));
+    assert!(script.status(x).unwrap().round >= r + 2);
+    script.finish(&[b, x, y, z]);
+}
