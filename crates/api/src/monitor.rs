@@ -17,7 +17,7 @@ use crate::failure::Failure;
 use crate::request::Params;
 use crate::status::diagnosis;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -136,10 +136,10 @@ pub(crate) async fn readyz(State(app): State<Arc<App>>) -> Result<&'static str, 
     path = "/metrics",
     responses(
         (status = 200, description = "Counters, gauges and histograms",
-            content((String = "application/openmetrics-text"))),
+            content((String = "text/plain"))),
         (status = "4XX", description = "Refused", body = Problem),
     )
 )]
 pub(crate) async fn metrics(State(app): State<Arc<App>>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, OPEN_METRICS)], app.handle.metrics())
+    ([(CONTENT_TYPE, PROMETHEUS_TEXT)], app.handle.metrics())
 }

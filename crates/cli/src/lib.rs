@@ -4,6 +4,7 @@ mod connection;
 mod display;
 mod read;
 mod update;
+mod verify;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -21,6 +22,8 @@ pub enum ClientCommand {
     Watch(read::Watch),
     /// Explain the state of a node and its cluster
     Status(read::Status),
+    /// Check a saved scan against the roster, offline
+    Verify(verify::Verify),
 }
 
 /// Runs one command, on the caller's Tokio runtime.
@@ -30,6 +33,7 @@ pub async fn run(command: ClientCommand) -> Result<()> {
         ClientCommand::Scan(scan) => until_output_closes(scan.run().await),
         ClientCommand::Watch(watch) => until_output_closes(watch.run().await),
         ClientCommand::Status(status) => status.run().await,
+        ClientCommand::Verify(verify) => verify.run(),
     }
 }
 

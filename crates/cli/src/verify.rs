@@ -1,0 +1,102 @@
+//! `stillframe verify`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use stillframe_client::wire::Answer;
+use stillframe_client::{Format, View};
+use stillframe_core::Roster;
+use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::{self, Certificate, Version};
+
+use crate::{print, print_json};
+
+#[derive(Debug, clap::Args)]
+pub struct Verify {
+    /// What `stillframe scan --proof` printed, or the body of a scan with proof=true
+    scan: PathBuf,
+    /// The cluster's roster, from a source that you trust
+    #[arg(long, value_name = "FILE")]
+    roster: PathBuf,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Verify {
+    pub fn run(self) -> Result<()> {
+        let name = self.scan.display();
+        let saved = std::fs::read(&self.scan).with_context(|| format!("cannot read {name}"))?;
+        let view = parse(saved.into()).with_context(|| format!("{name} is not a saved scan"))?;
+        let roster = stillframe_config::read_roster(&self.roster)?;
+        let signers = check(&view, &roster).with_context(|| format!("{name} is NOT verified"))?;
+        let (round, slots, quorum) = (view.round, view.slots.len(), roster.quorum());
+        let (cluster, number) = (hex::encode(roster.listing().cluster), roster.listing().number);
+        if self.json {
+            return print_json(&serde_json::json!({
+                "verified": true, "round": round, "id": view.id, "slots": slots,
+                "signers": signers, "quorum": quorum, "cluster": cluster, "roster": number,
+            }));
+        }
+        print(format!(
+            "Verified: {signers} members signed these {slots} slots as a view of round {round}. \
+             A quorum is {quorum}.\nCluster {cluster}, roster number {number}.\n"
+        ))
+    }
+}
+
+fn parse(saved: Bytes) -> Result<View> {
+    const CBOR_MAP: std::ops::RangeInclusive<u8> = 0xa0..=0xbf;
+    let answer = if saved.first().is_some_and(|first| CBOR_MAP.contains(first)) {
+        Answer::decode(Format::Cbor, &saved)?
+    } else {
+        // Heeds a byte order mark: PowerShell's `>` writes UTF-16.
+        serde_json::from_str(&encoding_rs::UTF_8.decode(&saved).0)?
+    };
+    ensure!(answer.since.is_none(), "it lists only the slots that changed: scan without `since`");
+    Ok(answer.view)
+}
+
+/// How many members signed `view`, if they are a quorum of `roster`.
+fn check(view: &View, roster: &Roster) -> Result<usize> {
+    let proof = view.proof.as_ref().context("it has no proof: save it with `scan --proof`")?;
+    let number = roster.listing().number;
+    ensure!(
+        proof.roster == number,
+        "it was certified under roster number {}, and this roster is number {number}",
+        proof.roster
+    );
+    let certificate: Certificate = (base64_simd::STANDARD.decode_to_vec(&proof.certificate).ok())
+        .and_then(|encoded| borsh::from_slice(&encoded).ok())
+        .context("its certificate is damaged")?;
+    let Certificate { ballot, votes } = &certificate;
+
+    let (slots, members) = (view.slots.len(), roster.slots());
+    ensure!(slots == members, "it has {slots} slots, and this roster has {members}");
+    ensure!(hash(view)? == ballot.view, "its values or seqs are not the ones that were certified");
+    ensure!(view.id == hex::encode(ballot.view.0), "its id is not the one that was certified");
+    ensure!(view.round == ballot.round, "its certificate is of round {}", ballot.round);
+
+    // That includes round 0, whose empty view has a certificate that anyone can make.
+    let (signers, quorum) = (votes.signers.len(), roster.quorum());
+    ensure!(signers >= quorum, "it has {signers} signers, and a quorum is {quorum}");
+    ensure!(
+        certificate.is_valid(roster),
+        "this roster's members did not sign it: it is forged, or comes from another cluster"
+    );
+    Ok(signers)
+}
+
+fn hash(view: &View) -> Result<Digest> {
+    let version = |(place, slot): (usize, &stillframe_client::Slot)| {
+        ensure!(usize::from(slot.slot) == place, "slot {} is out of order", slot.slot);
+        ensure!(
+            slot.value.is_some() == (slot.seq > 0),
+            "slot {place} must have a value if, and only if, its seq is above 0"
+        );
+        let digest = slot.value.as_deref().map(Digest::of).unwrap_or_default();
+        Ok(Version { seq: slot.seq, digest })
+    };
+    Ok(lattice::View(view.slots.iter().enumerate().map(version).collect::<Result<_>>()?).hash())
+}
