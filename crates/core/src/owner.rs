@@ -33,7 +33,9 @@ pub(crate) struct Owner {
     last_signed_update: u64,
     certified_seq: Seq,
     /// The wave of this round is closed, so an entry signed now would only wait for the next.
-    closed: Option<(Round, Time)>,
+    closed_round: Round,
+    /// The round and time since which the owner has had something to sign.
+    ready: Option<(Round, Time)>,
     wave_at: Time,
     /// The round whose certificate the owner needs before it can sign.
     wanted_round: Round,
@@ -91,8 +93,12 @@ impl Node {
             }
             return;
         }
-        let closed_until = self.owner.closed.filter(|(closed, _)| *closed >= round);
-        if self.cx.is_due(closed_until.map_or(self.owner.wave_at, |(_, until)| until)) {
+        // Waves save messages, but a lead that keeps closing them early must not starve the owner.
+        let (ready_in, ready_at) = *self.owner.ready.get_or_insert((round, self.cx.now));
+        let latest = ready_at + self.wave_patience();
+        let is_closed = self.owner.closed_round >= round && ready_in == round;
+        if self.cx.is_due(if is_closed { latest } else { latest.min(self.owner.wave_at) }) {
+            self.owner.ready = None;
             self.sign_newest(round);
         }
     }
@@ -140,10 +146,7 @@ impl Node {
 
     /// The lead has cut the wave's batch. If that lacks this node's entry, hand it over directly.
     pub(crate) fn on_wave_closed(&mut self, batch: &BatchName) {
-        let round = self.chain.current_round();
-        if self.owner.closed.is_none_or(|(closed, _)| closed < round) {
-            self.owner.closed = Some((round, self.cx.now + self.wave_patience()));
-        }
+        self.owner.closed_round = self.chain.current_round();
         let Some((entry, _)) = self.owner.uncovered() else { return };
         let mut groups = batch.slots_by_seq.iter();
         let is_in = groups.any(|(seq, slots)| *seq == entry.seq && slots.contains(entry.slot));

@@ -71,10 +71,14 @@ impl Node {
             self.become_(Standing::Voting);
             return;
         }
-        let stalled_at = self.chain.round_at.max(self.restart.started_at) + MUSTER_AFTER;
+        let progress_at = self.restart.horizon.map(|_| self.chain.round_at).unwrap_or_default();
+        let stalled_at = progress_at.max(self.restart.started_at) + MUSTER_AFTER;
         self.restart.wants_muster = self.restart.standing == Standing::CatchingUp
             && self.cx.is_due(stalled_at + self.patience());
-        if let Some(round) = self.restart.muster.filter(|_| self.restart.wants_muster) {
+        // The others may be voting with a liar's help, and have no quorum for this node alone.
+        let is_joined = || self.scans.answers_up_to(snapshot) + 1 >= self.cx.roster.correct();
+        let joined = (self.restart.wants_muster && is_joined()).then_some(snapshot.round);
+        if let Some(round) = self.restart.muster.or(joined).filter(|_| self.restart.wants_muster) {
             self.lock.raise_voted(round);
             self.become_(Standing::Mustered);
         }

@@ -22,6 +22,8 @@ struct Open {
     muster: bool,
     tally: Tally,
     contents: Arc<Contents>,
+    /// What hashes to its challenge.
+    nonces: Vec<Digest>,
 }
 
 #[derive(Default)]
@@ -129,7 +131,7 @@ impl Node {
 
     fn propose(&mut self, round: Round, term: u64, muster: bool) {
         let contents = self.lock.contents.clone();
-        let challenge = self.proposer.nonces.draw(self.cx.nonce());
+        let (challenge, nonces) = self.proposer.nonces.draw(self.cx.nonce());
         if muster {
             self.proposer.nonces.draw_again();
         }
@@ -146,7 +148,7 @@ impl Node {
             let is_outgrown = |at: &&usize| open[**at].ballot.height() < ballot.height();
             open.remove(*alike.iter().find(is_outgrown).unwrap_or(&alike[OPEN_MAX - 1]));
         }
-        open.push(Open { ballot, muster, tally, contents });
+        open.push(Open { ballot, muster, tally, contents, nonces });
         self.proposer.proposed_at = self.cx.now;
     }
 
@@ -166,16 +168,16 @@ impl Node {
 
     /// `older` open ballots came before this one, and hold no nonce that it does not answer.
     fn conclude(&mut self, open: Open, votes: MultiSignature, older: usize) {
-        let Open { ballot, muster, contents, .. } = open;
+        let Open { ballot, muster, contents, nonces, .. } = open;
         let certificate = Certificate { ballot, votes };
-        let nonces = self.proposer.nonces.list(ballot.challenge).unwrap_or_default();
+
         if muster {
             // The members that it lets vote have already passed over the open ballots.
             self.proposer.open.clear();
             self.proposer.nonces.draw_again();
         } else {
             self.proposer.open.drain(..older);
-            self.proposer.nonces.note_answered(ballot.challenge);
+            self.proposer.nonces.note_answered(&nonces);
             self.lock.earlier.insert(contents.hash, contents);
             self.accept_certificate(self.cx.me, &certificate);
         }

@@ -44,7 +44,7 @@ impl Asker {
     }
 
     pub fn note_answered(&mut self, outcome: &Outcome) {
-        outcome.nonces.iter().for_each(|root| self.row_nonces.note_answered(*root));
+        self.row_nonces.note_answered(&self.row_nonces(outcome));
     }
 }
 
@@ -138,7 +138,7 @@ impl Node {
         }
         if asker.row_ask_at.is_some_and(|at| self.cx.is_due(at.max(asker.row_asked_at + gap))) {
             let nonce =
-                (!asker.row_nonces.is_empty()).then(|| asker.row_nonces.draw(self.cx.nonce()));
+                (!asker.row_nonces.is_empty()).then(|| asker.row_nonces.draw(self.cx.nonce()).0);
             let ask = Ask { nonce, ..std::mem::take(&mut asker.row_ask) };
             (asker.row_ask_at, asker.row_asked_at) = (None, self.cx.now);
             self.cx.send(lead, Message::Ask(ask, Addressee::LeadForRow));

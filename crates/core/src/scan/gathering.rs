@@ -43,22 +43,20 @@ impl<Asker: Ord> Gathering<Asker> {
         self.has_new = true;
     }
 
-    /// The root of all waiting nonces. `salt` makes it unlike any earlier root.
-    pub fn draw(&mut self, salt: Digest) -> Digest {
+    /// The root of all waiting nonces, and their list. `salt` makes it unlike any earlier root.
+    pub fn draw(&mut self, salt: Digest) -> (Digest, Vec<Digest>) {
         let nonces: Vec<_> = self.newest.values().copied().chain([salt]).collect();
         let root = root(&nonces);
-        self.drawn.insert(root, nonces);
+        self.drawn.insert(root, nonces.clone());
         self.has_new = false;
-        root
+        (root, nonces)
     }
 
     pub fn list(&self, root: Digest) -> Option<Vec<Digest>> {
         self.drawn.get(root).cloned()
     }
 
-    pub fn note_answered(&mut self, root: Digest) {
-        if let Some(nonces) = self.drawn.get(root) {
-            self.newest.retain(|_, nonce| !nonces.contains(nonce));
-        }
+    pub fn note_answered(&mut self, nonces: &[Digest]) {
+        self.newest.retain(|_, nonce| !nonces.contains(nonce));
     }
 }

@@ -70,6 +70,12 @@ impl Scans {
         Some(self.inquiry.get_or_insert(Inquiry { nonce, answers: BTreeMap::new() }).nonce)
     }
 
+    /// How many voters have answered the inquiry with a last vote no higher than `height`.
+    pub fn answers_up_to(&self, height: Height) -> usize {
+        let answers = self.inquiry.iter().flat_map(|inquiry| inquiry.answers.values());
+        answers.filter(|voted| **voted <= height).count()
+    }
+
     /// The newest of this node's nonces among `nonces`.
     fn find(&self, nonces: &[Digest]) -> Option<Digest> {
         self.nonces.iter().map(|own| own.nonce).rfind(|own| nonces.contains(own))
@@ -170,7 +176,7 @@ impl Node {
         else {
             return;
         };
-        if inquiry.answers.values().filter(|voted| **voted <= best).count() >= quorum {
+        if self.scans.answers_up_to(best) >= quorum {
             self.on_fresh(inquiry.nonce, best);
         } else {
             self.scans.wanted_round = self.chain.current_round();
