@@ -14,6 +14,8 @@ const MUSTER_AFTER: Duration = Duration::from_millis(300);
 pub(crate) struct Restart {
     pub standing: Standing,
     started_at: Time,
+    /// The standing before this one, and the write that records the change.
+    before: (Standing, u64),
     /// r: no certificate made before this start has a higher round.
     horizon: Option<Round>,
     /// Views that this node's lock equalled when it was asked to muster.
@@ -25,8 +27,10 @@ pub(crate) struct Restart {
 
 impl Restart {
     pub fn new(sound: bool, now: Time) -> Self {
+        let standing = if sound { Standing::CatchingUp } else { Standing::Blank };
         Self {
-            standing: if sound { Standing::CatchingUp } else { Standing::Blank },
+            standing,
+            before: (standing, 0),
             started_at: now,
             horizon: None,
             mustered_views: Recent::default(),
@@ -85,10 +89,17 @@ impl Node {
     }
 
     fn become_(&mut self, standing: Standing) {
+        let before = self.saved_standing();
         self.restart.standing = standing;
         self.restart.wants_muster = false;
-        self.save_state();
+        self.restart.before = (before, self.save_state());
         self.jobs.retry();
+    }
+
+    /// An operator who sees that a node has caught up may take the next one down.
+    pub(crate) fn saved_standing(&self) -> Standing {
+        let (before, write) = self.restart.before;
+        if self.disk.is_synced(write) { self.restart.standing } else { before }
     }
 
     /// The round that a restarting node asks a certificate of (R11).

@@ -36,6 +36,10 @@ impl Disk {
         self.unsynced.len() >= UNSYNCED_MAX
     }
 
+    pub fn is_synced(&self, number: u64) -> bool {
+        self.unsynced.front().is_none_or(|(first, _)| *first > number)
+    }
+
     fn unwritten<'a>(&mut self, values: impl Iterator<Item = (Digest, &'a Bytes)>) -> Vec<Bytes> {
         values.filter(|(digest, _)| self.values.insert(*digest)).map(|(_, v)| v.clone()).collect()
     }
@@ -61,7 +65,7 @@ impl Node {
             Some((saved, number)) if saved == state => number,
             _ => self.save_state(),
         };
-        if self.disk.unsynced.front().is_none_or(|(first, _)| *first > number) {
+        if self.disk.is_synced(number) {
             self.cx.send(to, message);
         } else if self.disk.held.len() < HELD_MAX {
             self.disk.held.push_back((number, to, message));

@@ -225,7 +225,7 @@ impl Machine for Node {
 
     fn status(&self, now: Time) -> Status {
         let quorum_heard_ago = self.chain.quorum_heard_at.map(|at| now.saturating_sub(at));
-        let standing = self.restart.standing;
+        let standing = self.saved_standing();
         let others = || self.cx.roster.voters().iter().filter(|id| *id != self.cx.me);
         Status {
             standing,

@@ -62,6 +62,8 @@ pub(crate) struct Sealer {
     /// When the next wave may start, and when its first entry was here.
     wave_at: Time,
     first_entry_at: Option<Time>,
+    /// The last wave could not be sealed. Its voters may need a new round first (R11).
+    is_stuck: bool,
     side_cut_at: [Time; 2],
     /// The pool's count of changes at the last look, and when to look again regardless.
     looked: (u64, Time),
@@ -78,6 +80,7 @@ impl Sealer {
             awaited: Members::default(),
             wave_at: Time::ZERO,
             first_entry_at: None,
+            is_stuck: false,
             side_cut_at: [Time::ZERO; 2],
             looked: (0, Time::ZERO),
         }
@@ -108,7 +111,7 @@ impl Sealer {
     }
 
     pub fn is_mid_wave(&self) -> bool {
-        self.first_entry_at.is_some() || self.is_busy(Track::Wave)
+        !self.is_stuck && (self.first_entry_at.is_some() || self.is_busy(Track::Wave))
     }
 
     pub fn wave_in(&self, now: Time) -> Duration {
@@ -183,6 +186,7 @@ impl Node {
         while at < self.sealer.open.len() {
             let mut open = self.sealer.open.remove(at);
             if let Some(vouchers) = self.advance_tally(&mut open.tally) {
+                self.sealer.is_stuck &= open.track != Some(Track::Wave);
                 self.sealer.sealed.push((Seal { batch: open.batch, vouchers }, open.held));
                 // A straggler that is here already belongs to the next wave.
                 self.sealer.first_entry_at = None;
@@ -195,6 +199,7 @@ impl Node {
                     open.track.is_some() && self.cx.is_due(open.tally.opened_at + patience);
                 self.sealer.open.insert(at, open);
                 if is_stuck {
+                    self.sealer.is_stuck |= self.sealer.open[at].track == Some(Track::Wave);
                     self.sealer.give_up(at);
                 }
                 at += 1;
