@@ -1,0 +1,17 @@
+//! Lies that only the lead can tell.
+
+mod censor_scanner;
+mod censor_slot;
+mod dawdle;
+mod fork;
+mod hide;
+mod hoard;
+mod stall;
+
+pub(crate) use censor_scanner::CensorScanner;
+pub(crate) use censor_slot::CensorSlot;
+pub(crate) use dawdle::Dawdle;
+pub(crate) use fork::Fork;
+pub(crate) use hide::Hide;
+pub(crate) use hoard::Hoard;
+pub(crate) use stall::Stall;

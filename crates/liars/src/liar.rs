@@ -1,0 +1,180 @@
+//! Stands between a real node and its driver.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stillframe_core::crypto::SecretKeys;
+use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Status, Time};
+
+use crate::context::{Context, call_in};
+use crate::{Plot, Role};
+
+/// One way to break the protocol. Whatever it leaves alone is done honestly.
+pub(crate) trait Lie: Send {
+    /// What the node is to be given in place of a message that arrived.
+    fn hear(&mut self, _cx: &mut Context, _from: NodeId, message: Message) -> Option<Message> {
+        Some(message)
+    }
+
+    /// Sends what it likes in place of the node's message.
+    fn say(&mut self, cx: &mut Context, to: Vec<NodeId>, message: Message) {
+        cx.send(to, message);
+    }
+
+    /// The node has entered a new round.
+    fn begin_round(&mut self, _cx: &mut Context) {}
+
+    /// Runs at the end of each of the node's turns.
+    fn act(&mut self, _cx: &mut Context) {}
+
+    /// Whether the node is given its clients' updates.
+    fn takes_updates(&self, _cx: &Context) -> bool {
+        true
+    }
+}
+
+/// Counts lies: messages that were made up, changed, delayed or suppressed. Clones share the count.
+#[derive(Clone, Debug, Default)]
+pub struct Told(Arc<AtomicU64>);
+
+impl Told {
+    pub fn count(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn add(&self) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+pub struct Liar {
+    node: Box<dyn Machine + Send>,
+    lie: Box<dyn Lie>,
+    role: Role,
+    cx: Context,
+    honest_for: Duration,
+    started_at: Option<Time>,
+}
+
+impl Liar {
+    /// Wraps member `me`'s node in the lie that `plot` casts it for, and counts lies in `told`.
+    ///
+    /// # Panics
+    /// If `me` is not in the plot's cast.
+    pub fn new(
+        node: Box<dyn Machine + Send>,
+        me: NodeId,
+        keys: SecretKeys,
+        plot: &Plot,
+        told: Told,
+    ) -> Self {
+        let (kind, mut cx) = (plot.cast[&me], Context::new(plot, me, keys));
+        cx.told = told;
+        let honest_for = plot.honest_for;
+        Self { node, lie: (kind.make)(), role: kind.role, cx, honest_for, started_at: None }
+    }
+
+    fn is_lying(&mut self, now: Time) -> bool {
+        self.cx.now = now;
+        now >= *self.started_at.get_or_insert(now) + self.honest_for
+    }
+
+    fn note_heads(&mut self, message: &Message) {
+        let cx = &mut self.cx;
+        if let Some(call) = call_in(message)
+            && call.proposer == cx.lead()
+            && call.heads.len() == cx.heads.len()
+        {
+            cx.heads.clone_from(&call.heads);
+        }
+    }
+
+    fn carry_out(&mut self, output: Output, is_lying: bool) {
+        match output {
+            Output::Send { to, message } if is_lying => {
+                self.note_heads(&message);
+                self.lie.say(&mut self.cx, to, message);
+            }
+            Output::Advanced(snapshot) => {
+                let old = std::mem::replace(&mut self.cx.snapshot, snapshot.clone());
+                if is_lying && snapshot.round() > old.round() {
+                    self.lie.begin_round(&mut self.cx);
+                }
+                self.cx.outputs.push_back(Output::Advanced(snapshot));
+            }
+            // The node has noticed what is being signed with its key.
+            Output::Halt(_) => {}
+            other => self.cx.outputs.push_back(other),
+        }
+    }
+}
+
+impl Machine for Liar {
+    fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
+        if !self.is_lying(now) {
+            return self.node.handle_message(now, from, message);
+        }
+        self.note_heads(&message);
+        let cx = &mut self.cx;
+        if let Some(call) = call_in(&message).filter(|call| cx.liars.contains(call.proposer)) {
+            cx.sign_blindly(call);
+        }
+        if let Some(message) = self.lie.hear(cx, from, message) {
+            self.node.handle_message(now, from, message);
+        }
+    }
+
+    fn handle_link(&mut self, now: Time, peer: NodeId, up: bool) {
+        self.node.handle_link(now, peer, up);
+    }
+
+    fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes) {
+        self.cx.value_bytes = value.len();
+        if !self.is_lying(now) || (self.role != Role::Owner && self.lie.takes_updates(&self.cx)) {
+            self.node.handle_update(now, request, value);
+        }
+    }
+
+    fn handle_scan(&mut self, now: Time, request: RequestId) {
+        self.node.handle_scan(now, request);
+    }
+
+    fn handle_cancel(&mut self, request: RequestId) {
+        self.node.handle_cancel(request);
+    }
+
+    fn handle_synced(&mut self, now: Time, number: u64) {
+        self.node.handle_synced(now, number);
+    }
+
+    fn advance(&mut self, now: Time) {
+        let is_lying = self.is_lying(now);
+        self.node.advance(now);
+        while let Some(output) = self.node.poll_output() {
+            self.carry_out(output, is_lying);
+        }
+        if is_lying {
+            self.lie.act(&mut self.cx);
+        }
+        let cx = &mut self.cx;
+        cx.wake_at.take_if(|at| *at <= now);
+        while let Some(due) = cx.delayed.first_entry().filter(|due| *due.key() <= now) {
+            cx.outputs.extend(due.remove());
+        }
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.cx.outputs.pop_front()
+    }
+
+    fn deadline(&self) -> Time {
+        let own = self.cx.delayed.keys().next().copied().into_iter().chain(self.cx.wake_at);
+        own.fold(self.node.deadline(), Time::min)
+    }
+
+    fn status(&self, now: Time) -> Status {
+        self.node.status(now)
+    }
+}

@@ -1,0 +1,13 @@
+//! Lies about a member's own slot, told anew in every round.
+
+mod bad_signature;
+mod bloat;
+mod equivocate;
+mod stale_seq;
+mod withhold;
+
+pub(crate) use bad_signature::BadSignature;
+pub(crate) use bloat::Bloat;
+pub(crate) use equivocate::Equivocate;
+pub(crate) use stale_seq::StaleSeq;
+pub(crate) use withhold::Withhold;

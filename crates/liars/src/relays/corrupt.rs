@@ -1,0 +1,36 @@
+//! Changes the values, signatures, sums and nonces that it passes on.
+
+use stillframe_core::message::Route;
+use stillframe_core::{Message, NodeId};
+
+use super::is_relayed;
+use crate::context::Context;
+use crate::liar::Lie;
+
+#[derive(Default)]
+pub(crate) struct Corrupt;
+
+impl Lie for Corrupt {
+    fn say(&mut self, cx: &mut Context, to: Vec<NodeId>, mut message: Message) {
+        if !is_relayed(&message) {
+            return cx.send(to, message);
+        }
+        match &mut message {
+            Message::Bundle { entries, .. } | Message::Entries(entries) => {
+                let other = cx.entry(1);
+                for entry in entries {
+                    if cx.rng.bool() {
+                        entry.value = other.value.clone();
+                    } else {
+                        entry.signature = other.signature;
+                    }
+                }
+            }
+            Message::Sum { topic, sum } => sum.sum = cx.keys.share(cx.me, *topic).sum,
+            Message::Call(_, Route::FromHead { nonces }) => nonces.push(cx.digest()),
+            Message::Ask(ask, _) => ask.nonce = Some(cx.digest()),
+            _ => return cx.send(to, message),
+        }
+        cx.tell(to, message);
+    }
+}

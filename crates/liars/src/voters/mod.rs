@@ -1,0 +1,17 @@
+//! Lies in a member's replies.
+
+mod bad_share;
+mod false_answer;
+mod false_refusal;
+mod sign_anything;
+mod silent;
+mod slander;
+mod slow_pong;
+
+pub(crate) use bad_share::BadShare;
+pub(crate) use false_answer::FalseAnswer;
+pub(crate) use false_refusal::FalseRefusal;
+pub(crate) use sign_anything::SignAnything;
+pub(crate) use silent::Silent;
+pub(crate) use slander::Slander;
+pub(crate) use slow_pong::SlowPong;
