@@ -6,6 +6,7 @@ pub mod node;
 pub mod roster;
 pub mod up;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
@@ -24,6 +25,14 @@ fn read_hosts(path: &Path) -> Result<Vec<Host>> {
     for heading in list.ignored {
         eprintln!("note: the column {heading:?} is ignored; host, region, nodes and port are read");
     }
+    // A misspelt region shows up here as a small one.
+    let mut regions = BTreeMap::new();
+    for host in &list.hosts {
+        *regions.entry(&host.region).or_insert(0) += host.nodes;
+    }
+    let sizes: Vec<_> =
+        regions.iter().map(|(name, nodes)| format!("{nodes} in {name:?}")).collect();
+    println!("Nodes by region: {}.", sizes.join(", "));
     Ok(list.hosts)
 }
 

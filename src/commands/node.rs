@@ -7,11 +7,15 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use stillframe_config::Folder;
+use stillframe_core::io::Halt;
 
 use crate::logging;
 
 /// How long a node that has stopped waits to write its last lines to a blocked log.
 const LAST_WORDS: Duration = Duration::from_secs(3);
+
+/// The protocol itself stopped the node, and a restart would not help.
+const EXIT_HALTED: u8 = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,7 +35,11 @@ pub struct Args {
 pub fn run(args: &Args) -> ExitCode {
     let _log = logging::start(&args.log);
     let outcome = serve(args).inspect_err(|error| tracing::error!("{error:#}"));
-    let code = u8::from(outcome.is_err());
+    let code: u8 = match outcome {
+        Ok(()) => 0,
+        Err(error) if error.is::<Halt>() => EXIT_HALTED,
+        Err(_) => 1,
+    };
     std::thread::spawn(move || {
         std::thread::sleep(LAST_WORDS);
         std::process::exit(code.into());

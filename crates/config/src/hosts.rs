@@ -109,7 +109,12 @@ type Row = (usize, Vec<String>);
 
 fn rows(text: &str, separator: u8) -> Result<Vec<Row>> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    let text = if separator == b' ' { text.replace('\t', " ") } else { text };
+    let tidy = |line: &str| match (line.trim_start().starts_with('#'), separator) {
+        (true, _) => "\n".to_owned(),
+        (_, b' ') => line.split('#').next().unwrap_or_default().replace('\t', " ") + "\n",
+        _ => line.to_owned() + "\n",
+    };
+    let text: String = text.lines().map(tidy).collect();
     let mut reader = csv::ReaderBuilder::new();
     reader.has_headers(false).flexible(true).delimiter(separator);
     let mut rows = Vec::new();
@@ -121,7 +126,6 @@ fn rows(text: &str, separator: u8) -> Result<Vec<Row>> {
         let cells: Vec<_> = (record.iter())
             .map(|cell| cell.trim().trim_matches('"').to_owned())
             .filter(|cell| separator != b' ' || !cell.is_empty())
-            .take_while(|cell| !cell.starts_with('#'))
             .collect();
         if cells.iter().any(|cell| !cell.is_empty()) {
             rows.push((line, cells));
@@ -195,6 +199,10 @@ fn host(columns: &[Option<Column>], cells: &[String]) -> Result<Host> {
         cell(column).map(parse).transpose()
     };
     let (name, port) = Address::split(cell(Column::Host).context("the host is missing")?)?;
+    ensure!(
+        !["total", "sum", "subtotal"].contains(&name.as_str()),
+        "{name:?} looks like a row of totals: remove it, or give the host's full name"
+    );
     let region = cell(Column::Region).map_or(REGION_DEFAULT, String::as_str);
     let region = region.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
     let nodes = number(Column::Nodes)?.map_or(1, usize::from);

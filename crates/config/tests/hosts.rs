@@ -11,10 +11,10 @@ fn read(text: &str) -> anyhow::Result<Vec<String>> {
 fn untidy_lists_read_like_a_clean_one() {
     for text in [
         "host,region,nodes\na.example,north,2\n10.0.0.2,south,1\n",
-        "a.example north 2\n10.0.0.2  south   # the second site\n",
+        "a.example north 2\n10.0.0.2  south   # the \"second site\n",
         "Our hosts;;\r\n\r\nNodes;Host Name;Region\r\n2;A.Example;North\r\n;;\r\n1;10.0.0.2;SOUTH",
         "# fleet\r\"a.example\", \"north\", 2.0\r10.0.0.2, south,\r",
-        "host\tregion\tnotes\tnodes\na.example\tnorth\tbig, old\t2\n10.0.0.2\tsouth\t\t\n",
+        "host\tregion\tnotes\tnodes\na.example\tnorth\t#3, old\t2\n10.0.0.2\tsouth\t\t\n",
         "host,region,port\na.example,north,100\na.example:101,north\n10.0.0.2,south\n",
     ] {
         let clean = ["a.example:100 north", "a.example:101 north", "10.0.0.2:100 south"];
@@ -45,6 +45,7 @@ fn mistakes_are_named() {
         ("a,north,1,x", "\"x\" is in no column"),
         ("host,ip\na,10.0.0.1", "two columns"),
         ("a:65535,north,2", "run past 65535"),
+        ("a,north,2\nTotal,,2", "a row of totals"),
         ("host\n", "lists no host"),
     ] {
         let error = format!("{:#}", read(text).unwrap_err());
