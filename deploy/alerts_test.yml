@@ -1,0 +1,53 @@
+# Run with `promtool test rules deploy/alerts_test.yml`.
+rule_files: [alerts.yml]
+tests:
+  - name: one cut-off node that also cries wolf raises only its own alert
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_ready{instance="a"}', values: 1+0x10 }
+      - { series: 'stillframe_ready{instance="b"}', values: 1+0x10 }
+      - { series: 'stillframe_ready{instance="c"}', values: 0+0x10 }
+      - { series: 'stillframe_members_equivocating{instance="a"}', values: 0+0x10 }
+      - { series: 'stillframe_members_equivocating{instance="b"}', values: 0+0x10 }
+      - { series: 'stillframe_members_equivocating{instance="c"}', values: 9+0x10 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: StillframeNoQuorum }
+      - { eval_time: 5m, alertname: StillframeEquivocation }
+      - eval_time: 5m
+        alertname: StillframeNodeNotReady
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: c }
+            exp_annotations:
+              summary: c is cut off or still catching up
+              runbook: A node is down or not ready
+
+  - name: a lost quorum is one alert, not one a node
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_ready{instance="a"}', values: 0+0x10 }
+      - { series: 'stillframe_ready{instance="b"}', values: 0+0x10 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: StillframeNodeNotReady }
+      - eval_time: 5m
+        alertname: StillframeNoQuorum
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Half of the nodes or more are not ready, so updates and scans fail
+              runbook: No quorum
+
+  - name: the margin is low once half of it is gone
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_members{instance="a"}', values: 600+0x20 }
+      - { series: 'stillframe_quorum{instance="a"}', values: 400+0x20 }
+      - { series: 'stillframe_members_unheard{instance="a"}', values: 50+0x10 150+0x10 }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: StillframeMarginLow }
+      - eval_time: 20m
+        alertname: StillframeMarginLow
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: Only 50 more members can fail before the fleet stalls
+              runbook: A node is down or not ready
