@@ -1,0 +1,77 @@
+//! Clients that hog a node which may open only 1,024 files.
+#![cfg(target_os = "linux")]
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::process::Command;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::common::{Cluster, PROGRAM, Process};
+
+const GROWTH_MIB_MAX: u64 = 48;
+
+async fn cramped_cluster() -> Cluster {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let mut cluster = Cluster::init(4);
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"ulimit -n 1024 && exec "$0" node --dir "$1""#, PROGRAM]);
+    cluster.nodes[0] = Some(Process::spawn(shell.arg(cluster.folder(0))));
+    cluster.start_all().await;
+    for node in 0..4 {
+        cluster.update(node, &"x".repeat(65_536)).await;
+    }
+    cluster
+}
+
+fn peak_mib(cluster: &Cluster) -> u64 {
+    let path = format!("/proc/{}/status", cluster.process(0).child.id());
+    let status = std::fs::read_to_string(path).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1024
+}
+
+/// Opens `count` connections that send `request` and read nothing, while one client keeps working.
+/// Then a new client and a restarted peer must get in.
+async fn withstands(count: usize, request: &str) {
+    let mut cluster = cramped_cluster().await;
+    let (before, regular) = (peak_mib(&cluster), cluster.client(0));
+    let mut crowd = Vec::new();
+    for batch in 0..20 {
+        regular.update_then_scan(format!("{batch:>65535}")).await.unwrap();
+        for _ in 0..count / 20 {
+            let mut connection = TcpStream::connect(("127.0.0.1", cluster.ports.api(0))).unwrap();
+            connection.write_all(request.as_bytes()).unwrap();
+            crowd.push(connection);
+        }
+    }
+    cluster.kill(1);
+    cluster.start_all().await;
+    cluster.kill(2);
+    cluster.update(0, "still serving").await;
+    assert_eq!(regular.scan().await.unwrap().slots[0].value, Some("still serving".into()));
+    let growth = peak_mib(&cluster) - before;
+    println!("grew by {growth} MiB");
+    assert!(growth <= GROWTH_MIB_MAX, "the node grew by {growth} MiB");
+}
+
+#[tokio::test]
+async fn two_thousand_idle_connections() {
+    withstands(2000, "").await;
+}
+
+#[tokio::test]
+async fn two_thousand_connections_idle_after_one_request() {
+    withstands(2000, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").await;
+}
+
+#[tokio::test]
+async fn two_hundred_scanners_that_never_read() {
+    withstands(200, &"GET /v1/scan HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(50)).await;
+}
+
+#[tokio::test]
+async fn two_hundred_watchers_that_never_read() {
+    withstands(200, "GET /v1/watch HTTP/1.1\r\nHost: localhost\r\n\r\n").await;
+}

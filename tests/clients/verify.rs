@@ -1,0 +1,82 @@
+use std::process::{Command, Output};
+
+use base64_simd::STANDARD as BASE64;
+use stillframe_client::View;
+use stillframe_config::{Folder, keys, read_roster};
+use stillframe_core::crypto::{Digest, Statement, encode};
+use stillframe_core::lattice::{self, Certificate, Version};
+
+use crate::common::{Cluster, PROGRAM};
+use crate::{assert_fails, command, printed};
+
+fn verify(cluster: &Cluster, saved: &[u8]) -> Output {
+    let (scan, roster) = (cluster.dir.path().join("scan"), cluster.dir.path().join("roster.toml"));
+    std::fs::write(&scan, saved).unwrap();
+    Command::new(PROGRAM).arg("verify").arg(scan).arg("--roster").arg(roster).output().unwrap()
+}
+
+/// Makes the certificate and the id name the view as it now is, then applies `change`.
+fn recertify(view: &mut View, change: impl FnOnce(&mut Certificate)) {
+    let proof = view.proof.as_mut().unwrap();
+    let mut certificate: Certificate =
+        borsh::from_slice(&BASE64.decode_to_vec(&proof.certificate).unwrap()).unwrap();
+    let versions = view.slots.iter().map(|slot| Version {
+        seq: slot.seq,
+        digest: slot.value.as_deref().map(Digest::of).unwrap_or_default(),
+    });
+    certificate.ballot.view = lattice::View(versions.collect()).hash();
+    view.id = hex::encode(certificate.ballot.view.0);
+    change(&mut certificate);
+    proof.certificate = BASE64.encode_to_string(encode(&certificate));
+}
+
+#[tokio::test]
+async fn only_a_view_that_a_quorum_of_this_roster_signed_is_verified() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(1, "1 MW").await;
+    let saved = printed(command(&cluster, 2, &["scan", "--proof"]).output().unwrap());
+    (0..4).for_each(|node| cluster.kill(node));
+
+    assert!(printed(verify(&cluster, saved.as_bytes())).starts_with("Verified"));
+    let utf16: Vec<_> =
+        format!("\u{feff}{saved}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    printed(verify(&cluster, &utf16));
+    assert_fails(&verify(&Cluster::init(4), saved.as_bytes()), 1, "another cluster");
+    assert_fails(&verify(&cluster, &saved.as_bytes()[..99]), 1, "not a saved scan");
+
+    let changed = |change: &dyn Fn(&mut View)| {
+        let mut view: View = serde_json::from_str(&saved).unwrap();
+        change(&mut view);
+        verify(&cluster, &serde_json::to_vec(&view).unwrap())
+    };
+    let inflate = |view: &mut View| view.slots[1].value = Some("9 MW".into());
+    assert_fails(&changed(&inflate), 1, "not the ones that were certified");
+    assert_fails(&changed(&|view| view.slots[1].seq += 1), 1, "not the ones that were certified");
+    assert_fails(&changed(&|view| view.slots[0].value = Some("1 MW".into())), 1, "slot 0");
+    assert_fails(&changed(&|view| view.slots[1].slot = 2), 1, "out of order");
+    assert_fails(&changed(&|view| view.slots.truncate(3)), 1, "3 slots");
+    assert_fails(&changed(&|view| view.round += 1), 1, "is of round");
+    assert_fails(&changed(&|view| view.proof = None), 1, "no proof");
+    assert_fails(&changed(&|view| view.proof.as_mut().unwrap().roster = 1), 1, "roster number 1");
+    let rehashed = |view: &mut View| {
+        inflate(view);
+        recertify(view, |_| ());
+    };
+    assert_fails(&changed(&rehashed), 1, "did not sign it");
+
+    // With the members' own keys, three signatures pass and two do not.
+    let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
+    let signed_by = |signers: u16| {
+        let sign = |certificate: &mut Certificate| {
+            let topic = Statement::Vote(&certificate.ballot).topic(&roster);
+            let share = |node: u16| {
+                let path = Folder::of(cluster.dir.path(), node.into()).secret_key();
+                keys::read_secret(&path).unwrap().share(node, topic)
+            };
+            certificate.votes = roster.add_up((0..signers).map(share).collect::<Vec<_>>().iter());
+        };
+        changed(&|view| recertify(view, sign))
+    };
+    printed(signed_by(3));
+    assert_fails(&signed_by(2), 1, "2 signers, and a quorum is 3");
+}

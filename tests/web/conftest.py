@@ -1,0 +1,92 @@
+"""A cluster of real nodes, run by the program that $STILLFRAME names."""
+
+import contextlib
+import os
+import random
+import socket
+import subprocess
+import time
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+NODES = 4
+TOKEN = "the-token-of-the-last-node"
+
+
+def free_ports(count: int) -> int:
+    """The first of `count` free ports, below those given to outgoing connections."""
+    while True:
+        first = random.randrange(24_000, 25_000 - count)
+        with contextlib.suppress(OSError):
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+
+
+class Cluster:
+    """Four nodes. The last needs a token."""
+
+    def __init__(self, folder: Path) -> None:
+        self.program = os.environ["STILLFRAME"]
+        self.folder = folder
+        self.token = TOKEN
+        self.port = free_ports(2 * NODES)
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        ports = [f"--api-port={self.port}", f"--peer-port={self.port + NODES}"]
+        subprocess.run(
+            [self.program, "init", f"--nodes={NODES}", f"--dir={folder}", *ports],
+            check=True,
+        )
+        guarded = folder / f"node-{NODES - 1}"
+        (guarded / "token").touch(mode=0o600)
+        (guarded / "token").write_text(TOKEN)
+        settings = guarded / "node.toml"
+        with_token = '[api]\ntoken_file = "token"'
+        settings.write_text(settings.read_text().replace("[api]", with_token))
+
+    def url(self, node: int) -> str:
+        return f"http://127.0.0.1:{self.port + node}"
+
+    def start(self, node: int) -> None:
+        command = [self.program, "node", f"--dir={self.folder}/node-{node}"]
+        self.processes[node] = subprocess.Popen(command)
+
+    def kill(self, node: int) -> None:
+        process = self.processes.pop(node)
+        process.kill()
+        process.wait()
+
+    def call(self, node: int, path: str, value: bytes | None = None) -> bytes:
+        request = urllib.request.Request(
+            self.url(node) + path,
+            data=value,
+            method="GET" if value is None else "PUT",
+            headers={"Authorization": f"Bearer {TOKEN}"},
+        )
+        with urllib.request.urlopen(request) as response:
+            return response.read()
+
+    def wait_until_ready(self, node: int) -> None:
+        for _ in range(600):
+            with contextlib.suppress(OSError):
+                self.call(node, "/readyz")
+                return
+            time.sleep(0.05)
+        pytest.fail(f"node {node} did not become ready")
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    cluster = Cluster(tmp_path / "cluster")
+    try:
+        for node in range(NODES):
+            cluster.start(node)
+        for node in range(NODES):
+            cluster.wait_until_ready(node)
+        yield cluster
+    finally:
+        for node in list(cluster.processes):
+            cluster.kill(node)
