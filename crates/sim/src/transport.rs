@@ -76,6 +76,11 @@ impl World {
         }
     }
 
+    /// Hands a process a copy of a message that was sent before, whatever the network would do.
+    pub fn deliver(&mut self, pid: Pid, parcel: &Arc<Parcel>) {
+        self.schedule(self.now, pid, Event::Arrive(parcel.clone()));
+    }
+
     fn carry(&mut self, sender: Pid, to: NodeId, parcel: &Arc<Parcel>) {
         let from = parcel.from;
         let recipient = match self.transport.twins.get(&to) {

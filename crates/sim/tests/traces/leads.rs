@@ -2,18 +2,10 @@
 
 use bytes::Bytes;
 use stillframe_core::{NodeId, Tuning, VALUE_BYTES_MAX};
-use stillframe_sim::process::Pid;
-use stillframe_sim::{Verdict, World, ms, wire};
+use stillframe_sim::{Verdict, ms, wire};
 
 use crate::lies::{self, Tampered};
-use crate::script::{cluster, cluster_with, entries_of, proposals_of, sent_by};
-
-fn has_vouched(world: &World, pid: Pid) -> bool {
-    let mut replies = sent_by(world, pid).filter_map(wire::signatures);
-    replies.any(|(topic, sum)| {
-        sum.signers.contains(pid as NodeId) && world.watch.ballot(topic).is_none()
-    })
-}
+use crate::script::{cluster, cluster_with, entries_of, has_vouched, proposals_of};
 
 /// B stays the lead for as long as the script needs it to.
 fn patient() -> Tuning {
@@ -54,7 +46,7 @@ fn values_that_are_vouched_for_and_never_proposed_do_not_fill_the_disk() {
         script.until("a new round", |world| world.status(x).unwrap().round == round);
         let entry = lies::entry(&script, b, round + 1, vec![filler; VALUE_BYTES_MAX].into());
         lies::call_for_vouchers(&mut script, b, &[x, y, z], &entry);
-        script.until("X vouches", |world| has_vouched(world, x));
+        script.until("X vouches", |world| has_vouched(world, x, 0));
         let stored: usize = script.processes[x].disk.durable.iter().map(Bytes::len).sum();
         assert!(stored < 2 * CHECKPOINT_AFTER_BYTES, "X stores {stored} bytes");
     }
@@ -91,7 +83,7 @@ fn an_owner_that_raises_one_voters_floor_delays_no_one_else() {
     let low = lies::entry(&script, z, first, Bytes::from_static(b"low"));
     lies::call_for_vouchers(&mut script, b, &[x], &low);
     script.wait(ms(50));
-    assert!(!has_vouched(&script, x));
+    assert!(!has_vouched(&script, x, 0));
 
     for seq in first + 1..first + 30 {
         let low = lies::entry(&script, z, seq, Bytes::from_static(b"low"));

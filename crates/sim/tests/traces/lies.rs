@@ -1,7 +1,7 @@
 //! The messages that scripts forge. Nothing else in these tests builds one.
 
 use bytes::Bytes;
-use stillframe_core::lattice::{Batch, Certificate, Height, Published, Round, Seq};
+use stillframe_core::lattice::{Ballot, Batch, Certificate, Height, Published, Round, Seq};
 use stillframe_core::message::{Addressee, Ask, Body, Call, Route};
 use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Status, Time};
 use stillframe_sim::process::Pid;
@@ -27,6 +27,15 @@ pub fn offer(world: &mut World, liar: Pid, to: Pid, entry: Published) {
     world.send(liar, &[to as NodeId], Message::Offer(Box::new(entry)));
 }
 
+pub fn outweighs(weight: u64) -> impl Fn(&Message) -> bool + Copy {
+    move |message| wire::proposal(message).is_some_and(|ballot| ballot.weight > weight)
+}
+
+pub fn last_call(world: &World, pid: Pid, picks: impl Fn(&Message) -> bool) -> Call {
+    let calls = sent_by(world, pid).filter(|message| picks(message)).filter_map(wire::call);
+    calls.filter(|call| usize::from(call.proposer) == pid).last().unwrap().clone()
+}
+
 /// Sends the last call by `liar` that `picks` again, changed and signed anew.
 pub fn recall(
     world: &mut World,
@@ -35,8 +44,7 @@ pub fn recall(
     picks: impl Fn(&Message) -> bool,
     change: impl FnOnce(&mut Call),
 ) {
-    let calls = sent_by(world, liar).filter(|message| picks(message)).filter_map(wire::call);
-    let mut call = calls.filter(|call| usize::from(call.proposer) == liar).last().unwrap().clone();
+    let mut call = last_call(world, liar, picks);
     call.serial = call.serial.wrapping_add(1);
     change(&mut call);
     let message = Message::Call(call.sign(&world.roster, &world.keys[liar]).into(), Route::Direct);
@@ -49,12 +57,29 @@ pub fn set_round(call: &mut Call, round: Round) {
     }
 }
 
+pub fn spoil_seals(call: &mut Call) {
+    if let Body::Propose { seals, .. } = &mut call.body {
+        seals.iter_mut().for_each(|seal| seal.vouchers.sum[0] ^= 1);
+    }
+}
+
+/// Proposes the view of `base` with nothing joined in.
+pub fn propose_only(call: &mut Call, base: Ballot) {
+    if let Body::Propose { ballot, seals, .. } = &mut call.body {
+        (ballot.view, ballot.weight) = (base.view, base.weight);
+        seals.clear();
+    }
+}
+
 /// As the lead, `liar` hands out an entry and asks for it to be vouched for.
 pub fn call_for_vouchers(world: &mut World, liar: Pid, to: &[Pid], entry: &Published) {
     let batch = Batch::new(vec![entry.signed_entry().entry]).unwrap().name();
     recall(world, liar, to, |_| true, |call| call.body = Body::Vouch { batch, wave: false });
-    world.run_for(stillframe_sim::ms(1)).unwrap();
-    world.send(liar, &ids(to), Message::Entries(vec![entry.clone()]));
+    let list = Message::Batch(vec![entry.signed_entry().entry]);
+    for message in [list, Message::Entries(vec![entry.clone()])] {
+        world.run_for(stillframe_sim::ms(1)).unwrap();
+        world.send(liar, &ids(to), message);
+    }
 }
 
 /// What a liar with a lock from long ago says to `message`. It takes no part in a muster.

@@ -6,6 +6,7 @@
 mod leads;
 mod lies;
 mod owners;
+mod refusals;
 mod restarts;
 mod script;
 mod votes;

@@ -141,3 +141,11 @@ pub fn entries_of(world: &World, pid: Pid) -> Vec<Published> {
 pub fn carries_entry_of(message: &Message, owner: Pid) -> bool {
     wire::entries(message).iter().any(|entry| usize::from(entry.slot) == owner)
 }
+
+/// Whether `pid` has signed anything but a ballot, leaving out its first `skipped` messages.
+pub fn has_vouched(world: &World, pid: Pid, skipped: usize) -> bool {
+    let mut replies = sent_by(world, pid).skip(skipped).filter_map(wire::signatures);
+    replies.any(|(topic, sum)| {
+        sum.signers.contains(pid as NodeId) && world.watch.ballot(topic).is_none()
+    })
+}

@@ -10,8 +10,7 @@ use crate::script::{carries_entry_of, cluster, is, proposals_of, votes_of};
 fn no_one_votes_for_a_sealed_entry_without_its_value() {
     let (mut script, [b, x, y, z]) = cluster();
     let weight = script.watch.height().weight;
-    let is_for_it =
-        move |message: &Message| wire::proposal(message).is_some_and(|it| it.weight > weight);
+    let is_for_it = lies::outweighs(weight);
     script.block(Verdict::Drop, move |_, to, message| {
         to == z && carries_entry_of(message, b) || is_for_it(message)
     });
@@ -60,8 +59,7 @@ fn a_lock_that_grew_without_a_vote_is_written_before_the_next_vote() {
     let (mut script, [b, x, y, z]) = cluster();
     script.watch.dishonest.insert(b as NodeId);
     let (k, weight) = (script.round() + 1, script.watch.height().weight);
-    let is_heavy =
-        move |message: &Message| wire::proposal(message).is_some_and(|it| it.weight > weight);
+    let is_heavy = lies::outweighs(weight);
     let is_in_k = move |message: &Message| wire::proposal(message).is_some_and(|it| it.round == k);
     script.block(Verdict::Drop, move |_, to, message| {
         is_in_k(message) && (to != x || is_heavy(message))

@@ -1,0 +1,145 @@
+//! What a correct node refuses, whoever asks.
+
+use bytes::Bytes;
+use stillframe_core::NodeId;
+use stillframe_core::lattice::Published;
+use stillframe_sim::{Verdict, ms, wire};
+
+use crate::lies;
+use crate::script::{Script, cluster, has_vouched, proposals_of, sent_by, votes_of};
+
+/// Whether X vouches when the lead, B, asks it to.
+fn vouches(script: &mut Script, b: usize, x: usize, entry: &Published) -> bool {
+    script.watch.dishonest.insert(b as NodeId);
+    script
+        .block(Verdict::Drop, move |_, to, message| to == b && !wire::entries(message).is_empty());
+    script.wait(ms(100));
+    let before = sent_by(script, x).count();
+    lies::call_for_vouchers(script, b, &[x], entry);
+    script.wait(ms(50));
+    has_vouched(script, x, before)
+}
+
+#[test]
+fn a_second_value_for_one_seq() {
+    let (mut script, [b, x, ..]) = cluster();
+    let seq = script.round() + 1;
+    let [first, second] = ["first", "second"].map(|it| lies::entry(&script, b, seq, it.into()));
+    assert!(vouches(&mut script, b, x, &first));
+    assert!(!vouches(&mut script, b, x, &second));
+    assert_eq!(script.status(x).unwrap().equivocations.len(), 1);
+}
+
+#[test]
+fn a_second_value_for_one_seq_after_a_restart() {
+    let (mut script, [b, x, ..]) = cluster();
+    let seq = script.round() + 1;
+    let [first, second] = ["first", "second"].map(|it| lies::entry(&script, b, seq, it.into()));
+    assert!(vouches(&mut script, b, x, &first));
+    script.restart(x);
+    script.until("X is ready", |world| world.status(x).unwrap().ready);
+    assert!(!vouches(&mut script, b, x, &second));
+    let next = lies::entry(&script, b, script.round() + 1, "next".into());
+    assert!(vouches(&mut script, b, x, &next));
+}
+
+#[test]
+fn an_entry_that_its_owner_did_not_sign() {
+    let (mut script, [b, x, y, _]) = cluster();
+    let own = lies::entry(&script, b, script.round() + 1, Bytes::from_static(b"forged"));
+    assert!(!vouches(&mut script, b, x, &Published { slot: y as NodeId, ..own.clone() }));
+    assert!(vouches(&mut script, b, x, &own));
+}
+
+#[test]
+fn a_seq_above_its_current_round() {
+    let (mut script, [b, x, ..]) = cluster();
+    let [now, early] =
+        [1, 2].map(|ahead| lies::entry(&script, b, script.round() + ahead, "".into()));
+    assert!(!vouches(&mut script, b, x, &early));
+    assert!(vouches(&mut script, b, x, &now));
+}
+
+/// B has proposed its own update, and no one has heard of that. Returns the weight before it.
+fn unheard_proposal() -> (Script, [usize; 4], u64) {
+    let (mut script, cast @ [b, ..]) = cluster();
+    let weight = script.watch.height().weight;
+    script.watch.dishonest.insert(b as NodeId);
+    script.block(Verdict::Drop, move |_, _, message| lies::outweighs(weight)(message));
+    script.update(b);
+    script.until("B proposes", |world| proposals_of(world, b).any(|it| it.weight > weight));
+    script.set_paused(b, true);
+    script.unblock();
+    (script, cast, weight)
+}
+
+#[test]
+fn a_round_that_no_certificate_allows() {
+    let (mut script, [b, x, ..], weight) = unheard_proposal();
+    let round = script.round() + 1;
+    for round in [round + 1, round] {
+        lies::recall(&mut script, b, &[x], lies::outweighs(weight), |call| {
+            lies::set_round(call, round)
+        });
+        script.wait(ms(20));
+    }
+    let rounds = votes_of(&script, x).filter(|it| it.weight > weight).map(|it| it.round);
+    assert_eq!(Vec::from_iter(rounds), [round]);
+}
+
+#[test]
+fn a_seal_that_no_quorum_signed() {
+    let (mut script, [b, x, y, _], weight) = unheard_proposal();
+    lies::recall(&mut script, b, &[y], lies::outweighs(weight), |_| {});
+    lies::recall(&mut script, b, &[x], lies::outweighs(weight), lies::spoil_seals);
+    script.wait(ms(20));
+    let has_voted = |pid| votes_of(&script, pid).any(|it| it.weight > weight);
+    assert!(has_voted(y) && !has_voted(x));
+}
+
+#[test]
+fn a_certificate_that_no_quorum_signed() {
+    let (mut script, [b, x, ..]) = cluster();
+    let round = script.round();
+    script.watch.dishonest.insert(b as NodeId);
+    script.wait(ms(200));
+    lies::recall(&mut script, b, &[x], |_| true, |call| call.certificate.ballot.round += 1);
+    script.wait(ms(20));
+    let status = script.status(x).unwrap();
+    assert_eq!((status.round, status.shunned), (round, vec![b as NodeId]));
+}
+
+#[test]
+fn a_view_below_its_lock() {
+    let (mut script, [b, x, ..], weight) = unheard_proposal();
+    let (round, base) =
+        (script.round() + 1, lies::last_call(&script, b, |_| true).certificate.ballot);
+    lies::recall(&mut script, b, &[x], lies::outweighs(weight), |_| {});
+    script.until("X votes", |world| votes_of(world, x).any(|it| it.weight > weight));
+    lies::recall(&mut script, b, &[x], lies::outweighs(weight), |call| {
+        lies::propose_only(call, base)
+    });
+    script.wait(ms(20));
+    assert!(votes_of(&script, x).all(|it| it.round < round || it.weight > weight));
+}
+
+/// The node was paused while an update was acknowledged, and is then fed all that it ever heard.
+#[test]
+fn old_replies_for_a_new_scan() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let scan = script.scan(x);
+    script.answer(scan);
+    let old = script.transport.log.clone().unwrap();
+    script.block(Verdict::Drop, move |from, to, _| from == x || to == x);
+    let update = script.update(y);
+    let (seq, _) = script.answer(update).saved.unwrap();
+
+    let scan = script.scan(x);
+    script.wait(ms(1));
+    old.iter().filter(|it| usize::from(it.from) != x).for_each(|parcel| script.deliver(x, parcel));
+    script.wait(ms(100));
+    assert!(script.clients.answer(scan).is_none());
+    script.unblock();
+    assert!(script.answer(scan).view.seq(y as NodeId) >= seq);
+    script.finish(&[b, x, y, z]);
+}
