@@ -7,6 +7,7 @@ use comfy_table::{CellAlignment, Table, presets};
 use humantime::parse_duration;
 use stillframe_core::Tuning;
 use stillframe_core::io::Standing;
+use stillframe_liars::{Choice, Liar, Plot, Told};
 
 use crate::clients::Operation;
 use crate::load::{Load, ValueKind};
@@ -61,6 +62,12 @@ pub struct Options {
     /// Members, picked at random, that never start
     #[arg(long, default_value_t = 0)]
     dead: usize,
+    /// Have members lie from the start of the warm-up: `mixed`, or lies' names joined by `+`
+    #[arg(long, conflicts_with = "dead")]
+    lie: Option<Choice>,
+    /// How many lie [default: f]
+    #[arg(long, requires = "lie")]
+    liars: Option<usize>,
     /// Kill members this long into the measured span
     #[arg(long, value_parser = parse_duration)]
     kill_at: Option<Duration>,
@@ -102,6 +109,9 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
 
     world.clients.loads.fill(options.load());
     live.iter().for_each(|pid| world.begin_load(*pid));
+    let told = options.corrupt(&mut world);
+    let liars = world.watch.dishonest.clone();
+    live.retain(|pid| !liars.contains(world.processes[*pid].id));
     world.run_for(options.warm_up)?;
     world.meter = Meter::new(options.n);
     world.meter.live = live.iter().map(|pid| world.processes[*pid].id).collect();
@@ -118,12 +128,16 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     let (meter, last) = (world.meter.clone(), world.clients.operations.len());
     live.retain(|pid| !killed.contains(pid));
     world.run_until(ms(10_000), |world| {
-        let oldest = world.clients.pending().find(|(_, op)| !killed.contains(&op.pid));
+        let oldest = world.clients.pending().find(|(_, op)| live.contains(&op.pid));
         oldest.is_none_or(|(request, _)| request as usize >= last)
     })?;
 
     let operations = world.clients.operations[first..last].iter();
-    let operations: Vec<_> = operations.filter(|op| !killed.contains(&op.pid)).collect();
+    let operations: Vec<_> = operations.filter(|op| live.contains(&op.pid)).collect();
+    if !liars.is_empty() {
+        report +=
+            &format!("{} lies were told by {:?}\n", told.count(), Vec::from_iter(liars.iter()));
+    }
     let seconds = options.span.as_secs_f64();
     let messages: u64 = meter.traffic.values().flatten().map(|node| node.messages_out).sum();
     let _ = write!(
@@ -171,6 +185,21 @@ impl Options {
             },
             impatience: 0.0,
         }
+    }
+
+    fn corrupt(&self, world: &mut World) -> Told {
+        let told = Told::default();
+        let Some(choice) = &self.lie else { return told };
+        let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
+        let count = self.liars.unwrap_or(roster.faults());
+        let plot = Plot::new(roster, tuning, choice, count, self.seed);
+        for &id in plot.cast.keys() {
+            let keys = world.keys[usize::from(id)].clone();
+            world.turn_liar(id.into(), |node| {
+                Box::new(Liar::new(node, id, keys, &plot, told.clone()))
+            });
+        }
+        told
     }
 
     fn strike(&self, world: &mut World, witness: usize) -> Vec<usize> {
