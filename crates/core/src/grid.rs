@@ -10,6 +10,8 @@ const FLAT_VOTERS_MAX: usize = 12;
 /// Up to this many, two levels keep a node's neighbours near fifty.
 const TWO_LEVEL_VOTERS_MAX: usize = 700;
 
+const ROWS_PER_PORTAL_MAX: usize = 8;
+
 /// Some voters that stand next to each other, as positions in the grid's order.
 pub type Group = Range<usize>;
 
@@ -71,6 +73,19 @@ impl Grid {
 
     pub fn row_members(&self, row: usize) -> &[NodeId] {
         self.members(&self.rows[row])
+    }
+
+    /// The row whose head is the portal for the scans of `row`: one of a few rows near it.
+    pub fn portal_row(&self, row: usize) -> usize {
+        if self.order.len() <= FLAT_VOTERS_MAX {
+            return row;
+        }
+        let region = |row: &Group| self.regions[row.start];
+        let own = region(&self.rows[row]);
+        let first = self.rows.partition_point(|row| region(row) < own);
+        let count = self.rows.partition_point(|row| region(row) <= own) - first;
+        let block = count.div_ceil(count.div_ceil(ROWS_PER_PORTAL_MAX));
+        row - (row - first) % block
     }
 
     /// Who leads in `term`.

@@ -136,6 +136,9 @@ pub struct Tuning {
     /// How many hops a value takes to reach every node. By default it follows the roster's size.
     /// All members should agree on it.
     pub grid_levels: Option<usize>,
+    /// In a large cluster, portals and heads each gather scans for this long. Longer means fewer
+    /// messages and slower scans.
+    pub poll_gap: Duration,
     /// The least time that a node waits on a lead. Measured delays add to it.
     pub patience_min: Duration,
     /// The store is rewritten once it has grown by this much.
@@ -151,6 +154,7 @@ impl Default for Tuning {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
             grid_levels: None,
+            poll_gap: Duration::from_millis(10),
             patience_min: Duration::from_millis(150),
             checkpoint_after_bytes: 32 << 20,
             leaderless: false,

@@ -10,6 +10,7 @@ use crate::lattice::{
     View,
 };
 use crate::members::Members;
+pub use crate::scan::poll::{Question, Tags};
 use crate::{NodeId, Roster};
 
 /// The version of the wire format. Peers must agree on it before they exchange messages.
@@ -73,6 +74,32 @@ pub enum Message {
         nonce: Digest,
         voted: Height,
         certificate: Box<Certificate>,
+    },
+
+    /// From a scanner to a portal (R13).
+    Poll {
+        nonce: Digest,
+        singly: bool,
+    },
+    /// From a portal to each head.
+    PollRow(Question),
+    /// From a head to its row.
+    Questions {
+        number: u64,
+        questions: Vec<Question>,
+    },
+    /// From a voter to its head: a tag for each scanner of each question.
+    Tagged {
+        number: u64,
+        voted: Height,
+        tags: Vec<u64>,
+    },
+    /// From a head to a portal, by the question's root.
+    RowTags(Vec<(Digest, Tags)>),
+    /// From a portal to a scanner, with the nonces under the question's root.
+    PollResult {
+        nonces: Vec<Digest>,
+        parts: Vec<Tags>,
     },
 }
 
@@ -255,6 +282,9 @@ impl Message {
             Self::Ask(..) => "ask",
             Self::Plea(_) => "plea",
             Self::Answer { .. } => "answer",
+            Self::Poll { .. } | Self::PollResult { .. } => "poll",
+            Self::PollRow(_) | Self::RowTags(_) => "poll_row",
+            Self::Questions { .. } | Self::Tagged { .. } => "poll_voter",
         }
     }
 

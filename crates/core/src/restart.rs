@@ -80,7 +80,7 @@ impl Node {
         self.restart.wants_muster = self.restart.standing == Standing::CatchingUp
             && self.cx.is_due(stalled_at + self.patience());
         // The others may be voting with a liar's help, and have no quorum for this node alone.
-        let is_joined = || self.scans.answers_up_to(snapshot) + 1 >= self.cx.roster.correct();
+        let is_joined = || self.scans.has_answers(self.cx.roster.correct() - 1, snapshot);
         let joined = (self.restart.wants_muster && is_joined()).then_some(snapshot.round);
         if let Some(round) = self.restart.muster.or(joined).filter(|_| self.restart.wants_muster) {
             self.lock.raise_voted(round);
@@ -92,6 +92,7 @@ impl Node {
         let before = self.saved_standing();
         self.restart.standing = standing;
         self.restart.wants_muster = false;
+        self.lock.stated = self.lock.voted;
         self.restart.before = (before, self.save_state());
         self.jobs.retry();
     }

@@ -23,6 +23,8 @@ pub(crate) struct Lock {
     pub seals: Vec<Seal>,
     /// The node's last vote. No earlier one was higher.
     pub voted: Height,
+    /// What it tells scans of its last vote: a vote counts only once it is synced and can leave.
+    pub stated: Height,
     /// What the lock lately was, since a certificate for any of those may yet come.
     pub earlier: Recent<Arc<Contents>, 4>,
 }
@@ -31,7 +33,7 @@ impl Lock {
     pub fn new(base: &Snapshot, voted: Height) -> Self {
         let (view, values) = (base.view.clone(), base.values.clone());
         let contents = Arc::new(Contents { hash: view.hash(), view, values });
-        Self { contents, seals: Vec::new(), voted, earlier: Recent::default() }
+        Self { contents, seals: Vec::new(), voted, stated: voted, earlier: Recent::default() }
     }
 
     /// The lock with `seals` joined in, or the entries whose values that would take (R7).

@@ -57,6 +57,10 @@ impl Heads {
         }
     }
 
+    pub fn head(&self, row: usize) -> NodeId {
+        self.rows[row].head
+    }
+
     pub fn is_head(&self, peer: NodeId) -> bool {
         self.rows.iter().any(|row| row.head == peer)
     }

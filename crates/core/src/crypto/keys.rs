@@ -109,6 +109,17 @@ impl SecretKeys {
         self.signing.to_bytes()
     }
 
+    /// A key that only this member and `peer` know.
+    pub fn shared_with(&self, peer: &PublicKeys) -> [u8; 32] {
+        #[cfg(feature = "stand-in")]
+        if let Some(id) = self.stand_in {
+            let own = super::stand_in::public_keys(id).exchange;
+            return std::array::from_fn(|at| own[at].wrapping_add(peer.exchange[at]));
+        }
+        let shared = self.exchange.diffie_hellman(&peer.exchange.into());
+        blake3::derive_key("stillframe poll key", shared.as_bytes())
+    }
+
     pub fn sign(&self, topic: Digest) -> Signature {
         #[cfg(feature = "stand-in")]
         if let Some(id) = self.stand_in {

@@ -4,7 +4,7 @@ use borsh::BorshSerialize;
 
 use super::{Digest, hash_of};
 use crate::Roster;
-use crate::lattice::{Ballot, Entry};
+use crate::lattice::{Ballot, Entry, Height};
 
 #[derive(Clone, Copy, Debug, BorshSerialize)]
 pub enum Statement<'a> {
@@ -18,6 +18,8 @@ pub enum Statement<'a> {
     Vote(&'a Ballot),
     /// A member's lock is the ballot's view. Not a vote: no scan counts it (R12). BLS.
     Muster(&'a Ballot),
+    /// A voter that has seen this root of nonces last voted at this height (R13). A keyed hash.
+    Poll(Digest, Height),
 }
 
 impl Statement<'_> {

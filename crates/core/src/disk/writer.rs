@@ -18,8 +18,8 @@ const HELD_MAX: usize = 64;
 #[derive(Default)]
 pub(crate) struct Disk {
     written: u64,
-    /// The number and time of each write that is not known to be synced.
-    unsynced: VecDeque<(u64, Time)>,
+    /// The number and time of each write that is not known to be synced, and the last vote then.
+    unsynced: VecDeque<(u64, Time, Height)>,
     /// Replies that wait for the write with this number.
     held: VecDeque<(u64, NodeId, Message)>,
     /// The last vote and the lock's hash in the last state written, and that write's number.
@@ -37,7 +37,7 @@ impl Disk {
     }
 
     pub fn is_synced(&self, number: u64) -> bool {
-        self.unsynced.front().is_none_or(|(first, _)| *first > number)
+        self.unsynced.front().is_none_or(|(first, ..)| *first > number)
     }
 
     fn unwritten<'a>(&mut self, values: impl Iterator<Item = (Digest, &'a Bytes)>) -> Vec<Bytes> {
@@ -108,7 +108,7 @@ impl Node {
         disk.appended_bytes =
             if checkpoint { 0 } else { disk.appended_bytes + record.len() as u64 };
         disk.written += 1;
-        disk.unsynced.push_back((disk.written, self.cx.now));
+        disk.unsynced.push_back((disk.written, self.cx.now, self.lock.voted));
         self.cx.outputs.push_back(Output::Write(Write {
             number: disk.written,
             checkpoint,
@@ -118,7 +118,9 @@ impl Node {
 
     pub(crate) fn on_synced(&mut self, number: u64) {
         let disk = &mut self.disk;
-        while let Some((_, at)) = disk.unsynced.pop_front_if(|(write, _)| *write <= number) {
+        while let Some((_, at, voted)) = disk.unsynced.pop_front_if(|(write, ..)| *write <= number)
+        {
+            self.lock.stated = self.lock.stated.max(voted);
             let took = self.cx.now.saturating_sub(at).min(Duration::from_secs(1));
             disk.sync_time = (disk.sync_time * 7 + took) / 8;
         }

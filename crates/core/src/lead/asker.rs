@@ -58,7 +58,7 @@ impl Node {
         ];
         let round = wanted.into_iter().max().filter(|round| *round > self.chain.best.ballot.round);
         Ask {
-            nonce: self.scans.newest_nonce(),
+            nonce: self.scans.newest_nonce().filter(|_| self.is_polling_in_doubt()),
             round: round.unwrap_or(0),
             muster: self.restart.wants_muster,
         }
@@ -74,7 +74,8 @@ impl Node {
 
     /// When the oldest of this node's unmet needs should have been met.
     pub(super) fn overdue_since(&self) -> Option<Time> {
-        let nonce = self.scans.oldest_nonce_at().map(|at| at + self.patience() / 2);
+        let nonce =
+            self.scans.oldest_nonce_at().map(|at| at + self.poll_wait() * 2 + self.patience() / 2);
         let round = self.asker.round_since.map(|(_, at)| at + self.wave_patience() / 2);
         // A node that is behind cannot tell whether its entry is covered.
         let entry = self.owner.uncovered().filter(|_| self.chain.is_caught_up());

@@ -21,6 +21,7 @@ use crate::owner::Owner;
 use crate::peers::Peers;
 use crate::restart::Restart;
 use crate::scan::Scans;
+use crate::scan::poll::Polls;
 use crate::seal::{Sealer, Voucher};
 use crate::spread::{Pool, Relay, Sources, Supply};
 use crate::{Message, NodeId, Output, RequestId, Roster, Status, Time, Tuning};
@@ -33,6 +34,7 @@ pub struct Node {
     pub(crate) restart: Restart,
     pub(crate) owner: Owner,
     pub(crate) scans: Scans,
+    pub(crate) polls: Polls,
     // Spread.
     pub(crate) pool: Pool,
     pub(crate) relay: Relay,
@@ -93,6 +95,7 @@ impl Node {
             restart: Restart::new(stored.sound, now),
             owner: Owner::default(),
             scans: Scans::default(),
+            polls: Polls::default(),
             pool: Pool::new(cx.roster.slots()),
             relay: Relay::new(&cx),
             sources: Sources::new(&cx),
@@ -138,6 +141,12 @@ impl Node {
             Message::Answer { nonce, voted, certificate } => {
                 self.on_answer(from, nonce, voted, &certificate);
             }
+            Message::Poll { nonce, singly } => self.on_poll(from, nonce, singly),
+            Message::PollRow(question) => self.on_poll_row(from, question),
+            Message::Questions { number, questions } => self.on_questions(from, number, &questions),
+            Message::Tagged { number, voted, tags } => self.on_tagged(from, number, voted, &tags),
+            Message::RowTags(answers) => self.on_row_tags(from, answers),
+            Message::PollResult { nonces, parts } => self.on_poll_result(from, &nonces, parts),
         }
     }
 
@@ -146,6 +155,7 @@ impl Node {
         self.advance_catch_up();
         self.advance_restart();
         self.advance_scans();
+        self.advance_polls();
         self.advance_owner();
         self.advance_relay();
         self.advance_admission();

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::gathering::root;
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Height, Round};
+use crate::members::Members;
 use crate::message::{Outcome, Route};
 use crate::{Message, Node, NodeId, Output, RequestId, Time};
 
@@ -16,12 +17,20 @@ struct Nonce {
     nonce: Digest,
     scans: u64,
     drawn_at: Time,
+    /// R10: the voters that stated their last votes after they saw it, and how many stated each.
+    answered: Members,
+    answers: BTreeMap<Height, usize>,
 }
 
-/// R10: each voter's last vote, as stated after it saw the nonce.
-struct Inquiry {
-    nonce: Digest,
-    answers: BTreeMap<NodeId, Height>,
+impl Nonce {
+    /// The lowest height that is at least as high as `count` answers.
+    fn height_above(&self, mut count: usize) -> Option<Height> {
+        let is_enough = |(_, voters): &(&Height, &usize)| {
+            count = count.saturating_sub(**voters);
+            count == 0
+        };
+        self.answers.iter().find(is_enough).map(|(height, _)| *height)
+    }
 }
 
 #[derive(Default)]
@@ -33,7 +42,8 @@ pub(crate) struct Scans {
     /// The last scan that has a nonce.
     drawn: u64,
     nonces: VecDeque<Nonce>,
-    inquiry: Option<Inquiry>,
+    /// The nonce that has been put to every voter directly.
+    inquiry: Option<Digest>,
     wanted_round: Round,
     /// The scans up to each number may return any snapshot of at least that height.
     fresh: VecDeque<(u64, Height)>,
@@ -67,24 +77,38 @@ impl Scans {
     /// The nonce to put to every voter. An inquiry keeps its nonce until that is answered.
     pub fn inquire(&mut self) -> Option<Digest> {
         let nonce = self.newest_nonce()?;
-        Some(self.inquiry.get_or_insert(Inquiry { nonce, answers: BTreeMap::new() }).nonce)
+        Some(*self.inquiry.get_or_insert(nonce))
     }
 
-    /// How many voters have answered the inquiry with a last vote no higher than `height`.
-    pub fn answers_up_to(&self, height: Height) -> usize {
-        let answers = self.inquiry.iter().flat_map(|inquiry| inquiry.answers.values());
-        answers.filter(|voted| **voted <= height).count()
+    /// Whether `count` voters have answered one nonce with a last vote no higher than `height`.
+    pub fn has_answers(&self, count: usize, height: Height) -> bool {
+        self.nonces.iter().any(|own| own.height_above(count).is_some_and(|above| above <= height))
+    }
+
+    /// Each voter's first answer to a nonce stands.
+    pub(super) fn note_answers(
+        &mut self,
+        nonce: Digest,
+        voted: Height,
+        voters: impl Iterator<Item = NodeId>,
+    ) {
+        let Some(own) = self.nonces.iter_mut().find(|own| own.nonce == nonce) else { return };
+        let new: Vec<_> = voters.filter(|voter| !own.answered.contains(*voter)).collect();
+        if !new.is_empty() {
+            *own.answers.entry(voted).or_default() += new.len();
+            own.answered.extend(new);
+        }
     }
 
     /// The newest of this node's nonces among `nonces`.
-    fn find(&self, nonces: &[Digest]) -> Option<Digest> {
+    pub(super) fn find(&self, nonces: &[Digest]) -> Option<Digest> {
         self.nonces.iter().map(|own| own.nonce).rfind(|own| nonces.contains(own))
     }
 }
 
 impl Node {
     pub(crate) fn advance_scans(&mut self) {
-        self.conclude_inquiry();
+        self.count_answers();
         let scans = &mut self.scans;
         let snapshot = &self.chain.snapshot;
         let is_held = |(_, height): &mut (u64, Height)| *height <= snapshot.certificate.height();
@@ -103,6 +127,8 @@ impl Node {
                 nonce: self.cx.nonce(),
                 scans: scans.begun,
                 drawn_at: self.cx.now,
+                answered: Members::default(),
+                answers: BTreeMap::new(),
             });
         }
     }
@@ -115,7 +141,7 @@ impl Node {
         scans.nonces.drain(..=at);
         scans.fresh.retain(|(earlier, _)| scans.waiting.range(..=earlier).next().is_some());
         scans.fresh.push_back((last, height));
-        scans.inquiry.take_if(|inquiry| scans.nonces.iter().all(|own| own.nonce != inquiry.nonce));
+        scans.inquiry.take_if(|inquiry| scans.nonces.iter().all(|own| own.nonce != *inquiry));
         self.restart.learn_horizon(height.round);
     }
 
@@ -148,7 +174,7 @@ impl Node {
     pub(crate) fn answer_inquiry(&mut self, from: NodeId, nonce: Digest) {
         if self.restart.may_vote() {
             let certificate = Box::new(self.chain.best.clone());
-            self.cx.send(from, Message::Answer { nonce, voted: self.lock.voted, certificate });
+            self.cx.send(from, Message::Answer { nonce, voted: self.lock.stated, certificate });
         }
     }
 
@@ -159,27 +185,23 @@ impl Node {
         voted: Height,
         best: &Certificate,
     ) {
-        if self.learn(from, best)
-            && let Some(inquiry) =
-                self.scans.inquiry.as_mut().filter(|inquiry| inquiry.nonce == nonce)
-        {
-            inquiry.answers.entry(from).or_insert(voted);
+        if self.learn(from, best) {
+            self.scans.note_answers(nonce, voted, [from].into_iter());
         }
     }
 
     /// R10: every earlier certificate has a correct signer among any q answers, and is no higher
     /// than that signer's last vote.
-    fn conclude_inquiry(&mut self) {
-        self.scans.wanted_round = 0;
+    fn count_answers(&mut self) {
         let (best, quorum) = (self.chain.best.height(), self.cx.roster.quorum());
-        let Some(inquiry) = self.scans.inquiry.as_ref().filter(|i| i.answers.len() >= quorum)
-        else {
-            return;
-        };
-        if self.scans.answers_up_to(best) >= quorum {
-            self.on_fresh(inquiry.nonce, best);
-        } else {
-            self.scans.wanted_round = self.chain.current_round();
+        let heights =
+            self.scans.nonces.iter().flat_map(|own| Some((own.nonce, own.height_above(quorum)?)));
+        let (covered, above): (Vec<_>, Vec<_>) = heights.partition(|(_, height)| *height <= best);
+        if let Some((nonce, height)) = covered.last() {
+            self.on_fresh(*nonce, *height);
         }
+        // Votes that no certificate ever covers are passed by any later round.
+        let is_blocked = above.iter().any(|(nonce, _)| self.scans.inquiry == Some(*nonce));
+        self.scans.wanted_round = if is_blocked { self.chain.current_round() } else { 0 };
     }
 }

@@ -1,0 +1,117 @@
+//! Gathers many scanners' nonces into one question, and hands each its answers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::tags::add_up;
+use super::{Question, Tags};
+use crate::crypto::Digest;
+use crate::members::Members;
+use crate::scan::gathering::root;
+use crate::{Message, Node, NodeId, Time};
+
+/// Bounds the tags that one portal can ask every voter for.
+pub(super) const TIME_PER_SCANNER: Duration = Duration::from_micros(100);
+const OPEN_MAX: usize = 64;
+const OPEN_FOR: Duration = Duration::from_secs(1);
+
+struct Open {
+    question: Question,
+    nonces: Vec<Digest>,
+    asked_at: Time,
+    /// Who has answered, and the answers that the scanners have not been given.
+    answered: Members,
+    parts: Vec<Tags>,
+    /// How many answers they have been given, and when last.
+    given: (usize, Time),
+}
+
+#[derive(Default)]
+pub(super) struct Portal {
+    waiting: BTreeMap<NodeId, Digest>,
+    singly: bool,
+    ask_at: Time,
+    open: Vec<Open>,
+}
+
+impl Node {
+    pub(crate) fn on_poll(&mut self, from: NodeId, nonce: Digest, singly: bool) {
+        if self.heads.is_head(self.cx.me) {
+            self.polls.portal.waiting.insert(from, nonce);
+            self.polls.portal.singly |= singly;
+        }
+    }
+
+    pub(crate) fn on_row_tags(&mut self, from: NodeId, answers: Vec<(Digest, Tags)>) {
+        let row = &self.cx.grid.rows()[self.cx.grid.row_of(from)];
+        for (root, part) in answers {
+            let open = self.polls.portal.open.iter_mut().find(|open| open.question.root == root);
+            if let Some(open) = open.filter(|open| part.fits(&open.question))
+                && self.heads.is_head(from)
+                && part.voters.is_disjoint(&open.answered)
+                && part.voters.iter().all(|voter| self.cx.grid.contains(row, voter))
+            {
+                open.answered.extend(part.voters.iter());
+                open.parts.push(part);
+            }
+        }
+    }
+
+    pub(super) fn advance_portal(&mut self) {
+        let (now, gap) = (self.cx.now, self.poll_gap());
+        let portal = &mut self.polls.portal;
+        if !portal.waiting.is_empty() && self.cx.is_due(portal.ask_at) {
+            let (scanners, mut nonces): (Vec<_>, Vec<_>) =
+                std::mem::take(&mut portal.waiting).into_iter().unzip();
+            nonces.push(self.cx.nonce());
+            portal.ask_at = now + gap.max(TIME_PER_SCANNER * scanners.len() as u32);
+            let question = Question {
+                root: root(&nonces),
+                scanners,
+                singly: std::mem::take(&mut portal.singly),
+            };
+            let heads = (0..self.cx.grid.rows().len()).map(|row| self.heads.head(row)).collect();
+            self.cx.send_all(heads, Message::PollRow(question.clone()));
+            if portal.open.len() == OPEN_MAX {
+                portal.open.remove(0);
+            }
+            let (answered, parts) = (Members::default(), Vec::new());
+            portal.open.push(Open {
+                question,
+                nonces,
+                asked_at: now,
+                answered,
+                parts,
+                given: (0, now),
+            });
+        }
+        let mut open = std::mem::take(&mut self.polls.portal.open);
+        open.retain_mut(|open| !self.give_answers(open) && now < open.asked_at + OPEN_FOR);
+        self.polls.portal.open = open;
+    }
+
+    /// An answer above the best certificate is of no use to a scanner yet, so it waits here. Says
+    /// whether the question is finished.
+    fn give_answers(&mut self, open: &mut Open) -> bool {
+        let (best, quorum) = (self.chain.best.height(), self.cx.roster.quorum());
+        let usable = open.parts.iter().filter(|part| part.voted <= best);
+        let count: usize = usable.map(|part| part.voters.len()).sum();
+        let (given, given_at) = open.given;
+        if count == 0
+            || given + count < quorum
+            || (given > 0 && !self.cx.is_due(given_at + self.row_linger()))
+        {
+            return false;
+        }
+        let parts =
+            add_up(&open.question, open.parts.extract_if(.., |part| part.voted <= best).collect());
+        let scanners = &open.question.scanners;
+        for (index, scanner) in scanners.iter().enumerate() {
+            let parts = parts.iter().map(|part| part.for_scanner(index, scanners.len())).collect();
+            self.cx.send(*scanner, Message::PollResult { nonces: open.nonces.clone(), parts });
+        }
+        open.given = (given + count, self.cx.now);
+        // Some single tags will be liars', so the scanners may need all that there are.
+        !open.question.singly
+    }
+}

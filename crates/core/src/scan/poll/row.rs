@@ -1,0 +1,146 @@
+//! A head puts the portals' questions to its row, and each voter answers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::portal::TIME_PER_SCANNER;
+use super::tags::add_up;
+use super::{Question, Tags};
+use crate::crypto::Digest;
+use crate::lattice::Height;
+use crate::members::Members;
+use crate::{Message, Node, NodeId, Time};
+
+/// How far a portal may run ahead of its rate.
+const BURST: Duration = Duration::from_millis(200);
+const ASKED_MAX: usize = 64;
+
+/// Questions that went to the row together, each with its portal.
+struct Asked {
+    number: u64,
+    questions: Vec<(NodeId, Question)>,
+    answered: Members,
+    /// For each question, the answers that its portal has not been sent.
+    parts: Vec<Vec<Tags>>,
+    is_first_sent: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Row {
+    waiting: Vec<(NodeId, Question)>,
+    paid_at: BTreeMap<NodeId, Time>,
+    asked: VecDeque<Asked>,
+    asked_at: Time,
+    send_at: Option<Time>,
+    /// Who answered the last questions in time, and so is worth waiting for.
+    prompt: Members,
+}
+
+impl Node {
+    pub(crate) fn on_poll_row(&mut self, from: NodeId, question: Question) {
+        let (now, row) = (self.cx.now, &mut self.polls.row);
+        if !self.heads.is_head(from) || !is_sane(&question, self.cx.roster.voters()) {
+            return;
+        }
+        let paid_at = row.paid_at.entry(from).or_default();
+        if *paid_at < now + BURST {
+            *paid_at =
+                now.max(*paid_at) + TIME_PER_SCANNER * question.scanners.len() as u32 * 3 / 4;
+            row.waiting.push((from, question));
+        }
+    }
+
+    /// R13. Answering counts as voting.
+    pub(crate) fn on_questions(&mut self, from: NodeId, number: u64, questions: &[Question]) {
+        let are_sane = questions.iter().all(|question| is_sane(question, self.cx.roster.voters()));
+        let is_head = self.cx.grid.row_of(from) == self.cx.row()
+            && (self.heads.is_head(from) || from == self.cx.me);
+        if !self.restart.may_vote() || !are_sane || !is_head {
+            return;
+        }
+        let (voted, mut tags) = (self.lock.stated, Vec::new());
+        for Question { root, scanners, .. } in questions {
+            let topic = self.poll_topic(*root, voted);
+            tags.extend(scanners.iter().map(|scanner| self.tag(*scanner, self.cx.me, topic)));
+        }
+        self.cx.send(from, Message::Tagged { number, voted, tags });
+    }
+
+    pub(crate) fn on_tagged(&mut self, from: NodeId, number: u64, voted: Height, tags: &[u64]) {
+        let (now, linger, gap) = (self.cx.now, self.row_linger(), self.poll_gap());
+        let row = &mut self.polls.row;
+        let Some(asked) = row.asked.iter_mut().find(|asked| asked.number == number) else { return };
+        let sizes = || asked.questions.iter().map(|(_, question)| question.scanners.len());
+        if asked.answered.contains(from)
+            || self.cx.grid.row_of(from) != self.cx.row()
+            || tags.len() != sizes().sum()
+        {
+            return;
+        }
+        asked.answered.insert(from);
+        let mut rest = tags;
+        for (parts, size) in asked.parts.iter_mut().zip(sizes()) {
+            let (own, others) = rest.split_at(size);
+            parts.push(Tags { voted, voters: [from].into_iter().collect(), tags: own.to_vec() });
+            rest = others;
+        }
+        // Late answers usually ride with the next questions' answers.
+        let wait = match asked.is_first_sent {
+            true => gap + linger,
+            false if row.prompt.is_subset(&asked.answered) && !row.prompt.is_empty() => {
+                Duration::ZERO
+            }
+            false => linger,
+        };
+        row.send_at = Some(row.send_at.map_or(now + wait, |at| at.min(now + wait)));
+    }
+
+    pub(super) fn advance_row_polls(&mut self) {
+        let (now, gap) = (self.cx.now, self.poll_gap());
+        let row = &mut self.polls.row;
+        if row.send_at.is_some_and(|at| self.cx.is_due(at)) {
+            row.send_at = None;
+            let mut by_portal = BTreeMap::<NodeId, Vec<(Digest, Tags)>>::new();
+            for asked in &mut row.asked {
+                for ((portal, question), parts) in asked.questions.iter().zip(&mut asked.parts) {
+                    if !parts.is_empty() {
+                        asked.is_first_sent = true;
+                        let sums = add_up(question, std::mem::take(parts)).into_iter();
+                        by_portal
+                            .entry(*portal)
+                            .or_default()
+                            .extend(sums.map(|sum| (question.root, sum)));
+                    }
+                }
+            }
+            by_portal
+                .into_iter()
+                .for_each(|(portal, answers)| self.cx.send(portal, Message::RowTags(answers)));
+        }
+        if row.waiting.is_empty() || !self.cx.is_due(row.asked_at + gap) {
+            return;
+        }
+        let last = row.asked.back();
+        // Random at first, so that an answer meant for an earlier life spoils nothing.
+        let number =
+            last.map_or_else(|| self.cx.below(usize::MAX / 2) as u64, |last| last.number + 1);
+        row.prompt = last.map(|last| last.answered.clone()).unwrap_or_default();
+        let questions = std::mem::take(&mut row.waiting);
+        let message = Message::Questions {
+            number,
+            questions: questions.iter().map(|(_, q)| q.clone()).collect(),
+        };
+        self.cx.send_all(self.cx.grid.row_members(self.cx.row()).to_vec(), message);
+        if row.asked.len() == ASKED_MAX {
+            row.asked.pop_front();
+        }
+        let (answered, parts) = (Members::default(), vec![Vec::new(); questions.len()]);
+        row.asked.push_back(Asked { number, questions, answered, parts, is_first_sent: false });
+        row.asked_at = now;
+    }
+}
+
+fn is_sane(question: &Question, voters: &Members) -> bool {
+    let scanners = &question.scanners;
+    (1..=voters.len()).contains(&scanners.len()) && scanners.iter().all(|id| voters.contains(*id))
+}

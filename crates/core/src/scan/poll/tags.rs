@@ -1,0 +1,85 @@
+//! A voter's statement of its last vote, authenticated for each scanner.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::crypto::{Digest, Statement};
+use crate::lattice::Height;
+use crate::members::Members;
+use crate::{Node, NodeId};
+
+/// Asks each voter for its last vote, on behalf of some scanners.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Question {
+    /// The root of the scanners' nonces.
+    pub root: Digest,
+    pub scanners: Vec<NodeId>,
+    /// Keep each voter's tag apart, because a sum has been spoilt.
+    pub singly: bool,
+}
+
+/// Says that `voters` all stated `voted`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tags {
+    pub voted: Height,
+    pub voters: Members,
+    /// For each scanner, the XOR of the voters' tags. Or, singly, each voter's tags in turn.
+    pub tags: Vec<u64>,
+}
+
+impl Tags {
+    pub(super) fn fits(&self, question: &Question) -> bool {
+        let lines = if question.singly { self.voters.len() } else { 1 };
+        !self.voters.is_empty() && self.tags.len() == lines * question.scanners.len()
+    }
+
+    /// Only the tags for the scanner at `index` of `scanners`.
+    pub(super) fn for_scanner(&self, index: usize, scanners: usize) -> Self {
+        let tags = self.tags.iter().skip(index).step_by(scanners).copied().collect();
+        Self { voted: self.voted, voters: self.voters.clone(), tags }
+    }
+}
+
+/// Joins `parts` that state the same vote. They must fit the question, and share no voter.
+pub(super) fn add_up(question: &Question, mut parts: Vec<Tags>) -> Vec<Tags> {
+    // Single tags stay in the order of their voters, so only parts that do not interleave join.
+    parts.sort_by_key(|part| (part.voted, part.voters.iter().next()));
+    parts.dedup_by(|part, sum| {
+        let joins = part.voted == sum.voted
+            && (!question.singly || sum.voters.iter().last() < part.voters.iter().next());
+        if joins {
+            sum.voters.extend(part.voters.iter());
+            if question.singly {
+                sum.tags.append(&mut part.tags);
+            } else {
+                sum.tags.iter_mut().zip(&part.tags).for_each(|(sum, tag)| *sum ^= tag);
+            }
+        }
+        joins
+    });
+    parts
+}
+
+/// The key shared with each member, derived when first needed.
+#[derive(Default)]
+pub(super) struct Keys(Vec<Option<[u8; 32]>>);
+
+impl Node {
+    /// What a voter's tags are about.
+    pub(super) fn poll_topic(&self, root: Digest, voted: Height) -> Digest {
+        Statement::Poll(root, voted).topic(&self.cx.roster)
+    }
+
+    /// `voter`'s tag on `topic`, under the key that this node shares with `peer`. Naming the voter
+    /// keeps a node's own tag from being handed back to it as the peer's.
+    pub(super) fn tag(&mut self, peer: NodeId, voter: NodeId, topic: Digest) -> u64 {
+        let (keys, members) = (&mut self.polls.keys.0, &self.cx.roster.listing().members);
+        keys.resize(members.len(), None);
+        let peer = usize::from(peer);
+        let key = keys[peer].get_or_insert_with(|| self.cx.keys.shared_with(&members[peer].keys));
+        let mut message = [0; 34];
+        message[..32].copy_from_slice(&topic.0);
+        message[32..].copy_from_slice(&voter.to_le_bytes());
+        let mac = blake3::keyed_hash(key, &message);
+        u64::from_le_bytes(*mac.as_bytes().first_chunk().expect("a hash is longer than a tag"))
+    }
+}
