@@ -77,7 +77,7 @@ pub async fn run(args: Args) -> Result<Record> {
     let connect = || endpoints.iter().map(Endpoint::connect_lazy).collect::<Vec<_>>();
     let control = connect();
 
-    let mut players = JoinSet::new();
+    let (mut fills, mut players) = (JoinSet::new(), JoinSet::new());
     for number in (args.index..args.sites).step_by(args.drivers) {
         let site = Arc::new(Site {
             number,
@@ -87,12 +87,13 @@ pub async fn run(args: Args) -> Result<Record> {
             retry: Duration::from_millis(args.retry_ms),
         });
         // Connects and fills the slot, so that every scan returns the whole fleet.
-        let filled = site.finish(Kind::Update, schedule.start).await;
-        ensure!(filled, "etcd did not take site {number}'s first put before --start-at");
+        let filler = site.clone();
+        fills.spawn(async move { filler.finish(Kind::Update, schedule.start).await });
         for kind in Kind::ALL {
             players.spawn(site.clone().play(kind, schedule));
         }
     }
+    ensure!(!fills.join_all().await.contains(&false), "etcd was not serving by --start-at");
 
     let cores = tokio::spawn(schedule.cores(args.pids.clone()));
     let (_, first_term) = leader(&control).await?;

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{
-    Args, MESSAGE_BYTES_MAX, TERM_VIEWS,
+    Args, TERM_VIEWS,
     disk::Disk,
     mailbox::{Context, Event, Mailbox},
 };
@@ -31,7 +31,8 @@ use crate::{
     record::Record,
 };
 
-const BLOCK_OPERATIONS_MAX: usize = MESSAGE_BYTES_MAX as usize / VALUE_BYTES / 2;
+/// Caps a block, so that a new leader with a backlog does not run into the timeout itself.
+const BLOCK_OPERATIONS_PER_SITE: usize = 8;
 /// Applied blocks that stay in memory for validators that missed them.
 const BLOCKS_KEPT: usize = 128;
 const REPAIR_PERIOD: Duration = Duration::from_millis(100);
@@ -259,7 +260,8 @@ impl<S: Sender<PublicKey = PublicKey>> Chain<S> {
 
     fn propose(&mut self) -> Result<()> {
         let Some(Proposal { context, reply }) = self.proposal.take() else { return Ok(()) };
-        let operations = self.pool.drain(..self.pool.len().min(BLOCK_OPERATIONS_MAX)).collect();
+        let count = self.pool.len().min(BLOCK_OPERATIONS_PER_SITE * self.slots.len());
+        let operations = self.pool.drain(..count).collect();
         let block = Block { view: context.view().get(), parent: context.parent.1.0, operations };
         let message = Message::Block(block);
         let bytes = message.encode();

@@ -9,7 +9,7 @@ mod mailbox;
 
 use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use commonware_consensus::{
     simplex::{self, elector::RoundRobin, scheme::ed25519::Scheme},
     types::{Epoch, TermLength, ViewDelta},
@@ -18,7 +18,9 @@ use commonware_cryptography::{
     ChaCha20Poly1305, Sha256, Signer,
     ed25519::{PrivateKey, PublicKey},
 };
-use commonware_p2p::{Address, AddressableManager, authenticated::lookup};
+use commonware_p2p::{
+    Address, AddressableManager, CheckedSender, LimitedSender, Recipients, authenticated::lookup,
+};
 use commonware_runtime::{Quota, Runner, Supervisor, buffer::paged::CacheRef, tokio as runtime};
 use commonware_stream::{
     SakeCups,
@@ -95,6 +97,7 @@ async fn validate(context: runtime::Context, args: Args) -> Result<Record> {
     network.start();
 
     let (mailbox, events) = mailbox::new();
+    let disk = disk::start(&args.dir, args.volatile_blocks, mailbox.clone())?;
     let timeout = Duration::from_millis(args.leader_timeout_ms);
     let engine = simplex::Engine::new(
         context.child("engine"),
@@ -132,9 +135,10 @@ async fn validate(context: runtime::Context, args: Args) -> Result<Record> {
 
     // The mesh forms first, and voting starts a little ahead of the load.
     tokio::time::sleep_until(schedule.start - Duration::from_secs(1)).await;
+    let (mut sender, receiver) = payloads;
+    let linked = sender.check(Recipients::All).map_or(0, |all| all.recipients().len());
+    ensure!(linked + 1 == validators.len(), "only {linked} peers linked up before --start-at");
     engine.start(votes, certificates, repairs);
-    let disk = disk::start(&args.dir, args.volatile_blocks, mailbox.clone())?;
-    let (sender, receiver) = payloads;
     let chain =
         chain::Chain::new(&args, schedule, key(args.index).public_key(), validators, sender, disk);
     tokio::spawn(chain.run(mailbox, events, receiver)).await?
@@ -162,7 +166,9 @@ fn network_config(
     // Many validators share an address, and all of them start at once.
     config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(10_000));
     config.allowed_handshake_rate_per_subnet = Quota::per_second(NZU32!(10_000));
-    config.dial_frequency = Duration::from_millis(25);
+    // Two validators that dial each other within the cooldown both refuse, so it must be short.
+    config.peer_connection_cooldown = Duration::from_millis(5);
+    config.dial_frequency = Duration::from_millis(fastrand::u64(20..40));
     config.send_batch_size = NZUsize!(32);
     config
 }
