@@ -91,7 +91,7 @@ async fn validate(context: runtime::Context, args: Args) -> Result<Record> {
     let (mut network, mut oracle) = lookup::Network::new(context.child("network"), config);
     oracle.track(0, peers);
     // The rate never binds. The burst sizes each channel's mailbox, for each peer.
-    let quota = Quota::per_second(NZU32!(1_000_000)).allow_burst(NZU32!(1024));
+    let quota = Quota::per_second(NZU32!(1_000_000)).allow_burst(NZU32!(256));
     let [votes, certificates, repairs, payloads] =
         [0, 1, 2, 3].map(|id| network.register(id, quota));
     network.start();
@@ -161,7 +161,7 @@ fn network_config(
         listen,
         NZUsize!(peers),
         MESSAGE_BYTES_MAX,
-        NZUsize!(4096),
+        NZUsize!(512),
     );
     // Many validators share an address, and all of them start at once.
     config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(10_000));
@@ -169,6 +169,7 @@ fn network_config(
     // Two validators that dial each other within the cooldown both refuse, so it must be short.
     config.peer_connection_cooldown = Duration::from_millis(5);
     config.dial_frequency = Duration::from_millis(fastrand::u64(20..40));
+    config.tracked_peer_sets = NZUsize!(1);
     config.send_batch_size = NZUsize!(32);
     config
 }
