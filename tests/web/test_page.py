@@ -45,6 +45,7 @@ def test_it_shows_values_as_text_and_loads_nothing_else(
     for value, shown in [
         (markup.encode(), markup),
         ("\u202ekW 5".encode(), "\\u{202e}kW 5"),
+        (b'{"kw":1.50,"a":"{,"}', '{ "kw": 1.50, "a": "{," }'),
         (b"\xff\x00", "ff 00"),
     ]:
         cluster.call(1, "/v1/slot", value)

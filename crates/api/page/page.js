@@ -69,7 +69,7 @@ function drawTiles(status) {
   write("round", round.toLocaleString("en"));
   write("round-rate", `${number(rate)} a second`);
   write("round-note", `Lead: node ${status.lead} · round trip ${span(status.round_trip_ms)}`);
-  drawTrend("round", rate);
+  if (rounds.length > 1) drawTrend("round", rate);
 
   for (const kind of ["scans", "updates"]) {
     const waits = status[kind];
@@ -118,11 +118,27 @@ function drawMap(slots, states) {
   $("legend").replaceChildren(...Object.entries(STATES).map(key));
 }
 
+/** Changes only the space between tokens, since parsing would round numbers and drop repeated keys. */
+function indented(text) {
+  try {
+    JSON.parse(text);
+  } catch {
+    return text;
+  }
+  let depth = 0;
+  const newline = (step) => `\n${"  ".repeat(Math.min((depth += step), 8))}`;
+  return text.replace(/"(?:[^"\\]|\\.)*"|\{\}|\[\]|[{}[\],:]|\s+/gs, (piece) => {
+    if (piece === "{" || piece === "[") return piece + newline(1);
+    if (piece === "}" || piece === "]") return newline(-1) + piece;
+    return piece === "," ? piece + newline(0) : piece === ":" ? ": " : piece.trim();
+  });
+}
+
 /** Text as it is, but with invisible characters spelt out. Anything else in hex. */
 function readable(base64) {
   const bytes = Uint8Array.from(atob(base64), (byte) => byte.charCodeAt(0));
   try {
-    const text = new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+    const text = indented(new TextDecoder("utf-8", { fatal: true }).decode(bytes));
     return text.replace(/(?![\n\t]|\r\n)[\p{Cc}\p{Cf}]/gu, (odd) => `\\u{${odd.codePointAt(0).toString(16)}}`);
   } catch {
     const hex = Array.from(bytes.subarray(0, 256), (byte) => byte.toString(16).padStart(2, "0"));

@@ -12,9 +12,6 @@ use stillframe_client::{Ack, Format, Proof};
 use stillframe_core::lattice::Seq;
 use stillframe_core::{NodeId, Snapshot};
 
-/// A chunk ends before the first slot that would take it past this size.
-const CHUNK_BYTES: usize = 64 << 10;
-
 /// All of an answer but its slots.
 #[derive(Serialize)]
 pub(crate) struct Head {
@@ -66,23 +63,20 @@ impl Chunks {
     pub fn remaining(&self) -> usize {
         self.remaining
     }
-}
 
-impl Iterator for Chunks {
-    type Item = Vec<u8>;
-
-    fn next(&mut self) -> Option<Vec<u8>> {
+    /// The next chunk. It ends before a slot that would take it past `size`, unless it is empty.
+    pub fn next(&mut self, size: usize) -> Option<Vec<u8>> {
         if self.remaining == 0 {
             return None;
         }
-        let mut chunk = Vec::with_capacity(self.remaining.min(CHUNK_BYTES));
+        let mut chunk = Vec::with_capacity(self.remaining.min(size));
         chunk.append(&mut self.opening);
         let Self { format, snapshot, slots, .. } = self;
         while let Some(&slot) = slots.peek() {
             let seq = snapshot.view.seq(slot);
             let value = (seq > 0).then(|| &snapshot.values[usize::from(slot)]);
             let length = slot_length(*format, slot, seq, value) + JSON_CLOSING.len();
-            if !chunk.is_empty() && chunk.len() + length > CHUNK_BYTES {
+            if !chunk.is_empty() && chunk.len() + length > size {
                 break;
             }
             chunk.reserve_exact(length.min(self.remaining - chunk.len()));

@@ -8,8 +8,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use stillframe_core::Snapshot;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 /// Above this, connections that have been stuck for [`STUCK`] are closed.
@@ -22,6 +23,12 @@ const STUCK: Duration = Duration::from_secs(1);
 const VIEW_BYTES_MAX: usize = HELD_BYTES_SOFT / 4;
 /// About what the server keeps for a request that awaits its answer.
 const REQUEST_BYTES: usize = 4096;
+
+/// How many answers one connection is sent at a time, so that a burst of them stays under the caps.
+const ANSWERS_MAX: usize = 32;
+/// Chunks are small while memory is short.
+const CHUNK_BYTES: usize = 64 << 10;
+const CHUNK_BYTES_SHORT: usize = 8 << 10;
 
 /// How long a connection must be quiet before it gives its place to a new one.
 const QUIET_IDLE: Duration = Duration::from_millis(250);
@@ -192,7 +199,8 @@ impl Ledger {
             views: Vec::new(),
         };
         book.rows.insert(id, row);
-        Some(Account { ledger: self.clone(), id, evicted })
+        let answers = Arc::new(Semaphore::new(ANSWERS_MAX));
+        Some(Account { ledger: self.clone(), id, evicted, answers })
     }
 }
 
@@ -202,6 +210,7 @@ pub(crate) struct Account {
     ledger: Arc<Ledger>,
     id: u64,
     evicted: Arc<Notify>,
+    answers: Arc<Semaphore>,
 }
 
 impl Account {
@@ -212,6 +221,16 @@ impl Account {
             () = self.evicted.notified() => {}
             _ = connection => self.ledger.book().close(self.id),
         }
+    }
+
+    /// Waits until the connection can take one more answer.
+    pub fn turn_to_answer(&self) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
+        self.answers.clone().acquire_owned().map(Result::ok)
+    }
+
+    /// How large the next chunk should be.
+    pub fn chunk_bytes(&self) -> usize {
+        if self.ledger.book().held > HELD_BYTES_SOFT { CHUNK_BYTES_SHORT } else { CHUNK_BYTES }
     }
 
     pub fn charge_request(&self) -> Charge {

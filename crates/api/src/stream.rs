@@ -10,7 +10,7 @@ use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use stillframe_client::wire::{CBOR, CBOR_SEQUENCE, Format, JSON};
 use stillframe_core::Snapshot;
 use stillframe_core::lattice::Seq;
@@ -62,6 +62,12 @@ impl Reader {
     /// One view, without the slots whose seqs are those in `held`.
     pub fn answer(self, head: &Head, snapshot: Arc<Snapshot>, held: Option<&[Seq]>) -> Response {
         let (length, chunks) = self.chunks(head, snapshot, held);
+        let chunks = self.account.turn_to_answer().map(|turn| {
+            chunks.inspect(move |_| {
+                let _until_the_last_chunk = &turn;
+            })
+        });
+        let chunks = chunks.flatten_stream();
         ([(CONTENT_LENGTH, length)], respond(self.format.media_type(), chunks)).into_response()
     }
 
@@ -103,11 +109,11 @@ impl Reader {
     ) -> (usize, impl Stream<Item = Bytes> + use<>) {
         let account = self.account.clone();
         let view_charge = account.charge_view(&snapshot);
-        let chunks = Chunks::new(self.format, head, snapshot, held);
+        let mut chunks = Chunks::new(self.format, head, snapshot, held);
         let length = chunks.remaining();
-        let charged = chunks.map(move |chunk| {
+        let charged = std::iter::from_fn(move || {
             let _until_the_last_chunk = &view_charge;
-            account.charged(chunk)
+            Some(account.charged(chunks.next(account.chunk_bytes())?))
         });
         (length, stream::iter(charged))
     }

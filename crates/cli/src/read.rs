@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use stillframe_client::Format;
 
 use crate::connection::Connection;
 use crate::{display, print, print_json};
@@ -24,10 +25,11 @@ pub struct Scan {
 
 impl Scan {
     pub async fn run(self) -> Result<()> {
-        let view = self.connection.client()?.with_proofs(self.proof).scan().await?;
+        let client = self.connection.client()?.with_proofs(self.proof);
         if self.proof || self.connection.json {
-            return print_json(&view);
+            return print(client.with_format(Format::Json).scan_encoded().await?);
         }
+        let view = client.scan().await?;
         let Some(number) = self.slot else { return print(display::view(&view, display::screen())) };
         let slot = view.slots.get(usize::from(number)).with_context(|| {
             format!("there is no slot {number}: the cluster has {}, from 0", view.slots.len())

@@ -89,6 +89,12 @@ impl Client {
         Ok(self.scan_since(None).await?.view)
     }
 
+    /// A scan exactly as the node encoded it, to save or pass on. [`Answer::decode`] reads it.
+    pub async fn scan_encoded(&self) -> Result<Bytes, Error> {
+        let target = self.scan_target("/v1/scan", None);
+        self.call(Method::GET, &target, self.format.media_type(), Bytes::new()).await
+    }
+
     /// An update and a scan that shows it, in the time of the update alone.
     pub async fn update_then_scan(&self, value: impl Into<Bytes>) -> Result<(Ack, View), Error> {
         let (ack, answer) = self.update_then_scan_since(value.into(), None).await?;

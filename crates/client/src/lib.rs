@@ -9,6 +9,7 @@
 //! ```
 
 mod client;
+mod decode;
 mod error;
 mod scanner;
 mod transport;
