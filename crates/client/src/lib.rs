@@ -9,7 +9,6 @@
 //! ```
 
 mod client;
-mod decode;
 mod error;
 mod scanner;
 mod transport;

@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
+
 pub const JSON: &str = "application/json";
 pub const CBOR: &str = "application/cbor";
 pub const CBOR_SEQUENCE: &str = "application/cbor-seq";
@@ -154,6 +156,44 @@ pub struct Answer {
     /// Present after update-then-scan.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub update: Option<Ack>,
+}
+
+impl Answer {
+    /// From CBOR, the values share `body`'s memory.
+    pub fn decode(format: Format, body: &Bytes) -> Result<Self, Error> {
+        match format {
+            Format::Cbor => Self::from_cbor(body),
+            Format::Json => serde_json::from_slice(body).map_err(Error::garbled),
+        }
+    }
+
+    fn from_cbor(body: &Bytes) -> Result<Self, Error> {
+        #[derive(Deserialize)]
+        struct Borrowed<'a> {
+            round: u64,
+            id: String,
+            since: Option<String>,
+            update: Option<Ack>,
+            proof: Option<Proof>,
+            #[serde(borrow)]
+            slots: Vec<BorrowedSlot<'a>>,
+        }
+        #[derive(Deserialize)]
+        struct BorrowedSlot<'a> {
+            slot: u16,
+            seq: u64,
+            value: Option<&'a [u8]>,
+        }
+        let Borrowed { round, id, since, update, proof, slots } =
+            minicbor_serde::from_slice(body).map_err(Error::garbled)?;
+        let share = |BorrowedSlot { slot, seq, value }| Slot {
+            slot,
+            seq,
+            value: value.map(|value| body.slice_ref(value)),
+        };
+        let slots = slots.into_iter().map(share).collect();
+        Ok(Self { view: View { round, id, proof, slots }, since, update })
+    }
 }
 
 mod base64 {
