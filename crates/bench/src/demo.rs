@@ -15,6 +15,7 @@ use crate::report::Waits;
 
 const UPDATE_GAP: Duration = Duration::from_millis(50);
 const SCAN_GAP: Duration = Duration::from_millis(200);
+const SCAN_TIMEOUT: Duration = Duration::from_secs(1);
 /// Where the output is no terminal, one line is printed for this many scans.
 const SCANS_A_LINE: usize = 10;
 const WAITS_KEPT: usize = 100;
@@ -63,18 +64,20 @@ pub async fn demo(urls: Vec<String>) -> Result<()> {
     let terminal = Term::stdout();
     let mut ticks = interval(SCAN_GAP);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut waits, mut lines_drawn) = (VecDeque::new(), 0);
+    let (mut waits, mut table, mut lines_drawn) = (VecDeque::new(), String::new(), 0);
     for (count, (node, client)) in clients.iter().enumerate().cycle().enumerate() {
         ticks.tick().await;
         let began = Instant::now();
-        let frame = match client.scan().await {
+        let frame = match client.clone().with_timeout(SCAN_TIMEOUT).scan().await {
             Ok(view) => {
                 waits.push_front(began.elapsed().as_micros().try_into().ok());
                 waits.truncate(WAITS_KEPT);
                 let rows_max = usize::from(terminal.size().0).saturating_sub(6);
-                draw(&view, node, &waits, rows_max)
+                table = draw(&view, node, &waits, rows_max);
+                table.clone()
             }
-            Err(error) => format!("the scan at node {node} failed: {error}"),
+            // The last view stays in place, so that one dead node does not make it flicker.
+            Err(error) => format!("{table}\nthe scan at node {node} failed: {error}"),
         };
         if terminal.is_term() {
             let width = usize::from(terminal.size().1);

@@ -26,11 +26,12 @@ use report::Report;
 pub fn bench(args: BenchArgs) -> Result<()> {
     args.workload.validate()?;
     // Better to learn of a bad path now than after the run.
-    let create = |path| std::fs::File::create(path).with_context(|| format!("create {path:?}"));
+    let create =
+        |path| std::fs::File::create(path).with_context(|| format!("cannot create {path:?}"));
     let out = args.out.as_ref().map(create).transpose()?;
     let recording = load::run(&args)?;
     if let Some(out) = out {
-        recording.write(out).context("write the recording")?;
+        recording.write(out).context("cannot write the recording")?;
     }
     conclude(&recording, &args.report)
 }
@@ -49,9 +50,9 @@ pub fn history(args: &CheckArgs) -> Result<(History, Assumptions)> {
 fn merge(args: &CheckArgs) -> Result<Recording> {
     let mut merged: Option<Recording> = None;
     for path in &args.recordings {
-        let next = Recording::read(path).with_context(|| format!("read {path:?}"))?;
+        let next = Recording::read(path).with_context(|| format!("cannot read {path:?}"))?;
         match &mut merged {
-            Some(merged) => merged.merge(next).with_context(|| format!("merge {path:?}"))?,
+            Some(merged) => merged.merge(next).with_context(|| format!("cannot merge {path:?}"))?,
             None => merged = Some(next),
         }
     }
@@ -66,7 +67,7 @@ fn conclude(recording: &Recording, args: &ReportArgs) -> Result<()> {
     println!("{report}");
     if let Some(path) = &args.json {
         let json = serde_json::to_vec(&report)?;
-        std::fs::write(path, json).with_context(|| format!("write {path:?}"))?;
+        std::fs::write(path, json).with_context(|| format!("cannot write {path:?}"))?;
     }
     ensure!(report.check.passed, "the history breaks a promise");
     Ok(())

@@ -26,6 +26,7 @@ pub(super) async fn read_all(run: &Run, clients: &[(Node, Client)]) -> Vec<Readi
             let wait = run.stop.run_until_cancelled(run.clock.sleep_until(due + offset));
             let stopped = wait.await.is_none();
             if let Ok(text) = client.metrics().await {
+                let due = due.min(run.record(|recording| recording.timings.end) - 1).max(run.start);
                 let (due, at) = (due - run.start, run.clock.now().saturating_sub(run.start));
                 readings.push(Reading { node, due, at, ..parse(&text) });
             }

@@ -91,7 +91,7 @@ async fn locate(args: &BenchArgs) -> Result<Vec<(Node, Url)>> {
     let mut sites: Vec<_> = args.drive.iter().flat_map(|drive| drive.0.clone()).collect();
     if sites.is_empty() {
         let status = (Client::new(args.node.as_str())?.status().await)
-            .context("find the cluster: start one with `stillframe up`, or name it with --node")?;
+            .context("no cluster answers (start one with `stillframe up`, or use --node)")?;
         sites = Drive::around(status.slot.into(), &args.node, 0..status.members as Node)?.0;
     }
     sites.sort();
@@ -150,7 +150,7 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
 
     let witness = live.iter().find(|(node, _)| !unready.contains(node));
     let before = match witness {
-        Some((_, client)) => Some(client.scan().await.context("scan before the load")?),
+        Some((_, client)) => Some(client.scan().await.context("the scan before the load failed")?),
         None => None,
     };
     let start = start_at.unwrap_or(clock.now() + LEAD_IN);
