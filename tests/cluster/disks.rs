@@ -61,7 +61,7 @@ async fn a_flipped_bit_is_repaired_from_peers() {
     cluster.update(3, "intact").await;
     cluster.kill(3);
     let mut log = fs::read(cluster.log_file(3)).unwrap();
-    let at = log.len() / 2;
+    let at = log.iter().rposition(|byte| *byte != 0).unwrap() / 2;
     log[at] ^= 4;
     fs::write(cluster.log_file(3), log).unwrap();
 
@@ -78,7 +78,8 @@ async fn a_torn_tail_needs_no_peer() {
     cluster.update(0, "saved").await;
     cluster.kill(0);
     let log = fs::read(cluster.log_file(0)).unwrap();
-    fs::write(cluster.log_file(0), [&log[..], b"half of a record"].concat()).unwrap();
+    let end = stillframe_node::store::format::recover(&log).unwrap().end;
+    fs::write(cluster.log_file(0), [&log[..end], b"half of a record"].concat()).unwrap();
     cluster.start_all().await;
     assert_eq!(cluster.scan(0).await, ["saved"]);
 }

@@ -16,7 +16,7 @@ static int is_set(const char *fault) {
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
     if (!is_set("full")) return syscall(SYS_pwrite64, file, bytes, count, offset);
     /* A disk that fills up takes part of the write. */
-    if (count > 30) return syscall(SYS_pwrite64, file, bytes, count / 2, offset);
+    if (count > 512) return syscall(SYS_pwrite64, file, bytes, 512, offset);
     errno = ENOSPC;
     return -1;
 }

@@ -1,29 +1,36 @@
 //! The log's bytes, and how they are read back after a crash.
 //!
 //! ```text
-//! log    = header (record | mark)*
+//! log    = header group+ zero*
 //! header = magic version:u32 cluster:16 member:32 salt:16 checksum:16
+//! group  = record* salt
 //! record = length:u64 checksum:16 bytes
-//! mark   = salt
 //! ```
 //!
-//! A mark is appended only after a sync, so all that precedes one was durable. The salt is random
-//! for each file and never leaves it, so no client's value can pass for a mark. A file gets its
-//! name only once its header is durable.
+//! A group is what one sync covers, and the next is begun only after that sync. The salt, which
+//! marks a group's end, is random for each file and never leaves it, so no client's value can pass
+//! for it. A file gets its name only once its first group is durable.
 //!
-//! | What is wrong                       | Cause                 | Action                 |
-//! |-------------------------------------|-----------------------|------------------------|
-//! | The header                          | damage                | trust nothing          |
-//! | A record or mark, with a later mark | damage to synced data | trust nothing          |
-//! | A record or mark, with none         | a torn, unsynced tail | keep what precedes it  |
+//! A power cut may keep any of the last group's sectors, and the others read as zeros. Records are
+//! masked so that they do not look like that themselves. At the first thing that does not parse:
+//!
+//! | Where it is                                   | Cause         | Action                |
+//! |-----------------------------------------------|---------------|-----------------------|
+//! | The header or the first group                 | damage        | trust nothing         |
+//! | A group with no end mark                      | torn or none  | keep what precedes it |
+//! | The last group, which lacks a sector          | torn          | keep what precedes it |
+//! | The last group, which has all of its sectors  | damage        | trust nothing         |
+//! | A group that anything follows                 | damage        | trust nothing         |
 
 const MAGIC: &[u8; 12] = b"stillframe\0\n";
 
 /// Every version keeps the header's layout, so that a newer file is never mistaken for damage.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 const HEADER_BYTES: usize = 96;
 const CHECKSUM_BYTES: usize = 16;
+pub(super) const SECTOR_BYTES: usize = 512;
+pub(super) const MASK: u8 = 0xb7;
 
 /// Whose data a log holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,33 +82,42 @@ impl Header {
         bytes.starts_with(&header.encode_as(version)).then_some((version, header))
     }
 
-    /// What goes before `record`, at `offset` in the file.
+    /// What goes before `record`, at `offset` in the file. Both are then masked.
     pub fn prefix(&self, offset: u64, record: &[u8]) -> Vec<u8> {
         let sum = checksum(&[&self.salt, &offset.to_le_bytes(), record]);
         [&(record.len() as u64).to_le_bytes()[..], &sum].concat()
     }
 
-    pub fn mark(&self) -> &[u8] {
-        &self.salt
+    /// The intact record at `offset`, and where it ends.
+    fn record(&self, bytes: &[u8], offset: usize) -> Option<(Vec<u8>, usize)> {
+        let unmask = |bytes: &[u8]| bytes.iter().map(|byte| byte ^ MASK).collect::<Vec<_>>();
+        let (prefix, rest) = bytes[offset..].split_at_checked(size_of::<u64>() + CHECKSUM_BYTES)?;
+        let prefix = unmask(prefix);
+        let length = usize::try_from(u64::from_le_bytes(*prefix.first_chunk()?)).ok()?;
+        let record = unmask(rest.get(..length)?);
+        let is_intact = prefix == self.prefix(offset as u64, &record);
+        is_intact.then_some((record, offset + prefix.len() + length))
     }
 
-    /// The intact record at `offset`, and where it ends.
-    fn record<'a>(&self, bytes: &'a [u8], offset: usize) -> Option<(&'a [u8], usize)> {
-        let (length, rest) = bytes[offset..].split_first_chunk()?;
-        let length = usize::try_from(u64::from_le_bytes(*length)).ok()?;
-        let record = rest.get(CHECKSUM_BYTES..)?.get(..length)?;
-        let prefix = self.prefix(offset as u64, record);
-        bytes[offset..].starts_with(&prefix).then_some((record, offset + prefix.len() + length))
+    /// Whether the group that begins at `start` could be the last, and only partly written.
+    fn is_torn(&self, bytes: &[u8], start: usize) -> bool {
+        let Some(length) = memchr::memmem::find(&bytes[start..], &self.salt) else { return true };
+        let (group, rest) = bytes[start..].split_at(length);
+        let is_blank = |bytes: &[u8]| bytes.iter().all(|byte| *byte == 0);
+        // The group's first sector also holds the end of the one before, which stays either way.
+        let (first, others) = group.split_at(length.min(SECTOR_BYTES - start % SECTOR_BYTES));
+        let mut sectors = others.chunks_exact(SECTOR_BYTES).chain([first]);
+        is_blank(&rest[self.salt.len()..]) && sectors.any(is_blank)
     }
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub struct Recovered<'a> {
+pub struct Recovered {
     pub header: Header,
-    pub records: Vec<&'a [u8]>,
+    pub records: Vec<Vec<u8>>,
     /// The bytes before this offset are known to have been synced.
     pub synced: usize,
-    /// The bytes from this offset on are a torn tail.
+    /// The bytes from this offset on are zeros or a torn tail.
     pub end: usize,
 }
 
@@ -116,23 +132,27 @@ pub enum Unreadable {
 }
 
 /// Reads a whole log.
-pub fn recover(bytes: &[u8]) -> Result<Recovered<'_>, Unreadable> {
+pub fn recover(bytes: &[u8]) -> Result<Recovered, Unreadable> {
     let (version, header) = Header::decode(bytes).ok_or(Unreadable::Header)?;
     if version != VERSION {
         return Err(Unreadable::Version(version));
     }
-    let (mut records, mut synced, mut end) = (Vec::new(), HEADER_BYTES, HEADER_BYTES);
+    let (mut records, mut end) = (Vec::new(), HEADER_BYTES);
+    // Where the last whole group begins, and where the one after it does.
+    let (mut synced, mut start) = (end, end);
     loop {
-        if bytes[end..].starts_with(header.mark()) {
-            end += header.mark().len();
-            synced = end;
+        if bytes[end..].starts_with(&header.salt) {
+            end += header.salt.len();
+            (synced, start) = (start, end);
         } else if let Some((record, next)) = header.record(bytes, end) {
             records.push(record);
             end = next;
-        } else if memchr::memmem::find(&bytes[end..], header.mark()).is_some() {
-            return Err(Unreadable::Damaged { owner: header.owner, offset: end });
-        } else {
+        } else if start > HEADER_BYTES && header.is_torn(bytes, start) {
+            // The first group was durable before the file had its name.
+            let synced = if synced == HEADER_BYTES { start } else { synced };
             return Ok(Recovered { header, records, synced, end });
+        } else {
+            return Err(Unreadable::Damaged { owner: header.owner, offset: end });
         }
     }
 }

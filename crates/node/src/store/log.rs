@@ -2,13 +2,14 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_config::keys::random;
 
-use super::format::{Header, Owner, Recovered, Unreadable, recover};
+use super::format::{Header, Owner, Unreadable, recover};
+use super::tail::Tail;
 
 const LOG: &str = "log";
 const NEXT: &str = "log.next";
@@ -43,62 +44,11 @@ impl Locked {
         let next = self.path.join(NEXT);
         let mut options = OpenOptions::new();
         let file = options.write(true).create(true).truncate(true).mode(0o600).open(&next)?;
-        let mut tail = Tail { file, header: Header { owner, salt: random() }, end: 0 };
-        tail.put(&tail.header.encode())?;
-        tail.put_records(records)?;
-        // This mark may precede its sync, because the file has no name that recovery reads yet.
-        tail.put_mark()?;
-        tail.sync()?;
+        let mut tail = Tail::new(file, Header { owner, salt: random() });
+        tail.put(&tail.header.encode(), 0)?;
+        tail.commit(records)?;
         fs::rename(next, self.path.join(LOG))?;
         self.handle.sync_all()?;
-        Ok(tail)
-    }
-}
-
-/// An open log file.
-struct Tail {
-    file: File,
-    header: Header,
-    end: u64,
-}
-
-impl Tail {
-    fn put(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, self.end)?;
-        self.end += bytes.len() as u64;
-        Ok(())
-    }
-
-    fn put_records(&mut self, records: &[&[u8]]) -> io::Result<()> {
-        records.iter().try_for_each(|record| {
-            self.put(&self.header.prefix(self.end, record))?;
-            self.put(record)
-        })
-    }
-
-    fn put_mark(&mut self) -> io::Result<()> {
-        let header = self.header;
-        self.put(header.mark())
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        let name =
-            |error: io::Error| io::Error::new(error.kind(), format!("fsync failed: {error}"));
-        self.file.sync_data().map_err(name)
-    }
-
-    /// Carries on where `found` ends.
-    fn resume(path: &Path, bytes: &[u8], found: &Recovered) -> io::Result<Self> {
-        let file = OpenOptions::new().write(true).open(path)?;
-        file.set_len(found.end as u64)?;
-        let mut tail = Self { file, header: found.header, end: found.synced as u64 };
-        // After a failed fsync the kernel may show bytes that it will never write. Writing them
-        // again is the only way to be sure of them.
-        tail.put(&bytes[found.synced..found.end])?;
-        tail.sync()?;
-        if found.synced < found.end {
-            tail.put_mark()?;
-        }
         Ok(tail)
     }
 }
@@ -151,40 +101,35 @@ impl Log {
             }
         };
         check_owner(found.header.owner, owner, &folder.path)?;
-        if found.end < bytes.len() {
-            let bytes = bytes.len() - found.end;
-            tracing::info!(bytes, "dropped the end of the log, which a crash left unsynced");
+        if bytes[found.end..].iter().any(|byte| *byte != 0) {
+            tracing::info!("dropped the end of the log, which a crash left unsynced");
         }
         let tail = if found.header.owner == owner {
             // A crash may have come between a checkpoint's rename and the sync of its folder.
             folder.handle.sync_all().and_then(|()| Tail::resume(&path, &bytes, &found))
         } else {
-            folder.replace(owner, &found.records)
+            folder.replace(owner, &found.records.iter().map(Vec::as_slice).collect::<Vec<_>>())
         };
         let tail = tail.with_context(|| failure(&folder))?;
-        let records = found.records.iter().map(|record| record.to_vec()).collect();
-        Ok((Self { folder, tail }, Found::Records(records)))
+        Ok((Self { folder, tail }, Found::Records(found.records)))
     }
 
     /// Makes `records` durable with one sync: after all earlier ones or, as a checkpoint, in their
     /// place. Returns the number of bytes written.
     pub fn commit(&mut self, checkpoint: bool, records: &[&[u8]]) -> Result<u64> {
-        let start = if checkpoint { 0 } else { self.tail.end };
-        let mut write = || {
-            if checkpoint {
-                self.tail = self.folder.replace(self.tail.header.owner, records)?;
-                return Ok(());
-            }
-            self.tail.put_records(records)?;
-            self.tail.sync()?;
-            self.tail.put_mark()
+        let outcome = if checkpoint {
+            self.folder.replace(self.tail.header.owner, records).map(|tail| self.tail = tail)
+        } else {
+            self.tail.reserve(records.iter().map(|record| record.len() as u64).sum());
+            self.tail.commit(records)
         };
-        write().with_context(|| failure(&self.folder))?;
-        Ok(self.tail.end - start)
+        outcome.with_context(|| failure(&self.folder))?;
+        Ok(std::mem::take(&mut self.tail.written))
     }
 
+    /// The file's size, with the room that is reserved in it.
     pub fn bytes(&self) -> u64 {
-        self.tail.end
+        self.tail.size
     }
 }
 

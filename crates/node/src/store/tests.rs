@@ -5,7 +5,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use super::format::{Header, Owner, recover};
+use super::format::{Header, Owner, SECTOR_BYTES, recover};
 use super::{Found, Locked, Log};
 
 const OWNER: Owner = Owner { cluster: [1; 16], member: [2; 32] };
@@ -21,21 +21,24 @@ fn commit(log: &mut Log, checkpoint: bool, records: &Records) {
     log.commit(checkpoint, &records.iter().map(Vec::as_slice).collect::<Vec<_>>()).unwrap();
 }
 
-/// A log of `groups`, the first a checkpoint, and its length after each.
+/// A log of `groups`, the first a checkpoint, and where each ends.
 fn written(groups: &[Records]) -> (tempfile::TempDir, Vec<u8>, Vec<usize>) {
     let folder = tempfile::tempdir().unwrap();
     let (mut log, _) = open(folder.path(), OWNER).unwrap();
     let mut ends = Vec::new();
     for group in groups {
         commit(&mut log, ends.is_empty(), group);
-        ends.push(log.bytes() as usize);
+        ends.push(recover(&fs::read(folder.path().join("log")).unwrap()).unwrap().end);
     }
     let bytes = fs::read(folder.path().join("log")).unwrap();
     (folder, bytes, ends)
 }
 
+/// Records of up to a few sectors, some of them all zeros.
 fn groups() -> impl Strategy<Value = Vec<Records>> {
-    vec(vec(vec(any::<u8>(), 0..40), 1..3), 2..5)
+    let record =
+        prop_oneof![vec(any::<u8>(), 0..40), vec(any::<u8>(), 0..900), vec(Just(0), 0..1200)];
+    vec(vec(record, 1..3), 2..5)
 }
 
 proptest! {
@@ -45,7 +48,7 @@ proptest! {
     fn a_cut_anywhere_keeps_every_group_before_it(groups in groups()) {
         let (_folder, bytes, ends) = written(&groups);
         let all = groups.concat();
-        for cut in ends[0]..=bytes.len() {
+        for cut in ends[0]..=ends[ends.len() - 1] {
             let found = recover(&bytes[..cut]).unwrap();
             let whole = ends.iter().filter(|end| **end - MARK_BYTES <= cut).count();
             prop_assert!(found.records.len() >= groups[..whole].concat().len());
@@ -55,9 +58,9 @@ proptest! {
 
     #[test]
     fn a_flipped_bit_is_damage_or_loses_nothing(groups in groups(), bit in 0..8u8) {
-        let (_folder, mut bytes, _) = written(&groups);
-        let last_mark = bytes.len() - MARK_BYTES;
-        for at in 0..bytes.len() {
+        let (_folder, mut bytes, ends) = written(&groups);
+        let last_mark = ends[ends.len() - 1] - MARK_BYTES;
+        for at in 0..bytes.len().min(last_mark + 100) {
             bytes[at] ^= 1u8 << bit;
             let found = recover(&bytes);
             if at < last_mark {
@@ -69,13 +72,23 @@ proptest! {
         }
     }
 
-    /// A power cut may keep any part of the last group, and lose the mark before it.
+    /// A power cut may keep any of the last group's sectors, and may leave junk at its end.
     #[test]
-    fn a_torn_tail_needs_no_repair(groups in groups(), holes in vec(any::<Index>(), 1..6)) {
+    fn a_torn_tail_needs_no_repair(
+        groups in groups(),
+        holes in vec(any::<Index>(), 1..4),
+        is_junk in any::<bool>(),
+    ) {
         let (folder, mut bytes, ends) = written(&groups);
-        bytes.truncate(bytes.len() - MARK_BYTES);
-        let unsynced = &mut bytes[ends[ends.len() - 2] - MARK_BYTES..];
-        holes.iter().for_each(|hole| *hole.get_mut(unsynced) = 0);
+        let (start, end) = (ends[ends.len() - 2], ends[ends.len() - 1]);
+        for at in holes.iter().map(|hole| start + hole.index(end - start)) {
+            let sector = at - at % SECTOR_BYTES;
+            if is_junk {
+                bytes[at..end].fill_with(|| fastrand::u8(..));
+            } else {
+                bytes[sector.max(start)..sector + SECTOR_BYTES].fill(0);
+            }
+        }
         fs::write(folder.path().join("log"), bytes).unwrap();
 
         let (mut log, Found::Records(mut kept)) = open(folder.path(), OWNER).unwrap() else {
@@ -92,14 +105,26 @@ proptest! {
 
     #[test]
     fn noise_after_a_header_yields_no_record(noise in vec(any::<u8>(), 0..200)) {
-        let bytes = [Header { owner: OWNER, salt: [7; 16] }.encode(), noise].concat();
+        let bytes = [Header { owner: OWNER, salt: [7; 16] }.encode(), vec![7; 16], noise].concat();
         prop_assert!(recover(&bytes).unwrap().records.is_empty());
     }
 }
 
 #[test]
+fn a_lost_sector_before_the_last_group_is_damage() {
+    let (_folder, bytes, ends) = written(&vec![vec![vec![1; 1500]]; 4]);
+    for sector in 0..ends[2] / SECTOR_BYTES {
+        let mut bytes = bytes.clone();
+        bytes[sector * SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
+        assert!(recover(&bytes).is_err(), "sector {sector}");
+    }
+}
+
+#[test]
 fn a_checkpoint_reclaims_space() {
-    let (folder, before, _) = written(&[vec![vec![1; 5000]], vec![vec![2; 5000]]]);
+    let groups = [vec![vec![1; 500_000]], vec![vec![2; 700_000], vec![3; 9]]];
+    let (folder, before, _) = written(&groups);
+    assert!(recover(&before).unwrap().records == groups.concat());
     let (mut log, _) = open(folder.path(), OWNER).unwrap();
     commit(&mut log, true, &vec![vec![3]]);
     assert!(log.bytes() < before.len() as u64 / 10);
