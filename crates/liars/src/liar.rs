@@ -55,6 +55,7 @@ pub struct Liar {
     role: Role,
     cx: Context,
     honest_for: Duration,
+    waits_for_load: bool,
     started_at: Option<Time>,
 }
 
@@ -72,13 +73,21 @@ impl Liar {
     ) -> Self {
         let (kind, mut cx) = (plot.cast[&me], Context::new(plot, me, keys));
         cx.told = told;
-        let honest_for = plot.honest_for;
-        Self { node, lie: (kind.make)(), role: kind.role, cx, honest_for, started_at: None }
+        let Plot { honest_for, waits_for_load, .. } = *plot;
+        Self {
+            node,
+            lie: (kind.make)(),
+            role: kind.role,
+            cx,
+            honest_for,
+            waits_for_load,
+            started_at: None,
+        }
     }
 
     fn is_lying(&mut self, now: Time) -> bool {
         self.cx.now = now;
-        now >= *self.started_at.get_or_insert(now) + self.honest_for
+        !self.waits_for_load && now >= *self.started_at.get_or_insert(now) + self.honest_for
     }
 
     fn note_heads(&mut self, message: &Message) {
@@ -131,7 +140,7 @@ impl Machine for Liar {
     }
 
     fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes) {
-        self.cx.value_bytes = value.len();
+        (self.cx.value_bytes, self.waits_for_load) = (value.len(), false);
         if !self.is_lying(now) || (self.role != Role::Owner && self.lie.takes_updates(&self.cx)) {
             self.node.handle_update(now, request, value);
         }

@@ -24,6 +24,8 @@ pub struct Plot {
     pub seed: u64,
     /// A liar behaves for this long after it starts.
     pub honest_for: Duration,
+    /// That time counts from its first update instead, so that it keeps step with the load.
+    pub waits_for_load: bool,
 }
 
 impl Plot {
@@ -50,7 +52,7 @@ impl Plot {
         }
         members.retain(|id| !cast.contains_key(id));
         cast.extend(members.into_iter().zip(kinds.into_iter().cycle()).take(count - cast.len()));
-        Self { roster, tuning, cast, seed, honest_for: Duration::ZERO }
+        Self { roster, tuning, cast, seed, honest_for: Duration::ZERO, waits_for_load: false }
     }
 
     pub fn liars(&self) -> Members {

@@ -1,0 +1,191 @@
+//! One run of each scenario: a new cluster, load and faults, then every check.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use stillframe_core::{NodeId, Tuning};
+use stillframe_liars::{Choice, Plot};
+
+use crate::cluster::{Cluster, part};
+use crate::fault::Nemesis;
+use crate::member::{TOLD, list};
+use crate::scenario::Scenario;
+use crate::table::{Figures, Row, render};
+
+const WARM_UP: Duration = Duration::from_secs(2);
+/// Time for the load generator to start.
+const LEAD_IN: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Each is one run: lies and faults joined by `+`, `none`, `each-lie` or `each-fault`
+    #[arg(default_values = ["none", "mixed", "kill-f+empty-disk+old-disk+blackout"])]
+    scenarios: Vec<String>,
+    #[arg(short, long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(4..=1000))]
+    nodes: u16,
+    /// How many nodes lie [default: f, or half of f in a run with faults]
+    #[arg(long)]
+    liars: Option<usize>,
+    /// Seconds of measured load: for each fault, or for a run with none
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(2..))]
+    seconds: u32,
+    /// Updates a second at each node
+    #[arg(long, default_value_t = 20.0)]
+    update_rate: f64,
+    /// Scans a second at each node
+    #[arg(long, default_value_t = 5.0)]
+    scan_rate: f64,
+    /// Bytes in a value
+    #[arg(long, default_value_t = 2048)]
+    size: u32,
+    /// Picks the liars and the nodes that fail
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Where clusters are made. One whose run fails is left there, with its logs and recording
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    dir: PathBuf,
+    /// Print each run's whole report, second by second
+    #[arg(short, long)]
+    verbose: bool,
+}
+
+/// Fails if any run does.
+pub fn run_all(options: &Options) -> Result<()> {
+    let scenarios = options.scenarios.iter().map(|text| Scenario::parse(text));
+    let mut rows = Vec::new();
+    for scenario in scenarios.collect::<Result<Vec<_>>>()?.concat() {
+        println!("{}", scenario.name);
+        let dir = tempfile::tempdir_in(&options.dir)
+            .with_context(|| format!("cannot make a folder in {}", options.dir.display()))?;
+        let mut figures = None;
+        let outcome = run(options, &scenario, dir.path(), &mut figures);
+        if let Err(error) = &outcome {
+            println!("  FAILED: {error:#}\n  see {}", dir.keep().display());
+        }
+        rows.push(Row { name: scenario.name, figures, passed: outcome.is_ok() });
+    }
+    println!("\n{}", render(&rows));
+    ensure!(rows.iter().all(|row| row.passed), "a run failed");
+    Ok(())
+}
+
+fn run(
+    options: &Options,
+    scenario: &Scenario,
+    dir: &Path,
+    figures: &mut Option<Figures>,
+) -> Result<()> {
+    let mut cluster = Cluster::create(dir, options.nodes)?;
+    let plot = cast(options, scenario, &mut cluster)?;
+    let needed = f64::from(options.nodes) * f64::from(options.size) * options.scan_rate;
+    let mut nemesis = Nemesis::prepare(&mut cluster, &scenario.faults, plot.dupes(), needed)?;
+    cluster.ids().try_for_each(|id| cluster.start(id))?;
+    cluster.await_ready(&Vec::from_iter(cluster.ids()))?;
+
+    let share = Duration::from_secs(options.seconds.into());
+    let duration = share * scenario.faults.len().max(1) as u32;
+    let (zero, start) =
+        (Instant::now() + LEAD_IN + WARM_UP, SystemTime::UNIX_EPOCH.elapsed()? + LEAD_IN);
+    let mut load = part("bench", &dir.join("load.log"))?
+        .arg(format!("--node={}", cluster.url(0)))
+        .arg(format!("--start-at={}", start.as_secs_f64()))
+        .arg(format!("--warmup={}", WARM_UP.as_secs()))
+        .arg(format!("--duration={}", duration.as_secs()))
+        .arg(format!("--update-rate={}", options.update_rate))
+        .arg(format!("--scan-rate={}", options.scan_rate))
+        .arg(format!("--size={}", options.size))
+        .arg("--out")
+        .arg(dir.join("recording"))
+        .spawn()?;
+    let inflicted = (0..).zip(&scenario.faults).try_for_each(|(at, fault)| {
+        let due = zero + share * at + share / 10;
+        std::thread::sleep(due.saturating_duration_since(Instant::now()));
+        let began = zero.elapsed();
+        let story = nemesis.inflict(&mut cluster, *fault, share / 2).context(*fault)?;
+        println!("  {fault} at {began:.1?}: {story}");
+        anyhow::Ok(())
+    });
+    // Its own verdict is ignored, since it was not told of the faults.
+    load.wait()?;
+    let survived = inflicted.and_then(|()| examine(&mut cluster, &plot));
+    let told = plot.cast.keys().map(|id| lies_told(&cluster, *id)).sum::<Result<u64>>()?;
+    drop(cluster);
+
+    let mut flags = vec![format!("--faulty={}", list(plot.liars().iter()))];
+    flags.push(format!("--down={}", list(nemesis.down)));
+    for (from, to) in nemesis.outages {
+        flags.push(format!(
+            "--outage={}-{}",
+            (from - zero).as_secs_f64(),
+            (to - zero).as_secs_f64()
+        ));
+    }
+    let whole = check(dir, "whole", &flags)?;
+    flags.push(format!("--window={}-{}", duration.as_secs_f64() / 2.0, duration.as_secs()));
+    *figures = Some(Figures::new(&whole, &check(dir, "late", &flags)?, told));
+    if options.verbose {
+        println!("{}", fs::read_to_string(dir.join("whole.txt"))?);
+    }
+    let verdict = whole["check"]["verdict"].as_str().unwrap_or_default().replace('\n', "\n  ");
+    println!("  {verdict}");
+    survived?;
+    ensure!(whole["check"]["passed"] == true, "the history breaks a promise");
+    ensure!(told > 0 || plot.cast.is_empty(), "no lie was told, so the run shows nothing");
+    Ok(())
+}
+
+/// Every node works out the same plot from its arguments.
+fn cast(options: &Options, scenario: &Scenario, cluster: &mut Cluster) -> Result<Plot> {
+    let (seed, most) = (options.seed, cluster.roster.faults());
+    let mut count = 0;
+    if let Some(choice) = &scenario.lies {
+        count = options.liars.unwrap_or(if scenario.faults.is_empty() {
+            most
+        } else {
+            most.div_ceil(2)
+        });
+        ensure!(count <= most, "{} nodes tolerate only {most} liars", options.nodes);
+        let honest_for = WARM_UP.as_millis();
+        let flags =
+            format!("--lie={choice} --liars={count} --seed={seed} --honest-for={honest_for}");
+        for node in &mut cluster.nodes {
+            node.arguments.extend(flags.split(' ').map(String::from));
+        }
+    }
+    let choice = scenario.lies.clone().unwrap_or_else(Choice::mixed);
+    Ok(Plot::new(cluster.roster.clone(), Tuning::default(), &choice, count, seed))
+}
+
+/// After the load, every correct node must serve, and must accuse only liars.
+fn examine(cluster: &mut Cluster, plot: &Plot) -> Result<()> {
+    cluster.check_running()?;
+    let mut is_named = false;
+    for id in plot.dupes() {
+        let status = cluster.ask(id, async |client| client.status().await)??;
+        let mut accused = status.equivocators.iter().chain(&status.shunned);
+        if let Some(wronged) = accused.find(|accused| !plot.cast.contains_key(accused)) {
+            anyhow::bail!("node {id} accuses node {wronged}, which is correct: {status:?}");
+        }
+        is_named |= !status.equivocators.is_empty();
+    }
+    let equivocates = plot.cast.values().any(|kind| kind.name == "equivocate");
+    ensure!(is_named || !equivocates, "no node names an equivocator");
+    cluster.serve(&plot.dupes())
+}
+
+fn lies_told(cluster: &Cluster, id: NodeId) -> Result<u64> {
+    let log = fs::read_to_string(cluster.log(id))?;
+    Ok(log.lines().flat_map(|line| line.strip_prefix(TOLD)?.parse().ok()).max().unwrap_or(0))
+}
+
+/// Leaves the report in `NAME.txt`, and returns it as JSON.
+fn check(dir: &Path, name: &str, flags: &[String]) -> Result<Value> {
+    let (text, json) = (dir.join(format!("{name}.txt")), dir.join(format!("{name}.json")));
+    let mut command = part("check", &text)?;
+    command.arg(dir.join("recording")).arg("--timeline").arg("--json").arg(&json).args(flags);
+    command.status()?;
+    Ok(serde_json::from_slice(&fs::read(json).context("the load left no recording")?)?)
+}

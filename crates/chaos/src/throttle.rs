@@ -1,0 +1,92 @@
+//! A slow link: proxies on loopback whose connections all share one rate in each direction.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Runtime;
+use tokio::time::Instant;
+
+const PACKET_BYTES: usize = 1448;
+/// Small, so that a backlog builds up at the sender, as it would behind a real link.
+const BUFFER_BYTES: u32 = 8 << 10;
+
+/// One direction: its rate in bytes a second, if it has one, and when it is next free.
+type Lane = Arc<Mutex<(Option<f64>, Instant)>>;
+
+pub(crate) struct Throttle {
+    runtime: Runtime,
+    /// Towards the slow node, and away from it.
+    lanes: [Lane; 2],
+}
+
+impl Throttle {
+    pub fn new() -> Result<Self> {
+        Ok(Self {
+            runtime: tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(1)
+                .enable_all()
+                .build()?,
+            lanes: std::array::from_fn(|_| Arc::new(Mutex::new((None, Instant::now())))),
+        })
+    }
+
+    pub fn set_rate(&self, bytes_per_second: Option<f64>) {
+        for lane in &self.lanes {
+            *lane.lock().expect("no holder panics") = (bytes_per_second, Instant::now());
+        }
+    }
+
+    /// An address that leads to `target`, which is the slow node or one of its peers.
+    pub fn proxy(&self, target: SocketAddr, is_slow_node: bool) -> Result<SocketAddr> {
+        let _runtime = self.runtime.enter();
+        let socket = socket()?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let listener = socket.listen(1024)?;
+        let (address, mut lanes) = (listener.local_addr()?, self.lanes.clone());
+        lanes.rotate_left(usize::from(!is_slow_node));
+        tokio::spawn(serve(listener, target, lanes));
+        Ok(address)
+    }
+}
+
+fn socket() -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_recv_buffer_size(BUFFER_BYTES)?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+async fn serve(listener: TcpListener, target: SocketAddr, lanes: [Lane; 2]) {
+    while let Ok((caller, _)) = listener.accept().await {
+        let [there, back] = lanes.clone();
+        tokio::spawn(async move {
+            let (callee, caller) =
+                (socket()?.connect(target).await?.into_split(), caller.into_split());
+            tokio::try_join!(carry(caller.0, callee.1, there), carry(callee.0, caller.1, back))
+        });
+    }
+}
+
+async fn carry(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, lane: Lane) -> std::io::Result<()> {
+    let mut packet = [0; PACKET_BYTES];
+    while let length @ 1.. = from.read(&mut packet).await? {
+        let arrives_at = {
+            let (rate, free_at) = &mut *lane.lock().expect("no holder panics");
+            rate.map(|rate| {
+                *free_at =
+                    Instant::now().max(*free_at) + Duration::from_secs_f64(length as f64 / rate);
+                *free_at
+            })
+        };
+        if let Some(at) = arrives_at {
+            tokio::time::sleep_until(at).await;
+        }
+        to.write_all(&packet[..length]).await?;
+    }
+    Ok(())
+}
