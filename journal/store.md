@@ -1,0 +1,46 @@
+# How the log reaches the disk
+
+## The problem
+
+Every vote waits for a sync. At the full load a node syncs about 15 times a second, and when many nodes share a disk
+they all do so at the same moment. With 100 nodes, the disk thread took 8% of all processor time.
+
+## What was tried
+
+The first log (commit d23d574) appended through the page cache. To see what else was on offer, a small C program ran as
+600 processes, each writing and syncing 12 KB on the same 66 ms beat, 60 times. The machine had 32 cores and ext4 without a
+journal on a virtual disk, and other work was running. Two runs each:
+
+| Way | Sync p50, ms | p99, ms | Processor time a sync, µs |
+|---|---|---|---|
+| Append | 52, 44 | 112, 153 | 418, 377 |
+| `fallocate` | 35, 29 | 72, 59 | 271, 263 |
+| Overwrite a recycled file | 31, 21 | 62, 121 | 208, 209 |
+| `fallocate` and `O_DIRECT` | 18, 21 | 49, 59 | 208, 222 |
+| Recycled and `O_DIRECT` | 22, 11 | 83, 78 | 229, 164 |
+
+Recycling was the expected winner, but the last two rows are within each other's noise. It helps only once two logs have
+been filled, or else every block must first be written with zeros, and it doubles the space in use. So the log uses
+`fallocate` and `O_DIRECT`.
+
+With 100 real nodes, each syncing about 60 KB at a time, two alternating runs each on a busy machine: the mean sync went
+from 4.6 and 2.3 ms to 2.3 and 1.9 ms, and the disk thread's time a sync from 382 and 308 µs to 244 and 234 µs. An earlier
+pair is left out, because the machine's load average passed 400 during the new log's run: its syncs took 190 ms and updates
+timed out.
+
+## Telling a torn tail from damage
+
+The two need opposite answers. A torn tail must be dropped quietly, or a blackout would leave no sound disk. Damage must not
+be, or the node would forget a vote. They look alike only in the last group.
+
+The first log wrote a 16-byte mark after each sync, for free in the page cache. With direct writes that would be a second
+write for every sync. Now the mark is written with its group, and the sectors decide: reserved room reads as zeros, so a torn
+group lacks its mark or a whole sector, and a flipped bit leaves both in place. That also catches a flip in the last group after
+a power cut, which would have taken the old mark with it. Records are masked, since a value full of zeros would otherwise
+look like a missing sector.
+
+One case remains. A disk that loses whole sectors of the last group or two after saying that they were synced looks like an
+old disk, and counts among the f.
+
+Groups are not padded. Tiny records padded to 4 KiB would make the log many times larger than the core believes, so the last
+block is written again instead, which the page cache did too. `stillframe_disk_bytes_written_total` counts those bytes.
