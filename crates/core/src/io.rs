@@ -139,6 +139,8 @@ pub struct Tuning {
     /// In a large cluster, portals and heads each gather scans for this long. Longer means fewer
     /// messages and slower scans.
     pub poll_gap: Duration,
+    /// Owners sign a wave together if it has at least this many entries.
+    pub claims_from: usize,
     /// The least time that a node waits on a lead. Measured delays add to it.
     pub patience_min: Duration,
     /// The store is rewritten once it has grown by this much.
@@ -154,6 +156,7 @@ impl Default for Tuning {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
             grid_levels: None,
+            claims_from: 200,
             poll_gap: Duration::from_millis(10),
             patience_min: Duration::from_millis(150),
             checkpoint_after_bytes: 32 << 20,

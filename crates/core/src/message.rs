@@ -134,10 +134,16 @@ pub struct Call {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Body {
+    /// Sign this batch if your entry in it is your own (R14). It closes the current wave.
+    Claim {
+        batch: BatchName,
+        parts: Vec<Digest>,
+    },
     /// Vouch for this batch (R3). `wave` says that it closes the current wave.
     Vouch {
         batch: BatchName,
         wave: bool,
+        claims: Option<MultiSignature>,
     },
     /// Vote for the certified view joined with these seals (R6), or muster (R12).
     Propose {
@@ -189,6 +195,7 @@ impl Body {
     /// What voters sign in reply, if anything.
     pub fn topic(&self, roster: &Roster) -> Option<Digest> {
         let statement = match self {
+            Self::Claim { batch, .. } => Statement::Claim(batch.id),
             Self::Vouch { batch, .. } => Statement::Vouch(batch.id),
             Self::Propose { ballot, muster: false, .. } => Statement::Vote(ballot),
             Self::Propose { ballot, muster: true, .. } => Statement::Muster(ballot),

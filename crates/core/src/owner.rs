@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::io::Halt;
-use crate::lattice::{BatchName, Published, Round, Seq, Version};
+use crate::lattice::{BatchName, Entry, Published, Round, Seq, Version};
 use crate::node::doubled;
 use crate::{Message, Node, Output, RequestId, Time};
 
@@ -53,6 +53,12 @@ impl Owner {
         if let Some(number) = self.numbers.remove(&request) {
             self.waiting.remove(&number);
         }
+    }
+
+    pub fn has_signed(&self, entry: &Entry) -> bool {
+        self.uncovered
+            .iter()
+            .any(|signed| signed.version == Version { seq: entry.seq, digest: entry.digest })
     }
 
     pub fn wanted_round(&self) -> Round {

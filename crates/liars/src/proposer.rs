@@ -41,7 +41,7 @@ impl Proposer {
             let entry = cx.entry_of(cx.round(), bytes);
             let batch =
                 Batch::new(vec![entry.signed_entry().entry]).expect("one entry is in order");
-            let body = Body::Vouch { batch: batch.name(), wave: false };
+            let body = Body::Vouch { batch: batch.name(), wave: false, claims: None };
             self.secret = Some((entry, Arc::new(batch)));
             self.open(cx, cx.everyone(), term, body, Vec::new());
         }

@@ -1,7 +1,7 @@
 //! Joins proposals into the lock, and votes or refuses (R6, R7).
 
 use crate::calls::{Lack, Reply};
-use crate::crypto::Statement;
+
 use crate::lattice::{Ballot, Certificate, Seal, SealName};
 use crate::message::{Refusal, Wanted};
 use crate::{Message, Node, NodeId};
@@ -88,17 +88,5 @@ impl Node {
             joined.map_err(|lacking| Lack::Entries(lacking.iter().map(Wanted::from).collect()))?;
         self.lock.accept(joined, seals, &self.chain.snapshot.view);
         Ok(())
-    }
-
-    fn check_seal(&mut self, name: &SealName) -> bool {
-        let roster = &self.cx.roster;
-        let identity = crate::crypto::hash_of("seal", &(name.batch.id, &name.vouchers));
-        let topic = Statement::Vouch(name.batch.id).topic(roster);
-        let is_valid = self.voucher.checked_seals.contains(identity)
-            || roster.is_multi_signed(topic, &name.vouchers, roster.quorum());
-        if is_valid {
-            self.voucher.checked_seals.insert(identity, ());
-        }
-        is_valid
     }
 }

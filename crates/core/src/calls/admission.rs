@@ -65,7 +65,7 @@ impl Node {
             Body::Notice(_) if self.admission.served.contains_key(&call.proposer) => {
                 return self.serve_call(from, &signed, route, true);
             }
-            Body::Notice(_) => return,
+            Body::Notice(_) | Body::Claim { .. } => return,
             Body::Vouch { .. } => 0,
             Body::Propose { muster, .. } => 1 + u8::from(*muster),
         };

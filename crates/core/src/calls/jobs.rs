@@ -142,7 +142,9 @@ impl Node {
         let Some(topic) = call.body.topic(&self.cx.roster) else { return };
         match &call.body {
             Body::Propose { ballot, .. } if !self.may_certify(call, ballot) => return,
-            Body::Vouch { batch, wave: true } if self.is_followed(call) => {
+            Body::Vouch { batch, wave: true, .. } | Body::Claim { batch, .. }
+                if self.is_followed(call) =>
+            {
                 self.on_wave_closed(batch)
             }
             _ => {}
@@ -204,7 +206,17 @@ impl Node {
             }
         };
         let reply = match &call.body {
-            Body::Vouch { batch, .. } => self.consider_batch(batch)?,
+            // A call that has been answered without this node is not worth its work.
+            Body::Claim { batch, .. }
+                if self.voucher.batches.contains(batch.id) && call.proposer != self.cx.me =>
+            {
+                Reply::Nothing
+            }
+            Body::Claim { .. } if self.is_overtaken(job) => Reply::Nothing,
+            Body::Claim { batch, parts } => self.consider_claim(batch, parts)?,
+            Body::Vouch { batch, claims, .. } => {
+                self.consider_batch(call.proposer, batch, claims.as_ref())?
+            }
             Body::Propose { ballot, seals, muster } => {
                 self.consider_ballot(&call.certificate, ballot, seals, *muster)?
             }
@@ -238,7 +250,7 @@ impl Node {
         let grace = self.fetch_grace();
         let wave = match &job.work {
             Work::Call { call, .. } => match &call.call.body {
-                Body::Vouch { batch, wave } => {
+                Body::Vouch { batch, wave, .. } => {
                     Some((batch.id, *wave && self.is_followed(&call.call)))
                 }
                 _ => None,

@@ -90,6 +90,27 @@ impl Node {
 
     /// A checked multi-signature, once there is one.
     pub(crate) fn advance_tally(&mut self, tally: &mut Tally) -> Option<MultiSignature> {
+        let total = self.add_up_tally(tally);
+        if total.is_none() {
+            self.repeat_if_due(tally);
+        }
+        total
+    }
+
+    /// The claims that came in time, once the rest are not worth waiting for (R14).
+    pub(crate) fn advance_claims(&mut self, tally: &mut Tally) -> Option<Option<MultiSignature>> {
+        let longest = self.fetch_grace() * 2;
+        let wait =
+            tally.most_took.map_or(longest, |took| (took * 5 / 4 + self.row_linger()).min(longest));
+        let is_over = self.cx.is_due(tally.opened_at + wait);
+        if is_over {
+            (tally.needed, tally.has_news) = (1, true);
+        }
+        let claims = self.add_up_tally(tally);
+        (is_over || claims.is_some()).then_some(claims)
+    }
+
+    fn add_up_tally(&mut self, tally: &mut Tally) -> Option<MultiSignature> {
         while std::mem::take(&mut tally.has_news) && tally.claimed.len() >= tally.needed {
             let (keys, signers) = tally.best_parts();
             if signers.len() < tally.needed {
@@ -104,7 +125,6 @@ impl Node {
             self.drop_bad_parts(tally, &keys);
             tally.has_news = tally.parts.len() < before;
         }
-        self.repeat_if_due(tally);
         None
     }
 

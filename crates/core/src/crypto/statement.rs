@@ -12,6 +12,8 @@ pub enum Statement<'a> {
     Entry(&'a Entry),
     /// A proposer asks something of the voters, through relays. Ed25519.
     Call(Digest),
+    /// An owner states that its slot's entry in the batch with this id is its own (R14). BLS.
+    Claim(Digest),
     /// A voter vouches for the batch with this id (R3, R4). BLS.
     Vouch(Digest),
     /// A voter votes (R7). BLS.

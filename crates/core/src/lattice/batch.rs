@@ -10,6 +10,8 @@ use crate::NodeId;
 use crate::crypto::{Digest, MultiSignature, hash_of};
 use crate::members::Members;
 
+const SLOTS_PER_PART: NodeId = 32;
+
 /// At most one entry a slot, in slot order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
@@ -21,7 +23,24 @@ impl Batch {
     /// `None` unless the slots rise strictly.
     pub fn new(entries: Vec<Entry>) -> Option<Self> {
         let in_order = entries.is_sorted_by(|a, b| a.slot < b.slot);
-        in_order.then(|| Self { id: hash_of("batch", &entries), entries })
+        in_order.then(|| Self { id: Self::id_of(&parts(&entries)), entries })
+    }
+
+    /// The id is a hash of these, so that an owner can check its entry without the whole batch.
+    pub fn parts(&self) -> Vec<Digest> {
+        parts(&self.entries)
+    }
+
+    pub fn part_of(slot: NodeId) -> usize {
+        usize::from(slot / SLOTS_PER_PART)
+    }
+
+    pub fn hash_part(entries: &[Entry]) -> Digest {
+        hash_of("part", entries)
+    }
+
+    pub fn id_of(parts: &[Digest]) -> Digest {
+        hash_of("batch", parts)
     }
 
     pub fn id(&self) -> Digest {
@@ -39,6 +58,17 @@ impl Batch {
         }
         BatchName { id: self.id, slots_by_seq: slots_by_seq.into_iter().collect() }
     }
+}
+
+fn parts(mut entries: &[Entry]) -> Vec<Digest> {
+    let mut parts = Vec::new();
+    while !entries.is_empty() {
+        let (part, rest) = entries
+            .split_at(entries.partition_point(|entry| Batch::part_of(entry.slot) == parts.len()));
+        parts.push(Batch::hash_part(part));
+        entries = rest;
+    }
+    parts
 }
 
 /// Names a batch in about a bit a slot, for those who have its entries already.

@@ -1,5 +1,7 @@
-//! Has a quorum vouch that entries are signed, unique and in hand (R3 to R5).
+//! Has a quorum vouch that entries are signed, unique and in hand (R3 to R5, R14).
 
+mod claims;
+mod cutter;
 mod sealer;
 mod voucher;
 

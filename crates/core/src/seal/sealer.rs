@@ -1,27 +1,25 @@
-//! The proposer's side of sealing: cuts batches, gathers vouchers and paces the waves.
+//! The proposer's side of sealing: gathers owners' claims and voters' vouchers for each batch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::voucher::REMEMBERED_MAX;
 use crate::calls::Tally;
-use crate::lattice::{Batch, Entry, Published, Seal, Seq, SignedEntry};
+use crate::crypto::MultiSignature;
+use crate::lattice::{Batch, Entry, Seal, Seq, SignedEntry};
 use crate::lead::Role;
 use crate::members::Members;
 use crate::message::{Body, Wanted};
-use crate::node::doubled;
-use crate::spread::{Check, ENTRY_OVERHEAD_BYTES, Held};
+use crate::spread::{Check, Held};
 use crate::{Node, NodeId, Time};
 
 /// Batches that have lost their track stay open, but only this many in all.
 const OPEN_MAX: usize = 6;
 const APART_FOR: Duration = Duration::from_secs(20);
-const BLAME_AGAIN_AFTER_MAX: Duration = Duration::from_secs(600);
 
 /// R5: owners that could hold a batch up are batched apart from the rest.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Track {
+pub(super) enum Track {
     Wave,
     /// Old entries, and those of owners whose values have failed to reach the voters.
     Slow,
@@ -29,44 +27,48 @@ enum Track {
     Proven,
 }
 
-struct Open {
-    batch: Arc<Batch>,
+pub(super) struct Open {
+    pub(super) batch: Arc<Batch>,
     /// The proposer supplies these, whatever its pool forgets.
     held: Vec<Held>,
     tally: Tally,
+    /// The term to call in next, while the tally is of owners' claims.
+    claiming: Option<u64>,
     /// While it has one, no other batch is cut for that track.
-    track: Option<Track>,
+    pub(super) track: Option<Track>,
 }
 
 #[derive(Clone, Default)]
-struct Slot {
+pub(super) struct Slot {
     /// No entry up to this seq is batched: it has been already, or is outdated.
-    batched: Seq,
-    apart_until: Time,
+    pub(super) batched: Seq,
+    pub(super) apart_until: Time,
     /// When an offer that the grid never brought may next count against a source.
-    blame_at: Time,
-    blames: u32,
+    pub(super) blame_at: Time,
+    pub(super) blames: u32,
+    /// A bad signature of its has spoilt a batch, so each is now checked before it is batched.
+    is_doubted: bool,
 }
 
 pub(crate) struct Sealer {
-    slots: Vec<Slot>,
-    open: Vec<Open>,
+    pub(super) slots: Vec<Slot>,
+    pub(super) open: Vec<Open>,
     /// Seals of side tracks wait for the wave's, to share its ballot.
     sealed: Vec<(Seal, Vec<Held>)>,
     /// Entries that came by offer, and not yet by the grid.
-    offered: BTreeMap<NodeId, (SignedEntry, Time)>,
+    pub(super) offered: BTreeMap<NodeId, (SignedEntry, Time)>,
     /// Which heads lacked each slot's entry in the wave's batch.
-    lacking: BTreeMap<NodeId, Members>,
+    pub(super) lacking: BTreeMap<NodeId, Members>,
     /// Owners that were in time for the last wave.
-    awaited: Members,
+    pub(super) awaited: Members,
     /// When the next wave may start, and when its first entry was here.
-    wave_at: Time,
-    first_entry_at: Option<Time>,
+    pub(super) wave_at: Time,
+    pub(super) first_entry_at: Option<Time>,
     /// The last wave could not be sealed. Its voters may need a new round first (R11).
     is_stuck: bool,
-    side_cut_at: [Time; 2],
+    pub(super) side_cut_at: [Time; 2],
     /// The pool's count of changes at the last look, and when to look again regardless.
-    looked: (u64, Time),
+    pub(super) looked: (u64, Time),
 }
 
 impl Sealer {
@@ -146,7 +148,7 @@ impl Sealer {
         }
     }
 
-    fn is_busy(&self, track: Track) -> bool {
+    pub(super) fn is_busy(&self, track: Track) -> bool {
         self.open.iter().any(|open| open.track == Some(track))
     }
 
@@ -185,7 +187,21 @@ impl Node {
         let mut at = 0;
         while at < self.sealer.open.len() {
             let mut open = self.sealer.open.remove(at);
+            if let Some(term) = open.claiming {
+                let Some(claims) = self.advance_claims(&mut open.tally) else {
+                    self.sealer.open.insert(at, open);
+                    at += 1;
+                    continue;
+                };
+                if !self.call_vouchers(term, &mut open, claims) {
+                    self.sealer.open.insert(at, open);
+                    self.sealer.give_up(at);
+                    self.sealer.open.remove(at);
+                    continue;
+                }
+            }
             if let Some(vouchers) = self.advance_tally(&mut open.tally) {
+                self.voucher.note_valid(open.tally.topic, &vouchers);
                 self.sealer.is_stuck &= open.track != Some(Track::Wave);
                 self.sealer.sealed.push((Seal { batch: open.batch, vouchers }, open.held));
                 // A straggler that is here already belongs to the next wave.
@@ -207,92 +223,14 @@ impl Node {
         }
     }
 
-    /// `is_settled`: all that has been sealed is certified, so the next wave can be under way.
-    fn cut_batches(&mut self, role: Role, is_settled: bool) {
-        let (now, round) = (self.cx.now, self.chain.current_round());
-        let mut tracks = [Vec::new(), Vec::new(), Vec::new()];
-        for (id, slot) in (0..).zip(&self.sealer.slots) {
-            let covered = slot.batched.max(self.lock.contents.view.seq(id));
-            let newest = self.pool.newest(id, round).map(|held| held.signed.entry);
-            let Some(entry) = newest.filter(|entry| entry.seq > covered) else { continue };
-            let track = match role {
-                Role::Alone if id == self.cx.me => Track::Wave,
-                Role::Alone => continue,
-                _ if self.pool.is_proven_liar(id) => Track::Proven,
-                _ if now < slot.apart_until => Track::Slow,
-                _ if entry.seq + (REMEMBERED_MAX as Seq) / 2 < round => Track::Slow,
-                // Voters that have just restarted would refuse the whole batch (R11).
-                _ if self.restart.floor().is_some_and(|floor| entry.seq < floor) => Track::Slow,
-                _ => Track::Wave,
-            };
-            tracks[track as usize].push(entry);
-        }
-        let [wave, slow, proven] = tracks;
-        let term = role.term(self.follower.term);
-        if wave.is_empty() || !is_settled || self.sealer.is_busy(Track::Wave) {
-            self.sealer.first_entry_at = None;
-        } else if role == Role::Alone || self.is_wave_here(&wave) {
-            self.close_wave(term, &wave, role != Role::Alone);
-        }
-        for (side, (track, entries)) in
-            [(Track::Slow, slow), (Track::Proven, proven)].iter().enumerate()
-        {
-            let gap = self.cx.tuning.wave_gap_min * if *track == Track::Slow { 2 } else { 20 };
-            if !entries.is_empty()
-                && !self.sealer.is_busy(*track)
-                && self.look_at(self.sealer.side_cut_at[side] + gap)
-            {
-                self.sealer.side_cut_at[side] = now;
-                self.cut(term, *track, entries, false);
-            }
-        }
-    }
-
-    /// Whether `at` has come. If not, the batches are looked at again then.
-    fn look_at(&mut self, at: Time) -> bool {
-        let is_due = self.cx.is_due(at);
-        if !is_due {
-            self.sealer.looked.1 = self.sealer.looked.1.min(at);
-        }
-        is_due
-    }
-
-    /// Whether the wave's entries have all come, or the rest are not worth waiting for.
-    fn is_wave_here(&mut self, wave: &[Entry]) -> bool {
-        let (now, round) = (self.cx.now, self.chain.current_round());
-        let started_at = self.sealer.wave_at.max(self.chain.round_at);
-        let first_at = started_at.max(*self.sealer.first_entry_at.get_or_insert(now));
-        let in_time: Members = wave.iter().filter(|e| e.seq == round).map(|e| e.slot).collect();
-        if self.sealer.awaited.is_subset(&in_time)
-            && (!in_time.is_empty() || now >= started_at + self.fetch_grace())
-        {
-            return self.look_at(started_at);
-        }
-        let reached_at = (started_at + self.peers.round_trip + self.linger()).max(first_at);
-        let quiet_at = reached_at.max(self.relay.arrived_at) + self.linger();
-        self.look_at(quiet_at.min(first_at + self.wave_patience() / 3))
-    }
-
-    fn close_wave(&mut self, term: u64, wave: &[Entry], is_lead: bool) {
-        let (now, round) = (self.cx.now, self.chain.current_round());
-        let held = wave.iter().flat_map(|entry| self.pool.get(entry));
-        let bytes = held.map(|held| held.value.len() + ENTRY_OVERHEAD_BYTES).sum();
-        let period = self.cx.time_for(bytes).max(self.cx.tuning.wave_gap_min);
-        let sealer = &mut self.sealer;
-        let announced_at = sealer.wave_at.max(self.chain.round_at);
-        let first_at = sealer.first_entry_at.take().unwrap_or(now);
-        sealer.wave_at =
-            announced_at.max(first_at.saturating_sub(self.peers.round_trip * 2)) + period;
-        sealer.awaited = wave.iter().filter(|e| e.seq == round).map(|e| e.slot).collect();
-        sealer.lacking.clear();
-        self.cut(term, Track::Wave, wave, is_lead);
-        self.blame_for_offers();
-    }
-
-    fn cut(&mut self, term: u64, track: Track, entries: &[Entry], wave: bool) {
-        self.check_signatures(entries);
+    pub(super) fn cut(&mut self, term: u64, track: Track, entries: &[Entry], wave: bool) {
+        // Only for many entries is a round trip and a pairing cheaper than checking each.
+        let is_claimed = wave && entries.len() >= self.cx.tuning.claims_from;
+        let is_checked =
+            |entry: &&Entry| !is_claimed || self.sealer.slots[usize::from(entry.slot)].is_doubted;
+        self.check_signatures(&entries.iter().filter(is_checked).copied().collect::<Vec<_>>());
         let held = entries.iter().flat_map(|entry| self.pool.get(entry));
-        let held: Vec<_> = held.filter(|held| held.check == Check::Valid).cloned().collect();
+        let held: Vec<_> = held.filter(|held| held.check != Check::Invalid).cloned().collect();
         let entries: Vec<_> = held.iter().map(|held| held.signed.entry).collect();
         entries
             .iter()
@@ -305,65 +243,54 @@ impl Node {
             return;
         }
         self.voucher.batches.insert(batch.id(), batch.clone());
-        let body = Body::Vouch { batch: batch.name(), wave };
-        let tally = self.open_tally(term, body, self.cx.roster.quorum());
+        let tally = if is_claimed {
+            let body = Body::Claim { batch: batch.name(), parts: batch.parts() };
+            self.open_tally(term, body, held.len() - held.len() / 16)
+        } else {
+            let body = Body::Vouch { batch: batch.name(), wave, claims: None };
+            self.open_tally(term, body, self.cx.roster.quorum())
+        };
         let open = &mut self.sealer.open;
         if open.len() >= OPEN_MAX {
             // The oldest has had the most time to gather vouchers, if the network is only slow.
             let idle: Vec<_> = (0..open.len()).filter(|at| open[*at].track.is_none()).collect();
             open.remove(idle[usize::from(self.cx.below(8) > 0)]);
         }
-        open.push(Open { batch, held, tally, track: Some(track) });
+        open.push(Open {
+            batch,
+            held,
+            tally,
+            claiming: is_claimed.then_some(term),
+            track: Some(track),
+        });
     }
 
-    /// An offered entry that the grid never brought shows a failed source, or a lying owner.
-    fn blame_for_offers(&mut self) {
-        let (now, grace) = (self.cx.now, self.fetch_grace());
-        let overdue: Vec<_> =
-            self.sealer.offered.extract_if(.., |_, (_, at)| now > *at + grace).collect();
-        for (id, _) in overdue {
-            let slot = &mut self.sealer.slots[usize::from(id)];
-            if now >= slot.blame_at {
-                slot.blame_at = now + doubled(grace * 4, slot.blames, BLAME_AGAIN_AFTER_MAX);
-                slot.blames += 1;
-                self.blame_source(id);
-            }
+    /// False if an owner that did not claim its entry turns out not to have signed it either.
+    fn call_vouchers(
+        &mut self,
+        term: u64,
+        open: &mut Open,
+        claims: Option<MultiSignature>,
+    ) -> bool {
+        let is_claimed = |entry: &Entry| {
+            claims.as_ref().is_some_and(|claims| claims.signers.contains(entry.slot))
+        };
+        let unclaimed: Vec<_> =
+            open.batch.entries().iter().copied().filter(|entry| !is_claimed(entry)).collect();
+        self.check_signatures(&unclaimed);
+        let is_bad =
+            |entry: &&Entry| self.pool.get(entry).is_none_or(|held| held.check != Check::Valid);
+        let bad: Vec<_> = unclaimed.iter().filter(is_bad).collect();
+        if !bad.is_empty() {
+            bad.iter()
+                .for_each(|entry| self.sealer.slots[usize::from(entry.slot)].is_doubted = true);
+            // The wave is cut again at once.
+            self.sealer.wave_at = self.cx.now;
+            return false;
         }
-    }
-
-    pub(crate) fn on_offer(&mut self, from: NodeId, entry: Published) {
-        let seqs = self.lock.contents.view.seq(entry.slot) + 1..=self.chain.current_round();
-        let is_wanted = self.role().is_some() && seqs.contains(&entry.seq);
-        let Some(mut held) = is_wanted.then(|| self.unpack(entry)).flatten() else { return };
-        let signed = held.signed;
-        let is_known = self.pool.at(signed.entry.slot, signed.entry.seq).map(|held| held.signed);
-        if is_known == Some(signed)
-            || (is_known.is_some() && self.pool.is_proven_liar(signed.entry.slot))
-        {
-            return;
-        }
-        if !signed.is_valid(&self.cx.roster) {
-            return self.shun(from);
-        }
-        held.check = Check::Valid;
-        self.hold(held);
-        self.sealer.offered.entry(signed.entry.slot).or_insert((signed, self.cx.now));
-    }
-
-    /// R4: a voter shows that the owner has signed something much newer than what was batched.
-    pub(crate) fn on_outdated(&mut self, from: NodeId, newer: SignedEntry) {
-        let Entry { slot, seq, .. } = newer.entry;
-        let is_older =
-            |entry: &Entry| entry.slot == slot && entry.seq + (REMEMBERED_MAX as Seq) / 2 < seq;
-        let tracked = self.sealer.open.iter().filter(|open| open.track.is_some());
-        if !tracked.flat_map(|open| open.batch.entries()).any(is_older) {
-            return;
-        }
-        if !newer.is_valid(&self.cx.roster) {
-            return self.shun(from);
-        }
-        self.sealer.note_unsealable(slot);
-        let state = &mut self.sealer.slots[usize::from(slot)];
-        state.batched = state.batched.max(seq - 1);
+        claims.iter().for_each(|claims| self.voucher.note_valid(open.tally.topic, claims));
+        let body = Body::Vouch { batch: open.batch.name(), wave: true, claims };
+        (open.tally, open.claiming) = (self.open_tally(term, body, self.cx.roster.quorum()), None);
+        true
     }
 }

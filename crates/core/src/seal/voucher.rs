@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use crate::calls::{Lack, Reply};
-use crate::lattice::{Batch, BatchName, Entry, Seq, Version};
+use crate::crypto::{Digest, MultiSignature, Statement, hash_of};
+use crate::lattice::{Batch, BatchName, Entry, SealName, Seq, Version};
 use crate::message::Wanted;
 use crate::recent::Recent;
 use crate::spread::Check;
-use crate::{Message, Node};
+use crate::{Message, Node, NodeId};
 
 /// How many vouched entries a voter remembers for each slot.
 pub(super) const REMEMBERED_MAX: usize = 16;
@@ -42,18 +43,51 @@ pub(crate) struct Voucher {
     slots: Vec<Vouched>,
     /// Batches whose names have been resolved.
     pub batches: Recent<Arc<Batch>, 32>,
-    pub checked_seals: Recent<(), 32>,
+    /// Seals and claims known to be valid.
+    checked: Recent<(), 32>,
 }
 
 impl Voucher {
     pub fn new(slots: usize) -> Self {
         let slots = vec![Vouched::default(); slots];
-        Self { slots, batches: Recent::default(), checked_seals: Recent::default() }
+        Self { slots, batches: Recent::default(), checked: Recent::default() }
+    }
+
+    pub(super) fn note_valid(&mut self, topic: Digest, multi: &MultiSignature) {
+        self.checked.insert(hash_of("checked", &(topic, multi)), ());
     }
 }
 
 impl Node {
-    pub(crate) fn consider_batch(&mut self, name: &BatchName) -> Result<Reply, Lack> {
+    pub(crate) fn check_seal(&mut self, seal: &SealName) -> bool {
+        let roster = &self.cx.roster;
+        self.check_once(
+            Statement::Vouch(seal.batch.id).topic(roster),
+            &seal.vouchers,
+            roster.quorum(),
+        )
+    }
+
+    pub(super) fn check_once(
+        &mut self,
+        topic: Digest,
+        multi: &MultiSignature,
+        needed: usize,
+    ) -> bool {
+        let is_valid = self.voucher.checked.contains(hash_of("checked", &(topic, multi)))
+            || self.cx.roster.is_multi_signed(topic, multi, needed);
+        if is_valid {
+            self.voucher.note_valid(topic, multi);
+        }
+        is_valid
+    }
+
+    pub(crate) fn consider_batch(
+        &mut self,
+        proposer: NodeId,
+        name: &BatchName,
+        claims: Option<&MultiSignature>,
+    ) -> Result<Reply, Lack> {
         // R11: it may have vouched for anything below its floor before it started.
         let floor = self.restart.floor().ok_or(Lack::Time)?;
         let seqs = floor..=self.chain.current_round();
@@ -66,19 +100,27 @@ impl Node {
         if !entries.iter().all(|entry| seqs.contains(&entry.seq)) {
             return Ok(Reply::Nothing);
         }
-        // R3.
-        let lacking = |node: &Self, wanted: Check| -> Result<(), Lack> {
-            let is_lacking = |entry: &&Entry| {
-                node.pool
-                    .get(entry)
-                    .is_none_or(|held| held.check != Check::Valid && held.check != wanted)
-            };
-            let lacking: Vec<_> = entries.iter().filter(is_lacking).map(Wanted::from).collect();
-            if lacking.is_empty() { Ok(()) } else { Err(Lack::Entries(lacking)) }
+        // R3, R14: each owner has claimed the batch or signed its entry.
+        if claims.is_some_and(|claims| !self.check_claims(name.id, claims)) {
+            self.shun(proposer);
+            return Err(Lack::Hope);
+        }
+        let is_claimed =
+            |entry: &Entry| claims.is_some_and(|claims| claims.signers.contains(entry.slot));
+        if entries.iter().all(|entry| self.pool.get(entry).is_some()) {
+            let unclaimed: Vec<_> =
+                entries.iter().copied().filter(|entry| !is_claimed(entry)).collect();
+            self.check_signatures(&unclaimed);
+        }
+        let is_lacking = |entry: &&Entry| {
+            self.pool
+                .get(entry)
+                .is_none_or(|held| held.check == Check::Invalid && !is_claimed(entry))
         };
-        lacking(self, Check::Unchecked)?;
-        self.check_signatures(entries);
-        lacking(self, Check::Valid)?;
+        let lacking: Vec<_> = entries.iter().filter(is_lacking).map(Wanted::from).collect();
+        if !lacking.is_empty() {
+            return Err(Lack::Entries(lacking));
+        }
         // R4.
         let slots = &self.voucher.slots;
         if let Some(entry) = entries.iter().find(|e| !slots[usize::from(e.slot)].allows(e)) {

@@ -1,0 +1,32 @@
+//! Owners sign a batch together, so that voters check one signature instead of hundreds (R14).
+
+use crate::calls::{Lack, Reply};
+use crate::crypto::{Digest, MultiSignature, Statement};
+use crate::lattice::{Batch, BatchName};
+use crate::{Node, NodeId};
+
+impl Node {
+    /// An owner needs only its own part of the batch, which has usually come from near by.
+    pub(crate) fn consider_claim(
+        &mut self,
+        name: &BatchName,
+        parts: &[Digest],
+    ) -> Result<Reply, Lack> {
+        let (me, part) = (self.cx.me, Batch::part_of(self.cx.me));
+        let mut places = name.places(self.cx.roster.slots()).ok_or(Lack::Hope)?;
+        places.retain(|(slot, _)| Batch::part_of(*slot) == part);
+        if Batch::id_of(parts) != name.id || places.iter().all(|(slot, _)| *slot != me) {
+            return Ok(Reply::Nothing);
+        }
+        let held =
+            |&(slot, seq): &(NodeId, _)| self.pool.at(slot, seq).map(|held| held.signed.entry);
+        let entries: Vec<_> = places.iter().map(held).collect::<Option<_>>().ok_or(Lack::Time)?;
+        let is_own = entries.iter().any(|entry| entry.slot == me && self.owner.has_signed(entry));
+        let is_in_batch = parts.get(part) == Some(&Batch::hash_part(&entries));
+        Ok(if is_own && is_in_batch { Reply::Sign } else { Reply::Nothing })
+    }
+
+    pub(super) fn check_claims(&mut self, batch: Digest, claims: &MultiSignature) -> bool {
+        self.check_once(Statement::Claim(batch).topic(&self.cx.roster), claims, 1)
+    }
+}
