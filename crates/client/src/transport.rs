@@ -75,7 +75,8 @@ impl Transport {
     ) -> Result<Response<Incoming>, Error> {
         let unreachable = |cause| Error::Unreachable { url: self.origin.clone(), cause };
         let begin = async {
-            let mut connection = self.connection.lock().await;
+            // A task that has used up its turn would otherwise yield before it joins the queue.
+            let mut connection = tokio::task::unconstrained(self.connection.lock()).await;
             let sender = match connection.take().filter(|sender| !sender.is_closed()) {
                 Some(sender) => sender,
                 None => self.connect().await?,
@@ -110,10 +111,24 @@ impl Transport {
         match &self.tls {
             Some(tls) => {
                 let name = ServerName::try_from(host.to_owned())?;
-                handshake(tls.connect(name, stream).await?).await
+                handshake(tls.connect(name, stream).await.map_err(explain_tls)?).await
             }
             None => handshake(stream).await,
         }
+    }
+}
+
+/// Adds what to do about the usual mistakes, whose own messages say little.
+fn explain_tls(error: std::io::Error) -> Failure {
+    let advice = [
+        ("CaUsedAsEndEntity", "make the node's certificate with basicConstraints=CA:FALSE"),
+        ("UnknownIssuer", "trust the node's certificate or its authority's, as with --ca-file"),
+        ("InvalidContentType", "the port does not use TLS, so try http"),
+    ];
+    let cause = error.to_string();
+    match advice.iter().find(|(sign, _)| cause.contains(sign)) {
+        Some((_, advice)) => format!("{cause}: {advice}").into(),
+        None => error.into(),
     }
 }
 

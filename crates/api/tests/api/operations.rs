@@ -93,9 +93,8 @@ async fn a_burst_of_updates_arrives_whole_and_in_order() {
     let mut node = Served::start(1).await;
     let values: Vec<_> = (0..3000).map(|i| random(if i % 7 == 0 { 65_536 } else { 16 })).collect();
     let (client, snapshot) = (node.client.clone(), after(&node.genesis, []));
-    let updates = tokio::task::unconstrained(join_all(
-        values.iter().map(|value| client.update(value.clone())),
-    ));
+    client.metrics().await.unwrap();
+    let updates = join_all(values.iter().map(|value| client.update(value.clone())));
     let (acks, ()) = tokio::join!(updates, async {
         for (seq, sent) in (0..).zip(&values) {
             let (request, value) = node.next_update().await;
