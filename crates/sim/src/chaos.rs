@@ -6,11 +6,12 @@ use fastrand::Rng;
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Tuning, VALUE_BYTES_MAX};
 use stillframe_history::{Assumptions, Excuse, check};
+use stillframe_liars::{Choice, Kind, Liar, Plot};
 
 use crate::load::{Load, ValueKind};
 use crate::nemesis::{self, Nemesis};
 use crate::network::{Cut, Geography, Noise};
-use crate::process::Pid;
+use crate::process::{Pid, Running};
 use crate::trace::Trace;
 use crate::{Fault, Hints, Setup, Violation, World, ms, spread, spread_ms};
 
@@ -30,6 +31,17 @@ pub struct Plan {
     pub span: Duration,
     /// Long delays and wild clocks go on after the healing, though nothing is lost.
     pub asynchronous: bool,
+    /// What liars tell, if there are any.
+    pub lies: Option<Choice>,
+    /// How long the load goes on after the healed members have first served everyone.
+    pub aftermath: Duration,
+}
+
+/// How a run that kept every promise ended.
+pub struct Ending {
+    pub world: World,
+    /// Of any operation at a healed member, counted from the healing.
+    pub longest_wait: Duration,
 }
 
 impl Plan {
@@ -92,11 +104,15 @@ impl Plan {
             fault_gap: spread_ms(rng, 30.0, 1000.0),
             span: spread_ms(rng, 1000.0, if is_large { 2000.0 } else { 10_000.0 }),
             asynchronous: rng.u8(..8) == 0 && !is_large,
+            lies: (members >= 4 && rng.bool()).then(|| {
+                let count = rng.usize(1..=3).min((members - 1) / 3);
+                Choice(rng.choose_multiple(Kind::ALL.iter().copied(), count))
+            }),
+            aftermath: spread_ms(rng, 50.0, if members > 16 { 1000.0 } else { 30_000.0 }),
         }
     }
 
-    /// Returns the world as it ended, for a closer look.
-    pub fn run(&self, trace: Option<Trace>) -> Result<World, Violation> {
+    pub fn run(&self, trace: Option<Trace>) -> Result<Ending, Violation> {
         let mut world = World::new(self.setup.clone());
         let mut rng = world.rng.fork();
         world.trace = trace;
@@ -108,16 +124,41 @@ impl Plan {
                 load.scans_per_second *= rng.f64().powi(3).mul_add(3.0, -0.1).max(0.0);
             }
         }
+        self.cast_liars(&mut world, &mut rng);
         world.start_all();
         Nemesis::new(rng.fork()).rage(&mut world, &self.faults, self.fault_gap, self.span)?;
         let healed = self.heal(&mut world, &mut rng);
 
         // First under the load, which must starve no one, and then in the quiet.
+        let healed_at = world.now();
+        world.serve(&healed)?;
+        world.run_for(self.aftermath)?;
         world.serve(&healed)?;
         world.clients.loads.fill(Load::default());
         world.serve(&healed)?;
         world.check_history()?;
-        Ok(world)
+        let operations = world.clients.operations.iter().filter(|op| healed.contains(&op.pid));
+        let waits =
+            operations.filter_map(|op| op.answer.as_ref()?.at.checked_sub(op.start.max(healed_at)));
+        Ok(Ending { longest_wait: waits.max().unwrap_or_default(), world })
+    }
+
+    /// Usually f of them. With fewer, the rest of the f are left for twins and lost disks.
+    fn cast_liars(&self, world: &mut World, rng: &mut Rng) {
+        let (Some(lies), faults @ 1..) = (&self.lies, world.roster.faults()) else { return };
+        let count = if rng.bool() { faults } else { rng.usize(1..=faults) };
+        let (roster, tuning) = (world.roster.clone(), self.setup.tuning.clone());
+        let mut plot = Plot::new(roster, tuning, lies, count, rng.u64(..));
+        plot.honest_for = if rng.bool() { Duration::ZERO } else { spread_ms(rng, 100.0, 2000.0) };
+        for (&id, kind) in &plot.cast {
+            world.note(&[id], "fault", format_args!("LIES: {kind:?}, after {:?}", plot.honest_for));
+            let (keys, plot, told) =
+                (world.keys[usize::from(id)].clone(), plot.clone(), world.told.clone());
+            let wrap = move |node| -> Running {
+                Box::new(Liar::new(Box::new(node), id, keys.clone(), &plot, told.clone()))
+            };
+            world.corrupt(id, Box::new(wrap));
+        }
     }
 
     /// Heals n-f correct members, and leaves the others broken for ever.
@@ -144,7 +185,14 @@ impl Plan {
         if world.transport.hints == Hints::Wrong {
             world.transport.hints = Hints::Absent;
         }
-        for &pid in &pids {
+        // A liar does the most harm when all can hear it.
+        let is_liar =
+            |pid: &mut Pid| world.wrappers.contains_key(&(*pid as NodeId)) && rng.u8(..4) > 0;
+        let liars: Vec<_> = abandoned.extract_if(.., is_liar).collect();
+        if !liars.is_empty() {
+            world.network.cuts.clear();
+        }
+        for &pid in pids.iter().chain(&liars) {
             world.processes[pid].outputs_left = None;
             world.start(pid);
             world.set_paused(pid, false);

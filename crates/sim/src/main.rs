@@ -3,13 +3,14 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
-use stillframe_sim::chaos::Plan;
+use stillframe_liars::Choice;
+use stillframe_sim::chaos::{Ending, Plan};
+use stillframe_sim::measure;
 use stillframe_sim::trace::Trace;
-use stillframe_sim::{Violation, measure};
 
 /// A deterministic simulator of Stillframe clusters
 #[derive(Parser)]
@@ -27,19 +28,20 @@ enum Command {
     Run {
         first: u64,
         count: u64,
-        /// Use this many members, whatever the seed picks
-        #[arg(short)]
-        n: Option<usize>,
+        #[command(flatten)]
+        overrides: Overrides,
         /// Skip seeds that pick more members than this
         #[arg(long)]
         n_max: Option<usize>,
+        /// Also list this many passing seeds: those with the longest waits after the healing
+        #[arg(long, default_value_t = 0)]
+        slowest: usize,
     },
     /// Run one seed, and print what happens
     Replay {
         seed: u64,
-        /// Use this many members, whatever the seed picks
-        #[arg(short)]
-        n: Option<usize>,
+        #[command(flatten)]
+        overrides: Overrides,
         #[command(flatten)]
         trace: Trace,
     },
@@ -55,6 +57,28 @@ enum Command {
     },
 }
 
+/// What to use, whatever the seed picks.
+#[derive(clap::Args)]
+struct Overrides {
+    /// Use this many members
+    #[arg(short)]
+    n: Option<usize>,
+    /// Have liars tell these lies: `mixed`, or names joined by `+`
+    #[arg(long)]
+    lie: Option<Choice>,
+    /// Have no liars
+    #[arg(long, conflicts_with = "lie")]
+    honest: bool,
+}
+
+impl Overrides {
+    fn plan(&self, seed: u64) -> Plan {
+        let mut plan = Plan::new(seed, self.n);
+        plan.lies = self.lie.clone().or(plan.lies).filter(|_| !self.honest);
+        plan
+    }
+}
+
 thread_local! {
     /// The seed that this thread is running, for the report of a panic.
     static SEED: Cell<u64> = const { Cell::new(0) };
@@ -64,14 +88,19 @@ fn main() -> ExitCode {
     let Arguments { jobs, command } = Arguments::parse();
     rayon::ThreadPoolBuilder::new().num_threads(jobs).build_global().expect("built only once");
     let outcome = match command {
-        Command::Run { first, count, n, n_max } => {
-            let plans = (first..first + count).map(|seed| Plan::new(seed, n));
-            return run(plans.filter(|plan| n_max.is_none_or(|most| plan.setup.members <= most)));
+        Command::Run { first, count, overrides, n_max, slowest } => {
+            let plans = (first..first + count).map(|seed| overrides.plan(seed));
+            return run(
+                plans.filter(|plan| n_max.is_none_or(|most| plan.setup.members <= most)),
+                slowest,
+            );
         }
-        Command::Replay { seed, n, trace } => {
-            let plan = Plan::new(seed, n);
+        Command::Replay { seed, overrides, trace } => {
+            let plan = overrides.plan(seed);
             println!("{plan:?}");
-            plan.run(Some(trace)).map(|world| format!("passed at {:.3?}", world.now()))
+            plan.run(Some(trace)).map(|Ending { world, longest_wait }| {
+                format!("passed at {:.3?}, with a longest wait of {longest_wait:.3?}", world.now())
+            })
         }
         Command::Measure { options, traced, trace } => {
             measure::run(&options, traced.then_some(trace))
@@ -84,32 +113,40 @@ fn main() -> ExitCode {
     ExitCode::from(u8::from(outcome.is_err()))
 }
 
-fn run(plans: impl Iterator<Item = Plan> + Send) -> ExitCode {
+fn run(plans: impl Iterator<Item = Plan> + Send, slowest: usize) -> ExitCode {
     std::panic::set_hook(Box::new(|panic| println!("seed {} FAILED: {panic}", SEED.get())));
     let began = Instant::now();
-    let kinds: Vec<_> = plans.par_bridge().map(|plan| run_one(&plan)).collect();
+    let mut runs: Vec<_> = plans.par_bridge().map(|plan| (run_one(&plan), plan)).collect();
     let mut tally = BTreeMap::<_, u64>::new();
-    kinds.iter().for_each(|kind| *tally.entry(kind.unwrap_or("passed")).or_default() += 1);
-    println!("{} seeds in {:.1?}: {tally:?}", kinds.len(), began.elapsed());
-    ExitCode::from(u8::from(kinds.iter().any(Option::is_some)))
+    runs.iter().for_each(|(run, _)| *tally.entry(run.err().unwrap_or("passed")).or_default() += 1);
+    let summary = format!("{} seeds in {:.1?}: {tally:?}", runs.len(), began.elapsed());
+    runs.retain(|(run, _)| run.is_ok());
+    runs.sort_by_key(|(run, _)| std::cmp::Reverse(*run));
+    for (wait, plan) in runs.iter().take(slowest) {
+        println!("{}: waited {:.1?} after the healing", describe(plan), wait.unwrap_or_default());
+    }
+    println!("{summary}");
+    ExitCode::from(u8::from(tally.keys().any(|kind| *kind != "passed")))
 }
 
-/// The kind of failure, if there was one.
-fn run_one(plan: &Plan) -> Option<&'static str> {
-    let Plan { setup, faults, asynchronous, .. } = plan;
-    SEED.set(setup.seed);
-    let Ok(outcome) = std::panic::catch_unwind(|| plan.run(None).map(drop)) else {
-        return Some("panic");
-    };
-    let violation: Violation = outcome.err()?;
-    println!(
-        "seed {} FAILED (n={}, {} kinds of fault{}{}): {}",
-        setup.seed,
-        setup.members,
-        faults.len(),
-        if setup.tuning.leaderless { ", leaderless" } else { "" },
-        if *asynchronous { ", asynchronous" } else { "" },
-        violation.to_string().lines().next().unwrap_or_default(),
-    );
-    Some(violation.kind)
+/// The longest wait after the healing, or the kind of failure.
+fn run_one(plan: &Plan) -> Result<Duration, &'static str> {
+    SEED.set(plan.setup.seed);
+    let run = std::panic::catch_unwind(|| plan.run(None).map(|ending| ending.longest_wait));
+    run.map_err(|_| "panic")?.map_err(|violation| {
+        let report = violation.to_string();
+        println!("{} FAILED: {}", describe(plan), report.lines().next().unwrap_or_default());
+        violation.kind
+    })
+}
+
+fn describe(plan: &Plan) -> String {
+    let Plan { setup, asynchronous, lies, .. } = plan;
+    let traits = [
+        Some(format!("n={}", setup.members)),
+        setup.tuning.leaderless.then(|| "leaderless".into()),
+        asynchronous.then(|| "asynchronous".into()),
+        lies.as_ref().map(Choice::to_string),
+    ];
+    format!("seed {} ({})", setup.seed, Vec::from_iter(traits.into_iter().flatten()).join(", "))
 }

@@ -10,6 +10,8 @@ use rayon::prelude::*;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::{Node, NodeId, Output, RequestId, Roster, Status, Time, Tuning};
 
+use stillframe_liars::Told;
+
 use crate::clients::{Clients, Kind};
 use crate::clock::Clock;
 use crate::disk::Disk;
@@ -76,6 +78,8 @@ pub struct World {
     pub watch: Watch,
     pub(crate) meter: Meter,
     pub trace: Option<Trace>,
+    /// Counts the lies that a seed's liars have told.
+    pub told: Told,
     pub(crate) wrappers: BTreeMap<NodeId, Wrapper>,
     pub(crate) now: Time,
     pub(crate) rng: Rng,
@@ -103,6 +107,7 @@ impl World {
             watch: Watch::new(roster.clone(), !setup.measuring),
             meter: Meter::new(setup.members),
             trace: None,
+            told: Told::default(),
             wrappers: BTreeMap::new(),
             now: Time::ZERO,
             events: BTreeMap::new(),

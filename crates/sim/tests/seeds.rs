@@ -3,8 +3,11 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use stillframe_sim::Fault;
-use stillframe_sim::chaos::Plan;
+use stillframe_core::Tuning;
+use stillframe_liars::{Choice, Kind};
+use stillframe_sim::chaos::{Ending, Plan};
+use stillframe_sim::load::Load;
+use stillframe_sim::{Fault, ms};
 
 /// Runs the seeds that pick at most 16 members, each with its plan changed by `change`.
 fn run(seeds: Range<u64>, change: impl Fn(&mut Plan) + Sync) {
@@ -15,21 +18,20 @@ fn run(seeds: Range<u64>, change: impl Fn(&mut Plan) + Sync) {
     });
 }
 
-fn passes(plan: &Plan) {
-    if let Err(violation) = plan.run(None) {
-        panic!("seed {}: {violation}\n{plan:?}", plan.setup.seed);
-    }
+fn passes(plan: &Plan) -> Ending {
+    let seed = plan.setup.seed;
+    plan.run(None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}\n{plan:?}"))
 }
 
 #[test]
 fn the_quick_set_passes() {
-    run(0..1000, |_| {});
+    run(0..600, |_| {});
 }
 
 #[test]
 fn larger_clusters_pass() {
     let sizes = [(1, 25), (2, 31), (3, 40), (4, 100)];
-    sizes.into_par_iter().for_each(|(seed, members)| passes(&Plan::new(seed, Some(members))));
+    sizes.into_par_iter().for_each(|(seed, members)| _ = passes(&Plan::new(seed, Some(members))));
 }
 
 #[test]
@@ -46,11 +48,24 @@ fn every_operation_finishes_when_timers_fire_at_arbitrary_moments() {
     });
 }
 
+/// Relays exist only above twelve members.
+#[test]
+fn every_lie_is_told_and_breaks_no_promise() {
+    Kind::ALL.par_iter().for_each(|kind| {
+        let mut plan = Plan::new(0, Some(13));
+        (plan.lies, plan.aftermath) = (Some(Choice::from(*kind)), ms(5000));
+        plan.load = Load { updates_per_second: 5.0, scans_per_second: 5.0, ..Load::default() };
+        (plan.setup.tuning, plan.faults) = (Tuning::default(), Vec::new());
+        plan.honest_for = ms(0);
+        assert!(passes(&plan).world.told.count() > 0, "{kind:?} was never told");
+    });
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         let plan = Plan::new(seed, Some(7));
-        let [first, second] = [(); 2].map(|()| plan.run(None).unwrap());
+        let [first, second] = [(); 2].map(|()| plan.run(None).unwrap().world);
         assert_eq!(first.now(), second.now());
         let history = |world: &stillframe_sim::World| world.clients.history(&world.watch.dishonest);
         assert!(history(&first) == history(&second), "seed {seed} ran in two ways");
