@@ -13,8 +13,7 @@ pub type Image = Vec<Bytes>;
 #[derive(Debug, Default)]
 pub struct Disk {
     pub durable: Image,
-    /// When the newest durable write was made.
-    pub(crate) durable_as_of: Time,
+
     /// How long one sync takes.
     pub latency: Duration,
     /// No sync completes while this is set.
@@ -53,6 +52,10 @@ impl Disk {
         self.unsynced.len()
     }
 
+    pub(crate) fn holds(&self, bytes: &[u8]) -> bool {
+        self.durable.iter().rev().any(|record| memchr::memmem::find(record, bytes).is_some())
+    }
+
     pub(crate) fn has_synced_up_to(&self, time: Time) -> bool {
         self.unsynced.front().is_none_or(|(at, _)| *at > time)
     }
@@ -65,12 +68,12 @@ impl Disk {
 
     fn persist(&mut self, count: usize) -> Option<u64> {
         let mut last = None;
-        for (at, write) in self.unsynced.drain(..count) {
+        for (_, write) in self.unsynced.drain(..count) {
             if write.checkpoint {
                 self.durable.clear();
             }
             self.durable.push(write.record.into());
-            self.durable_as_of = at;
+
             last = Some(write.number);
         }
         last

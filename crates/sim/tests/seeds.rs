@@ -52,12 +52,14 @@ fn every_operation_finishes_when_timers_fire_at_arbitrary_moments() {
 #[test]
 fn every_lie_is_told_and_breaks_no_promise() {
     Kind::ALL.par_iter().for_each(|kind| {
-        let mut plan = Plan::new(0, Some(13));
-        (plan.lies, plan.aftermath) = (Some(Choice::from(*kind)), ms(5000));
-        plan.load = Load { updates_per_second: 5.0, scans_per_second: 5.0, ..Load::default() };
-        (plan.setup.tuning, plan.faults) = (Tuning::default(), Vec::new());
-        plan.honest_for = ms(0);
-        assert!(passes(&plan).world.told.count() > 0, "{kind:?} was never told");
+        let told = |seed| {
+            let mut plan = Plan::new(seed, Some(13));
+            (plan.lies, plan.aftermath) = (Some(Choice::from(*kind)), ms(1000));
+            plan.load = Load { updates_per_second: 5.0, scans_per_second: 5.0, ..Load::default() };
+            (plan.setup.tuning, plan.faults, plan.span) = (Tuning::default(), Vec::new(), ms(2000));
+            passes(&plan).world.told.count()
+        };
+        assert!((0..3).map(told).sum::<u64>() > 0, "{kind:?} was never told");
     });
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stillframe_core::crypto::{Digest, Statement};
+use stillframe_core::crypto::{Digest, Statement, encode};
 use stillframe_core::io::{Halt, Standing};
 use stillframe_core::lattice::{Ballot, Certificate, Height, View};
 use stillframe_core::members::Members;
@@ -46,8 +46,7 @@ pub struct Watch {
     votes: BTreeMap<NodeId, Chain>,
     /// Every ballot that has been proposed, by what a voter signs.
     ballots: BTreeMap<Digest, Ballot>,
-    /// When a ballot of each height was first proposed.
-    proposed_at: BTreeMap<Height, Time>,
+    proposed: BTreeSet<Height>,
     entries: Entries,
     /// Every certified view that a node has given out, by weight.
     views: BTreeMap<u64, View>,
@@ -72,7 +71,7 @@ impl Watch {
             certified: Chain::default(),
             votes: BTreeMap::new(),
             ballots: BTreeMap::new(),
-            proposed_at: BTreeMap::new(),
+            proposed: BTreeSet::new(),
             entries: Entries::default(),
             views: BTreeMap::new(),
             values: BTreeMap::new(),
@@ -153,7 +152,7 @@ impl Watch {
         }
         if let Some(ballot) = wire::proposal(message) {
             self.ballots.insert(Statement::Vote(ballot).topic(&self.roster), *ballot);
-            self.proposed_at.entry(ballot.height()).or_insert(self.now);
+            self.proposed.insert(ballot.height());
         }
         let reply = wire::signatures(message).filter(|(_, sum)| sum.signers.contains(id));
         let reply = reply.and_then(|(topic, _)| self.ballot(topic).copied());
@@ -163,8 +162,8 @@ impl Watch {
         }
     }
 
-    /// R7 and R8, seen from outside: a voter's ballots form a chain across restarts, and something
-    /// that it wrote after a ballot of this height was first proposed is on its disk.
+    /// R7 and R8, seen from outside: a voter's ballots form a chain across restarts, and the
+    /// height of this one, or of a higher one, stands in a record that it has synced.
     fn vote(&mut self, voter: &Process, ballot: &Ballot) {
         if voter.amnesiac {
             return;
@@ -172,8 +171,7 @@ impl Watch {
         if let Err(both) = self.votes.entry(voter.id).or_default().add(ballot) {
             self.report(voter.id, "votes", format!("voted for {both}"));
         }
-        let proposed_at = self.proposed_at.get(&ballot.height());
-        if proposed_at.is_some_and(|at| *at > voter.disk.durable_as_of) {
+        if !self.proposed.range(ballot.height()..).any(|height| voter.disk.holds(&encode(height))) {
             self.report(voter.id, "unsynced", format!("sent a vote for {ballot:?} before a sync"));
         }
     }

@@ -1,10 +1,10 @@
 //! What a vote rests on (R7, R8).
 
-use stillframe_core::{Message, NodeId};
+use stillframe_core::{Message, NodeId, Tuning};
 use stillframe_sim::{Verdict, World, ms, wire};
 
 use crate::lies;
-use crate::script::{carries_entry_of, cluster, is, proposals_of, votes_of};
+use crate::script::{carries_entry_of, cluster, cluster_with, is, proposals_of, votes_of};
 
 #[test]
 fn no_one_votes_for_a_sealed_entry_without_its_value() {
@@ -87,5 +87,36 @@ fn a_lock_that_grew_without_a_vote_is_written_before_the_next_vote() {
 
     script.crash(b);
     script.restart(x);
+    script.finish(&[x, y, z]);
+}
+
+/// The voters' locks have moved on, so the view is covered everywhere and held nowhere.
+#[test]
+fn a_certificate_whose_view_no_one_holds_stalls_nothing() {
+    let (mut script, [b, x, y, z]) = cluster_with(Tuning { leaderless: true, ..Tuning::default() });
+    let weight = script.watch.height().weight;
+    let voted_above = |world: &World, weight| {
+        [x, z].iter().all(|pid| votes_of(world, *pid).any(|it| it.weight > weight))
+    };
+    script.block(Verdict::Drop, move |from, _, message| {
+        from == y && lies::outweighs(weight)(message)
+    });
+    script.update(b);
+    script.update(y);
+    script.until("B proposes", |world| proposals_of(world, b).any(|it| it.weight > weight));
+    script.set_paused(b, true);
+    script.until("X and Z vote", |world| voted_above(world, weight));
+    let orphan = *proposals_of(&script, b).last().unwrap();
+
+    script.block(Verdict::Drop, move |_, to, message| {
+        to == b || to == y && wire::signatures(message).is_some()
+    });
+    script.until("the locks move on", |world| voted_above(world, orphan.weight));
+    [x, y, z].into_iter().for_each(|pid| script.restart(pid));
+    script.set_paused(b, false);
+    script.until("B certifies", |world| world.watch.height() == orphan.height());
+    script.crash(b);
+    script.wait(ms(10));
+    assert!([x, y, z].iter().all(|pid| script.status(*pid).unwrap().round < orphan.round));
     script.finish(&[x, y, z]);
 }
