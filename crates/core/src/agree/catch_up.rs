@@ -6,11 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::lattice::{Certificate, Entry, View};
+use crate::members::Members;
 use crate::message::Wanted;
 use crate::node::doubled;
 use crate::{Message, Node, NodeId, Snapshot, Time};
 
 const WAIT_MAX: Duration = Duration::from_secs(4);
+const LOST_AFTER_FAILURES: u32 = 3;
 
 struct Partial {
     certificate: Certificate,
@@ -21,11 +23,13 @@ struct Partial {
 pub(crate) struct CatchUp {
     /// When the snapshot fell behind the best certificate, if it has not caught up since.
     behind_since: Option<Time>,
-    /// Who showed the best certificate.
+    /// Who last showed a certificate above the snapshot.
     holder: Option<NodeId>,
     /// Whom this node is fetching from, and when it gives up on them.
     asked: Option<(NodeId, Time)>,
     failures: u32,
+    /// Who has been asked in vain. No one is asked twice while others have not been.
+    failed: Members,
     partial: Option<Partial>,
     /// Values fetched so far, one a slot. They outlive a peer that fails half way.
     values: BTreeMap<NodeId, (Entry, Bytes)>,
@@ -59,7 +63,10 @@ impl Node {
         let since = *self.catch_up.behind_since.get_or_insert(self.cx.now);
         match self.catch_up.asked {
             Some((_, until)) if !self.cx.is_due(until) => return,
-            Some(_) => self.catch_up.failures += 1,
+            Some((peer, _)) => {
+                self.catch_up.failures += 1;
+                self.catch_up.failed.insert(peer);
+            }
             // The proposal for this view may be waiting only for the last of the wave.
             None if self.jobs.has_ballot_for(self.chain.best.ballot.view)
                 && !self.cx.is_due(since + self.fetch_grace()) =>
@@ -68,28 +75,44 @@ impl Node {
             }
             None => {}
         }
-        // A near peer spares the one who showed the certificate, who is often a busy head.
-        let row = self.cx.grid.row_members(self.cx.row()).to_vec();
-        let holder = self.catch_up.holder.filter(|holder| *holder != self.cx.me);
-        let peer = match self.catch_up.failures % 3 {
-            0 => {
-                let signers = &self.chain.best.votes.signers;
-                let near: Vec<_> = row.into_iter().filter(|id| signers.contains(*id)).collect();
-                self.pick_peer(&near).or(holder)
-            }
-            1 => holder,
-            _ => None,
-        };
-        if let Some(peer) = peer.or_else(|| self.pick_voter()) {
+        if let Some(peer) = self.pick_holder() {
             self.catch_up.partial = None;
             self.ask_for_view(peer, Message::WantView(self.chain.snapshot.certificate.height()), 0);
         }
     }
 
-    /// A slow link needs longer for `bytes` than a ping shows, so each failure doubles the wait.
+    /// A near signer spares the one who showed the certificate, who is often a busy head.
+    fn pick_holder(&mut self) -> Option<NodeId> {
+        let (voters, failed) = (self.cx.roster.voters(), &mut self.catch_up.failed);
+        let is_worth_asking = |id: NodeId| id != self.cx.me && !self.peers.is_down(id);
+        if voters.iter().all(|id| failed.contains(id) || !is_worth_asking(id)) {
+            *failed = Members::default();
+        }
+        let untried = || voters.iter().filter(|id| !failed.contains(*id) && is_worth_asking(*id));
+        let signers = || untried().filter(|id| self.chain.best.votes.signers.contains(*id));
+        let is_near = |id: &NodeId| failed.is_empty() && self.cx.grid.row_of(*id) == self.cx.row();
+        let choices: [Vec<_>; 4] = [
+            signers().filter(is_near).collect(),
+            untried().filter(|id| self.catch_up.holder == Some(*id)).collect(),
+            signers().collect(),
+            untried().collect(),
+        ];
+        choices.iter().find_map(|among| self.pick_peer(among)).or_else(|| self.pick_voter())
+    }
+
+    /// Whether the best certificate's view may be held by no one: its voters' locks may all have
+    /// moved on before they saw the certificate. Only a higher certificate helps then.
+    pub(crate) fn is_view_lost(&self) -> bool {
+        self.catch_up.failures >= LOST_AFTER_FAILURES && self.catch_up.partial.is_none()
+    }
+
+    /// A slow link needs longer for `bytes` than a ping shows, so failures lengthen the wait. But
+    /// a third of the peers may be dead or lying, so it takes a few.
     fn ask_for_view(&mut self, peer: NodeId, want: Message, bytes: usize) {
         let base = self.fetch_grace() * 2 + self.cx.time_for(bytes) * 4;
-        let wait = doubled(base, self.catch_up.failures + self.sources.slowness(), WAIT_MAX);
+        // A view that comes late is still used, but values that do may not be.
+        let slowness = if bytes > 0 { self.sources.slowness() } else { 0 };
+        let wait = doubled(base, self.catch_up.failures / 2 + slowness, WAIT_MAX);
         self.catch_up.asked = Some((peer, self.cx.after(wait)));
         self.cx.send(peer, want);
     }

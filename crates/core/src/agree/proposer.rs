@@ -66,7 +66,7 @@ impl Node {
         };
         self.advance_heads();
         self.count_votes();
-        if !self.chain.is_caught_up() {
+        if !self.chain.is_caught_up() && !self.is_view_lost() {
             return;
         }
         let has_new_seals = self.advance_sealer(role);

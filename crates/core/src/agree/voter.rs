@@ -27,7 +27,7 @@ impl Node {
         if lock.contents.hash != ballot.view || lock.voted.round > ballot.round {
             let is_shown = |seal: &&Seal| seals.iter().any(|name| name.batch.id == seal.batch.id());
             return Ok(Reply::Refuse(Message::Refusal(Box::new(Refusal {
-                certificate: self.chain.best.clone(),
+                certificate: self.chain.snapshot.certificate.clone(),
                 round: lock.voted.round,
                 seals: lock.seals.iter().filter(|seal| !is_shown(seal)).map(Seal::name).collect(),
             }))));
@@ -62,6 +62,7 @@ impl Node {
             return Err(Lack::Hope);
         }
         if self.chain.snapshot.certificate.height() < base.height() {
+            self.catch_up.note_holder(shower);
             return Err(Lack::Time);
         }
         let mut seals = Vec::new();

@@ -202,6 +202,7 @@ impl Node {
         }
         // Votes that no certificate ever covers are passed by any later round.
         let is_blocked = above.iter().any(|(nonce, _)| self.scans.inquiry == Some(*nonce));
+        let is_blocked = is_blocked || self.is_view_lost();
         self.scans.wanted_round = if is_blocked { self.chain.current_round() } else { 0 };
     }
 }
