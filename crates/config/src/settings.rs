@@ -51,6 +51,7 @@ struct TuningSettings {
     wave_bytes_per_second: Option<NonZeroU64>,
     wave_gap_min_ms: Option<u32>,
     grid_levels: Option<NonZeroU8>,
+    code_from_bytes: Option<usize>,
     claims_from: Option<usize>,
     poll_gap_ms: Option<u32>,
     patience_min_ms: Option<NonZeroU32>,
@@ -101,6 +102,7 @@ impl Settings {
         set(&mut tuning.patience_min, given.patience_min_ms.map(|given| ms(given.get())));
         set(&mut tuning.checkpoint_after_bytes, given.checkpoint_after_bytes);
         set(&mut tuning.leaderless, given.leaderless);
+        set(&mut tuning.code_from_bytes, given.code_from_bytes);
         set(&mut tuning.claims_from, given.claims_from);
         set(&mut tuning.poll_gap, given.poll_gap_ms.map(ms));
         tuning

@@ -141,6 +141,8 @@ pub struct Tuning {
     pub poll_gap: Duration,
     /// Owners sign a wave together if it has at least this many entries.
     pub claims_from: usize,
+    /// A wave with at least this many bytes of values is stored as one shard a voter.
+    pub code_from_bytes: usize,
     /// The least time that a node waits on a lead. Measured delays add to it.
     pub patience_min: Duration,
     /// The store is rewritten once it has grown by this much.
@@ -156,10 +158,11 @@ impl Default for Tuning {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
             grid_levels: None,
+            code_from_bytes: 24 << 10,
             claims_from: 200,
             poll_gap: Duration::from_millis(10),
             patience_min: Duration::from_millis(150),
-            checkpoint_after_bytes: 32 << 20,
+            checkpoint_after_bytes: 8 << 20,
             leaderless: false,
         }
     }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Digest, MultiSignature, SecretKeys, Signature, Statement, hash_of};
+pub use crate::disk::Shard;
 use crate::lattice::{
-    Ballot, BatchName, Certificate, Entry, Equivocation, Height, Published, Round, SealName, Seq,
-    View,
+    Ballot, BatchName, Certificate, Coding, Entry, Equivocation, Height, Published, Round,
+    SealName, Seq, View,
 };
 use crate::members::Members;
 pub use crate::scan::poll::{Question, Tags};
@@ -49,6 +50,9 @@ pub enum Message {
     /// Asks for the peer's newest whole view, if it is higher than this.
     WantView(Height),
     View(Box<Certificate>, View),
+    /// Asks for the peer's shard, or else for a view that makes it needless (R15).
+    WantShard(Coding),
+    Shard(Box<Shard>),
 
     Call(Arc<SignedCall>, Route),
     /// A voter's signature, for its head to add up.
@@ -196,7 +200,7 @@ impl Body {
     pub fn topic(&self, roster: &Roster) -> Option<Digest> {
         let statement = match self {
             Self::Claim { batch, .. } => Statement::Claim(batch.id),
-            Self::Vouch { batch, .. } => Statement::Vouch(batch.id),
+            Self::Vouch { batch, .. } => return Some(batch.topic(roster)),
             Self::Propose { ballot, muster: false, .. } => Statement::Vote(ballot),
             Self::Propose { ballot, muster: true, .. } => Statement::Muster(ballot),
             Self::Notice(_) => return None,
@@ -267,6 +271,7 @@ impl Message {
             Self::WantEntries(_) | Self::Entries(_) | Self::WantView(_) | Self::View(..) => {
                 Lane::Bulk
             }
+            Self::WantShard(_) | Self::Shard(_) => Lane::Bulk,
             _ => Lane::Control,
         }
     }
@@ -278,6 +283,7 @@ impl Message {
             Self::Bundle { .. } => "bundle",
             Self::Subscribe { .. } => "subscribe",
             Self::Offer(_) => "offer",
+            Self::WantShard(_) | Self::Shard(_) => "shard",
             Self::Evidence(_) => "evidence",
             Self::WantEntries(_) | Self::WantBatch(_) | Self::WantView(_) => "want",
             Self::Entries(_) | Self::Batch(_) | Self::View(..) => "fetched",
@@ -297,7 +303,8 @@ impl Message {
 
     /// The longest message that a correct member of `roster` sends.
     pub fn bytes_max(roster: &Roster) -> usize {
-        (1 << 20) + roster.slots() * 256
+        // A shard of a batch of the largest values is the longest, from about 300 slots up.
+        (1 << 20) + roster.slots() * 1536
     }
 
     pub fn encode(&self) -> Vec<u8> {

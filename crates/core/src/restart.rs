@@ -65,7 +65,8 @@ impl Restart {
 
 impl Node {
     pub(crate) fn advance_restart(&mut self) {
-        if self.restart.standing == Standing::Voting {
+        self.advance_rebuild();
+        if self.restart.standing == Standing::Voting || self.rebuild.is_some() {
             return;
         }
         let snapshot = self.chain.snapshot.certificate.height();
@@ -115,8 +116,14 @@ impl Node {
             && certificate.votes.signers.contains(self.cx.me)
             && certificate.height() > self.lock.voted
         {
-            self.become_(Standing::Blank);
+            self.distrust_disk();
         }
+    }
+
+    /// The node counts among the f until R11 ends.
+    pub(crate) fn distrust_disk(&mut self) {
+        self.rebuild = None;
+        self.become_(Standing::Blank);
     }
 
     /// R12: n - f members stated, after this node drew `nonce`, that the view is their lock.

@@ -112,7 +112,7 @@ impl Proposer {
         let Some(Open { body, nonces, .. }) = self.open.remove(at) else { return };
         match (body, &self.secret) {
             (Body::Vouch { batch: name, .. }, Some((_, batch))) if batch.id() == name.id => {
-                self.seal = Some(Seal { batch: batch.clone(), vouchers: total });
+                self.seal = Some(Seal { batch: batch.clone(), coding: None, vouchers: total });
             }
             (Body::Propose { ballot, .. }, _) => {
                 let certificate = Certificate { ballot, votes: total };

@@ -119,7 +119,7 @@ impl Node {
 
     pub(crate) fn on_view(&mut self, from: NodeId, certificate: Certificate, view: View) {
         // An answer that comes late is still good, unless another peer's is under way.
-        if self.chain.is_caught_up()
+        if (self.chain.is_caught_up() && self.rebuild.is_none())
             || self.catch_up.partial.is_some()
             || certificate.height() <= self.chain.snapshot.certificate.height()
         {

@@ -118,6 +118,8 @@ impl Node {
         if bytes > 0 {
             self.chain.wave_bytes = bytes;
         }
+        self.disk.note_certified(&self.lock.seals, &snapshot);
+        self.shards.forget_before(snapshot.round());
         self.lock.rebase(&snapshot);
         self.pool.forget_below(&snapshot.view);
         self.chain.snapshot = Arc::new(snapshot);

@@ -1,6 +1,6 @@
 //! Joins proposals into the lock, and votes or refuses (R6, R7).
 
-use crate::calls::{Lack, Reply};
+use crate::calls::{After, Lack, Reply};
 
 use crate::lattice::{Ballot, Certificate, Seal, SealName};
 use crate::message::{Refusal, Wanted};
@@ -18,6 +18,9 @@ impl Node {
         // R6.
         if ballot.round > self.chain.current_round() {
             return Ok(Reply::Nothing);
+        }
+        if self.rebuild.is_some() {
+            return Err(Lack::Time);
         }
         if self.lock.contents.hash != ballot.view {
             self.join_seals(ballot.proposer, base, seals)?;
@@ -37,7 +40,7 @@ impl Node {
         }
         if muster && self.restart.is_sound() {
             self.restart.mustered_views.insert(ballot.view, ());
-            return Ok(Reply::Sign);
+            return Ok(Reply::Sign(After::Nothing));
         }
         if muster || !self.restart.may_vote() {
             return Ok(Reply::Nothing);
@@ -46,7 +49,7 @@ impl Node {
             return Err(Lack::Time);
         }
         self.lock.raise_voted(ballot.round);
-        Ok(Reply::SignOnceSaved)
+        Ok(Reply::Sign(After::Lock))
     }
 
     /// R7: joins all of `names` into the lock, or none. `shower` holds `base` joined with them, so
@@ -77,7 +80,7 @@ impl Node {
                 return Err(Lack::Hope);
             }
             let batch = self.resolve(&name.batch, false)?;
-            seals.push(Seal { batch, vouchers: name.vouchers.clone() });
+            seals.push(Seal { batch, coding: name.batch.coding, vouchers: name.vouchers.clone() });
         }
         self.join_sealed(seals)
     }

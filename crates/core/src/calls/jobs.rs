@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::crypto::{Digest, MultiSignature};
-use crate::lattice::Entry;
+use crate::lattice::{BatchName, Entry};
 use crate::message::{Body, Refusal, Route, SignedCall, Wanted};
 use crate::node::doubled;
 use crate::recent::Recent;
@@ -26,10 +26,18 @@ pub(crate) enum Lack {
     Hope,
 }
 
-pub(crate) enum Reply {
-    Sign,
+/// What must be on disk before a share leaves.
+#[derive(Clone, Copy)]
+pub(crate) enum After {
+    Nothing,
+    /// R15.
+    Shard,
     /// R8.
-    SignOnceSaved,
+    Lock,
+}
+
+pub(crate) enum Reply {
+    Sign(After),
     Refuse(Message),
     Nothing,
 }
@@ -69,8 +77,8 @@ pub(crate) struct Jobs {
     jobs: Vec<Job>,
     /// Something has changed that a job may be waiting for.
     is_stale: bool,
-    /// Shares already given, and whether each is a vote, for calls that are repeated.
-    shares: Recent<(MultiSignature, bool), 16>,
+    /// Shares already given, for calls that are repeated.
+    shares: Recent<(MultiSignature, After), 16>,
 }
 
 impl Jobs {
@@ -154,8 +162,8 @@ impl Node {
             Route::ToHead { .. } => Recipient::Head(self.cx.me),
             Route::FromHead { .. } => Recipient::Head(from),
         };
-        if let Some((share, is_vote)) = self.jobs.shares.get(topic).cloned() {
-            return self.give_share(recipient, topic, share, is_vote);
+        if let Some((share, after)) = self.jobs.shares.get(topic).cloned() {
+            return self.give_share(recipient, topic, share, after);
         }
         // Heads are a sample of the voters, which spares the proposer a refusal from each.
         let is_direct = !matches!(route, Route::FromHead { .. });
@@ -214,6 +222,7 @@ impl Node {
             }
             Body::Claim { .. } if self.is_overtaken(job) => Reply::Nothing,
             Body::Claim { batch, parts } => self.consider_claim(batch, parts)?,
+            Body::Vouch { batch, .. } if self.is_certified(batch) => Reply::Nothing,
             Body::Vouch { batch, claims, .. } => {
                 self.consider_batch(call.proposer, batch, claims.as_ref())?
             }
@@ -223,13 +232,10 @@ impl Node {
             Body::Notice(_) => Reply::Nothing,
         };
         match reply {
-            Reply::Sign | Reply::SignOnceSaved => {
-                let (share, is_vote) =
-                    (self.cx.keys.share(self.cx.me, *topic), !matches!(reply, Reply::Sign));
-                recipients
-                    .iter()
-                    .for_each(|to| self.give_share(*to, *topic, share.clone(), is_vote));
-                self.jobs.shares.insert(*topic, (share, is_vote));
+            Reply::Sign(after) => {
+                let share = self.cx.keys.share(self.cx.me, *topic);
+                recipients.iter().for_each(|to| self.give_share(*to, *topic, share.clone(), after));
+                self.jobs.shares.insert(*topic, (share, after));
             }
             Reply::Refuse(refusal) if *may_refuse => self.cx.send(call.proposer, refusal),
             Reply::Refuse(_) | Reply::Nothing => {}
@@ -237,12 +243,16 @@ impl Node {
         Ok(())
     }
 
-    fn give_share(&mut self, to: Recipient, topic: Digest, share: MultiSignature, is_vote: bool) {
+    fn give_share(&mut self, to: Recipient, topic: Digest, share: MultiSignature, after: After) {
         let (to, message) = match to {
             Recipient::Head(head) => (head, Message::Share { topic, share }),
             Recipient::Proposer(proposer) => (proposer, Message::Sum { topic, sum: share }),
         };
-        if is_vote { self.send_when_saved(to, message) } else { self.cx.send(to, message) }
+        match after {
+            After::Nothing => self.cx.send(to, message),
+            After::Shard => self.send_when_synced(to, message),
+            After::Lock => self.send_when_saved(to, message),
+        }
     }
 
     /// Asks first near each entry's owner, then whoever passed the job on, then its author.
@@ -294,6 +304,14 @@ impl Node {
         }
         job.fetches += u32::from(supplier.is_none());
         job.fetched_at = self.cx.now;
+    }
+
+    /// Whether the snapshot has all that sealing the batch could bring.
+    fn is_certified(&self, name: &BatchName) -> bool {
+        let is_covered = |(seq, slots): &(_, crate::members::Members)| {
+            slots.iter().all(|slot| self.chain.snapshot.view.seq(slot) >= *seq)
+        };
+        name.slots_by_seq.iter().all(is_covered)
     }
 
     /// Whether the others have gone on without this node's reply.

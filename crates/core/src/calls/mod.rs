@@ -12,5 +12,5 @@ mod tally;
 pub(crate) use admission::Admission;
 pub(crate) use head::Head;
 pub(crate) use heads::Heads;
-pub(crate) use jobs::{Jobs, Lack, Reply};
+pub(crate) use jobs::{After, Jobs, Lack, Reply};
 pub(crate) use tally::Tally;

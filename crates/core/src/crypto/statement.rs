@@ -4,7 +4,7 @@ use borsh::BorshSerialize;
 
 use super::{Digest, hash_of};
 use crate::Roster;
-use crate::lattice::{Ballot, Entry, Height};
+use crate::lattice::{Ballot, Coding, Entry, Height};
 
 #[derive(Clone, Copy, Debug, BorshSerialize)]
 pub enum Statement<'a> {
@@ -14,8 +14,8 @@ pub enum Statement<'a> {
     Call(Digest),
     /// An owner states that its slot's entry in the batch with this id is its own (R14). BLS.
     Claim(Digest),
-    /// A voter vouches for the batch with this id (R3, R4). BLS.
-    Vouch(Digest),
+    /// A voter vouches for the batch with this id (R3, R4) and coding (R15). BLS.
+    Vouch(Digest, Option<Coding>),
     /// A voter votes (R7). BLS.
     Vote(&'a Ballot),
     /// A member's lock is the ballot's view. Not a vote: no scan counts it (R12). BLS.

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Entry, Seq};
-use crate::NodeId;
-use crate::crypto::{Digest, MultiSignature, hash_of};
+use super::{Entry, Round, Seq};
+use crate::crypto::{Digest, MultiSignature, Statement, hash_of};
 use crate::members::Members;
+use crate::{NodeId, Roster};
 
 const SLOTS_PER_PART: NodeId = 32;
 
@@ -56,7 +56,7 @@ impl Batch {
         for entry in &self.entries {
             slots_by_seq.entry(entry.seq).or_default().insert(entry.slot);
         }
-        BatchName { id: self.id, slots_by_seq: slots_by_seq.into_iter().collect() }
+        BatchName { id: self.id, slots_by_seq: slots_by_seq.into_iter().collect(), coding: None }
     }
 }
 
@@ -76,9 +76,22 @@ fn parts(mut entries: &[Entry]) -> Vec<Digest> {
 pub struct BatchName {
     pub id: Digest,
     pub slots_by_seq: Vec<(Seq, Members)>,
+    /// How its values are stored, if not whole.
+    pub coding: Option<Coding>,
+}
+
+/// Commits to the shards of a batch's values, which are kept through `round` (R15).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Coding {
+    pub round: Round,
+    pub root: Digest,
 }
 
 impl BatchName {
+    /// What vouching for the batch signs.
+    pub fn topic(&self, roster: &Roster) -> Digest {
+        Statement::Vouch(self.id, self.coding).topic(roster)
+    }
     /// The slots and their seqs in slot order, or `None` if they do not fit among `slots` slots.
     pub fn places(&self, slots: usize) -> Option<Vec<(NodeId, Seq)>> {
         let groups = self.slots_by_seq.iter();
@@ -94,12 +107,16 @@ impl BatchName {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seal {
     pub batch: Arc<Batch>,
+    pub coding: Option<Coding>,
     pub vouchers: MultiSignature,
 }
 
 impl Seal {
     pub fn name(&self) -> SealName {
-        SealName { batch: self.batch.name(), vouchers: self.vouchers.clone() }
+        SealName {
+            batch: BatchName { coding: self.coding, ..self.batch.name() },
+            vouchers: self.vouchers.clone(),
+        }
     }
 }
 

@@ -5,7 +5,7 @@ mod certificate;
 mod entry;
 mod view;
 
-pub use batch::{Batch, BatchName, Seal, SealName};
+pub use batch::{Batch, BatchName, Coding, Seal, SealName};
 pub use certificate::{Ballot, Certificate, Height};
 pub use entry::{Entry, Equivocation, Published, SignedEntry, VALUE_BYTES_MAX};
 pub use view::{Snapshot, Version, View};

@@ -13,7 +13,7 @@ pub(crate) use context::{Context, doubled};
 use crate::agree::{CatchUp, Chain, Lock, Proposer};
 use crate::calls::{Admission, Head, Heads, Jobs};
 use crate::crypto::SecretKeys;
-use crate::disk::{self, Disk};
+use crate::disk::{self, Disk, Rebuild, Shards};
 use crate::grid::Grid;
 use crate::io::{Machine, Standing};
 use crate::lead::{Asker, Follower, Pleas};
@@ -31,6 +31,8 @@ pub struct Node {
     pub(crate) cx: Context,
     pub(crate) peers: Peers,
     pub(crate) disk: Disk,
+    pub(crate) shards: Shards,
+    pub(crate) rebuild: Option<Rebuild>,
     pub(crate) restart: Restart,
     pub(crate) owner: Owner,
     pub(crate) scans: Scans,
@@ -88,10 +90,13 @@ impl Node {
             outputs: Default::default(),
             loopback: Default::default(),
         };
+        let lock = Lock::new(&stored.snapshot, stored.voted);
         let chain = Chain::new(stored.best, stored.snapshot);
         Self {
             peers: Peers::new(&cx),
             disk: Disk::default(),
+            shards: stored.shards,
+            rebuild: stored.rebuild,
             restart: Restart::new(stored.sound, now),
             owner: Owner::default(),
             scans: Scans::default(),
@@ -102,7 +107,7 @@ impl Node {
             supply: Supply::default(),
             voucher: Voucher::new(cx.roster.slots()),
             sealer: Sealer::new(cx.roster.slots()),
-            lock: stored.lock,
+            lock,
             catch_up: CatchUp::default(),
             proposer: Proposer::default(),
             admission: Admission::default(),
@@ -131,6 +136,8 @@ impl Node {
             Message::Batch(entries) => self.on_batch(entries),
             Message::WantView(above) => self.on_want_view(from, above),
             Message::View(certificate, view) => self.on_view(from, *certificate, view),
+            Message::WantShard(coding) => self.on_want_shard(from, coding),
+            Message::Shard(shard) => self.on_shard(*shard),
             Message::Call(call, route) => self.on_call(from, call, route),
             Message::Share { topic, share } => self.on_share(from, topic, share),
             Message::Sum { topic, sum } => self.on_sum(from, topic, sum),
@@ -152,8 +159,8 @@ impl Node {
 
     /// One pass over every step. Steps that answer clients come first.
     fn run_steps(&mut self) {
-        self.advance_catch_up();
         self.advance_restart();
+        self.advance_catch_up();
         self.advance_scans();
         self.advance_polls();
         self.advance_owner();

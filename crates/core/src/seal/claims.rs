@@ -1,6 +1,6 @@
 //! Owners sign a batch together, so that voters check one signature instead of hundreds (R14).
 
-use crate::calls::{Lack, Reply};
+use crate::calls::{After, Lack, Reply};
 use crate::crypto::{Digest, MultiSignature, Statement};
 use crate::lattice::{Batch, BatchName};
 use crate::{Node, NodeId};
@@ -23,7 +23,7 @@ impl Node {
         let entries: Vec<_> = places.iter().map(held).collect::<Option<_>>().ok_or(Lack::Time)?;
         let is_own = entries.iter().any(|entry| entry.slot == me && self.owner.has_signed(entry));
         let is_in_batch = parts.get(part) == Some(&Batch::hash_part(&entries));
-        Ok(if is_own && is_in_batch { Reply::Sign } else { Reply::Nothing })
+        Ok(if is_own && is_in_batch { Reply::Sign(After::Nothing) } else { Reply::Nothing })
     }
 
     pub(super) fn check_claims(&mut self, batch: Digest, claims: &MultiSignature) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::calls::Tally;
 use crate::crypto::MultiSignature;
-use crate::lattice::{Batch, Entry, Seal, Seq, SignedEntry};
+use crate::lattice::{Batch, BatchName, Coding, Entry, Seal, Seq, SignedEntry};
 use crate::lead::Role;
 use crate::members::Members;
 use crate::message::{Body, Wanted};
@@ -34,6 +34,7 @@ pub(super) struct Open {
     tally: Tally,
     /// The term to call in next, while the tally is of owners' claims.
     claiming: Option<u64>,
+    coding: Option<Coding>,
     /// While it has one, no other batch is cut for that track.
     pub(super) track: Option<Track>,
 }
@@ -189,6 +190,12 @@ impl Node {
             let mut open = self.sealer.open.remove(at);
             if let Some(term) = open.claiming {
                 let Some(claims) = self.advance_claims(&mut open.tally) else {
+                    // The coding is worked out while the claims travel, once the call has left.
+                    if open.coding.is_none()
+                        && self.cx.is_due(open.tally.opened_at + Duration::from_micros(500))
+                    {
+                        open.coding = self.code(&open.batch, &open.held);
+                    }
                     self.sealer.open.insert(at, open);
                     at += 1;
                     continue;
@@ -203,7 +210,9 @@ impl Node {
             if let Some(vouchers) = self.advance_tally(&mut open.tally) {
                 self.voucher.note_valid(open.tally.topic, &vouchers);
                 self.sealer.is_stuck &= open.track != Some(Track::Wave);
-                self.sealer.sealed.push((Seal { batch: open.batch, vouchers }, open.held));
+                self.sealer
+                    .sealed
+                    .push((Seal { batch: open.batch, coding: open.coding, vouchers }, open.held));
                 // A straggler that is here already belongs to the next wave.
                 self.sealer.first_entry_at = None;
                 self.sealer.looked.1 = Time::ZERO;
@@ -243,11 +252,15 @@ impl Node {
             return;
         }
         self.voucher.batches.insert(batch.id(), batch.clone());
+        let mut coding = None;
         let tally = if is_claimed {
             let body = Body::Claim { batch: batch.name(), parts: batch.parts() };
             self.open_tally(term, body, held.len() - held.len() / 16)
         } else {
-            let body = Body::Vouch { batch: batch.name(), wave, claims: None };
+            // A side track's seal often waits for a later round, and then saves nothing by its coding.
+            coding = (track == Track::Wave).then(|| self.code(&batch, &held)).flatten();
+            let body =
+                Body::Vouch { batch: BatchName { coding, ..batch.name() }, wave, claims: None };
             self.open_tally(term, body, self.cx.roster.quorum())
         };
         let open = &mut self.sealer.open;
@@ -261,8 +274,16 @@ impl Node {
             held,
             tally,
             claiming: is_claimed.then_some(term),
+            coding,
             track: Some(track),
         });
+    }
+
+    fn code(&mut self, batch: &Batch, held: &[Held]) -> Option<Coding> {
+        self.choose_coding(
+            batch.id(),
+            &held.iter().map(|held| held.value.clone()).collect::<Vec<_>>(),
+        )
     }
 
     /// False if an owner that did not claim its entry turns out not to have signed it either.
@@ -289,7 +310,12 @@ impl Node {
             return false;
         }
         claims.iter().for_each(|claims| self.voucher.note_valid(open.tally.topic, claims));
-        let body = Body::Vouch { batch: open.batch.name(), wave: true, claims };
+        open.coding = self.code(&open.batch, &open.held);
+        let body = Body::Vouch {
+            batch: BatchName { coding: open.coding, ..open.batch.name() },
+            wave: true,
+            claims,
+        };
         (open.tally, open.claiming) = (self.open_tally(term, body, self.cx.roster.quorum()), None);
         true
     }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::calls::{Lack, Reply};
-use crate::crypto::{Digest, MultiSignature, Statement, hash_of};
+use crate::calls::{After, Lack, Reply};
+use crate::crypto::{Digest, MultiSignature, hash_of};
 use crate::lattice::{Batch, BatchName, Entry, SealName, Seq, Version};
 use crate::message::Wanted;
 use crate::recent::Recent;
@@ -61,11 +61,7 @@ impl Voucher {
 impl Node {
     pub(crate) fn check_seal(&mut self, seal: &SealName) -> bool {
         let roster = &self.cx.roster;
-        self.check_once(
-            Statement::Vouch(seal.batch.id).topic(roster),
-            &seal.vouchers,
-            roster.quorum(),
-        )
+        self.check_once(seal.batch.topic(roster), &seal.vouchers, roster.quorum())
     }
 
     pub(super) fn check_once(
@@ -89,7 +85,7 @@ impl Node {
         claims: Option<&MultiSignature>,
     ) -> Result<Reply, Lack> {
         // R11: it may have vouched for anything below its floor before it started.
-        let floor = self.restart.floor().ok_or(Lack::Time)?;
+        let floor = self.restart.floor().filter(|_| self.rebuild.is_none()).ok_or(Lack::Time)?;
         let seqs = floor..=self.chain.current_round();
         if !name.slots_by_seq.iter().all(|(seq, _)| seqs.contains(seq)) {
             return Ok(Reply::Nothing);
@@ -126,12 +122,14 @@ impl Node {
         if let Some(entry) = entries.iter().find(|e| !slots[usize::from(e.slot)].allows(e)) {
             return Ok(self.refuse_entry(entry).map_or(Reply::Nothing, Reply::Refuse));
         }
-        entries.iter().for_each(|entry| self.voucher.slots[usize::from(entry.slot)].insert(entry));
         let held = entries.iter().flat_map(|entry| self.pool.get(entry));
-        let values: Vec<_> =
-            held.map(|held| (held.signed.entry.digest, held.value.clone())).collect();
-        self.save_values(values.iter().map(|(digest, value)| (*digest, value)));
-        Ok(Reply::Sign)
+        let values: Vec<_> = held.map(|held| held.value.clone()).collect();
+        match name.coding {
+            Some(coding) => self.store_shard(proposer, name.id, coding, &values)?,
+            None => self.save_values(entries, &values),
+        }
+        entries.iter().for_each(|entry| self.voucher.slots[usize::from(entry.slot)].insert(entry));
+        Ok(Reply::Sign(if name.coding.is_some() { After::Shard } else { After::Nothing }))
     }
 
     /// R4: shows the owner's rival or much newer entry, if this node still has it.

@@ -68,7 +68,7 @@ impl Sources {
         self.skips
     }
 
-    fn current(&self) -> Vec<NodeId> {
+    pub fn current(&self) -> Vec<NodeId> {
         self.sources.iter().flatten().map(|source| source.current).collect()
     }
 }

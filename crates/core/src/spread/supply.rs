@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::relay::chunks;
 use super::{Check, ENTRY_OVERHEAD_BYTES};
 use crate::crypto::Digest;
-use crate::lattice::{Entry, Height, Published};
+use crate::lattice::{Coding, Entry, Height, Published};
 use crate::message::Wanted;
 use crate::{Message, Node, NodeId, Snapshot, Time};
 
@@ -22,6 +22,7 @@ enum Want {
     Entries(Vec<Wanted>),
     Batch(Digest),
     View(Height),
+    Shard(Coding),
 }
 
 #[derive(Default)]
@@ -70,6 +71,10 @@ impl Node {
         self.supply.push(from, Want::Batch(id));
     }
 
+    pub(crate) fn on_want_shard(&mut self, from: NodeId, coding: Coding) {
+        self.supply.push(from, Want::Shard(coding));
+    }
+
     pub(crate) fn on_want_view(&mut self, from: NodeId, above: Height) {
         self.supply.push(from, Want::View(above));
     }
@@ -109,6 +114,12 @@ impl Node {
                 let batch = sealed.or(self.voucher.batches.get(id));
                 (batch.map(|batch| Message::Batch(batch.entries().to_vec())), list_bytes)
             }
+            Want::Shard(coding) => match self.shards.get(coding) {
+                Some(shard) => (Some(Message::Shard(Box::new(shard.clone()))), shard.bytes.len()),
+                None => {
+                    self.answer_want(Want::View(Height { round: coding.round, weight: u64::MAX }))
+                }
+            },
             Want::View(above) => {
                 let snapshot = self.chain.snapshot.clone();
                 if snapshot.certificate.height() <= above {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use stillframe_core::crypto::{Digest, Statement};
+use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{Batch, Entry, Published, SealName, Seq};
 use stillframe_core::{NodeId, Roster};
 
@@ -34,7 +34,7 @@ impl Entries {
 
     /// An entry of this seal for which another seal holds a different value.
     pub fn conflict(&mut self, roster: &Roster, seal: &SealName) -> Option<Entry> {
-        let topic = || Statement::Vouch(seal.batch.id).topic(roster);
+        let topic = || seal.batch.topic(roster);
         if self.seals.contains(&seal.batch.id)
             || !roster.is_multi_signed(topic(), &seal.vouchers, roster.quorum())
         {
