@@ -74,7 +74,13 @@ pub fn propose_only(call: &mut Call, base: Ballot) {
 /// As the lead, `liar` hands out an entry and asks for it to be vouched for.
 pub fn call_for_vouchers(world: &mut World, liar: Pid, to: &[Pid], entry: &Published) {
     let batch = Batch::new(vec![entry.signed_entry().entry]).unwrap().name();
-    recall(world, liar, to, |_| true, |call| call.body = Body::Vouch { batch, wave: false, claims: None });
+    recall(
+        world,
+        liar,
+        to,
+        |_| true,
+        |call| call.body = Body::Vouch { batch, wave: false, claims: None },
+    );
     let list = Message::Batch(vec![entry.signed_entry().entry]);
     for message in [list, Message::Entries(vec![entry.clone()])] {
         world.run_for(stillframe_sim::ms(1)).unwrap();

@@ -2,10 +2,11 @@
 
 use stillframe_core::NodeId;
 use stillframe_core::io::Standing;
+use stillframe_sim::process::Pid;
 use stillframe_sim::{Verdict, ms, wire};
 
 use crate::lies;
-use crate::script::{carries_entry_of, cluster, entries_of, is, sent_by, votes_of};
+use crate::script::{Script, carries_entry_of, cluster, entries_of, is, sent_by, votes_of};
 
 #[test]
 fn a_node_that_was_rolled_back_does_not_answer_a_scan() {
@@ -58,24 +59,43 @@ fn an_owner_signs_no_seq_twice_across_a_blackout() {
     script.finish(&[x, y, z]);
 }
 
+/// With B dead, X is needed for a quorum. A sound disk would let it muster.
+fn assert_x_stays_blank(script: &mut Script, x: Pid, y: Pid) {
+    script.unblock();
+    script.forget();
+    let scan = script.scan(y);
+    script.wait(ms(10_000));
+    assert!(is(script, x, Standing::Blank));
+    assert_eq!(votes_of(script, x).count(), 0);
+    assert!(script.clients.answer(scan).is_none());
+}
+
+#[test]
+fn a_wiped_node_does_not_make_up_a_quorum() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.crash(b);
+    script.swap_disk(x, Vec::new());
+    script.start(x);
+    assert_x_stays_blank(&mut script, x, y);
+    script.start(b);
+    script.finish(&[b, x, y, z]);
+}
+
 #[test]
 fn a_wiped_node_that_crashes_while_catching_up_is_still_blank() {
     let (mut script, [b, x, y, z]) = cluster();
-    script.clients.loads[y].updates_per_second = 100.0;
-    script.begin_load(y);
-    script.set_disk(x, ms(0), false);
+    let r = script.round();
+    script.block(Verdict::Drop, move |_, _, message| {
+        wire::proposal(message).is_some_and(|ballot| ballot.round > r + 1)
+    });
     script.swap_disk(x, Vec::new());
     script.start(x);
+    script.until("X holds round r+1", |world| world.status(x).unwrap().round == r + 1);
+    script.update(y);
     script.until("X has half a disk", |world| !world.processes[x].disk.durable.is_empty());
     script.crash(b);
     script.restart(x);
-    script.forget();
-    script.wait(ms(10_000));
-    // Either its first write says that it is blank, or it wrote nothing until it had caught up.
-    if script.processes[x].is_amnesiac() {
-        assert!(is(&script, x, Standing::Blank));
-        assert_eq!(votes_of(&script, x).count(), 0);
-    }
+    assert_x_stays_blank(&mut script, x, y);
     script.start(b);
     script.finish(&[b, x, y, z]);
 }
