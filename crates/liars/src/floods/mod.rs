@@ -5,12 +5,14 @@ mod calls;
 mod entries;
 mod fetches;
 mod pleas;
+mod polls;
 
 pub(crate) use asks::Asks;
 pub(crate) use calls::Calls;
 pub(crate) use entries::Entries;
 pub(crate) use fetches::Fetches;
 pub(crate) use pleas::Pleas;
+pub(crate) use polls::Polls;
 
 use std::time::Duration;
 

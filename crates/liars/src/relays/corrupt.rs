@@ -1,5 +1,6 @@
-//! Changes the values, signatures, sums and nonces that it passes on.
+//! Changes the values, signatures, sums, tags and nonces that it passes on.
 
+use stillframe_core::lattice::Height;
 use stillframe_core::message::Route;
 use stillframe_core::{Message, NodeId};
 
@@ -29,6 +30,11 @@ impl Lie for Corrupt {
             Message::Sum { topic, sum } => sum.sum = cx.keys.share(cx.me, *topic).sum,
             Message::Call(_, Route::FromHead { nonces }) => nonces.push(cx.digest()),
             Message::Ask(ask, _) => ask.nonce = Some(cx.digest()),
+            Message::PollRow(question) => question.scanners.rotate_left(1),
+            Message::RowTags(answers) => answers.iter_mut().for_each(|(_, part)| part.tags.fill(0)),
+            Message::PollResult { parts, .. } => {
+                parts.iter_mut().for_each(|part| part.voted = Height::default());
+            }
             _ => return cx.send(to, message),
         }
         cx.tell(to, message);

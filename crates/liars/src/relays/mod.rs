@@ -20,6 +20,10 @@ fn is_relayed(message: &Message) -> bool {
         Message::Sum { sum, .. } => sum.signers.len() > 1,
         Message::Call(_, Route::FromHead { .. })
         | Message::Ask(_, Addressee::LeadForRow)
+        | Message::PollRow(_)
+        | Message::Questions { .. }
+        | Message::RowTags(_)
+        | Message::PollResult { .. }
         | Message::Entries(_)
         | Message::Evidence(_) => true,
         _ => false,
