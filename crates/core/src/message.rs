@@ -12,6 +12,7 @@ use crate::lattice::{
 };
 use crate::members::Members;
 pub use crate::scan::poll::{Question, Tags};
+pub use crate::spread::Delta;
 use crate::{NodeId, Roster};
 
 /// The version of the wire format. Peers must agree on it before they exchange messages.
@@ -33,6 +34,7 @@ pub enum Message {
     Bundle {
         level: u8,
         entries: Vec<Published>,
+        deltas: Vec<Delta>,
     },
     /// Start or stop sending me your bundles.
     Subscribe {

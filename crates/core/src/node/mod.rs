@@ -126,7 +126,9 @@ impl Node {
         match message {
             Message::Ping { number, above } => self.on_ping(from, number, above),
             Message::Pong { number, certificate } => self.on_pong(from, number, certificate),
-            Message::Bundle { level, entries } => self.on_bundle(from, level, entries),
+            Message::Bundle { level, entries, deltas } => {
+                self.on_bundle(from, level, entries, deltas)
+            }
             Message::Subscribe { on } => self.on_subscribe(from, on),
             Message::Offer(entry) => self.on_offer(from, *entry),
             Message::Evidence(proof) => self.on_evidence(from, *proof),

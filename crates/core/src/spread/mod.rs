@@ -3,12 +3,14 @@
 //! Values are pushed along the grid. Every relay is an untrusted shortcut: a node that is left
 //! waiting picks another source, and fetches what it lacks from whoever named it.
 
+mod delta;
 mod fetch;
 mod pool;
 mod relay;
 mod sources;
 mod supply;
 
+pub use delta::Delta;
 pub(crate) use pool::{Check, Held, Pool};
 pub(crate) use relay::Relay;
 pub(crate) use sources::Sources;

@@ -3,22 +3,46 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::{CHUNK_BYTES, ENTRY_OVERHEAD_BYTES};
+use super::delta::Packer;
+use super::{CHUNK_BYTES, Delta, ENTRY_OVERHEAD_BYTES};
 use crate::grid::Level;
 use crate::lattice::{Published, Seq};
 use crate::node::Context;
-use crate::{Message, Node, NodeId, Time};
+use crate::{Message, Node, NodeId, Time, VALUE_BYTES_MAX};
 
 /// A relay serves at most this many times its fair number of subscribers.
 const SUBSCRIBERS_FACTOR_MAX: usize = 3;
 /// Entries may arrive this many rounds before the certificates that allow their seqs.
 const SEQ_AHEAD_MAX: Seq = 4;
 
+/// An entry in the form in which its owner sent it.
+#[derive(Clone)]
+enum Parcel {
+    Whole(Published),
+    Packed(Delta),
+}
+
+impl Parcel {
+    fn place(&self) -> (NodeId, Seq) {
+        match self {
+            Self::Whole(entry) => (entry.slot, entry.seq),
+            Self::Packed(delta) => (delta.slot, delta.seq),
+        }
+    }
+
+    fn len(&self) -> usize {
+        match self {
+            Self::Whole(entry) => entry.value.len(),
+            Self::Packed(delta) => delta.packed.len(),
+        }
+    }
+}
+
 /// What this node relays at one level of the grid.
 struct Outlet {
     subscribers: BTreeSet<NodeId>,
     /// Only the newest entry of each slot waits, so a slow relay skips.
-    waiting: BTreeMap<NodeId, Published>,
+    waiting: BTreeMap<NodeId, Parcel>,
     waiting_since: Time,
     sent_at: Time,
     has_news: bool,
@@ -29,6 +53,9 @@ pub(crate) struct Relay {
     outlets: Vec<Outlet>,
     /// When a bundle last brought something new.
     pub arrived_at: Time,
+    /// The highest seq that a bundle has brought.
+    pub wave: Seq,
+    pub(super) packer: Packer,
 }
 
 impl Relay {
@@ -47,7 +74,13 @@ impl Relay {
                 has_news: false,
             }
         };
-        Self { outlets: levels.iter().map(outlet).collect(), levels, arrived_at: cx.now }
+        Self {
+            outlets: levels.iter().map(outlet).collect(),
+            levels,
+            arrived_at: cx.now,
+            wave: 0,
+            packer: Packer::default(),
+        }
     }
 
     /// The level at which `peer`'s group is a sibling of this node's, and which sibling it is.
@@ -57,13 +90,14 @@ impl Relay {
         })
     }
 
-    fn enqueue(&mut self, first_level: usize, entry: &Published, now: Time) {
+    fn enqueue(&mut self, first_level: usize, parcel: &Parcel, now: Time) {
+        let (slot, seq) = parcel.place();
         for outlet in self.outlets.iter_mut().skip(first_level) {
             if outlet.waiting.is_empty() {
                 outlet.waiting_since = now;
             }
-            if outlet.waiting.get(&entry.slot).is_none_or(|old| old.seq < entry.seq) {
-                outlet.waiting.insert(entry.slot, entry.clone());
+            if outlet.waiting.get(&slot).is_none_or(|old| old.place().1 < seq) {
+                outlet.waiting.insert(slot, parcel.clone());
                 outlet.has_news = true;
             }
         }
@@ -73,34 +107,53 @@ impl Relay {
 impl Node {
     /// Starts this node's own entry on its way.
     pub(crate) fn publish(&mut self, entry: Published) {
-        self.relay.enqueue(0, &entry, self.cx.now);
+        let parcel = self.pack(&entry).map_or_else(|| Parcel::Whole(entry.clone()), Parcel::Packed);
+        self.relay.enqueue(0, &parcel, self.cx.now);
         self.pool.note_pushed(entry.slot, entry.seq);
         if let Some(held) = self.unpack(entry) {
             self.hold(held);
         }
     }
 
-    pub(crate) fn on_bundle(&mut self, from: NodeId, level: u8, entries: Vec<Published>) {
+    pub(crate) fn on_bundle(
+        &mut self,
+        from: NodeId,
+        level: u8,
+        entries: Vec<Published>,
+        deltas: Vec<Delta>,
+    ) {
         let Some((at, sibling)) = self.relay.locate(&self.cx, from) else { return };
         if at != usize::from(level) || !self.accepts_bundle(from, at, sibling) {
             return;
         }
         let group = self.relay.levels[at].siblings[sibling].clone();
         let seq_max = self.chain.current_round() + SEQ_AHEAD_MAX;
-        for entry in entries.into_iter().take(2 * group.len()) {
-            let is_wanted = self.cx.grid.contains(&group, entry.slot)
-                && (self.chain.snapshot.view.seq(entry.slot) + 1..=seq_max).contains(&entry.seq);
-            let Some(held) = is_wanted.then(|| self.unpack(entry.clone())).flatten() else {
+        let parcels =
+            entries.into_iter().map(Parcel::Whole).chain(deltas.into_iter().map(Parcel::Packed));
+        for parcel in parcels.take(2 * group.len()) {
+            let (slot, seq) = parcel.place();
+            let seqs = self.chain.snapshot.view.seq(slot) + 1..=seq_max;
+            if !self.cx.grid.contains(&group, slot)
+                || !seqs.contains(&seq)
+                || parcel.len() > VALUE_BYTES_MAX
+            {
                 continue;
-            };
-            self.sealer.note_relayed(&held.signed);
-            // One a seq, so that an owner cannot have its neighbours flood theirs.
-            if entry.seq > self.pool.pushed(entry.slot) {
-                self.pool.note_pushed(entry.slot, entry.seq);
-                self.relay.enqueue(at + 1, &entry, self.cx.now);
-                self.relay.arrived_at = self.cx.now;
             }
-            self.hold(held);
+            // One a seq, so that an owner cannot have its neighbours flood theirs.
+            if seq > self.pool.pushed(slot) {
+                self.pool.note_pushed(slot, seq);
+                self.relay.enqueue(at + 1, &parcel, self.cx.now);
+                self.relay.arrived_at = self.cx.now;
+                self.relay.wave = self.relay.wave.max(seq.min(self.chain.current_round()));
+            }
+            let entry = match parcel {
+                Parcel::Whole(entry) => Some(entry),
+                Parcel::Packed(delta) => self.unpack_delta(&delta),
+            };
+            if let Some(held) = entry.and_then(|entry| self.unpack(entry)) {
+                self.sealer.note_relayed(&held.signed);
+                self.hold(held);
+            }
         }
     }
 
@@ -156,7 +209,7 @@ impl Node {
 
     /// Whether every member of the group that took part in the last wave is in this one.
     fn is_wave_complete(&self, level: usize) -> bool {
-        let seqs = self.relay.outlets[level].waiting.values().map(|entry| entry.seq);
+        let seqs = self.relay.outlets[level].waiting.values().map(|parcel| parcel.place().1);
         let wave = seqs.min().unwrap_or(0).max(self.chain.current_round());
         let members = self.cx.grid.members(&self.relay.levels[level].own);
         members.iter().map(|id| self.pool.pushed(*id)).all(|seq| seq == 0 || seq + 1 != wave)
@@ -169,21 +222,29 @@ impl Node {
         let mut to: Vec<_> = outlet.subscribers.iter().copied().collect();
         // The lead first, since everyone waits for its batch; then each relay in its own order.
         to.sort_by_key(|id| (*id != lead, id.wrapping_sub(me)));
-        for entries in chunks(std::mem::take(&mut outlet.waiting).into_values()) {
-            self.cx.send_all(to.clone(), Message::Bundle { level: level as u8, entries });
+        for chunk in chunks(std::mem::take(&mut outlet.waiting).into_values(), Parcel::len) {
+            let (mut entries, mut deltas) = (Vec::new(), Vec::new());
+            for parcel in chunk {
+                match parcel {
+                    Parcel::Whole(entry) => entries.push(entry),
+                    Parcel::Packed(delta) => deltas.push(delta),
+                }
+            }
+            self.cx.send_all(to.clone(), Message::Bundle { level: level as u8, entries, deltas });
         }
     }
 }
 
-/// Splits `entries` among messages.
-pub(super) fn chunks(
-    entries: impl Iterator<Item = Published>,
-) -> impl Iterator<Item = Vec<Published>> {
+/// Splits `entries` among messages. `len` gives the size of an entry's value.
+pub(super) fn chunks<T>(
+    entries: impl Iterator<Item = T>,
+    len: fn(&T) -> usize,
+) -> impl Iterator<Item = Vec<T>> {
     let mut entries = entries.peekable();
     std::iter::from_fn(move || {
         let (mut chunk, mut bytes) = (Vec::new(), 0);
         while let Some(entry) = entries.next_if(|_| bytes < CHUNK_BYTES) {
-            bytes += entry.value.len() + ENTRY_OVERHEAD_BYTES;
+            bytes += len(&entry) + ENTRY_OVERHEAD_BYTES;
             chunk.push(entry);
         }
         (!chunk.is_empty()).then_some(chunk)

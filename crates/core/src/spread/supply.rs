@@ -131,7 +131,10 @@ impl Node {
             }
             Want::Entries(wanted) => {
                 let entries =
-                    chunks(wanted.iter().flat_map(|wanted| self.find_entry(wanted))).next();
+                    chunks(wanted.iter().flat_map(|wanted| self.find_entry(wanted)), |entry| {
+                        entry.value.len()
+                    })
+                    .next();
                 for (snapshot, used_at) in &mut self.supply.pinned {
                     if wanted.iter().all(|wanted| snapshot.view.seq(wanted.slot) == wanted.seq) {
                         *used_at = self.cx.now;
