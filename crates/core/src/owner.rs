@@ -41,8 +41,8 @@ pub(crate) struct Owner {
     /// The round and time since which the owner has had something to sign.
     ready: Option<(Round, Time)>,
     wave_at: Time,
-/// When it may sign again after a large value.
-rested_at: Time,
+    /// When it may sign again after a large value.
+    rested_at: Time,
     /// The round whose certificate the owner needs before it can sign.
     wanted_round: Round,
     offered: Seq,
@@ -105,18 +105,22 @@ impl Node {
             }
             return;
         }
-        if !self.cx.is_due(self.owner.rested_at) { return; }
-// Waves save messages, but a lead that keeps closing them early must not starve the owner.
+        if !self.cx.is_due(self.owner.rested_at) {
+            return;
+        }
+        // Waves save messages, but a lead that keeps closing them early must not starve the owner.
         let (ready_in, ready_at) = *self.owner.ready.get_or_insert((round, self.cx.now));
         let latest = ready_at + self.wave_patience();
         let wave_at = self.owner.wave_at.max(self.chain.round_at);
-let sign_at = match ready_in == round {
-true if self.owner.closed_round >= round => latest,
-// Alone it would cost a message to every node, and keep the wave open for all.
-true if self.relay.wave >= round && ready_at > wave_at + self.linger() / 2 => ready_at + self.fetch_grace() * 2,
-_ => wave_at.min(latest),
-};
-if self.cx.is_due(sign_at) {
+        let sign_at = match ready_in == round {
+            true if self.owner.closed_round >= round => latest,
+            // Alone it would cost a message to every node, and keep the wave open for all.
+            true if self.relay.wave >= round && ready_at > wave_at + self.linger() / 2 => {
+                ready_at + self.fetch_grace() * 2
+            }
+            _ => wave_at.min(latest),
+        };
+        if self.cx.is_due(sign_at) {
             self.owner.ready = None;
             self.sign_newest(round);
         }
@@ -127,7 +131,7 @@ if self.cx.is_due(sign_at) {
         let (update, value) = self.owner.newest.clone();
         let entry = Published::sign(&self.cx.roster, &self.cx.keys, self.cx.me, seq, value);
         self.owner.rested_at = self.cx.now + self.rest_after(entry.value.len());
-let version = Version { seq, digest: entry.signed_entry().entry.digest };
+        let version = Version { seq, digest: entry.signed_entry().entry.digest };
         self.owner.uncovered.push(Signed { version, update, at: self.cx.now });
         self.owner.last_signed = Some(entry.clone());
         self.owner.last_signed_update = update;
@@ -135,19 +139,26 @@ let version = Version { seq, digest: entry.signed_entry().entry.digest };
     }
 
     /// Owners of unusually large values share a part of the waves' budget between them, so that they
-/// slow each other and not the rest.
-fn rest_after(&mut self, bytes: usize) -> Duration {
-if bytes <= LARGE_BYTES_MIN { return Duration::ZERO; }
-let snapshot = &self.chain.snapshot;
-let busy = snapshot.slots().filter(|(_, seq, _)| seq + BUSY_WITHIN_ROUNDS > snapshot.round());
-let sizes: Vec<_> = busy.flat_map(|(.., value)| value).map(Bytes::len).collect();
-let large: Vec<_> = sizes.iter().copied().filter(|size| *size > LARGE_BYTES_MIN).collect();
-if 2 * large.len() > sizes.len() { return Duration::ZERO; }
-// The random part spreads them over different waves.
-self.cx.time_for(large.iter().sum::<usize>() * LARGE_SHARE_INVERSE) * (50 + self.cx.below(100) as u32) / 100
-}
+    /// slow each other and not the rest.
+    fn rest_after(&mut self, bytes: usize) -> Duration {
+        if bytes <= LARGE_BYTES_MIN {
+            return Duration::ZERO;
+        }
+        let snapshot = &self.chain.snapshot;
+        let busy =
+            snapshot.slots().filter(|(_, seq, _)| seq + BUSY_WITHIN_ROUNDS > snapshot.round());
+        let sizes: Vec<_> = busy.flat_map(|(.., value)| value).map(Bytes::len).collect();
+        let large: Vec<_> = sizes.iter().copied().filter(|size| *size > LARGE_BYTES_MIN).collect();
+        if 2 * large.len() > sizes.len() {
+            return Duration::ZERO;
+        }
+        // The random part spreads them over different waves.
+        self.cx.time_for(large.iter().sum::<usize>() * LARGE_SHARE_INVERSE)
+            * (50 + self.cx.below(100) as u32)
+            / 100
+    }
 
-/// R2, for a new snapshot.
+    /// R2, for a new snapshot.
     pub(crate) fn acknowledge_updates(&mut self) {
         let snapshot = self.chain.snapshot.clone();
         let shown = snapshot.view.0[usize::from(self.cx.me)];
