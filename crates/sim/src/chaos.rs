@@ -87,7 +87,7 @@ impl Plan {
         let impatience = if rng.u8(..3) == 0 { rng.f64() } else { 0.0 };
         let share = rng.f64();
         let (disk_latency, grain) = (spread_ms(rng, 0.2, 30.0), spread_ms(rng, 0.001, 3.0));
-        Self {
+        let mut plan = Self {
             setup: Setup {
                 members,
                 geography,
@@ -109,7 +109,17 @@ impl Plan {
                 Choice(rng.choose_multiple(Kind::ALL.iter().copied(), count))
             }),
             aftermath: spread_ms(rng, 50.0, if members > 16 { 1000.0 } else { 30_000.0 }),
+        };
+        // Small clusters take the paths that are meant for large ones.
+        let tuning = &mut plan.setup.tuning;
+        if rng.bool() {
+            tuning.code_from_bytes = spread(rng, 1.0, 500.0) as usize;
         }
+        if rng.bool() {
+            tuning.claims_from = rng.usize(1..=members.div_ceil(2));
+        }
+        tuning.poll_gap = spread_ms(rng, 1.0, 500.0);
+        plan
     }
 
     pub fn run(&self, trace: Option<Trace>) -> Result<Ending, Violation> {
