@@ -35,12 +35,14 @@ async fn only_a_view_that_a_quorum_of_this_roster_signed_is_verified() {
     let mut cluster = Cluster::running(4).await;
     cluster.update(1, "1 MW").await;
     let saved = printed(command(&cluster, 2, &["scan", "--proof"]).output().unwrap());
+    let cbor = cluster.client(3).with_proofs(true).scan_encoded().await.unwrap();
     (0..4).for_each(|node| cluster.kill(node));
 
     assert!(printed(verify(&cluster, saved.as_bytes())).starts_with("Verified"));
     let utf16: Vec<_> =
         format!("\u{feff}{saved}").encode_utf16().flat_map(u16::to_le_bytes).collect();
     printed(verify(&cluster, &utf16));
+    printed(verify(&cluster, &cbor));
     assert_fails(&verify(&Cluster::init(4), saved.as_bytes()), 1, "another cluster");
     assert_fails(&verify(&cluster, &saved.as_bytes()[..99]), 1, "not a saved scan");
 

@@ -122,7 +122,7 @@ impl Transport {
 fn explain_tls(error: std::io::Error) -> Failure {
     let advice = [
         ("CaUsedAsEndEntity", "make the node's certificate with basicConstraints=CA:FALSE"),
-        ("UnknownIssuer", "trust the node's certificate or its authority's, as with --ca-file"),
+        ("certificate", "it must name this host and be trusted, as with --ca-file"),
         ("InvalidContentType", "the port does not use TLS, so try http"),
     ];
     let cause = error.to_string();

@@ -6,7 +6,9 @@ use serde_json::json;
 use stillframe_api::Command;
 use stillframe_client::{Ack, Error, Format};
 use stillframe_core::Status;
+use stillframe_core::crypto::Digest;
 use stillframe_core::io::Standing;
+use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
 
 use crate::fixture::{Served, ask, assert_shows, healthy, send};
 use crate::snapshots::{after, random, refilled};
@@ -185,4 +187,20 @@ async fn a_watch_skips_views_for_a_slow_reader_and_ends_with_the_node() {
     assert_shows(&views[views.len() - 1], &snapshot);
     drop(node.inbox);
     assert!(matches!(watch.next().await, Err(Error::Broken(_))));
+}
+
+#[tokio::test]
+async fn status_counts_each_lost_node_once_and_names_a_liar() {
+    let mut node = Served::start(10).await;
+    let signed = |value: &[u8]| SignedEntry {
+        entry: Entry { slot: 8, seq: 1, digest: Digest::of(value) },
+        signature: [0; 64],
+    };
+    let equivocations = vec![Equivocation(signed(b"a"), signed(b"b"))];
+    let status = Status { unheard: vec![2, 8], shunned: vec![8], equivocations, ..healthy() };
+    let client = node.client.clone();
+    let report = node.stalled(&status, client.status()).await.unwrap();
+    assert_eq!((report.margin, &report.equivocators[..]), (1, &[8][..]));
+    assert!(report.summary.contains("can take 1 more failure."));
+    assert!(report.warnings[1].starts_with("Caught lying: node 8 "));
 }
