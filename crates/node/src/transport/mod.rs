@@ -135,7 +135,7 @@ pub struct Transport {
     strangers: HashMap<std::net::IpAddr, Vec<usize>>,
     strangers_max: usize,
     /// Connections with input, in the order in which they will be read: see [`receive::Line`].
-    lines: [VecDeque<usize>; 3],
+    lines: [VecDeque<usize>; 4],
     /// For each lane, the peers with output, in the order in which they were given.
     due: [Vec<NodeId>; 2],
     redials: BTreeSet<(Instant, LinkId)>,

@@ -12,11 +12,14 @@ const MESSAGES_MAX: usize = 16;
 
 const HELLO_BYTES_MAX: usize = 1024;
 
-/// Connections wait in three lines, which are served in this order.
+/// Connections wait in four lines, which are served in this order.
 #[derive(Clone, Copy)]
 pub enum Line {
     Control,
     Bulk,
+    /// Those with more messages than their last turn took. However many peers flood, they share
+    /// one small budget, and the others go ahead of them.
+    Backlog,
     Opening,
 }
 
@@ -24,11 +27,13 @@ pub enum Line {
 /// the next control message waits about a millisecond for each.
 const BULK_BYTES_MAX: usize = 1 << 20;
 const OPENINGS_MAX: usize = 16;
+const BACKLOGS_MAX: usize = 4;
 
 impl Connection {
     /// Joins the back of its line, if it has anything to do and is not in line already.
-    pub(super) fn line_up(&mut self, key: usize, lines: &mut [VecDeque<usize>; 3]) {
+    pub(super) fn line_up(&mut self, key: usize, lines: &mut [VecDeque<usize>; 4]) {
         let line = match self.stage {
+            Stage::Open(_) if self.stream.has_frame() => Line::Backlog,
             Stage::Open(id) if id.lane == Lane::Control => Line::Control,
             Stage::Open(_) => Line::Bulk,
             _ => Line::Opening,
@@ -43,12 +48,13 @@ impl Connection {
 impl Transport {
     /// Hands `sink` one turn's share of what has arrived.
     pub fn receive(&mut self, sink: &mut impl Sink) {
-        for line in [Line::Control, Line::Bulk, Line::Opening] {
+        for line in [Line::Control, Line::Bulk, Line::Backlog, Line::Opening] {
             let mut bytes = 0;
             for served in 0..self.lines[line as usize].len() {
                 let is_spent = match line {
                     Line::Control => false,
                     Line::Bulk => bytes >= BULK_BYTES_MAX,
+                    Line::Backlog => served >= BACKLOGS_MAX,
                     Line::Opening => served >= OPENINGS_MAX,
                 };
                 let next = if is_spent { None } else { self.lines[line as usize].pop_front() };

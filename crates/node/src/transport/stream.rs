@@ -87,7 +87,7 @@ impl Stream {
         self.inbox[self.taken..].first_chunk().map(|length| u32::from_le_bytes(*length) as usize)
     }
 
-    fn has_frame(&self) -> bool {
+    pub fn has_frame(&self) -> bool {
         let held = self.inbox.len() - self.taken;
         self.front_length().is_some_and(|length| held - LENGTH_BYTES >= length)
     }

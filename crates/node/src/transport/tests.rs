@@ -249,6 +249,24 @@ fn a_flood_does_not_delay_other_peers() {
 }
 
 #[test]
+fn many_floods_share_one_budget() {
+    let mut ends = connected(22, Control);
+    for end in &mut ends[2..] {
+        (0..QUEUE_FRAMES_MAX).for_each(|_| end.send(0, Control, b"flood"));
+    }
+    run_until(&mut ends, |ends| (2..22).all(|from| ends[0].has(from, b"flood")));
+    ends[0].heard.frames.clear();
+    ends[0].turn();
+    assert!(ends[0].heard.frames.len() < 100);
+
+    ends[1].send(0, Control, b"polite");
+    run_until(&mut ends, |ends| {
+        let frames = std::mem::take(&mut ends[0].heard.frames);
+        frames.iter().position(|(from, _)| *from == 1).inspect(|at| assert_eq!(*at, 0)).is_some()
+    });
+}
+
+#[test]
 fn peers_that_do_not_read_cost_bounded_memory_and_get_the_newest() {
     let mut ends = connected(9, Bulk);
     let (sender, readers) = ends.split_first_mut().unwrap();
