@@ -290,10 +290,6 @@ impl World {
     }
 
     pub(crate) fn check_statuses(&mut self) {
-        for process in &self.processes {
-            if let Some(status) = process.status(self.now) {
-                self.watch.status(process.id, &status);
-            }
-        }
+        self.processes.iter().for_each(|process| self.watch.status(process));
     }
 }

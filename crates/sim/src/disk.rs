@@ -52,7 +52,8 @@ impl Disk {
         self.unsynced.len()
     }
 
-    pub(crate) fn holds(&self, bytes: &[u8]) -> bool {
+    /// Whether `bytes` stand in one of the durable records.
+    pub fn holds(&self, bytes: &[u8]) -> bool {
         self.durable.iter().rev().any(|record| memchr::memmem::find(record, bytes).is_some())
     }
 

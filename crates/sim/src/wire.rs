@@ -2,7 +2,7 @@
 
 use stillframe_core::Message;
 use stillframe_core::crypto::{Digest, MultiSignature};
-use stillframe_core::lattice::{Ballot, Certificate, Published, SealName};
+use stillframe_core::lattice::{Ballot, BatchName, Certificate, Published, SealName};
 use stillframe_core::message::{Body, Call, Notice, Outcome};
 
 use crate::trace::variant;
@@ -29,6 +29,11 @@ pub fn proposal(message: &Message) -> Option<&Ballot> {
         Body::Propose { ballot, muster: false, .. } => Some(ballot),
         _ => None,
     }
+}
+
+/// The batch that the message asks to be vouched for.
+pub fn batch(message: &Message) -> Option<&BatchName> {
+    if let Body::Vouch { batch, .. } = body(message)? { Some(batch) } else { None }
 }
 
 /// The certificate that the message announces.

@@ -141,7 +141,9 @@ impl World {
         (process.clock, process.wake_at) = (Clock::new(self.now, local), None);
         process.voting_since = None;
         process.links = vec![None; self.setup.members];
-        self.watch.started(process);
+        if !self.setup.measuring {
+            self.watch.status(process);
+        }
         self.note(&[id], "fault", format_args!("STARTS"));
         self.wake(pid, self.now);
         self.announce(pid, true);

@@ -11,7 +11,7 @@ use stillframe_core::crypto::{Digest, Statement, encode};
 use stillframe_core::io::{Halt, Standing};
 use stillframe_core::lattice::{Ballot, Certificate, Height, View};
 use stillframe_core::members::Members;
-use stillframe_core::{Message, NodeId, Roster, Snapshot, Status, Time};
+use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
 
 use self::chain::Chain;
 use self::entries::Entries;
@@ -47,6 +47,10 @@ pub struct Watch {
     /// Every ballot that has been proposed, by what a voter signs.
     ballots: BTreeMap<Digest, Ballot>,
     proposed: BTreeSet<Height>,
+    /// The root of each coded batch, by what a voucher signs.
+    codings: BTreeMap<Digest, Digest>,
+    /// Who has vouched with which root. It may say so again after it has dropped the shard.
+    vouched: BTreeSet<(NodeId, Digest)>,
     entries: Entries,
     /// Every certified view that a node has given out, by weight.
     views: BTreeMap<u64, View>,
@@ -72,6 +76,8 @@ impl Watch {
             votes: BTreeMap::new(),
             ballots: BTreeMap::new(),
             proposed: BTreeSet::new(),
+            codings: BTreeMap::new(),
+            vouched: BTreeSet::new(),
             entries: Entries::default(),
             views: BTreeMap::new(),
             values: BTreeMap::new(),
@@ -111,14 +117,6 @@ impl Watch {
         self.ballots.get(&topic)
     }
 
-    /// A power cut alone never costs a node its disk (R12).
-    pub(crate) fn started(&mut self, process: &Process) {
-        let is_blank = |status: Status| status.standing == Standing::Blank;
-        if self.enabled && !process.amnesiac && process.status(self.now).is_some_and(is_blank) {
-            self.report(process.id, "recovery", "takes its sound disk for a damaged one".into());
-        }
-    }
-
     pub(crate) fn sent(
         &mut self,
         sender: &Process,
@@ -150,11 +148,21 @@ impl Watch {
                 self.fail("seals", format!("{entry:?} and a rival are both sealed"));
             }
         }
+        if let Some(batch) = wire::batch(message)
+            && let Some(coding) = batch.coding
+        {
+            self.codings.insert(batch.topic(&self.roster), coding.root);
+        }
         if let Some(ballot) = wire::proposal(message) {
             self.ballots.insert(Statement::Vote(ballot).topic(&self.roster), *ballot);
             self.proposed.insert(ballot.height());
         }
         let reply = wire::signatures(message).filter(|(_, sum)| sum.signers.contains(id));
+        let root = reply.and_then(|(topic, _)| self.codings.get(&topic));
+        if root.is_some_and(|root| self.vouched.insert((id, *root)) && !sender.disk.holds(&root.0))
+        {
+            self.report(id, "unsynced", "vouched before its shard was synced".into());
+        }
         let reply = reply.and_then(|(topic, _)| self.ballot(topic).copied());
         let own = |won: &&Certificate| won.ballot.proposer == id && won.votes.signers.contains(id);
         if let Some(ballot) = reply.or(wire::outcome(message).filter(own).map(|won| won.ballot)) {
@@ -244,7 +252,12 @@ impl Watch {
         self.report(id, "halt", halt.to_string());
     }
 
-    pub(crate) fn status(&mut self, id: NodeId, status: &Status) {
+    /// A node accuses no honest one, and a power cut alone never costs it its disk (R12).
+    pub(crate) fn status(&mut self, process: &Process) {
+        let (id, Some(status)) = (process.id, process.status(self.now)) else { return };
+        if status.standing == Standing::Blank && !process.amnesiac {
+            self.report(id, "recovery", "takes its sound disk for a damaged one".into());
+        }
         let named = status.equivocations.iter().map(|proof| proof.0.entry.slot);
         for accused in named.chain(status.shunned.iter().copied()) {
             if self.dishonest.contains(accused) {

@@ -1,8 +1,9 @@
 //! The messages that scripts forge. Nothing else in these tests builds one.
 
 use bytes::Bytes;
-use stillframe_core::lattice::{Ballot, Batch, Certificate, Height, Published, Round, Seq};
-use stillframe_core::message::{Addressee, Ask, Body, Call, Route};
+use stillframe_core::crypto::{Digest, Statement};
+use stillframe_core::lattice::{Ballot, Batch, Certificate, Coding, Height, Published, Round, Seq};
+use stillframe_core::message::{Addressee, Ask, Body, Call, Route, Tags};
 use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Status, Time};
 use stillframe_sim::process::Pid;
 use stillframe_sim::{World, wire};
@@ -73,19 +74,67 @@ pub fn propose_only(call: &mut Call, base: Ballot) {
 
 /// As the lead, `liar` hands out an entry and asks for it to be vouched for.
 pub fn call_for_vouchers(world: &mut World, liar: Pid, to: &[Pid], entry: &Published) {
-    let batch = Batch::new(vec![entry.signed_entry().entry]).unwrap().name();
-    recall(
-        world,
-        liar,
-        to,
-        |_| true,
-        |call| call.body = Body::Vouch { batch, wave: false, claims: None },
-    );
-    let list = Message::Batch(vec![entry.signed_entry().entry]);
-    for message in [list, Message::Entries(vec![entry.clone()])] {
+    call_for_batch(world, liar, to, std::slice::from_ref(entry), |_| {});
+}
+
+fn batch(entries: &[Published]) -> Batch {
+    let mut entries: Vec<_> = entries.iter().map(|entry| entry.signed_entry().entry).collect();
+    entries.sort();
+    Batch::new(entries).unwrap()
+}
+
+/// Hands out only the first of `entries`. `change` may alter the request.
+pub fn call_for_batch(
+    world: &mut World,
+    liar: Pid,
+    to: &[Pid],
+    entries: &[Published],
+    change: impl FnOnce(&mut Body),
+) {
+    let batch = batch(entries);
+    let mut body = Body::Vouch { batch: batch.name(), wave: false, claims: None };
+    change(&mut body);
+    recall(world, liar, to, |_| true, |call| call.body = body);
+    for message in
+        [Message::Batch(batch.entries().to_vec()), Message::Entries(entries[..1].to_vec())]
+    {
         world.run_for(stillframe_sim::ms(1)).unwrap();
         world.send(liar, &ids(to), message);
     }
+}
+
+/// Says that the owner has claimed the batch of `entry`, with a signature that `signer` made.
+pub fn claimed(world: &World, entry: &Published, signer: Pid) -> impl FnOnce(&mut Body) + use<> {
+    let topic = Statement::Claim(batch(std::slice::from_ref(entry)).id()).topic(&world.roster);
+    let share = world.keys[signer].share(entry.slot, topic);
+    move |body| {
+        if let Body::Vouch { claims, .. } = body {
+            *claims = Some(share);
+        }
+    }
+}
+
+pub fn call_for_claim(world: &mut World, liar: Pid, to: Pid, entry: &Published) {
+    let batch = batch(std::slice::from_ref(entry));
+    let body = Body::Claim { batch: batch.name(), parts: batch.parts() };
+    recall(world, liar, &[to], |_| true, |call| call.body = body);
+}
+
+/// Commits to shards that are not the batch's.
+pub fn miscoded(round: Round) -> impl FnOnce(&mut Body) {
+    move |body| {
+        if let Body::Vouch { batch, .. } = body {
+            batch.coding = Some(Coding { round, root: Digest::of(b"other shards") });
+        }
+    }
+}
+
+/// Tells a scanner that polls, in everyone's name, that no one has ever voted.
+pub fn answer_poll(world: &World, message: &Message) -> Option<Message> {
+    let Message::Poll { nonce, .. } = message else { return None };
+    let voters = world.roster.voters().clone();
+    let parts = vec![Tags { voted: Height::default(), voters, tags: vec![0] }];
+    Some(Message::PollResult { nonces: vec![*nonce], parts })
 }
 
 /// What a liar with a lock from long ago says to `message`. It takes no part in a muster.

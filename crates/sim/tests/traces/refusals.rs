@@ -3,21 +3,25 @@
 use bytes::Bytes;
 use stillframe_core::NodeId;
 use stillframe_core::lattice::Published;
-use stillframe_sim::{Verdict, ms, wire};
+use stillframe_sim::{Verdict, World, ms, wire};
 
 use crate::lies;
-use crate::script::{Script, cluster, has_vouched, proposals_of, sent_by, votes_of};
+use crate::script::{Script, cluster, entries_of, has_vouched, proposals_of, sent_by, votes_of};
 
-/// Whether X vouches when the lead, B, asks it to.
-fn vouches(script: &mut Script, b: usize, x: usize, entry: &Published) -> bool {
+/// Whether X signs what the lead, B, asks of it in `ask`.
+fn signs(script: &mut Script, b: usize, x: usize, ask: impl FnOnce(&mut Script)) -> bool {
     script.watch.dishonest.insert(b as NodeId);
     script
         .block(Verdict::Drop, move |_, to, message| to == b && !wire::entries(message).is_empty());
     script.wait(ms(100));
     let before = sent_by(script, x).count();
-    lies::call_for_vouchers(script, b, &[x], entry);
+    ask(script);
     script.wait(ms(50));
     has_vouched(script, x, before)
+}
+
+fn vouches(script: &mut Script, b: usize, x: usize, entry: &Published) -> bool {
+    signs(script, b, x, |script| lies::call_for_vouchers(script, b, &[x], entry))
 }
 
 #[test]
@@ -142,4 +146,65 @@ fn old_replies_for_a_new_scan() {
     script.unblock();
     assert!(script.answer(scan).view.seq(y as NodeId) >= seq);
     script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn a_claim_that_the_owner_did_not_make() {
+    for is_forged in [false, true] {
+        let (mut script, [b, x, y, _]) = cluster();
+        let unsigned = Published {
+            slot: y as NodeId,
+            ..lies::entry(&script, b, script.round() + 1, "".into())
+        };
+        let claim = lies::claimed(&script, &unsigned, if is_forged { b } else { y });
+        let ask = |script: &mut Script| lies::call_for_batch(script, b, &[x], &[unsigned], claim);
+        assert_eq!(signs(&mut script, b, x, ask), !is_forged);
+    }
+}
+
+#[test]
+fn to_claim_an_entry_that_it_did_not_sign() {
+    let (mut script, [b, x, y, z]) = cluster();
+    // A batch that never becomes whole leaves the forgery in X's pool, unchecked.
+    let own = lies::entry(&script, b, script.round() + 1, "forged".into());
+    let entries = [Published { slot: x as NodeId, ..own.clone() }, own];
+    assert!(!signs(&mut script, b, x, |script| {
+        lies::call_for_batch(script, b, &[x], &entries, |_| {});
+        script.wait(ms(1));
+        lies::call_for_claim(script, b, x, &entries[0]);
+    }));
+
+    script.update(x);
+    script.until("X signs an entry", |world| !entries_of(world, x).is_empty());
+    let signed = entries_of(&script, x).remove(0);
+    script.block(Verdict::Drop, move |from, _, _| from == y || from == z);
+    let before = sent_by(&script, x).count();
+    lies::call_for_claim(&mut script, b, x, &signed);
+    script.until("X claims that one", |world| has_vouched(world, x, before));
+}
+
+#[test]
+fn shards_that_are_not_the_batchs() {
+    let (mut script, [b, x, ..]) = cluster();
+    let round = script.round() + 1;
+    let entries = [lies::entry(&script, b, round, "value".into())];
+    let ask = |script: &mut Script| {
+        lies::call_for_batch(script, b, &[x], &entries, lies::miscoded(round))
+    };
+    assert!(!signs(&mut script, b, x, ask));
+    assert_eq!(script.status(x).unwrap().shunned, [b as NodeId]);
+}
+
+#[test]
+fn answers_to_a_poll_that_the_voters_did_not_give() {
+    let (mut script, [b, x, ..]) = cluster();
+    script.watch.dishonest.insert(b as NodeId);
+    script.block(Verdict::Drop, move |from, _, _| from == x);
+    let scan = script.scan(x);
+    let forge = |world: &World| sent_by(world, x).find_map(|it| lies::answer_poll(world, it));
+    script.until("X polls", |world| forge(world).is_some());
+    let forgery = forge(&script).unwrap();
+    script.send(b, &[x as NodeId], forgery);
+    script.wait(ms(100));
+    assert!(script.clients.answer(scan).is_none());
 }

@@ -1,12 +1,15 @@
 //! Coming back (R10 to R12).
 
-use stillframe_core::NodeId;
 use stillframe_core::io::Standing;
+use stillframe_core::{NodeId, Tuning};
+use stillframe_sim::load::ValueKind;
 use stillframe_sim::process::Pid;
 use stillframe_sim::{Verdict, ms, wire};
 
 use crate::lies;
-use crate::script::{Script, carries_entry_of, cluster, entries_of, is, sent_by, votes_of};
+use crate::script::{
+    Script, carries_entry_of, cluster, cluster_with, entries_of, is, sent_by, votes_of,
+};
 
 #[test]
 fn a_node_that_was_rolled_back_does_not_answer_a_scan() {
@@ -134,4 +137,23 @@ fn a_wiped_node_does_not_vote_again_at_r_plus_1() {
     script.until("X votes again", |world| is(world, x, Standing::Voting));
     assert!(script.status(x).unwrap().round >= r + 2);
     script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn a_value_that_no_disk_holds_whole_survives_a_blackout_and_a_dead_node() {
+    for dead in 0..4 {
+        let (mut script, [_, x, ..]) =
+            cluster_with(Tuning { code_from_bytes: 1, ..Tuning::default() });
+        script.clients.loads[x].values = ValueKind::Random(4096);
+        let update = script.update(x);
+        let saved = script.answer(update).view;
+        let value = entries_of(&script, x).remove(0).value;
+        assert!(script.processes.iter().all(|process| !process.disk.holds(&value)));
+
+        let survivors = Vec::from_iter((0..4).filter(|pid| *pid != dead));
+        script.blackout(&survivors);
+        let scan = script.scan(survivors[0]);
+        assert_eq!(script.answer(scan).view, saved);
+        script.finish(&survivors);
+    }
 }
