@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stillframe_core::crypto::{Digest, Statement, encode};
 use stillframe_core::io::{Halt, Standing};
-use stillframe_core::lattice::{Ballot, Certificate, Height, View};
+use stillframe_core::lattice::{Ballot, Certificate, Coding, Height, View};
 use stillframe_core::members::Members;
 use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
 
@@ -47,10 +47,8 @@ pub struct Watch {
     /// Every ballot that has been proposed, by what a voter signs.
     ballots: BTreeMap<Digest, Ballot>,
     proposed: BTreeSet<Height>,
-    /// The root of each coded batch, by what a voucher signs.
-    codings: BTreeMap<Digest, Digest>,
-    /// Who has vouched with which root. It may say so again after it has dropped the shard.
-    vouched: BTreeSet<(NodeId, Digest)>,
+    /// The coding of each coded batch, by what a voucher signs.
+    codings: BTreeMap<Digest, Coding>,
     entries: Entries,
     /// Every certified view that a node has given out, by weight.
     views: BTreeMap<u64, View>,
@@ -77,7 +75,7 @@ impl Watch {
             ballots: BTreeMap::new(),
             proposed: BTreeSet::new(),
             codings: BTreeMap::new(),
-            vouched: BTreeSet::new(),
+
             entries: Entries::default(),
             views: BTreeMap::new(),
             values: BTreeMap::new(),
@@ -151,15 +149,17 @@ impl Watch {
         if let Some(batch) = wire::batch(message)
             && let Some(coding) = batch.coding
         {
-            self.codings.insert(batch.topic(&self.roster), coding.root);
+            self.codings.insert(batch.topic(&self.roster), coding);
         }
         if let Some(ballot) = wire::proposal(message) {
             self.ballots.insert(Statement::Vote(ballot).topic(&self.roster), *ballot);
             self.proposed.insert(ballot.height());
         }
         let reply = wire::signatures(message).filter(|(_, sum)| sum.signers.contains(id));
-        let root = reply.and_then(|(topic, _)| self.codings.get(&topic));
-        if root.is_some_and(|root| self.vouched.insert((id, *root)) && !sender.disk.holds(&root.0))
+        // R15: a shard may be dropped only for a view of a later round.
+        if let Some(coding) = reply.and_then(|(topic, _)| self.codings.get(&topic))
+            && !sender.disk.holds(&coding.root.0)
+            && sender.status(self.now).is_some_and(|status| status.round <= coding.round)
         {
             self.report(id, "unsynced", "vouched before its shard was synced".into());
         }
