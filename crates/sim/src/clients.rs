@@ -151,6 +151,7 @@ impl World {
             }
             None => self.note(&[node], "client", format_args!("scan {request}")),
         }
+        digest.into_iter().for_each(|digest| self.watch.updated(node, digest));
         let operation = Operation { pid, node, value: digest, start: self.now, answer: None, tick };
         self.clients.operations.push(operation);
         if self.processes[pid].is_up() {

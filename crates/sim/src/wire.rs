@@ -1,9 +1,9 @@
 //! All that the simulator knows about the shape of messages.
 
-use stillframe_core::Message;
-use stillframe_core::crypto::{Digest, MultiSignature};
-use stillframe_core::lattice::{Ballot, BatchName, Certificate, Published, SealName};
+use stillframe_core::crypto::{Digest, MultiSignature, Signature};
+use stillframe_core::lattice::{Ballot, BatchName, Certificate, Published, SealName, Seq};
 use stillframe_core::message::{Body, Call, Notice, Outcome};
+use stillframe_core::{Message, NodeId};
 
 use crate::trace::variant;
 
@@ -74,6 +74,23 @@ pub fn entries(message: &Message) -> &[Published] {
         Message::Plea(plea) => plea.entry.as_slice(),
         _ => &[],
     }
+}
+
+/// A signed entry on the wire. It has no value if that travels as a difference.
+#[derive(Clone, Copy)]
+pub struct Carried<'a> {
+    pub slot: NodeId,
+    pub seq: Seq,
+    pub signature: Signature,
+    pub value: Option<&'a [u8]>,
+}
+
+/// Every entry in the message, whole or not.
+pub fn carried(message: &Message) -> impl Iterator<Item = Carried<'_>> {
+    let deltas = if let Message::Bundle { deltas, .. } = message { &deltas[..] } else { &[] };
+    let deltas = deltas.iter().map(|it| (it.slot, it.seq, it.signature, None));
+    let whole = entries(message).iter().map(|it| (it.slot, it.seq, it.signature, Some(&*it.value)));
+    whole.chain(deltas).map(|(slot, seq, signature, value)| Carried { slot, seq, signature, value })
 }
 
 /// A reply to a call: what was signed, and the signatures.

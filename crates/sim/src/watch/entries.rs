@@ -2,33 +2,44 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{Batch, Entry, Published, SealName, Seq};
+use stillframe_core::lattice::{Batch, Entry, SealName, Seq, SignedEntry};
 use stillframe_core::{NodeId, Roster};
+
+use crate::wire::Carried;
 
 /// Gives up on naming a seal's entries if equivocations leave more possibilities than this.
 const GUESSES_MAX: usize = 1 << 12;
 
 #[derive(Default)]
 pub(super) struct Entries {
-    signed: BTreeMap<(NodeId, Seq), Vec<(Digest, Bytes)>>,
+    signed: BTreeMap<(NodeId, Seq), Vec<SignedEntry>>,
+    /// The values that clients have handed each owner.
+    updates: BTreeMap<NodeId, Vec<Digest>>,
     sealed: BTreeMap<(NodeId, Seq), Digest>,
     seals: BTreeSet<Digest>,
 }
 
 impl Entries {
+    pub fn note_update(&mut self, slot: NodeId, value: Digest) {
+        self.updates.entry(slot).or_default().push(value);
+    }
+
     /// Says whether this is a further value that the owner signed for one seq.
-    pub fn is_rival(&mut self, roster: &Roster, published: &Published) -> bool {
-        let known = self.signed.entry((published.slot, published.seq)).or_default();
-        if known.iter().any(|(_, value)| super::is_same(value, &published.value)) {
+    pub fn is_rival(&mut self, roster: &Roster, carried: Carried) -> bool {
+        let Carried { slot, seq, signature, value } = carried;
+        let known = self.signed.entry((slot, seq)).or_default();
+        if known.iter().any(|signed| signed.signature == signature) {
             return false;
         }
-        let signed = published.signed_entry();
-        if !signed.is_valid(roster) {
-            return false;
-        }
-        known.push((signed.entry.digest, published.value.clone()));
+        // A value that travels as a difference is most likely one of its owner's last updates.
+        let updates =
+            self.updates.get(&slot).into_iter().flatten().rev().filter(|_| value.is_none());
+        let digests = value.map(Digest::of).into_iter().chain(updates.copied());
+        let mut guesses =
+            digests.map(|digest| SignedEntry { entry: Entry { slot, seq, digest }, signature });
+        let Some(signed) = guesses.find(|signed| signed.is_valid(roster)) else { return false };
+        known.push(signed);
         known.len() > 1
     }
 
@@ -55,7 +66,7 @@ impl Entries {
         let guesses = choices.iter().map(|values| values.len()).fold(1, usize::saturating_mul);
         (0..guesses.min(GUESSES_MAX)).find_map(|mut guess| {
             let entries = places.iter().zip(&choices).map(|(&(slot, seq), values)| {
-                let digest = values[guess % values.len()].0;
+                let digest = values[guess % values.len()].entry.digest;
                 guess /= values.len();
                 Entry { slot, seq, digest }
             });

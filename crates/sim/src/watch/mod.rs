@@ -106,6 +106,10 @@ impl Watch {
         self.violation.get_or_insert(Violation { kind, at: self.now, detail });
     }
 
+    pub(crate) fn updated(&mut self, id: NodeId, value: Digest) {
+        self.entries.note_update(id, value);
+    }
+
     pub(crate) fn forget_votes(&mut self, id: NodeId) {
         self.votes.remove(&id);
     }
@@ -136,7 +140,7 @@ impl Watch {
             self.report(id, "encoding", format!("a {kind} does not survive the wire"));
         }
         wire::certificates(message).for_each(|certificate| self.certificate(certificate));
-        for entry in wire::entries(message) {
+        for entry in wire::carried(message) {
             if self.entries.is_rival(&self.roster, entry) {
                 self.report(entry.slot, "equivocation", format!("signed seq {} twice", entry.seq));
             }

@@ -139,7 +139,7 @@ pub fn entries_of(world: &World, pid: Pid) -> Vec<Published> {
 }
 
 pub fn carries_entry_of(message: &Message, owner: Pid) -> bool {
-    wire::entries(message).iter().any(|entry| usize::from(entry.slot) == owner)
+    wire::carried(message).any(|entry| usize::from(entry.slot) == owner)
 }
 
 /// Whether `pid` has signed anything but a ballot, leaving out its first `skipped` messages.
