@@ -80,6 +80,10 @@ pub struct Options {
     /// Tell no node about its links
     #[arg(long)]
     no_hints: bool,
+    /// Idle time before the load, in which the detours that members took to start up expire
+    #[arg(long, default_value = "7s", value_parser = parse_duration)]
+    settle: Duration,
+    /// Time under load before the measured span
     #[arg(long, default_value = "1500ms", value_parser = parse_duration)]
     warm_up: Duration,
     /// The measured span
@@ -107,6 +111,7 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     }
     let mut report = format!("all voting after {:.2?}\n", world.now());
 
+    world.run_for(options.settle)?;
     world.clients.loads.fill(options.load());
     live.iter().for_each(|pid| world.begin_load(*pid));
     let told = options.corrupt(&mut world);
