@@ -26,6 +26,7 @@ pub mod message;
 mod node;
 mod owner;
 mod peers;
+mod pings;
 mod recent;
 mod restart;
 pub mod roster;

@@ -140,8 +140,10 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     let operations = world.clients.operations[first..last].iter();
     let operations: Vec<_> = operations.filter(|op| live.contains(&op.pid)).collect();
     if !liars.is_empty() {
-        report +=
-            &format!("{} lies were told by {:?}\n", told.count(), Vec::from_iter(liars.iter()));
+        let (count, lead) = (told.count(), world.status(live[0]).map(|status| status.lead));
+        let lead = if lead.is_some_and(|lead| liars.contains(lead)) { "a liar" } else { "correct" };
+        let liars = Vec::from_iter(liars.iter());
+        report += &format!("{count} lies were told by {liars:?}, and the last lead was {lead}\n");
     }
     let seconds = options.span.as_secs_f64();
     let messages: u64 = meter.traffic.values().flatten().map(|node| node.messages_out).sum();

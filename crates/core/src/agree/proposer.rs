@@ -212,7 +212,7 @@ impl Node {
         if !sum.signers.iter().all(|signer| self.cx.grid.contains(group, signer)) {
             return self.shun(from);
         }
-        self.heads.note_sum(row, from, &sum.signers, self.cx.now);
+        self.note_sum(from, topic, &sum.signers);
         self.peers.note_signers(&sum.signers, self.cx.now);
         let mut tallies = self.proposer.tallies().chain(self.sealer.tallies());
         if let Some(tally) = tallies.find(|tally| tally.topic == topic) {

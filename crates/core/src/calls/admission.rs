@@ -169,6 +169,7 @@ impl Node {
         }
         match &call.body {
             Body::Notice(notice) => self.on_notice(call, notice, is_new),
+            _ if self.is_spurned(call) => {}
             _ => self.start_job(signed, from, &route),
         }
     }

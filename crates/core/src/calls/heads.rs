@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
 
+use super::audit::Audit;
+use crate::crypto::Digest;
 use crate::members::Members;
 use crate::message::{Body, Call, Route, SignedCall};
 use crate::node::Context;
@@ -21,6 +23,7 @@ struct Row {
     silent_since: Option<Time>,
     /// A sum from this row has been bad, so its head checks each before sending it.
     strict: bool,
+    audit: Audit,
 }
 
 pub(crate) struct Heads {
@@ -40,6 +43,7 @@ impl Heads {
                 appointed_at: cx.now,
                 silent_since: None,
                 strict: false,
+                audit: Audit::default(),
             }
         };
         let rows = (0..cx.grid.rows().len()).map(row).collect();
@@ -51,7 +55,7 @@ impl Heads {
     pub fn inherit(&mut self, cx: &Context, heads: &[NodeId]) {
         for (at, (row, head)) in self.rows.iter_mut().zip(heads).enumerate() {
             if row.head != *head && cx.grid.contains(&cx.grid.rows()[at], *head) {
-                row.head = *head;
+                (row.head, row.audit) = (*head, Audit::default());
             }
             row.silent_since = None;
         }
@@ -61,16 +65,12 @@ impl Heads {
         self.rows[row].head
     }
 
-    pub fn is_head(&self, peer: NodeId) -> bool {
-        self.rows.iter().any(|row| row.head == peer)
+    pub(super) fn audit(&self, row: usize) -> &Audit {
+        &self.rows[row].audit
     }
 
-    pub fn note_sum(&mut self, row: usize, from: NodeId, signers: &Members, now: Time) {
-        let row = &mut self.rows[row];
-        if row.head == from {
-            row.silent_since = None;
-            signers.iter().for_each(|id| self.delivered_at[usize::from(id)] = now);
-        }
+    pub fn is_head(&self, peer: NodeId) -> bool {
+        self.rows.iter().any(|row| row.head == peer)
     }
 
     /// Whether `voter`'s head has passed on a share of its since then.
@@ -97,6 +97,18 @@ impl Heads {
 }
 
 impl Node {
+    pub(crate) fn note_sum(&mut self, from: NodeId, topic: Digest, signers: &Members) {
+        let (now, slack) = (self.cx.now, self.row_linger() * 2 + self.peers.round_trip / 4);
+        let row = &mut self.heads.rows[self.cx.grid.row_of(from)];
+        if row.head == from {
+            row.silent_since = None;
+            row.audit.note_sum(topic, signers);
+            signers.iter().for_each(|id| self.heads.delivered_at[usize::from(id)] = now);
+        } else if signers.len() == 1 {
+            row.audit.note_direct(now + slack, topic, from);
+        }
+    }
+
     /// Sends `body` to every voter.
     pub(crate) fn call(&mut self, term: u64, body: Body) -> Arc<SignedCall> {
         let now = self.cx.now;
@@ -119,17 +131,25 @@ impl Node {
             self.cx.send_all(to.collect(), Message::Call(signed.clone(), Route::ToHead { strict }));
         }
         heads.direct.retain(|_, until| now < *until);
-        let direct = heads.direct.keys().copied().filter(|id| !heads.is_head(*id)).collect();
+        let mut direct: Vec<_> =
+            heads.direct.keys().copied().filter(|id| !heads.is_head(*id)).collect();
+        if matches!(signed.call.body, Body::Propose { .. }) {
+            let probes: Vec<_> =
+                (0..heads.rows.len()).flat_map(|row| self.pick_probe(row)).collect();
+            direct.extend(probes.into_iter().filter(|id| !self.heads.is_direct(*id)));
+        }
         self.cx.send_all(direct, Message::Call(signed.clone(), Route::Direct));
         signed
     }
 
-    /// Replaces heads that are down, silent, or that most of their row has to go around.
+    /// Replaces heads that are down, silent or slow, or that most of their row has to go around.
     pub(crate) fn advance_heads(&mut self) {
         let (now, patience) = (self.cx.now, self.patience());
         let silence_max = self.wave_patience() / 3;
         for at in 0..self.heads.rows.len() {
-            let (row, members) = (&self.heads.rows[at], self.cx.grid.row_members(at));
+            let members = self.cx.grid.row_members(at);
+            let fails_audit = self.heads.rows[at].audit.has_failed(now, members.len());
+            let row = &self.heads.rows[at];
             let is_settled = now > row.appointed_at + patience;
             let leaves_most_out = || {
                 let is_delivered = |id: &&NodeId| {
@@ -142,19 +162,24 @@ impl Node {
             };
             let has_failed = (!self.peers.is_usable(row.head, now)
                 && now > row.appointed_at + self.row_linger())
+                || fails_audit
                 || row.silent_since.is_some_and(|since| now > since + silence_max)
                 || (is_settled && !self.heads.direct.is_empty() && leaves_most_out());
             if !has_failed || members.len() == 1 {
                 continue;
             }
+            self.peers.strike(row.head, now);
             // Voters in the last certificate are alive, and quick enough to have made its quorum.
             let others: Vec<_> = members.iter().copied().filter(|id| *id != row.head).collect();
             let signers = &self.chain.best.votes.signers;
             let is_quick = |id: &NodeId| signers.contains(*id) && self.peers.is_usable(*id, now);
             let quick: Vec<_> = others.iter().copied().filter(is_quick).collect();
-            let next = self.pick_peer(&quick).or_else(|| self.pick_peer(&others));
+            let picks = [self.pick_peer(&quick), self.pick_peer(&others)].into_iter().flatten();
+            let next = picks
+                .min_by_key(|id| (!self.peers.is_heard_of(*id, now), self.peers.strikes(*id, now)));
             let row = &mut self.heads.rows[at];
             (row.head, row.appointed_at, row.silent_since) = (next.unwrap_or(row.head), now, None);
+            row.audit = Audit::default();
         }
     }
 }

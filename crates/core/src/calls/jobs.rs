@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::crypto::{Digest, MultiSignature};
-use crate::lattice::{BatchName, Entry};
+use crate::lattice::{BatchName, Entry, Seq};
 use crate::message::{Body, Refusal, Route, SignedCall, Wanted};
 use crate::node::doubled;
 use crate::recent::Recent;
@@ -66,6 +66,8 @@ struct Job {
     via: NodeId,
     started_at: Time,
     lack: Lack,
+    /// What it lacks will not come by itself.
+    is_urgent: bool,
     fetches: u32,
     fetched_at: Time,
     /// A peer that has just supplied part of what it lacks.
@@ -77,6 +79,8 @@ pub(crate) struct Jobs {
     jobs: Vec<Job>,
     /// Something has changed that a job may be waiting for.
     is_stale: bool,
+    /// When an entry that a job lacked last came.
+    pub fed_at: Time,
     /// Shares already given, for calls that are repeated.
     shares: Recent<(MultiSignature, After), 16>,
 }
@@ -106,12 +110,18 @@ impl Jobs {
     }
 
     pub fn wants(&self, entry: &Entry) -> bool {
-        self.jobs.iter().any(|job| {
-            let Lack::Entries(wanted) = &job.lack else { return false };
-            let at = wanted.binary_search_by_key(&entry.slot, |wanted| wanted.slot);
-            at.is_ok_and(|at| {
-                wanted[at].seq == entry.seq && wanted[at].digest.is_none_or(|d| d == entry.digest)
-            })
+        self.wanted(entry.slot, entry.seq).any(|want| want.digest.is_none_or(|d| d == entry.digest))
+    }
+
+    pub fn wants_place(&self, slot: NodeId, seq: Seq) -> bool {
+        self.wanted(slot, seq).next().is_some()
+    }
+
+    fn wanted(&self, slot: NodeId, seq: Seq) -> impl Iterator<Item = &Wanted> {
+        self.jobs.iter().filter_map(move |job| {
+            let Lack::Entries(wanted) = &job.lack else { return None };
+            let at = wanted.binary_search_by_key(&slot, |wanted| wanted.slot).ok()?;
+            Some(&wanted[at]).filter(|wanted| wanted.seq == seq)
         })
     }
 
@@ -136,6 +146,7 @@ impl Jobs {
             via,
             started_at: now,
             lack,
+            is_urgent: false,
             fetches: 0,
             fetched_at: now,
             supplier,
@@ -195,7 +206,13 @@ impl Node {
             if is_stale {
                 match self.attempt(job) {
                     Ok(()) | Err(Lack::Hope) => return false,
-                    Err(lack) => job.lack = lack,
+                    Err(lack) => {
+                        // The list shows which entries were wrong, and no others are on their way.
+                        if let (Lack::Batch(_), Lack::Entries(_)) = (&job.lack, &lack) {
+                            (job.fetches, job.is_urgent) = (0, true);
+                        }
+                        job.lack = lack;
+                    }
                 }
             }
             self.fetch_for(job);
@@ -270,9 +287,12 @@ impl Node {
         let due_at = match (&job.lack, job.fetches) {
             (Lack::Time | Lack::Hope, _) => return,
             _ if job.supplier.is_some() => self.cx.now,
+            (_, 0) if job.is_urgent => self.cx.now,
             (Lack::Batch(_), 0) if wave.is_some() => self.cx.now,
+            // A side batch holds entries that the grid did not bring.
+            (_, 0) if wave.is_some_and(|(_, is_wave)| !is_wave) => self.cx.now,
             // While bundles still come, the rest of the wave is probably behind them.
-            (_, 0) => (job.started_at.max(self.relay.arrived_at) + grace)
+            (_, 0) => (job.started_at.max(self.jobs.fed_at) + grace)
                 .min(job.started_at + self.wave_patience() / 2),
             (_, fetches) => job.fetched_at + doubled(grace, fetches / 3, FETCH_AGAIN_AFTER_MAX),
         };
@@ -283,12 +303,16 @@ impl Node {
             return;
         }
         let supplier = job.supplier.take();
-        let is_via = job.fetches % 2 == 1 || job.fetches == 0;
-        let holder =
-            supplier.unwrap_or(if is_via && job.via != self.cx.me { job.via } else { job.author });
+        // A lead that calls many voters directly cannot supply them all.
+        let is_direct = job.via == job.author && job.author == self.lead();
+        let near = if is_direct { self.heads.head(self.cx.row()) } else { job.via };
+        let is_near = job.fetches.is_multiple_of(2)
+            && near != self.cx.me
+            && self.peers.is_usable(near, self.cx.now);
+        let holder = supplier.unwrap_or(if is_near { near } else { job.author });
         match (&job.lack, wave) {
             (Lack::Entries(wanted), Some((_, true))) if job.fetches == 0 => {
-                self.fetch_near_owners(wanted)
+                self.fetch_near_owners(wanted, near)
             }
             (Lack::Entries(wanted), _) => {
                 // Without digests, a peer can find only entries that its pool still holds.
@@ -319,13 +343,18 @@ impl Node {
         matches!(&job.work, Work::Call { call, .. } if call.call.certificate.height() < self.chain.best.height())
     }
 
-    fn fetch_near_owners(&mut self, wanted: &[Wanted]) {
+    fn fetch_near_owners(&mut self, wanted: &[Wanted], head: NodeId) {
         let mut by_group = std::collections::BTreeMap::<_, Vec<Wanted>>::new();
         for wanted in wanted {
             by_group.entry(self.relay.locate(&self.cx, wanted.slot)).or_default().push(*wanted);
         }
+        // The head is near, and can spare a little.
+        if wanted.len() <= 2 * self.cx.grid.rows()[self.cx.row()].len() && head != self.cx.me {
+            self.cx.send(head, Message::WantEntries(wanted.to_vec()));
+        }
         for wanted in by_group.into_values() {
-            if let Some(source) = self.blame_source(wanted[0].slot) {
+            let slots: Vec<_> = wanted.iter().map(|wanted| wanted.slot).collect();
+            if let Some(source) = self.blame_source_of(&slots) {
                 self.cx.send(source, Message::WantEntries(wanted));
             }
         }

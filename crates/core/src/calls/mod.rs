@@ -4,6 +4,7 @@
 //! are untrusted: a proposer that is left waiting calls the missing voters directly, and remembers.
 
 mod admission;
+mod audit;
 mod head;
 mod heads;
 mod jobs;

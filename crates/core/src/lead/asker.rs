@@ -18,7 +18,8 @@ pub(crate) struct Asker {
     round_since: Option<(Round, Time)>,
     /// Until then, asks go straight to the lead.
     around_until: Time,
-    offered_at: Time,
+    /// When the owner's entry was last offered, and in which term.
+    offered: (Time, u64),
     // As a head.
     row_nonces: Gathering<NodeId>,
     row_ask: Ask,
@@ -30,7 +31,6 @@ impl Asker {
     /// The lead or the head has changed, and the new one knows nothing.
     pub fn ask_again(&mut self) {
         self.asked.0 = Ask::default();
-        self.offered_at = Time::ZERO;
         self.row_nonces.draw_again();
     }
 
@@ -121,9 +121,10 @@ impl Node {
         }
         if is_overdue
             && let Some((entry, _)) = self.owner.uncovered()
-            && self.cx.is_due(self.asker.offered_at + patience)
+            && (self.asker.offered.1 < self.follower.term
+                || self.cx.is_due(self.asker.offered.0 + patience))
         {
-            self.asker.offered_at = now;
+            self.asker.offered = (now, self.follower.term);
             self.cx.send(lead, Message::Offer(Box::new(entry.clone())));
         }
         self.ask_for_row(lead);

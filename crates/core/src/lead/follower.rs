@@ -44,6 +44,8 @@ pub(crate) struct Follower {
     impatience: Option<(u64, Time)>,
     /// Until then the node is impatient on another's behalf.
     pub(super) aggrieved_until: Time,
+    /// When a successor whom it serves last called.
+    successor_heard_at: Time,
 }
 
 impl Follower {
@@ -57,6 +59,7 @@ impl Follower {
             head: None,
             impatience: None,
             aggrieved_until: Time::ZERO,
+            successor_heard_at: Time::ZERO,
         }
     }
 
@@ -130,6 +133,13 @@ impl Node {
             && ahead.is_some_and(|ahead| ahead <= ahead_max)
     }
 
+    /// A lead that censors is otherwise well, and would beat its successor to every round.
+    pub(crate) fn is_spurned(&self, call: &Call) -> bool {
+        let Follower { term, aggrieved_until, successor_heard_at, .. } = self.follower;
+        (call.term, call.proposer) == (term, self.lead())
+            && self.cx.now < aggrieved_until.min(successor_heard_at + self.patience())
+    }
+
     /// A vote for a later term makes its proposer the lead, so being served is not enough for that.
     pub(crate) fn may_certify(&self, call: &Call, ballot: &Ballot) -> bool {
         (ballot.proposer, ballot.term) == (call.proposer, call.term)
@@ -148,6 +158,8 @@ impl Node {
         let (follower, now) = (&mut self.follower, self.cx.now);
         if call.term == follower.term && is_new {
             follower.lead_heard_at = now;
+        } else if is_new {
+            follower.successor_heard_at = now;
         }
         let head = call.heads[self.cx.grid.row_of(self.cx.me)];
         let mut is_other = follower.proposer.replace(call.proposer) != Some(call.proposer);

@@ -12,7 +12,7 @@ use crate::{Message, Node, NodeId, Time};
 const PLEAD_AGAIN_AFTER_MAX: Duration = Duration::from_secs(20);
 /// After a peer has made this node impatient, it cannot again for this long, doubling each time.
 /// Otherwise one entry that cannot be sealed would unseat every lead.
-const GRIEVE_AGAIN_AFTER: Duration = Duration::from_secs(20);
+const GRIEVE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const GRIEVE_AGAIN_AFTER_MAX: Duration = Duration::from_secs(3600);
 /// About this many voters hand a pleader's entry to the lead.
 const OFFERS_PER_PLEA: usize = 8;
@@ -121,7 +121,8 @@ impl Node {
             let had_time = now >= self.follower.term_at() + patience && self.chain.is_caught_up();
             if self.lock.contents.view.seq(*id) < seq && had_time && !self.pool.is_proven_liar(*id)
             {
-                pleader.grieved = Some((now, pleader.grieved.map_or(0, |(_, times)| times + 1)));
+                let last = pleader.grieved.filter(|(at, _)| now < *at + 2 * GRIEVE_AGAIN_AFTER_MAX);
+                pleader.grieved = Some((now, last.map_or(0, |(_, times)| times + 1)));
                 self.follower.aggrieved_until = now + patience;
             }
         }

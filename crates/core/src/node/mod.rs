@@ -183,7 +183,7 @@ impl Node {
 impl Machine for Node {
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
         self.cx.now = now;
-        if self.cx.roster.voters().contains(from) && self.peers.admit(from, now) {
+        if self.cx.roster.voters().contains(from) && self.peers.admit(from, &message, now) {
             self.dispatch(from, message);
         }
     }

@@ -64,6 +64,7 @@ impl Node {
             held.into_iter().filter(|held| self.jobs.wants(&held.signed.entry)).collect();
         if wanted.into_iter().filter(|held| self.hold(held.clone())).count() > 0 {
             self.jobs.note_supplied(from);
+            self.unpark_wants();
         }
     }
 

@@ -177,6 +177,9 @@ impl Node {
         }
         self.pool.note_change();
         self.jobs.retry();
+        if self.jobs.wants(&entry) {
+            self.jobs.fed_at = self.cx.now;
+        }
         let at_seq =
             |held: &&Held| held.signed.entry.seq == entry.seq && held.check != Check::Invalid;
         let rivals = |node: &Self| -> Vec<_> {

@@ -1,12 +1,15 @@
 //! Chooses whom this node hears each group's entries from, and skips waves when it is too slow.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::grid::Level;
 use crate::node::{Context, doubled};
 use crate::{Message, Node, NodeId, Time};
 
+/// An owner can make any source miss its entries, so each is believed less and less often.
+const BLAME_AGAIN_AFTER: Duration = Duration::from_millis(100);
+const BLAME_AGAIN_AFTER_MAX: Duration = Duration::from_secs(600);
 const RETURN_AFTER: Duration = Duration::from_secs(5);
 const RETURN_AFTER_MAX: Duration = Duration::from_secs(1800);
 const SKIP_FOR: Duration = Duration::from_millis(500);
@@ -20,13 +23,15 @@ struct Source {
     /// The last source, whose bundles may still be on their way.
     previous: NodeId,
     changed_at: Time,
-    /// How often the default has let this node down.
-    strikes: u32,
+    /// How often this node has left the default.
+    departures: u32,
 }
 
 pub(crate) struct Sources {
     /// By level, then by sibling group.
     sources: Vec<Vec<Source>>,
+    /// For each owner whose entries have gone missing: when that last counted, and how often.
+    blamed: BTreeMap<NodeId, (Time, u32)>,
     /// Peers that push although this node does not listen to them.
     unwanted: BTreeSet<NodeId>,
     /// Until then this node takes no bundles, and only fetches whole views.
@@ -45,12 +50,13 @@ impl Sources {
                 current: default,
                 previous: default,
                 changed_at: cx.now,
-                strikes: 0,
+                departures: 0,
             };
             level.siblings.iter().map(default).map(source).collect()
         };
         Self {
             sources: cx.grid.levels(cx.me, cx.tuning.grid_levels).iter().map(sources).collect(),
+            blamed: BTreeMap::new(),
             unwanted: BTreeSet::new(),
             skipping_until: None,
             skips: 0,
@@ -82,26 +88,52 @@ impl Node {
         from == current || (from == previous && self.cx.now < changed_at + self.patience())
     }
 
-    /// Entries of `slot` have not come: hear of its group from another member. Returns who is
-    /// now the most likely to have them.
-    pub(crate) fn blame_source(&mut self, slot: NodeId) -> Option<NodeId> {
-        let (level, sibling) = self.relay.locate(&self.cx, slot)?;
-        let source = self.sources.sources[level][sibling].clone();
+    pub(crate) fn blame_source(&mut self, slot: NodeId) {
+        self.blame_source_of(&[slot]);
+    }
+
+    /// Entries of `slots`, which are of one group, have not come: hear of it from a member with a
+    /// better record. Returns who is now the most likely to have them.
+    pub(crate) fn blame_source_of(&mut self, slots: &[NodeId]) -> Option<NodeId> {
+        let (level, sibling) = self.relay.locate(&self.cx, *slots.first()?)?;
+        let Source { current, changed_at, departures, .. } = self.sources.sources[level][sibling];
+        let now = self.cx.now;
         // A new source needs a wave to prove itself.
-        if self.cx.now < source.changed_at + self.patience() && source.strikes > 0 {
-            return Some(source.current);
+        if departures > 0 && now < changed_at + self.patience() {
+            return Some(current);
         }
+        let is_believed = |slot: &&NodeId| {
+            let (at, times) = self.sources.blamed.entry(**slot).or_default();
+            let is_due = now >= *at + doubled(BLAME_AGAIN_AFTER, *times, BLAME_AGAIN_AFTER_MAX);
+            if is_due {
+                *times = if now > *at + 2 * BLAME_AGAIN_AFTER_MAX { 1 } else { *times + 1 };
+                *at = now;
+            }
+            is_due
+        };
+        if slots.iter().filter(is_believed).count() == 0 {
+            return Some(self.other_source(level, sibling));
+        }
+        self.peers.strike(current, now);
+        let other = self.other_source(level, sibling);
+        let is_better = self.peers.strikes(other, now) < self.peers.strikes(current, now);
+        // Subscribing again also mends a subscription that the source has lost.
+        self.switch_source(level, sibling, if is_better { other } else { current });
+        Some(other)
+    }
+
+    /// The best member of the group besides its source, or the source if no other is usable.
+    fn other_source(&mut self, level: usize, sibling: usize) -> NodeId {
+        let current = self.sources.sources[level][sibling].current;
         let mut members =
             self.cx.grid.members(&self.relay.levels[level].siblings[sibling]).to_vec();
-        members.retain(|id| *id != source.current);
-        let next = self.pick_peer(&members).filter(|next| self.peers.is_usable(*next, self.cx.now));
-        self.switch_source(level, sibling, next.unwrap_or(source.current));
-        Some(next.unwrap_or(source.current))
+        members.retain(|id| *id != current && self.peers.is_usable(*id, self.cx.now));
+        self.pick_peer(&members).unwrap_or(current)
     }
 
     fn switch_source(&mut self, level: usize, sibling: usize, next: NodeId) {
         let source = &mut self.sources.sources[level][sibling];
-        source.strikes += u32::from(source.current == source.default);
+        source.departures += u32::from(source.current == source.default);
         (source.previous, source.current, source.changed_at) = (source.current, next, self.cx.now);
         if source.previous != next {
             self.cx.send(source.previous, Message::Subscribe { on: false });
@@ -114,12 +146,12 @@ impl Node {
 
     pub(crate) fn on_source_link(&mut self, peer: NodeId, up: bool) {
         let Some((level, sibling)) = self.relay.locate(&self.cx, peer) else { return };
-        let source = &mut self.sources.sources[level][sibling];
+        let source = &self.sources.sources[level][sibling];
         if up {
             self.restore_subscriber(peer);
         } else if source.current == peer && level > 0 {
-            source.changed_at = Duration::ZERO;
-            self.blame_source(peer);
+            let next = self.other_source(level, sibling);
+            self.switch_source(level, sibling, next);
         }
     }
 
@@ -134,12 +166,14 @@ impl Node {
         // Defaults spread the load evenly, so go back to one that seems well again.
         for level in 0..self.sources.sources.len() {
             for sibling in 0..self.sources.sources[level].len() {
-                let Source { default, current, changed_at, strikes, .. } =
+                let Source { default, current, changed_at, departures, .. } =
                     self.sources.sources[level][sibling];
                 let now = self.cx.now;
-                let wait = doubled(RETURN_AFTER, 2 * strikes.saturating_sub(1), RETURN_AFTER_MAX);
-                let is_well =
-                    self.peers.is_usable(default, now) && self.peers.is_heard_of(default, now);
+                let wait =
+                    doubled(RETURN_AFTER, 2 * departures.saturating_sub(1), RETURN_AFTER_MAX);
+                let is_well = self.peers.is_usable(default, now)
+                    && self.peers.is_heard_of(default, now)
+                    && self.peers.strikes(default, now) <= self.peers.strikes(current, now);
                 if current != default && is_well && now >= changed_at + wait {
                     self.switch_source(level, sibling, default);
                 }

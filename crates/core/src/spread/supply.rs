@@ -32,6 +32,8 @@ pub(crate) struct Supply {
     /// When each peer, and all of them, will have paid for what they were sent.
     paid_at: BTreeMap<NodeId, Time>,
     all_paid_at: Time,
+    /// Wants of this node's row that it cannot meet until its own fetch is answered.
+    parked: BTreeMap<NodeId, Vec<Wanted>>,
     /// With when each was last fetched from.
     pinned: Vec<(Arc<Snapshot>, Time)>,
 }
@@ -60,10 +62,31 @@ impl Supply {
 impl Node {
     pub(crate) fn on_want_entries(&mut self, from: NodeId, wanted: Vec<Wanted>) {
         if wanted.len() <= self.cx.roster.slots() {
-            if self.heads.is_head(from) {
+            // No more than f owners withhold, so a longer list says more about the head.
+            if self.heads.is_head(from) && wanted.len() <= self.cx.roster.faults() {
                 self.sealer.note_lacking(from, &wanted, self.cx.grid.rows().len(), self.cx.now);
             }
+            let is_coming = |wanted: &Wanted| self.jobs.wants_place(wanted.slot, wanted.seq);
+            if self.cx.grid.row_of(from) == self.cx.row() && wanted.iter().any(is_coming) {
+                let (later, now) = wanted.into_iter().partition(is_coming);
+                self.supply.parked.insert(from, later);
+                return self.supply.push(from, Want::Entries(now));
+            }
             self.supply.push(from, Want::Entries(wanted));
+        }
+    }
+
+    /// This node has been given entries that it had asked for.
+    pub(super) fn unpark_wants(&mut self) {
+        for (peer, wanted) in std::mem::take(&mut self.supply.parked) {
+            let is_here = |wanted: &Wanted| self.find_entry(wanted).is_some();
+            let (now, later): (Vec<_>, Vec<_>) = wanted.into_iter().partition(is_here);
+            if !now.is_empty() {
+                self.supply.push(peer, Want::Entries(now));
+            }
+            if later.iter().any(|wanted| self.jobs.wants_place(wanted.slot, wanted.seq)) {
+                self.supply.parked.insert(peer, later);
+            }
         }
     }
 

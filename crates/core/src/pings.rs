@@ -1,0 +1,101 @@
+//! How long a round trip takes. Every timeout follows it, so liars must not be able to stretch it.
+
+use std::time::Duration;
+
+use rand_chacha::rand_core::Rng;
+
+use crate::lattice::{Certificate, Height};
+use crate::{Message, Node, NodeId, Time};
+
+const PING_EVERY: Duration = Duration::from_millis(200);
+/// The estimate is the lower quartile over this many peers. With a third of all members lying, they
+/// hold it at about one node in 600.
+const PINGED_PEERS: usize = 13;
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
+
+struct Pinged {
+    peer: NodeId,
+    /// The number and time of a ping that has had no pong.
+    sent: Option<(u64, Time)>,
+    round_trip: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pings {
+    pinged: Vec<Pinged>,
+    ping_at: Time,
+}
+
+impl Node {
+    pub(crate) fn advance_pings(&mut self) {
+        if !self.cx.is_due(self.peers.pings.ping_at) {
+            return;
+        }
+        self.peers.pings.ping_at = self.cx.after(PING_EVERY);
+        let (now, starved) = (self.cx.now, self.is_starved());
+        // Those that it knows may all be hiding certificates, or answering late.
+        let is_in_doubt = starved || self.peers.round_trip > self.cx.tuning.patience_min;
+        let pinged = &mut self.peers.pings.pinged;
+        pinged.retain(|pinged| pinged.sent.is_none_or(|(_, at)| now <= at + ROUND_TRIP_MAX));
+        if is_in_doubt && pinged.len() == PINGED_PEERS && self.cx.below(4) == 0 {
+            pinged.swap_remove(self.cx.below(PINGED_PEERS));
+        }
+        if pinged.len() < PINGED_PEERS
+            && let Some(peer) = self.pick_unpinged()
+        {
+            self.peers.pings.pinged.insert(0, Pinged { peer, sent: None, round_trip: None });
+        }
+        let pinged = &mut self.peers.pings.pinged;
+        let Some(next) = pinged.iter().position(|pinged| pinged.sent.is_none()) else { return };
+        // Random, so that no pong can be sent ahead of its ping.
+        let number = self.cx.rng.next_u64();
+        let next = Pinged { sent: Some((number, now)), ..pinged.remove(next) };
+        // A node that is being served is often a certificate behind, and needs no second copy.
+        let mut above = self.chain.best.height();
+        above.round += if starved { 0 } else { 2 };
+        self.cx.send(next.peer, Message::Ping { number, above });
+        pinged.push(next);
+    }
+
+    /// A peer in another region, unless this node's own can make a quorum.
+    fn pick_unpinged(&mut self) -> Option<NodeId> {
+        let (roster, pinged) = (&self.cx.roster, &self.peers.pings.pinged);
+        let region = |id: NodeId| &roster.listing().members[usize::from(id)].region;
+        let (near, mut among): (Vec<_>, Vec<_>) =
+            roster.voters().iter().partition(|id| region(*id) == region(self.cx.me));
+        if near.len() >= roster.quorum() {
+            among = near;
+        }
+        among.retain(|id| pinged.iter().all(|pinged| pinged.peer != *id));
+        self.pick_peer(&among)
+    }
+
+    pub(crate) fn on_ping(&mut self, from: NodeId, number: u64, above: Height) {
+        let best = &self.chain.best;
+        let certificate = (best.height() > above).then(|| Box::new(best.clone()));
+        self.cx.send(from, Message::Pong { number, certificate });
+    }
+
+    pub(crate) fn on_pong(&mut self, from: NodeId, number: u64, newer: Option<Box<Certificate>>) {
+        let (pings, estimate) = (&mut self.peers.pings, &mut self.peers.round_trip);
+        let Some(pinged) = pings.pinged.iter_mut().find(|pinged| pinged.peer == from) else {
+            return;
+        };
+        let Some((_, sent_at)) = pinged.sent.take_if(|(sent, _)| *sent == number) else { return };
+        let sample = self.cx.now.saturating_sub(sent_at).min(ROUND_TRIP_MAX);
+        // A real rise shows at every peer, so the next is asked at once.
+        if pinged.round_trip.is_some_and(|old| sample > old * 2 + PING_EVERY / 20) {
+            pings.ping_at = self.cx.now;
+        }
+        // The first sample includes a handshake, so a fall counts at once and a rise by halves.
+        pinged.round_trip =
+            Some(pinged.round_trip.map_or(sample, |old| sample.min((old + sample) / 2)));
+        let mut samples: Vec<_> =
+            pings.pinged.iter().flat_map(|pinged| pinged.round_trip).collect();
+        samples.sort_unstable();
+        *estimate = samples[samples.len() / 4];
+        if let Some(certificate) = newer {
+            self.learn(from, &certificate);
+        }
+    }
+}
