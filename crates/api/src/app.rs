@@ -15,6 +15,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::failure::Failure;
+use crate::fence::Fence;
 use crate::recent::{SentViews, Waits};
 use crate::{Handle, guard, monitor, operations, page, status};
 
@@ -23,6 +24,7 @@ const STATUS_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct App {
     pub handle: Handle,
+    pub fence: Fence,
     pub sent: SentViews,
     pub scans: Waits,
     pub updates: Waits,
@@ -60,6 +62,7 @@ pub(crate) fn router(handle: Handle, token: Option<Digest>) -> Router {
     let description = Arc::new(description);
     let app = App {
         handle,
+        fence: Fence::default(),
         sent: SentViews::default(),
         scans: Waits::default(),
         updates: Waits::default(),

@@ -6,6 +6,7 @@
 mod app;
 mod encode;
 mod failure;
+mod fence;
 mod guard;
 mod handle;
 mod ledger;

@@ -37,6 +37,8 @@ pub(crate) struct UpdateQuery {
     #[serde(default = "default_timeout")]
     #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
     timeout_ms: Millis<1>,
+    /// Refuses the update unless this is above the fence of every update that the node has taken.
+    fence: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -51,6 +53,18 @@ pub(crate) struct ScanQuery {
     #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
     since: Option<ViewId>,
     /// Adds the view's certificate.
+    #[serde(default)]
+    proof: bool,
+}
+
+/// The keys of both an update and a scan. Serde cannot flatten them and still refuse unknown keys.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct UpdateThenScanQuery {
+    #[serde(default = "default_timeout")]
+    timeout_ms: Millis<1>,
+    fence: Option<u64>,
+    since: Option<ViewId>,
     #[serde(default)]
     proof: bool,
 }
@@ -88,7 +102,7 @@ pub(crate) async fn update(
     Params(query): Params<UpdateQuery>,
     upload: Upload,
 ) -> Result<Json<Ack>, Failure> {
-    Ok(Json(save(&app, upload, query.timeout_ms.0).await?.0))
+    Ok(Json(save(&app, upload, query.timeout_ms.0, query.fence).await?.0))
 }
 
 /// Read every slot at one instant
@@ -121,7 +135,7 @@ pub(crate) async fn scan(
 #[utoipa::path(
     post,
     path = "/v1/update-then-scan",
-    params(ScanQuery),
+    params(ScanQuery, ("fence" = Option<u64>, Query, description = "As for an update")),
     request_body(content = Option<Value>, content_type = "application/octet-stream"),
     responses(
         (status = 200, description = "A view, with the acknowledgment in `update`",
@@ -133,12 +147,13 @@ pub(crate) async fn scan(
 )]
 pub(crate) async fn update_then_scan(
     State(app): State<Arc<App>>,
-    Params(query): Params<ScanQuery>,
+    Params(query): Params<UpdateThenScanQuery>,
     reader: Reader,
     upload: Upload,
 ) -> Result<Response, Failure> {
-    let (ack, snapshot) = save(&app, upload, query.timeout_ms.0).await?;
-    Ok(answer(&app, reader, &query, snapshot, Some(ack)))
+    let UpdateThenScanQuery { timeout_ms, fence, since, proof } = query;
+    let (ack, snapshot) = save(&app, upload, timeout_ms.0, fence).await?;
+    Ok(answer(&app, reader, &ScanQuery { timeout_ms, since, proof }, snapshot, Some(ack)))
 }
 
 /// Follow the node's newest view, which is not a fresh scan
@@ -164,6 +179,7 @@ async fn save(
     app: &App,
     upload: Upload,
     patience: Duration,
+    fence: Option<u64>,
 ) -> Result<(Ack, Arc<Snapshot>), Failure> {
     let start = Instant::now();
     let deadline = start + patience;
@@ -173,7 +189,8 @@ async fn save(
         );
         Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
     })??;
-    let pending = timeout_at(deadline, app.handle.update(value)).await.map_err(|_| {
+    let queue = app.fence.pass(fence, async { Ok(app.handle.update(value).await?) });
+    let pending = timeout_at(deadline, queue).await.map_err(|_| {
         let message = format!("the node's queue stayed full for {patience:?}");
         Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
     })??;

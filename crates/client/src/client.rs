@@ -30,6 +30,7 @@ pub struct Client {
     timeout: Duration,
     proofs: bool,
     format: Format,
+    fence: Option<u64>,
 }
 
 impl Client {
@@ -51,6 +52,7 @@ impl Client {
             timeout,
             proofs: false,
             format: Format::Cbor,
+            fence: None,
         }
     }
 
@@ -76,9 +78,16 @@ impl Client {
         Self { format, ..self }
     }
 
+    /// The same connection, for one update that the node refuses unless `fence` is above that of
+    /// every update it has taken. With the round of the caller's newest view as the fence, a
+    /// request that was given up on cannot undo a later one.
+    pub fn fenced(&self, fence: u64) -> Self {
+        Self { fence: Some(fence), ..self.clone() }
+    }
+
     /// Writes this node's slot, and returns once the value, or a newer one, is saved.
     pub async fn update(&self, value: impl Into<Bytes>) -> Result<Ack, Error> {
-        let target = format!("/v1/slot?timeout_ms={}", self.node_timeout_ms());
+        let target = format!("/v1/slot?timeout_ms={}{}", self.node_timeout_ms(), self.fence_key());
         let body = self.call(Method::PUT, &target, JSON, value.into()).await;
         body.and_then(|body| serde_json::from_slice(&body).map_err(Error::garbled))
             .map_err(Error::after_update)
@@ -138,7 +147,7 @@ impl Client {
         value: Bytes,
         since: Option<&str>,
     ) -> Result<(Ack, Answer), Error> {
-        let target = self.scan_target("/v1/update-then-scan", since);
+        let target = self.scan_target("/v1/update-then-scan", since) + &self.fence_key();
         let call = async {
             let answer = self.fetch(Method::POST, &target, value).await?;
             Ok((answer.update.ok_or_else(|| Error::garbled("it has no acknowledgment"))?, answer))
@@ -155,6 +164,10 @@ impl Client {
         let proof = if self.proofs { "&proof=true" } else { "" };
         let since = since.map(|id| format!("&since={id}")).unwrap_or_default();
         format!("{path}?timeout_ms={}{proof}{since}", self.node_timeout_ms())
+    }
+
+    fn fence_key(&self) -> String {
+        self.fence.map(|fence| format!("&fence={fence}")).unwrap_or_default()
     }
 
     fn node_timeout_ms(&self) -> u128 {

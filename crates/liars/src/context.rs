@@ -172,7 +172,10 @@ impl Context {
     pub fn publish(&mut self, entry: &Published, passes: impl Fn(NodeId) -> bool) {
         for (level, mut to) in self.subscribers() {
             to.retain(|id| passes(*id));
-            self.tell(to, Message::Bundle { level, entries: vec![entry.clone()], deltas: Vec::new() });
+            self.tell(
+                to,
+                Message::Bundle { level, entries: vec![entry.clone()], deltas: Vec::new() },
+            );
         }
     }
 

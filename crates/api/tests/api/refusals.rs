@@ -14,6 +14,8 @@ async fn a_malformed_request_names_its_fault_and_has_no_effect() {
         ("PUT /v1/slot\nContent-Length: 65537\nExpect: 100-continue", 413, "65536 bytes"),
         ("PUT /v1/slot?timeout_ms=20\nContent-Length: 5", 408, "did not arrive"),
         ("GET /v1/scan?since=815", 400, "since"),
+        ("GET /v1/scan?fence=1", 400, "unknown field `fence`"),
+        ("POST /v1/update-then-scan?fence=-1", 400, "fence"),
         ("GET /v1/status?verbose=1", 400, "verbose"),
         ("POST /v1/slot", 405, "does not take POST"),
         ("GET /v2/scan", 404, "/v2/scan"),
@@ -22,6 +24,27 @@ async fn a_malformed_request_names_its_fault_and_has_no_effect() {
         let (answer, body) = ask(node.address, head, b"").await;
         assert_eq!(answer, status, "{head}: {body}");
         assert!(body["message"].as_str().unwrap().contains(words), "{head}: {body}");
+    }
+    assert!(node.inbox.try_recv().is_none());
+}
+
+#[tokio::test]
+async fn a_fence_must_rise_and_binds_only_updates_that_carry_one() {
+    let mut node = Served::start(4).await;
+    let (client, genesis) = (node.client.clone(), std::sync::Arc::new(node.genesis.clone()));
+    for taken in [client.fenced(8), client.clone(), client.fenced(9)] {
+        let save = async {
+            let (request, value) = node.next_update().await;
+            assert_eq!(value, "new");
+            node.inbox.updated(request, 1, false, genesis.clone());
+        };
+        tokio::join!(taken.update("new"), save).0.unwrap();
+
+        let lower = client.fenced(7).update("old").await.map(drop);
+        let equal = client.fenced(8).update_then_scan("old").await.map(drop);
+        for refused in [lower, equal] {
+            assert!(matches!(refused, Err(Error::Refused { status: 409, .. })), "{refused:?}");
+        }
     }
     assert!(node.inbox.try_recv().is_none());
 }

@@ -25,7 +25,11 @@ impl Volley for Calls {
 
     fn fire(&mut self, cx: &mut Context, to: Vec<NodeId>) {
         let slots_by_seq = vec![(cx.round(), cx.roster.voters().clone())];
-        let body = Body::Vouch { batch: BatchName { id: cx.digest(), slots_by_seq, coding: None }, wave: true, claims: None };
+        let body = Body::Vouch {
+            batch: BatchName { id: cx.digest(), slots_by_seq, coding: None },
+            wave: true,
+            claims: None,
+        };
         if let Message::Call(call, _) = cx.call(cx.term(), body) {
             cx.tell(to.clone(), Message::Call(call, Route::ToHead { strict: true }));
         }
