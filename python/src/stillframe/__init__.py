@@ -1,0 +1,27 @@
+"""A client for Stillframe, a Byzantine-tolerant atomic snapshot store.
+
+with stillframe.Client("http://127.0.0.1:7400") as node:
+    node.update(b"hello")
+    for slot in node.scan().slots:
+        print(slot.slot, slot.seq, slot.value)
+"""
+
+from ._async_client import VALUE_BYTES_MAX, AsyncClient
+from ._client import Client
+from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
+from ._types import Ack, Proof, Slot, Status, View
+
+__all__ = [
+    "VALUE_BYTES_MAX",
+    "Ack",
+    "AsyncClient",
+    "Client",
+    "OutcomeUnknown",
+    "Proof",
+    "Refused",
+    "Slot",
+    "Status",
+    "StillframeError",
+    "Unavailable",
+    "View",
+]

@@ -1,0 +1,123 @@
+"""The asyncio client."""
+
+import math
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from typing import Self
+
+import aiohttp
+
+from ._errors import Refused, Unavailable
+from ._lines import newest_lines
+from ._transport import SECONDS_MAX, FilePath, Query, Transport, decode
+from ._types import Ack, Status, UpdatedView, View
+
+VALUE_BYTES_MAX = 65_536
+DEFAULT_URL = "http://127.0.0.1:7400"
+DEFAULT_TIMEOUT = 5.0
+
+# Three of the node's heartbeats.
+_WATCH_SILENCE_SECONDS_MAX = 15.0
+
+Value = bytes | bytearray | memoryview | str
+
+
+class AsyncClient:
+    """Talks to one node, over connections that it keeps. Use it from one event loop.
+
+    `timeout` is the default deadline of a whole call, in seconds. With `ca_file`, only the PEM
+    certificates in that file are trusted, instead of the system's.
+    """
+
+    def __init__(
+        self,
+        url: str = DEFAULT_URL,
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        token: str | None = None,
+        token_file: FilePath | None = None,
+        ca_file: FilePath | None = None,
+    ) -> None:
+        self._transport = Transport(url, token, token_file, ca_file)
+        self._timeout = timeout
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._transport.close()
+
+    async def update(
+        self, value: Value, *, timeout: float | None = None, fence: int | None = None
+    ) -> Ack:
+        """Writes this node's slot, and returns once the value is saved. Text is sent as UTF-8.
+
+        With a `fence`, the node refuses the update unless that number is above the fence of every
+        update it has taken. That keeps a request that was given up on from undoing a later one.
+
+        Raises `OutcomeUnknown` if the update may still take effect. So may one that is cancelled.
+        """
+        seconds, query = self._seconds(timeout), _query(fence=fence)
+        return await self._transport.call(Ack, "PUT", "v1/slot", seconds, query, _bytes(value))
+
+    async def scan(self, *, timeout: float | None = None, proof: bool = False) -> View:
+        """Reads every slot at one instant, which is after every update acknowledged so far."""
+        seconds, query = self._seconds(timeout), _query(proof=proof)
+        return await self._transport.call(View, "GET", "v1/scan", seconds, query)
+
+    async def update_then_scan(
+        self,
+        value: Value,
+        *,
+        timeout: float | None = None,
+        fence: int | None = None,
+        proof: bool = False,
+    ) -> tuple[Ack, View]:
+        """An `update`, and a scan that follows it, in the time of the update alone."""
+        seconds, query = self._seconds(timeout), _query(fence=fence, proof=proof)
+        answer = await self._transport.call(
+            UpdatedView, "POST", "v1/update-then-scan", seconds, query, _bytes(value)
+        )
+        return answer.update, View(answer.round, answer.id, answer.slots, answer.proof)
+
+    async def watch(self, *, interval: float = 0.0) -> AsyncGenerator[View, None]:
+        """Yields the node's newest view whenever it changes, at most one every `interval` seconds.
+
+        Each view covers the last, and a slow reader skips to the newest. These are not fresh
+        scans: a node that is cut off just falls silent. Ends only by raising `Unavailable`.
+        """
+        if not 0 <= interval <= SECONDS_MAX:
+            raise ValueError(f"interval must be 0 to {SECONDS_MAX} s, not {interval}")
+        limits = aiohttp.ClientTimeout(connect=self._timeout, sock_read=_WATCH_SILENCE_SECONDS_MAX)
+        query = {"interval_ms": math.ceil(interval * 1000)}
+        async with (
+            self._transport.request("GET", "v1/watch", limits, query) as response,
+            aclosing(newest_lines(response.content.iter_any())) as lines,
+        ):
+            async for line in lines:
+                yield decode(line, View)
+        raise Unavailable("stopped", "the node ended the watch, because it is stopping")
+
+    async def status(self, *, timeout: float | None = None) -> Status:
+        """Asks the node which slot it owns and how it is doing. This needs no quorum."""
+        return await self._transport.call(Status, "GET", "v1/status", self._seconds(timeout))
+
+    def _seconds(self, timeout: float | None) -> float:
+        return self._timeout if timeout is None else timeout
+
+
+def _query(*, fence: int | None = None, proof: bool = False) -> Query:
+    query: dict[str, int | str] = {"proof": "true"} if proof else {}
+    return query if fence is None else query | {"fence": fence}
+
+
+def _bytes(value: Value) -> bytes:
+    # Through a memoryview, since bytes(5) would quietly be five zeros.
+    data = value.encode() if isinstance(value, str) else bytes(memoryview(value))
+    if len(data) > VALUE_BYTES_MAX:
+        message = f"a value holds at most {VALUE_BYTES_MAX} bytes, and this one has {len(data)}"
+        raise Refused("value_too_large", message)
+    return data

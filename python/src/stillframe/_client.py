@@ -1,0 +1,127 @@
+"""The blocking client: the asyncio client, on an event loop of its own.
+
+That gives it deadlines on whole calls, which blocking sockets, with a timeout for each read, lack.
+"""
+
+import asyncio
+import os
+import threading
+import weakref
+from collections.abc import Awaitable, Callable, Generator
+from typing import Self, TypeVar
+
+from ._async_client import DEFAULT_TIMEOUT, DEFAULT_URL, AsyncClient, Value
+from ._transport import FilePath
+from ._types import Ack, Status, View
+
+T = TypeVar("T")
+
+
+class Client:
+    """Talks to one node, with the arguments and methods of `AsyncClient`. Threads may share it."""
+
+    def __init__(
+        self,
+        url: str = DEFAULT_URL,
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        token: str | None = None,
+        token_file: FilePath | None = None,
+        ca_file: FilePath | None = None,
+    ) -> None:
+        self._client = AsyncClient(
+            url, timeout=timeout, token=token, token_file=token_file, ca_file=ca_file
+        )
+        self._worker = _Worker(self._client)
+        weakref.finalize(self, self._worker.stop)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections. Calls still running in other threads raise `CancelledError`."""
+        self._worker.stop()
+
+    def update(
+        self, value: Value, *, timeout: float | None = None, fence: int | None = None
+    ) -> Ack:
+        """Writes this node's slot. See `AsyncClient.update`."""
+        return self._worker.run(lambda: self._client.update(value, timeout=timeout, fence=fence))
+
+    def scan(self, *, timeout: float | None = None, proof: bool = False) -> View:
+        """Reads every slot at one instant. See `AsyncClient.scan`."""
+        return self._worker.run(lambda: self._client.scan(timeout=timeout, proof=proof))
+
+    def update_then_scan(
+        self,
+        value: Value,
+        *,
+        timeout: float | None = None,
+        fence: int | None = None,
+        proof: bool = False,
+    ) -> tuple[Ack, View]:
+        """An update, and a scan that follows it. See `AsyncClient.update_then_scan`."""
+        return self._worker.run(
+            lambda: self._client.update_then_scan(value, timeout=timeout, fence=fence, proof=proof)
+        )
+
+    def watch(self, *, interval: float = 0.0) -> Generator[View, None, None]:
+        """Yields the node's newest view whenever it changes. See `AsyncClient.watch`."""
+        # The event loop closes this generator once it is dropped.
+        views = self._client.watch(interval=interval)
+        while True:
+            yield self._worker.run(views.__anext__)
+
+    def status(self, *, timeout: float | None = None) -> Status:
+        """Asks the node which slot it owns and how it is doing."""
+        return self._worker.run(lambda: self._client.status(timeout=timeout))
+
+
+class _Worker:
+    """A thread that runs an event loop, and closes `client` when it stops."""
+
+    def __init__(self, client: AsyncClient) -> None:
+        self._pid = os.getpid()
+        self._loop = asyncio.new_event_loop()
+        self._stopped = False
+        # Keeps a call from being handed to a loop that will never run it.
+        self._lock = threading.RLock()
+        self._thread = threading.Thread(target=self._serve, args=[client], daemon=True)
+        self._thread.start()
+
+    def _serve(self, client: AsyncClient) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.get_loop().run_forever()
+            for call in asyncio.all_tasks(self._loop):
+                call.cancel()
+            runner.run(client.close())
+
+    def run(self, start: Callable[[], Awaitable[T]]) -> T:
+        async def call() -> T:
+            return await start()
+
+        if os.getpid() != self._pid:
+            raise RuntimeError("a Client does not survive a fork: make a new one in this process")
+        with self._lock:
+            if self._stopped:
+                raise RuntimeError("this Client is closed")
+            future = asyncio.run_coroutine_threadsafe(call(), self._loop)
+        try:
+            return future.result()
+        finally:
+            # After Ctrl-C, the call must not go on unseen.
+            future.cancel()
+
+    def stop(self) -> None:
+        if os.getpid() != self._pid:
+            return
+        with self._lock:
+            if not self._stopped:
+                self._stopped = True
+                self._loop.call_soon_threadsafe(self._loop.stop)
+        # The garbage collector may call this from any thread.
+        if threading.current_thread() is not self._thread:
+            self._thread.join()

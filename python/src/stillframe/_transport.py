@@ -1,0 +1,148 @@
+"""Requests to one node, and what each way of failing means."""
+
+import math
+import os
+import ssl
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
+from ._types import Problem
+
+T = TypeVar("T")
+FilePath = str | os.PathLike[str]
+Query = Mapping[str, int | str]
+
+SECONDS_MAX = 600
+
+# The node's deadline falls this much before the caller's, so that its reason arrives in time.
+_MARGIN_SHARE = 0.1
+_MARGIN_SECONDS_MAX = 0.25
+
+
+class Transport:
+    def __init__(
+        self, url: str, token: str | None, token_file: FilePath | None, ca_file: FilePath | None
+    ) -> None:
+        self._url = URL(url)
+        if self._url.scheme not in ("http", "https") or not self._url.host:
+            raise ValueError(f"a node's URL looks like http://127.0.0.1:7400, not {url!r}")
+        if ca_file is not None and self._url.scheme != "https":
+            raise ValueError(f"ca_file needs an https:// URL, not {url!r}")
+        self._tls = ssl.create_default_context(cafile=ca_file) if ca_file is not None else True
+        self._headers = _authorization(token, token_file)
+        self._session: aiohttp.ClientSession | None = None
+
+    async def close(self) -> None:
+        session, self._session = self._session, None
+        if session is not None:
+            await session.close()
+
+    async def call(
+        self,
+        answer: type[T],
+        method: str,
+        path: str,
+        seconds: float,
+        query: Query | None = None,
+        value: bytes | None = None,
+    ) -> T:
+        """One request, over within `seconds`. With a `query`, the node is told the deadline."""
+        if not 0 < seconds <= SECONDS_MAX:
+            raise ValueError(f"timeout must be above 0 and at most {SECONDS_MAX} s, not {seconds}")
+        patience = seconds - min(seconds * _MARGIN_SHARE, _MARGIN_SECONDS_MAX)
+        query = {} if query is None else {**query, "timeout_ms": math.ceil(patience * 1000)}
+        limits = aiohttp.ClientTimeout(total=seconds, connect=patience, ceil_threshold=math.inf)
+        async with self.request(method, path, limits, query, value) as response:
+            return decode(await response.read(), answer)
+
+    @asynccontextmanager
+    async def request(
+        self,
+        method: str,
+        path: str,
+        limits: aiohttp.ClientTimeout,
+        query: Query,
+        value: bytes | None = None,
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """A 200 answer. Failures, also those while it is read, become this package's errors."""
+        if self._session is None:
+            connector = aiohttp.TCPConnector(ssl=self._tls, use_dns_cache=False)
+            self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+        # Once an update may have reached the node, only the node can say that it had no effect.
+        doubt = Unavailable if value is None else OutcomeUnknown
+        try:
+            async with self._session.request(
+                method,
+                self._url / path,
+                params=query,
+                data=value,
+                timeout=limits,
+                allow_redirects=False,
+                middlewares=() if value is None else (_send_once,),
+            ) as response:
+                if response.status != 200:
+                    raise _failure(response.status, await response.read(), doubt)
+                yield response
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            message = f"cannot reach a node at {self._url}: {error}"
+            raise Unavailable("unreachable", message) from error
+        except TimeoutError as error:
+            message = f"no answer from {self._url} in {limits.total or limits.sock_read:g} s"
+            raise doubt("no_answer", message) from error
+        except (aiohttp.ClientError, _Lost) as error:
+            message = f"the connection to {self._url} failed: {error}"
+            raise doubt("connection_lost", message) from error
+        except msgspec.DecodeError as error:
+            message = f"the answer from {self._url} is not a Stillframe node's: {error}"
+            raise doubt("bad_answer", message) from error
+
+
+def decode(body: bytes, answer: type[T]) -> T:
+    return msgspec.json.decode(body, type=answer)
+
+
+def _authorization(token: str | None, token_file: FilePath | None) -> dict[str, str]:
+    if token_file is not None:
+        if token is not None:
+            raise ValueError("give token or token_file, not both")
+        token = Path(token_file).read_text(encoding="utf-8", errors="replace")
+    if token is None:
+        return {}
+    token = token.removeprefix("\ufeff").strip()
+    if not token or not all("!" <= character <= "~" for character in token):
+        raise ValueError("a token is one word of ASCII characters, saved as UTF-8")
+    return {"Authorization": f"Bearer {token}"}
+
+
+def _failure(status: int, body: bytes, doubt: type[StillframeError]) -> StillframeError:
+    try:
+        problem = decode(body, Problem)
+    except msgspec.DecodeError:
+        # Not the node's word, so its status proves nothing about an update.
+        return doubt("bad_answer", f"HTTP {status} from something that is not a Stillframe node")
+    if status in (408, 503):
+        return Unavailable(problem.error, problem.message)
+    return (Refused if 400 <= status < 500 else doubt)(problem.error, problem.message)
+
+
+class _Lost(Exception):
+    """A lost connection, under a name that aiohttp does not retry."""
+
+
+async def _send_once(
+    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """Stops aiohttp from repeating a PUT whose connection was lost."""
+    try:
+        return await send(request)
+    except aiohttp.ClientConnectorError:
+        raise
+    except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as error:
+        raise _Lost(error) from error

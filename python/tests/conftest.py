@@ -1,0 +1,20 @@
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from harness import Cluster
+
+import stillframe
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with Cluster(tmp_path / "cluster", 4).serving() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def node(cluster: Cluster) -> Iterator[stillframe.Client]:
+    """A client of node 0."""
+    with cluster.client(0) as client:
+        yield client

@@ -1,0 +1,143 @@
+"""Real nodes, run by the program that $STILLFRAME names, and a scripted stand-in for one."""
+
+import os
+import random
+import signal
+import socket
+import socketserver
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from http.server import BaseHTTPRequestHandler
+from pathlib import Path
+
+import stillframe
+
+# Only a hang takes this long.
+PATIENCE = 120.0
+
+
+def wait_for(what: str, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not condition():
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.02)
+
+
+def free_ports(count: int) -> range:
+    """A run of free ports, below those that outgoing connections get."""
+    while True:
+        first = random.randrange(28_500, 29_000 - count)
+        with suppress(OSError), ExitStack() as held:
+            for port in range(first, first + count):
+                held.enter_context(socket.create_server(("127.0.0.1", port)))
+            return range(first, first + count)
+
+
+class Processes:
+    """Numbered processes that can be killed, paused and started again."""
+
+    def __init__(self, launch: Callable[[int], subprocess.Popen[bytes]]) -> None:
+        self._launch = launch
+        self.running: dict[int, subprocess.Popen[bytes]] = {}
+
+    def start(self, *numbers: int) -> None:
+        for number in numbers:
+            self.running[number] = self._launch(number)
+
+    def kill(self, *numbers: int) -> None:
+        for number in numbers:
+            process = self.running.pop(number)
+            process.kill()
+            process.wait()
+
+    def kill_all(self) -> None:
+        self.kill(*self.running)
+
+    @contextmanager
+    def killed(self, *numbers: int) -> Iterator[None]:
+        self.kill(*numbers)
+        yield
+        self.start(*numbers)
+
+    @contextmanager
+    def paused(self, *numbers: int) -> Iterator[None]:
+        for number in numbers:
+            self.running[number].send_signal(signal.SIGSTOP)
+            os.waitpid(self.running[number].pid, os.WUNTRACED)
+        yield
+        for number in numbers:
+            self.running[number].send_signal(signal.SIGCONT)
+
+
+class Cluster(Processes):
+    def __init__(self, folder: Path, size: int) -> None:
+        self.program = os.environ["STILLFRAME"]
+        super().__init__(
+            lambda node: subprocess.Popen([self.program, "node", f"--dir={self.home(node)}"])
+        )
+        self.folder = folder
+        self.nodes = range(size)
+        ports = free_ports(2 * size)
+        self.urls = [f"http://127.0.0.1:{port}" for port in ports[:size]]
+        place = [f"--dir={folder}", f"--api-port={ports[0]}", f"--peer-port={ports[size]}"]
+        subprocess.run([self.program, "init", f"--nodes={size}", *place], check=True)
+
+    def home(self, node: int) -> Path:
+        return self.folder / f"node-{node}"
+
+    def client(self, node: int) -> stillframe.Client:
+        return stillframe.Client(self.urls[node], timeout=PATIENCE)
+
+    def wait_until_ready(self) -> None:
+        for node in self.nodes:
+            with self.client(node) as client:
+                wait_until_ready(client)
+
+    @contextmanager
+    def serving(self) -> Iterator["Cluster"]:
+        try:
+            self.start(*self.nodes)
+            self.wait_until_ready()
+            yield self
+        finally:
+            self.kill_all()
+
+
+def wait_until_ready(client: stillframe.Client) -> None:
+    def ready() -> bool:
+        with suppress(stillframe.Unavailable):
+            return client.status().ready
+        return False
+
+    wait_for("a node to be ready", ready)
+
+
+@contextmanager
+def scripted(*replies: bytes) -> Iterator[tuple[str, list[bytes]]]:
+    """A server's URL, and the bodies it gets. It sends each reply in turn, or hangs up on b""."""
+    bodies: list[bytes] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def answer(self) -> None:
+            bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+            reply = replies[len(bodies) - 1]
+            self.wfile.write(reply)
+            self.close_connection = not reply or len(bodies) == len(replies)
+
+        do_GET = do_PUT = do_POST = answer
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_address[1]}", bodies
+        finally:
+            server.shutdown()
+
+
+def reply(status: int, body: bytes, header: str = "Server: scripted") -> bytes:
+    return f"HTTP/1.1 {status} -\r\n{header}\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body

@@ -1,0 +1,132 @@
+"""Ten sites trade as real processes, while their nodes and dispatchers fail."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import dispatcher
+from harness import Cluster, Processes, wait_for
+
+SITES = 10
+FAULTS = 3
+TIMEOUT = 1.0
+EXAMPLE = [os.environ.get("EXAMPLE_PYTHON", sys.executable), dispatcher.__file__]
+
+
+class Market(Processes):
+    """A dispatcher for each node, and the grid's record of what they sold."""
+
+    def __init__(self, cluster: Cluster, folder: Path, flags: list[str]) -> None:
+        self.ledger, self.log = folder / "sales", folder / "log"
+        timing = ["--seconds=inf", "--period=0.5", f"--timeout={TIMEOUT}"]
+
+        def launch(site: int) -> subprocess.Popen[bytes]:
+            command = [*EXAMPLE, cluster.urls[site], *timing, *flags]
+            with self.ledger.open("ab") as ledger, self.log.open("ab") as log:
+                return subprocess.Popen(command, stdout=ledger, stderr=log)
+
+        super().__init__(launch)
+
+    def sales(self) -> list[dict[str, int]]:
+        return [json.loads(line) for line in self.ledger.read_text().split("\n")[:-1]]
+
+    def kw_by_period(self) -> Counter[int]:
+        return sum((Counter({sale["period"]: sale["kw"]}) for sale in self.sales()), Counter())
+
+    def wait_for_sales(self, *sites: int) -> None:
+        """Until five more sales are made, with one by each of `sites`."""
+        old = len(self.sales())
+
+        def made() -> bool:
+            sellers = [sale["site"] for sale in self.sales()[old:]]
+            return len(sellers) >= 5 and set(sites) <= set(sellers)
+
+        wait_for(f"sales, also by {sites}", made)
+
+
+@contextmanager
+def trading(folder: Path, *flags: str) -> Iterator[tuple[Cluster, Market]]:
+    with Cluster(folder / "cluster", SITES).serving() as cluster:
+        market = Market(cluster, folder, list(flags))
+        try:
+            market.start(*cluster.nodes)
+            market.wait_for_sales(*cluster.nodes)
+            yield cluster, market
+            assert all(process.poll() is None for process in market.running.values())
+        finally:
+            market.kill_all()
+
+
+def go_through_faults(cluster: Cluster, market: Market) -> None:
+    low, middle, high = (range(first, first + FAULTS) for first in (0, 3, 7))
+
+    # Trade must go on during each of these, and its victims must sell again afterwards.
+    for fault, victims in [
+        (cluster.killed, low),
+        (cluster.paused, middle),
+        (market.killed, high),
+        (market.paused, low),
+    ]:
+        with fault(*victims):
+            time.sleep(1.5 * TIMEOUT)
+            market.wait_for_sales()
+        market.wait_for_sales(*victims)
+
+    # Dispatchers are replaced while their last requests wait in their hung nodes' sockets.
+    with cluster.paused(*high), market.killed(*high):
+        market.wait_for_sales()
+    market.wait_for_sales(*high)
+
+    # Sites come back with no memory at all.
+    with cluster.killed(*middle), market.killed(*middle):
+        for site in middle:
+            shutil.rmtree(cluster.home(site) / "data")
+    market.wait_for_sales(*middle)
+
+    # The quorum is lost and returns with every claim that was waiting. Then all the power fails.
+    with cluster.paused(*low, *high):
+        time.sleep(1.5 * TIMEOUT)
+    market.wait_for_sales(*low)
+    with market.killed(*cluster.nodes), cluster.killed(*cluster.nodes):
+        pass
+    market.wait_for_sales(*cluster.nodes)
+
+
+def test_capacity_is_never_oversold(tmp_path: Path) -> None:
+    with trading(tmp_path) as (cluster, market):
+        go_through_faults(cluster, market)
+        wait_for("an unknown outcome", lambda: provoke_unknown_outcome(cluster, market))
+        market.wait_for_sales()
+    sold = market.kw_by_period()
+    print(f"{len(market.sales())} sales in {len(sold)} periods, at most {max(sold.values())} kW")
+    assert max(sold.values()) <= dispatcher.LINE_KW
+    # A dispatcher that sold next to nothing would pass the line above too.
+    assert max(sold.values()) > 0.9 * dispatcher.LINE_KW
+
+
+def provoke_unknown_outcome(cluster: Cluster, market: Market) -> bool:
+    """Whether a fault has yet caught an update in flight. If not, it tries for that."""
+    if "OutcomeUnknown" in market.log.read_text():
+        return True
+    market.wait_for_sales()
+    with cluster.paused(*cluster.nodes):
+        time.sleep(1.5 * TIMEOUT)
+    return False
+
+
+def test_the_naive_dispatcher_oversells(tmp_path: Path) -> None:
+    with trading(tmp_path, "--naive") as (_, market):
+        wait_for("an oversale", lambda: max(market.kw_by_period().values()) > dispatcher.LINE_KW)
+
+
+def test_the_example_runs_as_documented(cluster: Cluster) -> None:
+    run = subprocess.run([*EXAMPLE, *cluster.urls, "--seconds=3"], capture_output=True, text=True)
+    assert run.returncode == 0, run.stderr
+    assert run.stderr.splitlines()[-1].startswith("0 of ")

@@ -1,0 +1,75 @@
+"""What each failure means for an update, against a scripted server."""
+
+import pickle
+from typing import Any
+
+import pytest
+from harness import reply, scripted
+
+import stillframe
+from stillframe import OutcomeUnknown, Refused, StillframeError, Unavailable
+
+ACK = reply(200, b'{"slot": 0, "seq": 1, "superseded": false}')
+PROBLEM = b'{"error": "code", "message": "cause"}'
+
+
+@pytest.mark.parametrize(
+    ("answer", "after_update", "after_scan"),
+    [
+        (reply(400, PROBLEM), Refused, Refused),
+        (reply(408, PROBLEM), Unavailable, Unavailable),
+        (reply(503, PROBLEM), Unavailable, Unavailable),
+        (reply(504, PROBLEM), OutcomeUnknown, Unavailable),
+        (reply(503, b"<html>a proxy's page</html>"), OutcomeUnknown, Unavailable),
+        (reply(307, b"", "Location: /v1/slot"), OutcomeUnknown, Unavailable),
+        (reply(200, b'{"slot": "zero"}'), OutcomeUnknown, Unavailable),
+        (ACK[:-5], OutcomeUnknown, Unavailable),
+        (b"not HTTP\r\n\r\n", OutcomeUnknown, Unavailable),
+    ],
+)
+def test_only_the_node_can_rule_out_an_effect(
+    answer: bytes, after_update: type[StillframeError], after_scan: type[StillframeError]
+) -> None:
+    with scripted(answer) as (url, _), stillframe.Client(url) as node, pytest.raises(after_update):
+        node.update("x")
+    with scripted(answer) as (url, _), stillframe.Client(url) as node, pytest.raises(after_scan):
+        node.scan()
+
+
+def test_an_update_is_never_sent_twice() -> None:
+    with scripted(ACK, b"", ACK) as (url, bodies), stillframe.Client(url) as node:
+        node.update("opens the connection")
+        with pytest.raises(OutcomeUnknown):
+            node.update("once")
+    assert bodies == [b"opens the connection", b"once"]
+
+
+def test_bad_arguments_send_nothing() -> None:
+    with scripted() as (url, bodies), stillframe.Client(url) as node:
+        with pytest.raises(Refused, match="65537"):
+            node.update(bytes(stillframe.VALUE_BYTES_MAX + 1))
+        with pytest.raises(TypeError):
+            node.update(5)  # type: ignore[arg-type]
+        for timeout in [0, -1, 601, float("nan")]:
+            with pytest.raises(ValueError, match="timeout"):
+                node.update("x", timeout=timeout)
+    assert bodies == []
+
+
+@pytest.mark.parametrize(
+    ("settings", "cause"),
+    [
+        ({"url": "127.0.0.1:7400"}, "looks like"),
+        ({"ca_file": "ca.pem"}, "https"),
+        ({"token": "one\r\nX-Two: three"}, "one word"),
+        ({"token": "a", "token_file": "b"}, "not both"),
+    ],
+)
+def test_bad_settings_name_their_cause(settings: dict[str, Any], cause: str) -> None:
+    with pytest.raises(ValueError, match=cause):
+        stillframe.Client(**settings)
+
+
+def test_errors_cross_process_pools() -> None:
+    error = pickle.loads(pickle.dumps(OutcomeUnknown("no_quorum", "cause")))
+    assert (type(error), error.code, error.message) == (OutcomeUnknown, "no_quorum", "cause")
