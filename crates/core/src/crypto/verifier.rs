@@ -1,5 +1,7 @@
 //! Checks signatures against a roster's keys.
 
+use std::sync::OnceLock;
+
 use blst::{BLST_ERROR, MultiPoint, min_sig as bls};
 use rand_chacha::rand_core::CryptoRng;
 
@@ -12,6 +14,8 @@ pub(crate) enum Verifier {
     Real {
         signing: Vec<ed25519_zebra::VerificationKey>,
         voting: Vec<bls::PublicKey>,
+        /// The sum of the voters' keys, once it has been needed.
+        all: OnceLock<Box<bls::AggregatePublicKey>>,
     },
     #[cfg(feature = "stand-in")]
     StandIn,
@@ -23,7 +27,7 @@ impl Verifier {
     ) -> Result<Self, (NodeId, KeyFault)> {
         let parsed = (0..).zip(keys).map(|(id, keys)| keys.parse().map_err(|fault| (id, fault)));
         let (signing, voting) = parsed.collect::<Result<_, _>>()?;
-        Ok(Self::Real { signing, voting })
+        Ok(Self::Real { signing, voting, all: OnceLock::new() })
     }
 }
 
@@ -65,9 +69,24 @@ impl Roster {
             return false;
         }
         match &self.verifier {
-            Verifier::Real { voting, .. } => {
-                let keys: Vec<_> = signers.iter().map(|id| voting[usize::from(id)]).collect();
-                let key = keys.add().to_public_key();
+            Verifier::Real { voting, all, .. } => {
+                let add = |ids: &[NodeId]| {
+                    ids.iter().map(|id| voting[usize::from(*id)]).collect::<Vec<_>>().add()
+                };
+                // Most voters sign most things, so the absent are fewer to add up.
+                let (present, absent): (Vec<_>, Vec<_>) =
+                    self.voters().iter().partition(|id| signers.contains(*id));
+                let key = if absent.len() < present.len() {
+                    let mut key =
+                        **all.get_or_init(|| Box::new(add(&[&present[..], &absent].concat())));
+                    if !absent.is_empty() {
+                        key.sub_aggregate(&add(&absent));
+                    }
+                    key
+                } else {
+                    add(&present)
+                };
+                let key = key.to_public_key();
                 // blst checks the signature's subgroup only on request. The keys' was checked
                 // with their proofs.
                 bls::Signature::deserialize(sum).is_ok_and(|sum| {

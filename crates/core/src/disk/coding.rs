@@ -67,7 +67,9 @@ impl Code {
         let Scratch { encoder, buffer } = scratch;
         buffer.clear();
         values.serialize(buffer).expect("writing to memory cannot fail");
-        let size = buffer.len().div_ceil(self.needed).next_multiple_of(64);
+        // BLAKE3 hashes whole runs of kilobytes side by side, and a ragged end on its own.
+        let least = buffer.len().div_ceil(self.needed);
+        let size = least.next_multiple_of((least.next_power_of_two() / 8).max(64));
         buffer.resize(size * self.needed, 0);
         let (original, extra) = (self.needed, self.shards - self.needed);
         let supported = "the library takes these counts, and any even size";
