@@ -13,6 +13,9 @@ const PING_EVERY: Duration = Duration::from_millis(200);
 const PINGED_PEERS: usize = 13;
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 
+/// A wave's hashing and pairings keep a healthy node from its timers for about this long.
+const STALL_USUAL: Duration = Duration::from_millis(8);
+
 struct Pinged {
     peer: NodeId,
     /// The number and time of a ping that has had no pong.
@@ -24,6 +27,23 @@ struct Pinged {
 pub(crate) struct Pings {
     pinged: Vec<Pinged>,
     ping_at: Time,
+    estimate: Duration,
+    /// The most by which this node was woken late, in each of the last few spans between pings.
+    stalls: [Duration; 8],
+}
+
+impl Pings {
+    /// How long this node's turns are being kept waiting, by its own work or by its machine. The
+    /// longest stall is left out, so that one pause changes nothing.
+    pub fn stall(&self) -> Duration {
+        let mut stalls = self.stalls;
+        stalls.sort_unstable();
+        stalls[stalls.len() - 2].saturating_sub(STALL_USUAL).min(ROUND_TRIP_MAX)
+    }
+
+    pub fn note_late(&mut self, by: Duration) {
+        self.stalls[0] = self.stalls[0].max(by);
+    }
 }
 
 impl Node {
@@ -32,6 +52,12 @@ impl Node {
             return;
         }
         self.peers.pings.ping_at = self.cx.after(PING_EVERY);
+        // Pings slip past busy peers' work far more often than calls do. A node that is short of processor
+        // takes its peers to be so too, or the extra work of going around them would sink them all.
+        let pings = &mut self.peers.pings;
+        self.peers.round_trip = pings.estimate + pings.stall() * 2;
+        pings.stalls.rotate_right(1);
+        pings.stalls[0] = Duration::ZERO;
         let (now, starved) = (self.cx.now, self.is_starved());
         // Those that it knows may all be hiding certificates, or answering late.
         let is_in_doubt = starved || self.peers.round_trip > self.cx.tuning.patience_min;
@@ -77,7 +103,7 @@ impl Node {
     }
 
     pub(crate) fn on_pong(&mut self, from: NodeId, number: u64, newer: Option<Box<Certificate>>) {
-        let (pings, estimate) = (&mut self.peers.pings, &mut self.peers.round_trip);
+        let pings = &mut self.peers.pings;
         let Some(pinged) = pings.pinged.iter_mut().find(|pinged| pinged.peer == from) else {
             return;
         };
@@ -93,7 +119,8 @@ impl Node {
         let mut samples: Vec<_> =
             pings.pinged.iter().flat_map(|pinged| pinged.round_trip).collect();
         samples.sort_unstable();
-        *estimate = samples[samples.len() / 4];
+        pings.estimate = samples[samples.len() / 4];
+        self.peers.round_trip = pings.estimate + pings.stall() * 2;
         if let Some(certificate) = newer {
             self.learn(from, &certificate);
         }

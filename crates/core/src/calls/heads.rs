@@ -121,6 +121,7 @@ impl Node {
             body,
         };
         let signed = Arc::new(call.sign(&self.cx.roster, &self.cx.keys));
+        let lately = now.saturating_sub(self.wave_patience() / 2);
         let heads = &mut self.heads;
         heads.called_at = now;
         if !matches!(signed.call.body, Body::Notice(_)) {
@@ -131,8 +132,16 @@ impl Node {
             self.cx.send_all(to.collect(), Message::Call(signed.clone(), Route::ToHead { strict }));
         }
         heads.direct.retain(|_, until| now < *until);
-        let mut direct: Vec<_> =
-            heads.direct.keys().copied().filter(|id| !heads.is_head(*id)).collect();
+        // A head that passes on a voter's shares relays its calls too, and can hide only outcomes.
+        let is_outcome =
+            matches!(&signed.call.body, Body::Notice(notice) if notice.outcome.is_some());
+        let is_needed = |id| is_outcome || !heads.is_delivered(id, lately);
+        let mut direct: Vec<_> = heads
+            .direct
+            .keys()
+            .copied()
+            .filter(|id| !heads.is_head(*id) && is_needed(*id))
+            .collect();
         if matches!(signed.call.body, Body::Propose { .. }) {
             let probes: Vec<_> =
                 (0..heads.rows.len()).flat_map(|row| self.pick_probe(row)).collect();

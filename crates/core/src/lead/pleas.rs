@@ -61,7 +61,11 @@ impl Node {
         let (luck, pleaded_at) = *self.pleas.episode.get_or_insert((luck, since));
         // A plea costs n messages, so when all are left waiting they must not all plead at once.
         let is_fleet_stuck = self.chain.round_at < since;
-        let crowd = if is_fleet_stuck { 32 } else { doubled_count(self.pleas.others) };
+        let crowd = if is_fleet_stuck || self.peers.pings.stall() > self.cx.tuning.poll_gap {
+            128
+        } else {
+            doubled_count(self.pleas.others)
+        };
         let spread = Duration::from_millis(self.cx.roster.voters().len() as u64) * crowd;
         let cap = PLEAD_AGAIN_AFTER_MAX.min(patience * 4 + spread);
         let wait = doubled(patience, self.pleas.pleas, cap) + spread.mul_f64(luck);

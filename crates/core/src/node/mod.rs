@@ -219,6 +219,7 @@ impl Machine for Node {
 
     fn advance(&mut self, now: Time) {
         self.cx.now = now;
+        self.peers.pings.note_late(now.saturating_sub(self.cx.deadline));
         loop {
             self.cx.deadline = now + self.heartbeat();
             let (outputs, height) = (self.cx.outputs.len(), self.chain.best.height());
