@@ -1,23 +1,19 @@
 //! Decides which entries go in which batch, and when a wave is over.
 
-use std::time::Duration;
-
 use super::sealer::Track;
 use super::voucher::REMEMBERED_MAX;
 use crate::lattice::{Entry, Published, Seq, SignedEntry};
 use crate::lead::Role;
 use crate::members::Members;
-use crate::node::doubled;
 use crate::spread::{Check, ENTRY_OVERHEAD_BYTES};
 use crate::{Node, NodeId, Time};
-
-const BLAME_AGAIN_AFTER_MAX: Duration = Duration::from_secs(600);
 
 impl Node {
     /// `is_settled`: all that has been sealed is certified, so the next wave can be under way.
     pub(super) fn cut_batches(&mut self, role: Role, is_settled: bool) {
         let (now, round) = (self.cx.now, self.chain.current_round());
-        let mut tracks = [Vec::new(), Vec::new(), Vec::new()];
+        let mut tracks = [const { Vec::new() }; 4];
+        let (grace, mut look_at) = (self.fetch_grace() / 2, None);
         for (id, slot) in (0..).zip(&self.sealer.slots) {
             let covered = slot.batched.max(self.lock.contents.view.seq(id));
             let newest = self.pool.newest(id, round).map(|held| held.signed.entry);
@@ -26,30 +22,43 @@ impl Node {
                 Role::Alone if id == self.cx.me => Track::Wave,
                 Role::Alone => continue,
                 _ if self.pool.is_proven_liar(id) => Track::Proven,
-                _ if now < slot.apart_until => Track::Slow,
-                _ if entry.seq + (REMEMBERED_MAX as Seq) / 2 < round => Track::Slow,
+                _ if entry.seq + (REMEMBERED_MAX as Seq) / 2 < round => Track::Old,
                 // Voters that have just restarted would refuse the whole batch (R11).
                 _ if self.restart.floor().is_some_and(|floor| entry.seq < floor) => Track::Slow,
+                _ if now < slot.apart_until => Track::Slow,
+                // The grid has not brought it here, so the voters may lack it too.
+                _ if self.pool.pushed(id) < entry.seq => match self.sealer.offered.get(&id) {
+                    Some((_, at)) if now < *at + grace => {
+                        look_at.get_or_insert(*at + grace);
+                        continue;
+                    }
+                    _ => Track::Slow,
+                },
                 _ => Track::Wave,
             };
             tracks[track as usize].push(entry);
         }
-        let [wave, slow, proven] = tracks;
+        look_at.into_iter().for_each(|at| _ = self.look_at(at));
+        let [wave, slow, old, proven] = tracks;
         let term = role.term(self.follower.term);
         if wave.is_empty() || !is_settled || self.sealer.is_busy(Track::Wave) {
             self.sealer.first_entry_at = None;
         } else if role == Role::Alone || self.is_wave_here(&wave) {
             self.close_wave(term, &wave, role != Role::Alone);
         }
-        for (side, (track, entries)) in
-            [(Track::Slow, slow), (Track::Proven, proven)].iter().enumerate()
-        {
-            let gap = self.cx.tuning.wave_gap_min * if *track == Track::Slow { 2 } else { 20 };
+        let sides = [(Track::Slow, slow, 2), (Track::Old, old, 10), (Track::Proven, proven, 40)];
+        for (side, (track, entries, gaps)) in sides.iter().enumerate() {
+            let gap = self.cx.tuning.wave_gap_min * *gaps;
             if !entries.is_empty()
                 && !self.sealer.is_busy(*track)
-                && self.look_at(self.sealer.side_cut_at[side] + gap)
+                && self.look_at(self.sealer.side_cut_at[side])
             {
-                self.sealer.side_cut_at[side] = now;
+                // Every head may have to fetch these values from here.
+                let held = entries.iter().flat_map(|entry| self.pool.get(entry));
+                let bytes =
+                    held.map(|held| held.value.len()).sum::<usize>() * self.cx.grid.rows().len();
+                let cost = (self.cx.time_for(bytes) * 2).min(self.wave_patience() / 2);
+                self.sealer.side_cut_at[side] = now + gap.max(cost);
                 self.cut(term, *track, entries, false);
             }
         }
@@ -91,6 +100,7 @@ impl Node {
         sealer.wave_at =
             announced_at.max(first_at.saturating_sub(self.peers.round_trip * 2)) + period;
         sealer.awaited = wave.iter().filter(|e| e.seq == round).map(|e| e.slot).collect();
+        sealer.closed_at = now;
         sealer.lacking.clear();
         self.cut(term, Track::Wave, wave, is_lead);
         self.blame_for_offers();
@@ -102,12 +112,7 @@ impl Node {
         let overdue: Vec<_> =
             self.sealer.offered.extract_if(.., |_, (_, at)| now > *at + grace).collect();
         for (id, _) in overdue {
-            let slot = &mut self.sealer.slots[usize::from(id)];
-            if now >= slot.blame_at {
-                slot.blame_at = now + doubled(grace * 4, slot.blames, BLAME_AGAIN_AFTER_MAX);
-                slot.blames += 1;
-                self.blame_source(id);
-            }
+            self.blame_source(id);
         }
     }
 
@@ -127,7 +132,9 @@ impl Node {
         }
         held.check = Check::Valid;
         self.hold(held);
-        self.sealer.offered.entry(signed.entry.slot).or_insert((signed, self.cx.now));
+        if !self.pool.is_proven_liar(signed.entry.slot) {
+            self.sealer.offered.entry(signed.entry.slot).or_insert((signed, self.cx.now));
+        }
     }
 
     /// R4: a voter shows that the owner has signed something much newer than what was batched.

@@ -10,19 +10,23 @@ use crate::lattice::{Batch, BatchName, Coding, Entry, Seal, Seq, SignedEntry};
 use crate::lead::Role;
 use crate::members::Members;
 use crate::message::{Body, Wanted};
+use crate::node::doubled;
 use crate::spread::{Check, Held};
 use crate::{Node, NodeId, Time};
 
 /// Batches that have lost their track stay open, but only this many in all.
 const OPEN_MAX: usize = 6;
-const APART_FOR: Duration = Duration::from_secs(20);
+const APART_FOR: Duration = Duration::from_secs(10);
+const APART_FOR_MAX: Duration = Duration::from_secs(600);
 
 /// R5: owners that could hold a batch up are batched apart from the rest.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Track {
     Wave,
-    /// Old entries, and those of owners whose values have failed to reach the voters.
+    /// Entries that may not have reached the voters.
     Slow,
+    /// Entries that voters may no longer vouch for.
+    Old,
     /// Owners that have equivocated.
     Proven,
 }
@@ -37,6 +41,8 @@ pub(super) struct Open {
     coding: Option<Coding>,
     /// While it has one, no other batch is cut for that track.
     pub(super) track: Option<Track>,
+    /// One of its entries may be unsealable.
+    is_doubted: bool,
 }
 
 #[derive(Clone, Default)]
@@ -44,9 +50,8 @@ pub(super) struct Slot {
     /// No entry up to this seq is batched: it has been already, or is outdated.
     pub(super) batched: Seq,
     pub(super) apart_until: Time,
-    /// When an offer that the grid never brought may next count against a source.
-    pub(super) blame_at: Time,
-    pub(super) blames: u32,
+    /// How often it has been set apart.
+    times_apart: u32,
     /// A bad signature of its has spoilt a batch, so each is now checked before it is batched.
     is_doubted: bool,
 }
@@ -55,7 +60,7 @@ pub(crate) struct Sealer {
     pub(super) slots: Vec<Slot>,
     pub(super) open: Vec<Open>,
     /// Seals of side tracks wait for the wave's, to share its ballot.
-    sealed: Vec<(Seal, Vec<Held>)>,
+    sealed: Vec<(Seal, Vec<Held>, Option<Track>)>,
     /// Entries that came by offer, and not yet by the grid.
     pub(super) offered: BTreeMap<NodeId, (SignedEntry, Time)>,
     /// Which heads lacked each slot's entry in the wave's batch.
@@ -65,9 +70,10 @@ pub(crate) struct Sealer {
     /// When the next wave may start, and when its first entry was here.
     pub(super) wave_at: Time,
     pub(super) first_entry_at: Option<Time>,
+    pub(super) closed_at: Time,
     /// The last wave could not be sealed. Its voters may need a new round first (R11).
     is_stuck: bool,
-    pub(super) side_cut_at: [Time; 2],
+    pub(super) side_cut_at: [Time; 3],
     /// The pool's count of changes at the last look, and when to look again regardless.
     pub(super) looked: (u64, Time),
 }
@@ -83,8 +89,9 @@ impl Sealer {
             awaited: Members::default(),
             wave_at: Time::ZERO,
             first_entry_at: None,
+            closed_at: Time::ZERO,
             is_stuck: false,
-            side_cut_at: [Time::ZERO; 2],
+            side_cut_at: [Time::ZERO; 3],
             looked: (0, Time::ZERO),
         }
     }
@@ -103,7 +110,7 @@ impl Sealer {
     /// The entry that an unfinished batch has for this slot and seq.
     pub fn at(&self, slot: NodeId, seq: Seq) -> Option<&Held> {
         let lists = self.open.iter().map(|open| &open.held);
-        lists.chain(self.sealed.iter().map(|(_, held)| held)).find_map(|held| {
+        lists.chain(self.sealed.iter().map(|(_, held, _)| held)).find_map(|held| {
             let at = held.binary_search_by_key(&slot, |held| held.signed.entry.slot).ok()?;
             Some(&held[at]).filter(|held| held.signed.entry.seq == seq)
         })
@@ -133,24 +140,29 @@ impl Sealer {
         for wanted in wanted.iter().filter(|wanted| usize::from(wanted.slot) < slots) {
             let lacking = self.lacking.entry(wanted.slot).or_default();
             lacking.insert(head);
-            if lacking.len() > heads.div_ceil(3) {
-                self.slots[usize::from(wanted.slot)].apart_until = now + APART_FOR;
+            let slot = &mut self.slots[usize::from(wanted.slot)];
+            if lacking.len() > heads / 2
+                && now >= slot.apart_until
+                && self.awaited.contains(wanted.slot)
+            {
+                slot.apart_until = now + doubled(APART_FOR, 2 * slot.times_apart, APART_FOR_MAX);
+                slot.times_apart += 1;
             }
         }
     }
 
-    /// R4: the batches that hold this slot stay open, but their other entries are batched again.
+    /// R4: unless the batches that hold this slot are sealed soon, their other entries are batched
+    /// again. Liars could otherwise take turns to have one wave cut f times.
     pub fn note_unsealable(&mut self, slot: NodeId) {
         let holds = |open: &Open| open.batch.entries().iter().any(|entry| entry.slot == slot);
-        for at in 0..self.open.len() {
-            if holds(&self.open[at]) && self.open[at].track != Some(Track::Proven) {
-                self.give_up(at);
-            }
+        for open in &mut self.open {
+            open.is_doubted |= holds(open) && open.track != Some(Track::Proven);
         }
     }
 
     pub(super) fn is_busy(&self, track: Track) -> bool {
         self.open.iter().any(|open| open.track == Some(track))
+            || (track != Track::Wave && self.sealed.iter().any(|sealed| sealed.2 == Some(track)))
     }
 
     fn give_up(&mut self, at: usize) {
@@ -168,16 +180,22 @@ impl Node {
     /// Says whether it has added seals to the lock.
     pub(crate) fn advance_sealer(&mut self, role: Role) -> bool {
         self.count_vouchers();
-        let is_settled = self.lock.seals.is_empty();
+        let has_wave = self.sealer.sealed.iter().any(|(.., track)| *track == Some(Track::Wave));
+        let is_settled = self.lock.seals.is_empty() && !has_wave;
         let (changes, look_at) = self.sealer.looked;
         if changes != self.pool.changes + 1 || self.cx.is_due(look_at) {
             self.sealer.looked = (self.pool.changes + 1, self.cx.now + self.heartbeat());
-            self.cut_batches(role, is_settled && self.sealer.sealed.is_empty());
+            self.cut_batches(role, is_settled);
         }
         if self.sealer.sealed.is_empty() || self.sealer.is_mid_wave() {
             return false;
         }
-        let seals = self.sealer.sealed.iter().map(|(seal, _)| seal.clone()).collect();
+        // A ballot of their own would begin a new round, and break the waves' step.
+        let next_wave_at = self.sealer.wave_at.max(self.sealer.closed_at) + self.patience();
+        if !has_wave && !self.sealer.awaited.is_empty() && !self.cx.is_due(next_wave_at) {
+            return false;
+        }
+        let seals = self.sealer.sealed.iter().map(|(seal, ..)| seal.clone()).collect();
         let joined = self.join_sealed(seals);
         self.sealer.sealed.clear();
         joined.is_ok() && !self.lock.seals.is_empty()
@@ -210,21 +228,24 @@ impl Node {
             if let Some(vouchers) = self.advance_tally(&mut open.tally) {
                 self.voucher.note_valid(open.tally.topic, &vouchers);
                 self.sealer.is_stuck &= open.track != Some(Track::Wave);
-                self.sealer
-                    .sealed
-                    .push((Seal { batch: open.batch, coding: open.coding, vouchers }, open.held));
+                self.sealer.sealed.push((
+                    Seal { batch: open.batch, coding: open.coding, vouchers },
+                    open.held,
+                    open.track,
+                ));
                 // A straggler that is here already belongs to the next wave.
-                self.sealer.first_entry_at = None;
+                self.sealer.first_entry_at.take_if(|_| open.track == Some(Track::Wave));
                 self.sealer.looked.1 = Time::ZERO;
                 continue;
             }
             let view = &self.lock.contents.view;
             if open.batch.entries().iter().any(|entry| view.is_raised_by(entry)) {
-                let is_stuck =
-                    open.track.is_some() && self.cx.is_due(open.tally.opened_at + patience);
+                let wait = if open.is_doubted { self.fetch_grace() * 2 } else { patience };
+                let is_stuck = open.track.is_some() && self.cx.is_due(open.tally.opened_at + wait);
                 self.sealer.open.insert(at, open);
                 if is_stuck {
-                    self.sealer.is_stuck |= self.sealer.open[at].track == Some(Track::Wave);
+                    let open = &self.sealer.open[at];
+                    self.sealer.is_stuck |= open.track == Some(Track::Wave) && !open.is_doubted;
                     self.sealer.give_up(at);
                 }
                 at += 1;
@@ -248,7 +269,7 @@ impl Node {
             return;
         };
         if let Some(same) = self.sealer.open.iter_mut().find(|open| open.batch == batch) {
-            (same.track, same.tally.opened_at) = (Some(track), self.cx.now);
+            (same.track, same.is_doubted, same.tally.opened_at) = (Some(track), false, self.cx.now);
             return;
         }
         self.voucher.batches.insert(batch.id(), batch.clone());
@@ -276,6 +297,7 @@ impl Node {
             claiming: is_claimed.then_some(term),
             coding,
             track: Some(track),
+            is_doubted: false,
         });
     }
 

@@ -136,6 +136,8 @@ impl Node {
             if !self.cx.grid.contains(&group, slot)
                 || !seqs.contains(&seq)
                 || parcel.len() > VALUE_BYTES_MAX
+                // Its rivals would crowd out the one that the lead batches, which it must offer (R5).
+                || self.pool.is_proven_liar(slot)
             {
                 continue;
             }
