@@ -1,0 +1,1 @@
+"""A black-box check of Stillframe's promises, which shares no code with the product."""

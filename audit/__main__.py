@@ -1,0 +1,128 @@
+"""Records what clients of real nodes send and get back, and checks it against the promises."""
+
+import argparse
+import asyncio
+import contextlib
+import csv
+import multiprocessing
+import random
+import shutil
+import sys
+import tempfile
+import traceback
+from dataclasses import replace
+from pathlib import Path
+
+from . import checker, record, scenario
+from .recorder import Load, Recorder
+from .scenario import Scenario
+from .wire import Address
+
+QUICK = [Scenario(4, 12, cuts=False, plant=True), Scenario(7, 12, fleet_paths=True, cuts=False)]
+FULL = [
+    Scenario(4, 150),
+    Scenario(4, 150, fleet_paths=True),
+    Scenario(7, 150, fleet_paths=True),
+    Scenario(16, 150, fleet_paths=True),
+    Scenario(16, 75, lie="mixed", liars=5),
+    Scenario(7, 75, fleet_paths=True, lie="mixed", liars=1),
+    Scenario(7, 50, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=2),
+    Scenario(4, 50, lie="twins+replay+corrupt", liars=1),
+    Scenario(4, 30, fleet_paths=True, lie="withhold+hide+bad-share", liars=1),
+    Scenario(34, 25),
+    Scenario(4, 15, plant=True),
+]
+AT_ONCE = 7
+
+
+def run_one(job: tuple[Scenario, Path]) -> tuple[bool, str]:
+    plan, program = job
+    folder = Path(tempfile.mkdtemp(prefix=f"audit-n{plan.nodes}-"))
+    try:
+        passed, report = scenario.run(plan, program, folder)
+    except Exception:
+        passed, report = False, traceback.format_exc()
+    if passed:
+        shutil.rmtree(folder)
+    return passed, f"== {plan}: {'ok' if passed else f'FAILED, see {folder}'}\n{report}"
+
+
+def run_all(plans: list[Scenario], options: argparse.Namespace) -> bool:
+    jobs = [(replace(plan, seed=options.seed), options.program.resolve()) for plan in plans]
+    failures = 0
+    with multiprocessing.Pool(min(AT_ONCE, len(jobs)), maxtasksperchild=1) as pool:
+        for passed, report in pool.imap_unordered(run_one, jobs):
+            print(report, flush=True)
+            failures += not passed
+    print(f"{len(jobs) - failures} of {len(jobs)} scenarios passed")
+    return not failures
+
+
+async def record_host(options: argparse.Namespace) -> None:
+    with options.nodes_csv.open() as table:
+        rows = [row for row in csv.DictReader(table) if row["host"] == options.host]
+    if not rows:
+        sys.exit(f"{options.nodes_csv} lists no node on host {options.host}")
+    addresses = {}
+    for row in rows:
+        host, port = row["api"].rsplit(":", 1)
+        addresses[int(row["folder"].removeprefix("node-"))] = Address(host, int(port))
+    load = Load(options.update_rate, options.scan_rate, options.watch_ms)
+    recorder = Recorder(record.Writer(options.out), addresses, load, random.Random())
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(recorder.run(), options.until - record.now() / 1e6)
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    local = argparse.ArgumentParser(add_help=False)
+    local.add_argument("--program", type=Path, default=Path("target/release/stillframe"))
+    local.add_argument("--seed", type=int, default=0, help="picks the faults and the liars")
+    commands.add_parser("quick", parents=[local], help="two small clusters on loopback")
+    commands.add_parser("full", parents=[local], help="every scenario; needs root and stillframe-liar")
+
+    one = commands.add_parser("one", parents=[local], help="one scenario of your own; needs root")
+    one.add_argument("--nodes", type=int, default=4)
+    one.add_argument("--seconds", type=float, default=60)
+    one.add_argument("--fleet-paths", action="store_true", help="use claims, shards and frequent checkpoints")
+    one.add_argument("--lie", default="mixed")
+    one.add_argument("--liars", type=int, default=0)
+
+    host = commands.add_parser("record", help="drive one machine's nodes, and append to a record")
+    host.add_argument("--nodes-csv", type=Path, required=True, help="as `stillframe init --hosts` wrote it")
+    host.add_argument("--host", required=True, help="this machine's name in that file")
+    host.add_argument("--out", type=Path, required=True)
+    host.add_argument("--until", type=float, required=True, help="when to stop, in Unix time")
+    host.add_argument("--update-rate", type=float, default=Load.updates, help="a second, at each node")
+    host.add_argument("--scan-rate", type=float, default=Load.scans, help="a second, at each node")
+    host.add_argument("--watch-ms", type=int, default=1000, help="the gap between watched views; 0 for none")
+
+    check = commands.add_parser("check", help="merge records and check them")
+    check.add_argument("records", type=Path, nargs="+")
+    check.add_argument("--clock-error-ms", type=float, required=True, help="the most that two clocks differ")
+    check.add_argument("--liars", default="", help="the nodes that lied, such as 3,10")
+    return parser.parse_args()
+
+
+def main() -> bool:
+    options = arguments()
+    match options.command:
+        case "record":
+            asyncio.run(record_host(options))
+            return True
+        case "check":
+            liars = {int(node) for node in options.liars.split(",") if node}
+            history = record.read(options.records)
+            passed, report = checker.verdict(history, liars, int(options.clock_error_ms * 1000))
+            print(f"{len(options.records)} records of {len(history.last_seen)} nodes: {report}")
+            return passed
+        case "one":
+            plan = Scenario(options.nodes, options.seconds, options.fleet_paths, options.lie, options.liars)
+            return run_all([plan], options)
+        case name:
+            return run_all({"quick": QUICK, "full": FULL}[name], options)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

@@ -1,0 +1,247 @@
+"""Checks a history against the promises. promises.md says which rule tests which."""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Set
+from itertools import pairwise
+from operator import attrgetter, ge
+
+from .record import History, Update, View
+
+Violation = tuple[str, str]  # The rule, and the evidence.
+
+DOCUMENTED_ERRORS = {
+    400: {"bad_request"},
+    403: {"forbidden"},
+    408: {"request_timeout"},
+    413: {"value_too_large"},
+    503: {"overloaded", "stopped"},
+    504: {"stopped", "no_quorum", "empty_disk", "catching_up", "timeout"},
+}
+FINAL_WINDOW = 15_000_000  # Every node must be served this near the end of its record.
+
+
+def show(op: Update | View) -> str:
+    span = f"at node {op.node} from {op.start / 1e6:.6f} to {op.end / 1e6:.6f}"
+    if isinstance(op, View):
+        return f"{op.kind} {span} (round {op.round})"
+    return f"update {op.value} {span} (status {op.status}, seq {op.seq}{', superseded' * op.superseded})"
+
+
+def behind(view: View, other: View) -> str:
+    """Names a slot in which a view is older than another, if there is one."""
+    if all(map(ge, view.seqs, other.seqs)):
+        return ""
+    slot = next(s for s, (a, b) in enumerate(zip(view.seqs, other.seqs, strict=True)) if a < b)
+    return f"{show(view)} has {slot}@{view.seqs[slot]}, but {show(other)} has {slot}@{other.seqs[slot]}"
+
+
+class Checker:
+    """Judges the answers of all nodes but the liars. Two clocks differ by at most `skew` microseconds."""
+
+    def __init__(self, history: History, liars: Set[int], skew: int) -> None:
+        self.history, self.liars, self.skew = history, liars, skew
+        self.updates = [u for u in history.updates if u.node not in liars]
+        self.acks = [u for u in self.updates if u.status == 200]
+        self.views = sorted((v for v in history.views if v.node not in liars), key=attrgetter("end"))
+        self.scans = [v for v in self.views if v.kind != "watch"]
+        self.chain = sorted(self.views, key=lambda v: sum(v.seqs))
+        # Only these slots' writers are on record.
+        self.driven = set(history.last_seen) - liars
+        self.sent: dict[tuple[int, str], list[Update]] = defaultdict(list)
+        for update in self.updates:
+            self.sent[update.node, update.value].append(update)
+        # For each (slot, seq, value), the first view to be received with it.
+        self.first_seen: dict[tuple[int, int, str], View] = {}
+        for view in self.views:
+            for entry in zip(range(len(view.seqs)), view.seqs, view.values, strict=True):
+                self.first_seen.setdefault(entry, view)
+
+    def violations(self) -> Iterator[Violation]:
+        if len({len(view.seqs) for view in self.views}) != 1:
+            yield "shape", "there are no views, or they differ in their number of slots"
+            return
+        for rule in (self.answers, self.values, self.one_chain, self.real_time, self.order, self.progress):
+            yield from rule()
+
+    def answers(self) -> Iterator[Violation]:
+        """What can be judged from one answer alone."""
+        for node, rule, text in self.history.complaints:
+            if node not in self.liars:
+                yield rule, f"node {node}: {text}"
+        for node, status, code in set(self.history.errors):
+            if node not in self.liars and code not in DOCUMENTED_ERRORS.get(status, ()):
+                yield "shape", f"node {node} gave the undocumented error {status} {code}"
+        for node, accused, what in self.history.accusations:
+            if node not in self.liars and accused not in self.liars:
+                yield "slander", f"node {node} lists correct node {accused} under {what}"
+        for view in self.scans:
+            if view.seqs[view.node] < view.own_seq:
+                yield "own-update", f"{show(view)} lacks its own update, at seq {view.own_seq}"
+
+    def values(self) -> Iterator[Violation]:
+        held = {(u.node, u.seq): (u.value, show(u)) for u in self.acks if not u.superseded}
+        for update in self.acks:
+            value, where = held.get((update.node, update.seq), (update.value, ""))
+            if not update.superseded and value != update.value:
+                yield "two-values", f"{show(update)} against {where}"
+        for (slot, seq, value), view in self.first_seen.items():
+            where = f"{slot}@{seq} is {value} in {show(view)}"
+            if held.setdefault((slot, seq), (value, where))[0] != value:
+                yield "two-values", f"{where}, against {held[slot, seq][1]}"
+            if seq == 0 or slot not in self.driven:
+                continue
+            sent = self.sent.get((slot, value), [])
+            taken = [u for u in sent if not (400 <= u.status < 500 or u.status == 503)]
+            if not sent:
+                yield "forged", f"{where}, which nobody sent there"
+            elif not taken:
+                yield "refused", f"{where}, from the refused {show(sent[0])}"
+            elif all(u.start > view.end + self.skew * (u.clock != view.clock) for u in taken):
+                yield "future", f"{where}, before {show(taken[0])}"
+
+    def one_chain(self) -> Iterator[Violation]:
+        for lower, higher in pairwise(self.chain):
+            if why := behind(higher, lower):
+                yield "incomparable", f"{why}, and the first is no lighter"
+        for lower, higher in pairwise(sorted(self.chain, key=attrgetter("round"))):
+            if lower.round < higher.round and (why := behind(higher, lower)):
+                yield "round", why
+        by_id: dict[str, View] = {}
+        by_seqs: dict[tuple[int, ...], View] = {}
+        streams: dict[tuple[int, int], View] = {}
+        for view in self.views:
+            for other in by_id.setdefault(view.id, view), by_seqs.setdefault(view.seqs, view):
+                if (other.id, other.seqs) != (view.id, view.seqs):
+                    yield "id", f"{show(view)} and {show(other)} agree in only one of id and slots"
+            if view.kind == "watch":
+                if why := behind(view, streams.get((view.node, view.start), view)):
+                    yield "watch", why
+                streams[view.node, view.start] = view
+
+    def real_time(self) -> Iterator[Violation]:
+        """Whatever began after an answer was received must come after it in the chain.
+
+        So a scan covers every earlier answer, and so does the first view that includes an update.
+        """
+        duties: list[tuple[Update | View, View | None]] = [(scan, scan) for scan in self.scans]
+        for update, seq in self.placed():
+            at = bisect_left(self.chain, seq, key=lambda v: v.seqs[update.node])
+            duties.append((update, self.chain[at] if at < len(self.chain) else None))
+        duties.sort(key=lambda duty: duty[0].start)
+        answers: list[Update | View] = [*self.acks, *self.views]
+        answers.sort(key=attrgetter("end"))
+        yield from self.sweep(answers, duties, self.skew)
+        for clock in {answer.clock for answer in answers} if self.skew else ():
+            own = [duty for duty in duties if duty[0].clock == clock]
+            yield from self.sweep([a for a in answers if a.clock == clock], own, 0)
+
+    def placed(self) -> Iterator[tuple[Update, int]]:
+        """Pairs of an update and a seq that holds it or a newer one."""
+        yield from ((update, update.seq) for update in self.acks)
+        yield from ((update, seq) for update, seq in self.shown() if seq != update.seq)
+
+    def shown(self) -> Iterator[tuple[Update, int]]:
+        """Pairs of an update and a seq at which a view held its very value."""
+        for slot, seq, value in self.first_seen:
+            if len(sent := self.sent.get((slot, value), [])) == 1:
+                yield sent[0], seq
+
+    def sweep(
+        self, answers: list[Update | View], duties: list[tuple[Update | View, View | None]], margin: int
+    ) -> Iterator[Violation]:
+        known = [0] * len(self.views[0].seqs)
+        source: dict[int, Update | View] = {}
+        heaviest, at = -1, 0
+        for op, view in duties:
+            while at < len(answers) and answers[at].end + margin < op.start:
+                answer, at = answers[at], at + 1
+                news: list[tuple[int, int]] = []
+                if isinstance(answer, Update):
+                    news = [(answer.node, answer.seq)]
+                elif (weight := sum(answer.seqs)) > heaviest:
+                    heaviest, news = weight, list(enumerate(answer.seqs))
+                for slot, seq in news:
+                    if seq > known[slot]:
+                        known[slot], source[slot] = seq, answer
+            if isinstance(op, Update) and 0 < op.seq <= known[op.node]:
+                yield "old-seq", f"{show(op)} began after {show(source[op.node])} had seq {known[op.node]}"
+            if view and not all(map(ge, view.seqs, known)):
+                slot = next(s for s, seq in enumerate(known) if view.seqs[s] < seq)
+                why = f"{show(view)} has {slot}@{view.seqs[slot]}, but {show(source[slot])} had {known[slot]}"
+                if isinstance(op, Update):
+                    yield "causality", f"{why} before {show(op)}, which it includes"
+                else:
+                    yield "lost" if isinstance(source[slot], Update) else "backward", why
+
+    def order(self) -> Iterator[Violation]:
+        """A slot never goes back to an update that arrived before one that it has reached."""
+        holders = {(u.node, seq): u for u, seq in self.shown()}
+        holders.update(((u.node, u.seq), u) for u in self.acks if not u.superseded)
+        # At one seq, the updates that it stands for come before the one that it holds.
+        points = [(u.node, seq, False, u) for u, seq in self.placed()]
+        points += [(node, seq, True, u) for (node, seq), u in holders.items()]
+        latest: dict[int, Update] = {}
+        in_lane: dict[tuple[int, tuple[int, int] | None], Update] = {}
+        for node, seq, is_holder, update in sorted(points, key=lambda point: point[:3]):
+            last = latest[node] = max(latest.get(node, update), update, key=attrgetter("start"))
+            key = (node, update.lane)
+            piped = in_lane[key] = max(in_lane.get(key, update), update, key=attrgetter("number"))
+            if not is_holder:
+                continue
+            margin = self.skew * (update.clock != last.clock)
+            if update.status in (200, 504) and update.end + margin < last.start:
+                yield "order", f"{node}@{seq} holds {show(update)}, though it had reached {show(last)}"
+            if update.lane and update is not piped:
+                yield "pipeline", f"{node}@{seq} holds {show(update)}, though it had reached {show(piped)}"
+            if update.superseded and update.seq == seq:
+                yield "superseded", f"{node}@{seq} holds the very value of {show(update)}"
+
+    def progress(self) -> Iterator[Violation]:
+        acks: dict[int, list[Update | View]] = defaultdict(list)
+        scans: dict[int, list[Update | View]] = defaultdict(list)
+        for update in self.acks:
+            acks[update.node].append(update)
+        for scan in self.scans:
+            scans[scan.node].append(scan)
+        for window in self.history.windows:
+            for node in set(window.nodes) - self.liars:
+                for name, done in ("update", acks[node]), ("scan", scans[node]):
+                    inside = next(
+                        (op for op in done if window.start <= op.start <= op.end <= window.end), None
+                    )
+                    if window.kind == "cut" and inside:
+                        yield "no-quorum", f"{show(inside)} succeeded during {window.why}"
+                    if window.kind == "served" and not inside:
+                        seconds = (window.end - window.start) / 1e6
+                        yield "stall", f"node {node} finished no {name} in {seconds:.0f} s, in {window.why}"
+        for node in self.driven:
+            since = self.history.last_seen[node] - FINAL_WINDOW
+            if not all(any(op.end > since for op in done) for done in (acks[node], scans[node])):
+                yield "stall", f"node {node} was not serving when its record ended"
+
+    def summary(self) -> str:
+        updates = Counter(
+            "superseded" if u.superseded else str(u.status or "unanswered") for u in self.updates
+        )
+        updates["pipelined"] = sum(1 for u in self.acks if u.lane)
+        views = Counter(view.kind for view in self.views)
+        gap = max((b.end - a.end for a, b in pairwise(self.scans)), default=0)
+        named = sorted({accused for node, accused, _ in self.history.accusations if node not in self.liars})
+        return (
+            f"{len(self.updates)} updates {dict(updates)}, {len(self.views)} views {dict(views)}, "
+            f"longest time with no scan {gap / 1e6:.1f} s" + f", caught lying {named}" * bool(named)
+        )
+
+
+def verdict(history: History, liars: Set[int], skew: int) -> tuple[bool, str]:
+    """Whether every promise was kept, and a report with a few examples of each broken rule."""
+    checker = Checker(history, liars, skew)
+    counts: Counter[str] = Counter()
+    lines = [checker.summary()]
+    for rule, evidence in checker.violations():
+        counts[rule] += 1
+        if counts[rule] <= 3:
+            lines.append(f"VIOLATION {rule}: {evidence}")
+    lines.append(f"FAILED {dict(counts)}" if counts else "no violation")
+    return not counts, "\n".join(lines)

@@ -1,0 +1,193 @@
+"""The faults. Each leaves every node running and connected, and the caller then waits for service."""
+
+import asyncio
+import random
+import shutil
+import signal
+from collections.abc import Iterable, Sequence
+
+from .fleet import Fleet
+from .record import now
+from .recorder import Recorder
+
+STALL_SECONDS = 60  # Far beyond any target, so that a busy machine is not taken for a stall.
+
+
+class StallError(Exception):
+    pass
+
+
+def between(a: Iterable[int], b: Sequence[int]) -> set[tuple[int, int]]:
+    return {link for x in a for y in b for link in ((x, y), (y, x))}
+
+
+class Faults:
+    def __init__(self, fleet: Fleet, recorder: Recorder, liars: set[int], rng: random.Random) -> None:
+        self.fleet, self.recorder, self.out, self.rng = fleet, recorder, recorder.out, rng
+        self.all = list(range(fleet.size))
+        self.correct = [node for node in self.all if node not in liars]
+        self.f = (fleet.size - 1) // 3
+        self.spare = self.f - len(liars)  # How many correct nodes may lose their disks at once.
+        self.doing = "the start"
+
+    def others(self, nodes: Sequence[int]) -> list[int]:
+        return [node for node in self.all if node not in nodes]
+
+    async def wait(self, least: float, most: float) -> None:
+        await asyncio.sleep(self.rng.uniform(least, most))
+
+    async def pick(self, count: int) -> list[int]:
+        """Correct nodes, which more often than not include the lead."""
+        nodes = self.rng.sample(self.correct, len(self.correct))
+        status = await self.recorder.clients[nodes[0]].status()
+        if self.rng.random() < 0.6 and status:
+            nodes.sort(key=lambda node: node != status["lead"])
+        return nodes[:count]
+
+    def stop(self, nodes: Sequence[int], number: signal.Signals = signal.SIGKILL) -> None:
+        for node, status in self.fleet.stop(nodes, number).items():
+            self.out.event("complaint", node, "crash", f"exit status {status}, by the time of {self.doing}")
+
+    def cut(self, links: set[tuple[int, int]]) -> None:
+        assert self.fleet.network, "cuts need namespaces"
+        self.fleet.network.cut(links)
+
+    async def served(self, without: Sequence[int] = ()) -> None:
+        """If n-f correct nodes are left, waits until each has finished a new update and a new scan."""
+        nodes = [node for node in self.correct if node not in without]
+        if len(nodes) < len(self.all) - self.f:
+            return await self.wait(0.5, 1.5)
+        start, clients = now(), [self.recorder.clients[node] for node in nodes]
+        while (late := [c for c in clients if min(c.updated, c.scanned) <= start]) and (
+            now() - start < STALL_SECONDS * 1e6
+        ):
+            await asyncio.sleep(0.05)
+        self.out.event("window", "served", nodes, start, now(), self.doing)
+        if late:
+            raise StallError([await client.status() for client in late[:3]])
+
+    async def unserved(self, nodes: Sequence[int], seconds: float) -> None:
+        start = now()
+        await asyncio.sleep(seconds)
+        self.out.event("window", "cut", list(nodes), start, now(), self.doing)
+
+    def back_up(self, nodes: Sequence[int]) -> None:
+        """Copies each node's data as a snapshot of its machine would."""
+        self.stop(nodes)
+        for node in nodes:
+            shutil.copytree(self.fleet.site(node) / "data", self.fleet.site(node) / "backup")
+        self.fleet.start(nodes)
+
+    def erase(self, nodes: Sequence[int], restore: bool = False) -> None:
+        for node in nodes:
+            shutil.rmtree(data := self.fleet.site(node) / "data")
+            if restore:
+                data.with_name("backup").rename(data)
+
+    async def kill(self) -> None:
+        self.stop(nodes := await self.pick(self.f))
+        await self.served(without=nodes)
+        self.fleet.start(nodes)
+
+    async def pause(self) -> None:
+        self.fleet.send(nodes := await self.pick(self.f), signal.SIGSTOP)
+        await self.served(without=nodes)
+        await self.wait(0, 1.5)
+        self.fleet.send(nodes, signal.SIGCONT)
+
+    async def churn(self) -> None:
+        """Quick restarts and pauses of any nodes, with no time to recover. Disks stay whole."""
+        for _ in range(10):
+            nodes = await self.pick(self.rng.randint(1, self.f + 1))
+            if self.rng.random() < 0.6:
+                self.stop(nodes)
+                self.fleet.start(nodes)
+            else:
+                self.fleet.send(nodes, signal.SIGSTOP)
+            await self.wait(0.05, 0.4)
+            self.fleet.send(nodes, signal.SIGCONT)
+
+    async def empty_disk(self) -> None:
+        self.stop(nodes := await self.pick(self.spare))
+        self.erase(nodes)
+        self.fleet.start(nodes)
+
+    async def old_disk(self) -> None:
+        self.back_up(nodes := await self.pick(self.spare))
+        await self.served()
+        await self.wait(0, 1)
+        self.stop(nodes)
+        self.erase(nodes, restore=True)
+        self.fleet.start(nodes)
+
+    async def flipped_bit(self) -> None:
+        self.stop(nodes := await self.pick(self.spare))
+        for node in nodes:
+            data = bytearray((log := self.fleet.site(node) / "data/log").read_bytes())
+            data[self.rng.randrange(len(data.rstrip(b"\0")))] ^= 1 << self.rng.randrange(8)
+            log.write_bytes(data)
+        self.fleet.start(nodes)
+
+    async def blackouts(self) -> None:
+        """Kills all nodes at once, again while they recover, and at last brings back only n-f."""
+        for _ in range(3):
+            self.stop(self.all)
+            self.fleet.start(self.rng.sample(self.all, len(self.all)))
+            await self.wait(0.05, 1.2)
+        self.stop(self.all)
+        self.fleet.start(self.others(absent := self.rng.sample(self.correct, self.spare)))
+        await self.served(without=absent)
+        self.fleet.start(absent)
+
+    async def amnesia(self) -> None:
+        """After a blackout, a quorum of f that missed updates, f that forgot them, and the fewest more."""
+        nodes = await self.pick(len(self.correct))
+        forgetful, stale = nodes[: self.spare], nodes[self.spare :][: self.f]
+        late, restore = nodes[self.spare + self.f :][: self.f], self.rng.random() < 0.6
+        if restore:
+            self.back_up(forgetful)
+            await self.served()
+        self.stop(stale)
+        await self.served(without=stale)
+        self.stop(self.all)
+        self.erase(forgetful, restore)
+        self.fleet.start(forgetful + stale)
+        await self.unserved(forgetful + stale, 1)
+        self.fleet.start(self.others(late))
+        await self.wait(1, 2.5)
+        self.fleet.start(late)
+
+    async def upgrade(self) -> None:
+        """The runbook's rolling upgrade, at up to four sites."""
+        for node in await self.pick(4):
+            self.stop([node], signal.SIGTERM)
+            self.fleet.start([node])
+            await self.served()
+
+    async def minority(self) -> None:
+        nodes = await self.pick(self.f)
+        self.cut(between(nodes, self.others(nodes)))
+        await asyncio.gather(self.unserved(nodes, self.rng.uniform(1, 5)), self.served(without=nodes))
+        self.cut(set())
+
+    async def split(self) -> None:
+        """Neither half has a quorum."""
+        half = self.rng.sample(self.all, len(self.all) // 2)
+        self.cut(between(half, self.others(half)))
+        await self.unserved(self.all, 2)
+        self.cut(set())
+
+    async def partial(self) -> None:
+        """Up to f nodes each lose about half of their links, and then any links fail, one way or both."""
+        nodes = await self.pick(self.f)
+        self.cut({link for link in sorted(between(nodes, self.others(nodes))) if self.rng.random() < 0.3})
+        await self.served(without=nodes)
+        for _ in range(4):
+            self.cut({(a, b) for a in self.all for b in self.all if a != b and self.rng.random() < 0.2})
+            await self.wait(0.2, 0.8)
+        self.cut(set())
+
+
+CRASHES = [Faults.kill, Faults.pause, Faults.churn, Faults.blackouts, Faults.upgrade]
+DISKS = [Faults.empty_disk, Faults.old_disk, Faults.flipped_bit, Faults.amnesia]
+CUTS = [Faults.minority, Faults.split, Faults.partial]

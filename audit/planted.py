@@ -1,0 +1,196 @@
+"""Tests the checker: plants one violation at a time in a real, clean history."""
+
+import copy
+from collections.abc import Callable
+from dataclasses import replace
+from itertools import pairwise
+
+from .checker import Checker
+from .record import History, Update, View, Window, digest
+
+PLANTS: list[tuple[str, Callable[[Checker], None]]] = []
+
+
+def plant(rule: str) -> Callable[[Callable[[Checker], None]], None]:
+    return lambda change: PLANTS.append((rule, change))
+
+
+def shown_ack(c: Checker) -> tuple[Update, View]:
+    """An update from the middle of the run, and the first view that held it."""
+    acks = (u for u in c.acks[len(c.acks) // 2 :] if not u.superseded and u.value != digest(b""))
+    return next((u, c.first_seen[key]) for u in acks if (key := (u.node, u.seq, u.value)) in c.first_seen)
+
+
+def just_before(c: Checker, update: Update) -> View:
+    return next(v for v in reversed(c.chain) if v.seqs[update.node] < update.seq)
+
+
+def add_scan(c: Checker, like: View, start: int, clock: int = 0) -> None:
+    c.history.views.append(replace(like, kind="scan", start=start, end=start + 1, own_seq=0, clock=clock))
+
+
+def changed(items: tuple[int, ...], slot: int, by: int) -> tuple[int, ...]:
+    return tuple(item + by * (i == slot) for i, item in enumerate(items))
+
+
+@plant("lost")
+def stale_scan_a_microsecond_after_an_ack(c: Checker) -> None:
+    update = next(u for u in c.acks[50:] if all(v.end > u.end + 1 or v.seqs[u.node] < u.seq for v in c.views))
+    add_scan(c, just_before(c, update), update.end + 1)
+
+
+@plant("backward")
+def scan_older_than_an_earlier_scan(c: Checker) -> None:
+    update, view = shown_ack(c)
+    add_scan(c, just_before(c, update), view.end + 1)
+    c.history.updates = [replace(u, status=0, seq=0) for u in c.updates]
+
+
+@plant("incomparable")
+def mixed_view(c: Checker) -> None:
+    view = c.chain[len(c.chain) // 2]
+    c.history.views.append(replace(view, seqs=changed(changed(view.seqs, 0, 1), 1, -1)))
+
+
+@plant("two-values")
+def rival_value(c: Checker) -> None:
+    view = c.chain[-1]
+    c.history.views.append(replace(view, values=("rival", *view.values[1:])))
+
+
+@plant("two-values")
+def ack_for_another_value(c: Checker) -> None:
+    shown_ack(c)[0].value = "another"
+
+
+@plant("forged")
+def value_that_nobody_sent(c: Checker) -> None:
+    c.history.updates.remove(shown_ack(c)[0])
+
+
+@plant("refused")
+def refused_update_takes_effect(c: Checker) -> None:
+    shown_ack(c)[0].status = 503
+
+
+@plant("future")
+def value_seen_before_it_was_sent(c: Checker) -> None:
+    update, view = shown_ack(c)
+    update.start = view.end + 1
+
+
+@plant("causality")
+def later_update_without_an_earlier_one(c: Checker) -> None:
+    update, view = shown_ack(c)
+    other = next(u for u in c.acks if u.node != update.node and u.seq > view.seqs[u.node])
+    other.start, other.end = update.start - 2, update.start - 1
+
+
+@plant("old-seq")
+def seq_used_again(c: Checker) -> None:
+    update, _ = shown_ack(c)
+    c.history.updates.append(replace(update, start=update.end + 1, end=update.end + 2))
+
+
+@plant("order")
+def old_value_comes_back(c: Checker) -> None:
+    update, last = shown_ack(c)[0], c.chain[-1]
+    values = tuple(update.value if slot == update.node else value for slot, value in enumerate(last.values))
+    c.history.views.append(replace(last, seqs=changed(last.seqs, update.node, 1000), values=values, id="new"))
+
+
+@plant("pipeline")
+def pipelined_updates_swapped(c: Checker) -> None:
+    piped = (u for u in c.acks if u.lane)
+    a, b = next(
+        (a, b) for a, b in pairwise(piped) if (a.node, a.lane) == (b.node, b.lane) and not b.superseded
+    )
+    a.number, b.number = b.number, a.number
+
+
+@plant("superseded")
+def superseded_by_itself(c: Checker) -> None:
+    shown_ack(c)[0].superseded = True
+
+
+@plant("round")
+def old_view_in_a_higher_round(c: Checker) -> None:
+    c.chain[len(c.chain) // 2].round = c.chain[-1].round + 1
+
+
+@plant("id")
+def one_id_for_two_views(c: Checker) -> None:
+    c.chain[-1].id = c.chain[0].id
+
+
+@plant("watch")
+def watch_goes_back(c: Checker) -> None:
+    view = next(v for v in reversed(c.views) if v.kind == "watch")
+    c.history.views.append(replace(view, end=view.end + 1, seqs=changed(view.seqs, 0, -1)))
+
+
+@plant("own-update")
+def update_then_scan_without_the_update(c: Checker) -> None:
+    view = next(v for v in c.views if v.own_seq)
+    view.own_seq = view.seqs[view.node] + 1
+
+
+@plant("no-quorum")
+def answer_while_cut_off(c: Checker) -> None:
+    scan = c.scans[0]
+    c.history.windows.append(Window("cut", [scan.node], scan.start, scan.end, "a cut"))
+
+
+@plant("stall")
+def node_stops_serving(c: Checker) -> None:
+    c.history.views = [v for v in c.views if v.node or v.end < c.history.windows[-1].start]
+
+
+@plant("slander")
+def correct_node_accused(c: Checker) -> None:
+    c.history.accusations.append((0, 1, "equivocators"))
+
+
+@plant("shape")
+def undocumented_error(c: Checker) -> None:
+    c.history.errors.append((0, 500, "internal"))
+
+
+def broken_rules(history: History, skew: int = 0) -> set[str]:
+    return {rule for rule, _ in Checker(history, set(), skew).violations()}
+
+
+def respects_clock_error(history: History) -> bool:
+    """Wrong clocks within the bound raise no alarm, and a stale scan beyond it still does."""
+    history, skew = copy.deepcopy(history), 200_000
+    history.windows.clear()
+    ops: list[Update | View] = [*history.updates, *history.views]
+    for op in ops:
+        op.clock = op.node % 2
+        op.start, op.end = op.start + skew * op.clock, op.end + skew * op.clock
+    if broken_rules(history, skew) or not broken_rules(history):
+        return False
+    checker = Checker(history, set(), skew)
+    update, _ = shown_ack(checker)
+    add_scan(checker, just_before(checker, update), update.end + skew + 1, clock=2)
+    return bool(broken_rules(history, skew) & {"lost", "backward"})
+
+
+def verdict(history: History) -> tuple[bool, str]:
+    missed = [] if respects_clock_error(history) else ["clock error"]
+    for rule, change in PLANTS:
+        changed_history = replace(
+            history,
+            updates=[replace(update) for update in history.updates],
+            views=[replace(view) for view in history.views],
+            windows=history.windows[:],
+            errors=history.errors[:],
+            accusations=history.accusations[:],
+        )
+        change(Checker(changed_history, set(), 0))
+        if rule not in broken_rules(changed_history):
+            missed.append(change.__name__)
+    return (
+        not missed,
+        f"the checker MISSED {missed}" if missed else f"caught {len(PLANTS) + 1} planted violations",
+    )

@@ -1,0 +1,159 @@
+"""The record file, and the history that one or more of them make.
+
+A file is a series of frames. Each holds one JSON event of a deflate stream that restarts whenever a
+recorder does. Every event is written at once, and an update before it is sent, so a recorder may be
+killed at any moment. Times are microseconds of the machine's wall clock.
+"""
+
+import hashlib
+import json
+import time
+import zlib
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+NO_ANSWER = 0  # In place of an HTTP status.
+RESTART = bytes(3)  # An empty frame.
+SYNC_TAIL = b"\0\0\xff\xff"  # Ends every flushed block, so it need not be stored.
+
+Entry = tuple[int, str]  # A seq and its value's digest, which is empty for no value.
+
+
+def now() -> int:
+    return time.time_ns() // 1000
+
+
+def digest(value: bytes) -> str:
+    return hashlib.sha256(value).hexdigest()[:12]
+
+
+def frames(data: bytes) -> Iterator[bytes]:
+    at = 0
+    while (end := at + 3 + int.from_bytes(data[at : at + 3])) <= len(data):
+        yield data[at + 3 : end]
+        at = end
+
+
+class Writer:
+    def __init__(self, path: Path) -> None:
+        self.file = path.open("ab", buffering=0)
+        self.file.truncate(sum(3 + len(frame) for frame in frames(path.read_bytes())))
+        self.file.write(RESTART)
+        self.deflate = zlib.compressobj(3, wbits=-15)
+        self.told: dict[tuple[int, int], str] = {}
+        self.updates = 0
+
+    def event(self, *fields: Any) -> None:
+        text = json.dumps(fields, separators=(",", ":")).encode()
+        frame = (self.deflate.compress(text) + self.deflate.flush(zlib.Z_SYNC_FLUSH))[: -len(SYNC_TAIL)]
+        self.file.write(len(frame).to_bytes(3) + frame)
+
+    def update(self, node: int, value: bytes, lane: int = 0) -> int:
+        """Notes an update that is about to be sent, and returns its number."""
+        self.event("update", node, now(), digest(value), lane)
+        self.updates += 1
+        return self.updates - 1
+
+    def view(self, head: list[Any], round_: int, view_id: str, entries: Sequence[Entry]) -> None:
+        """Notes a view, with only those digests that the file does not have yet."""
+        if len(self.told) > 200_000:
+            self.told.clear()
+        news = []
+        for slot, (seq, value) in enumerate(entries):
+            news.append(0 if self.told.get((slot, seq)) == value else value)
+            self.told[slot, seq] = value
+        self.event("view", head, round_, view_id[:12], [round_ - seq for seq, _ in entries], news)
+
+
+@dataclass(slots=True)
+class Update:
+    clock: int
+    node: int
+    start: int
+    value: str
+    lane: tuple[int, int] | None  # The HTTP/2 connection, on which `number` gives the order.
+    number: int
+    end: int = 0
+    status: int = NO_ANSWER
+    seq: int = 0
+    superseded: bool = False
+
+
+@dataclass(slots=True)
+class View:
+    clock: int
+    node: int
+    kind: str  # scan, since, cbor, proof, update-then-scan or watch
+    start: int  # For a watch, when the stream began.
+    end: int
+    own_seq: int  # For update-then-scan, the acknowledged seq.
+    round: int
+    id: str
+    seqs: tuple[int, ...]
+    values: tuple[str, ...]
+
+
+@dataclass(slots=True)
+class Window:
+    """A time in which nodes must finish operations ("served"), or must not ("cut")."""
+
+    kind: str
+    nodes: list[int]
+    start: int
+    end: int
+    why: str
+
+
+@dataclass
+class History:
+    updates: list[Update] = field(default_factory=list)
+    views: list[View] = field(default_factory=list)
+    windows: list[Window] = field(default_factory=list)
+    errors: list[tuple[int, int, str]] = field(default_factory=list)  # node, status, code
+    accusations: list[tuple[int, int, str]] = field(default_factory=list)  # accuser, accused, of what
+    complaints: list[tuple[int, str, str]] = field(default_factory=list)  # node, rule, what was seen
+    last_seen: dict[int, int] = field(default_factory=dict)  # When each node's recorder last ran.
+
+
+def read(paths: Sequence[Path]) -> History:
+    """Merges files. Each has a clock of its own."""
+    history = History()
+    for clock, path in enumerate(paths):
+        for frame in frames(path.read_bytes()):
+            if not frame:
+                inflate, first = zlib.decompressobj(wbits=-15), len(history.updates)
+                told: dict[tuple[int, int], str] = {}
+                continue
+            match json.loads(inflate.decompress(frame + SYNC_TAIL)):
+                case ["update", node, start, value, lane]:
+                    number = len(history.updates)
+                    history.updates.append(
+                        Update(clock, node, start, value, (first, lane) if lane else None, number)
+                    )
+                case ["outcome", number, end, status, seq, superseded]:
+                    update = history.updates[first + number]
+                    update.end, update.status, update.seq, update.superseded = end, status, seq, superseded
+                case ["view", [node, kind, start, end, own_seq], round_, view_id, lags, news]:
+                    seqs = tuple(round_ - lag for lag in lags)
+                    told.update(
+                        (key, new) for key, new in zip(enumerate(seqs), news, strict=True) if new != 0
+                    )
+                    values = tuple(told[key] for key in enumerate(seqs))
+                    history.views.append(
+                        View(clock, node, kind, start, end, own_seq, round_, view_id, seqs, values)
+                    )
+                case ["window", *fields]:
+                    history.windows.append(Window(*fields))
+                case ["error", node, status, code]:
+                    history.errors.append((node, status, code))
+                case ["accusation", node, accused, what]:
+                    history.accusations.append((node, accused, what))
+                case ["complaint", node, rule, text]:
+                    history.complaints.append((node, rule, text))
+                case ["alive", nodes, at]:
+                    history.last_seen.update(dict.fromkeys(nodes, at))
+                case event:
+                    raise ValueError(f"{path} holds an unknown event: {event}")
+    return history

@@ -1,0 +1,233 @@
+"""Drives nodes over HTTP, and records all that is sent and answered. It outlasts their deaths."""
+
+import asyncio
+import base64
+import contextlib
+import json
+import random
+from collections.abc import Callable, Coroutine, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .record import NO_ANSWER, Entry, Writer, digest, now
+from .values import LIMIT, Values
+from .wire import LOST, Address, Http2, Pool, cbor
+
+MAX_IN_FLIGHT = 48  # At one node, of updates and of scans.
+MAX_WAIT = 30  # Seconds, which leaves room for a paused node.
+PROOFS_KEPT = 3  # For each node.
+
+
+@dataclass(frozen=True)
+class Load:
+    updates: float = 20  # A second, at each node.
+    scans: float = 5
+    watch_ms: int = 200  # Or 0 for no watch.
+    proofs: Path | None = None
+
+
+class Client:
+    """All the clients of one node."""
+
+    def __init__(self, slot: int, address: Address, recorder: "Recorder") -> None:
+        self.slot, self.pool, self.recorder = slot, Pool(address), recorder
+        self.out, self.load, self.rng = recorder.out, recorder.load, recorder.rng
+        self.values = Values(self.rng)
+        self.pipe: Http2 | None = None
+        self.lane = 0
+        self.held: tuple[str, list[Entry]] | None = None
+        self.accused: set[tuple[int, str]] = set()
+        # When the newest operations that succeeded began.
+        self.updated = self.scanned = 0
+        # A new update would hide the loss of an old one. So after a failure, half of the slots are
+        # left alone until a scan has shown what survived.
+        self.scan_first = self.rng.random() < 0.5
+        self.quiet_until = 0
+
+    @contextlib.contextmanager
+    def parsing(self, body: bytes) -> Iterator[None]:
+        try:
+            yield
+        except (ValueError, LookupError, TypeError) as error:
+            self.out.event("complaint", self.slot, "shape", f"{error!r} in {body[:200]!r}")
+
+    def timeout(self) -> str:
+        return f"timeout_ms={self.rng.choices([5000, 1000, 20, 1], [70, 24, 4, 2])[0]}"
+
+    def error(self, status: int, body: bytes) -> None:
+        answer = json.loads(body)
+        if not answer["message"]:
+            raise ValueError("an error with no message")
+        self.out.event("error", self.slot, status, answer["error"])
+
+    def ack(self, number: int, start: int, end: int, ack: dict[str, Any]) -> None:
+        if ack["slot"] != self.slot or ack["seq"] < 1 or not isinstance(ack["superseded"], bool):
+            raise ValueError("a wrong acknowledgment")
+        self.out.event("outcome", number, end, 200, ack["seq"], ack["superseded"])
+        self.updated = max(self.updated, start)
+
+    def view(
+        self, kind: str, start: int, end: int, answer: Any, held: tuple[str, list[Entry]] | None
+    ) -> None:
+        listed: dict[int, Entry] = {}
+        for item in answer["slots"]:
+            seq, value = item["seq"], item["value"]
+            if (seq == 0) != (value is None):
+                raise ValueError("seq 0 and a null value must go together")
+            if value is not None and kind != "cbor":
+                value = base64.b64decode(value, validate=True)
+            listed[item["slot"]] = (seq, "" if value is None else digest(value))
+        if "since" in answer:
+            if not held or answer["since"] != held[0] or any(held[1][s] == e for s, e in listed.items()):
+                raise ValueError("changed slots that were not asked for, or did not change")
+            entries = [listed.get(slot, entry) for slot, entry in enumerate(held[1])]
+        elif [item["slot"] for item in answer["slots"]] != list(range(len(listed))):
+            raise ValueError("slots out of order")
+        else:
+            entries = list(listed.values())
+        if kind == "since" and "since" not in answer:
+            kind = "scan"
+        own_seq = answer["update"]["seq"] if kind == "update-then-scan" else 0
+        self.out.view([self.slot, kind, start, end, own_seq], answer["round"], answer["id"], entries)
+        if kind != "watch":
+            self.held = (answer["id"], entries)
+            self.scanned, self.scan_first = max(self.scanned, start), False
+
+    async def scan(self) -> None:
+        kind = self.rng.choices(["scan", "since", "cbor", "proof"], [3, 4, 2, 1])[0]
+        held = self.held if kind == "since" else None
+        path = f"/v1/scan?{self.timeout()}" + (f"&since={held[0]}" if held else "")
+        path += "&proof=true" * (kind == "proof")
+        with contextlib.suppress(*LOST):
+            async with self.pool.connection(MAX_WAIT) as connection:
+                start = now()
+                accept = "Accept: application/cbor\r\n" * (kind == "cbor")
+                status, body = await connection.request("GET", path, extra=accept)
+            end = now()
+            with self.parsing(body):
+                if status != 200:
+                    return self.error(status, body)
+                answer = cbor(body)[0] if kind == "cbor" else json.loads(body)
+                self.view(kind, start, end, answer, held)
+                if kind == "proof" and self.load.proofs and answer["round"]:
+                    (self.load.proofs / f"{self.slot}-{self.rng.randrange(PROOFS_KEPT)}.json").write_bytes(
+                        body
+                    )
+
+    async def update(self) -> None:
+        if self.scan_first or now() < self.quiet_until:
+            return
+        if self.rng.random() * self.load.updates < 0.1:
+            self.quiet_until = now() + self.rng.randrange(2_000_000)
+        kinds = ["plain", "then-scan", "pipelined", "too-large", "from-a-page"]
+        kind = self.rng.choices(kinds, [85, 8, 6, 0.5, 0.5])[0]
+        try:
+            await (self.pipelined() if kind == "pipelined" else self.single(kind))
+        except LOST:
+            self.scan_first |= self.rng.random() < 0.5
+
+    async def single(self, kind: str) -> None:
+        value = self.rng.randbytes(LIMIT + 1) if kind == "too-large" else self.values.next()
+        method, path = ("POST", "/v1/update-then-scan") if kind == "then-scan" else ("PUT", "/v1/slot")
+        held = self.held if kind == "then-scan" and self.rng.random() < 0.5 else None
+        path += f"?{self.timeout()}" + (f"&since={held[0]}" if held else "")
+        origin = "Origin: https://elsewhere.example\r\n" * (kind == "from-a-page")
+        async with self.pool.connection(MAX_WAIT) as connection:
+            start, number = now(), self.out.update(self.slot, value)
+            status, body = await connection.request(method, path, value, origin)
+            if 400 <= status < 500:  # The node may not have read the body.
+                connection.writer.close()
+                connection.reader.feed_eof()
+        end = now()
+        with self.parsing(body):
+            if status != {"too-large": 413, "from-a-page": 403}.get(kind, status):
+                raise ValueError(f"status {status} for a {kind} update")
+            if status != 200:
+                self.out.event("outcome", number, end, status, 0, False)
+                return self.error(status, body)
+            answer = json.loads(body)
+            self.ack(number, start, end, answer["update"] if kind == "then-scan" else answer)
+            if kind == "then-scan":
+                self.view("update-then-scan", start, end, answer, held)
+        # A stale scan is likeliest just after an acknowledgment elsewhere.
+        if self.rng.random() * self.load.updates < self.load.scans / 3:
+            await self.rng.choice(list(self.recorder.clients.values())).scan()
+
+    async def pipelined(self) -> None:
+        if not self.pipe or self.pipe.reading.done():
+            streams = await self.pool.address.dial()
+            if self.pipe:
+                self.pipe.reading.cancel()
+            self.pipe, self.lane = Http2(*streams), self.lane + 1
+        values = [self.values.next()[:6000] for _ in range(self.rng.randrange(2, 7))]
+        if sum(map(len, values)) > self.pipe.window:
+            return
+        start, numbers = now(), [self.out.update(self.slot, value, self.lane) for value in values]
+        answers = self.pipe.put("/v1/slot", values, backwards=self.rng.random() < 0.5)
+        for number, answer in zip(numbers, answers, strict=True):
+            if (body := await asyncio.wait_for(answer, MAX_WAIT)) is not None:
+                with self.parsing(body):
+                    if "error" not in (ack := json.loads(body)):
+                        self.ack(number, start, now(), ack)
+                    else:
+                        status = 503 if ack["error"] == "overloaded" else NO_ANSWER
+                        self.out.event("outcome", number, now(), status, 0, False)
+
+    async def watch(self) -> None:
+        """Follows the stream until it ends. Now and then it is a slow reader."""
+        with contextlib.suppress(*LOST):
+            async with self.pool.connection(None) as connection:
+                start, pending = now(), b""
+                status = await connection.begin("GET", f"/v1/watch?interval_ms={self.load.watch_ms}")
+                async for chunk in connection.chunks():
+                    *lines, pending = (pending + chunk).split(b"\n")
+                    for line in filter(None, lines if status == 200 else []):
+                        with self.parsing(line):
+                            self.view("watch", start, now(), json.loads(line), None)
+                        if self.rng.random() < 0.01:
+                            await asyncio.sleep(2)
+
+    async def status(self) -> Any:
+        """The node's account of the cluster, or None."""
+        with contextlib.suppress(*LOST):
+            async with self.pool.connection(2) as connection:
+                status, body = await connection.request("GET", "/v1/status")
+            return json.loads(body) if status == 200 else None
+        return None
+
+    async def note_accusations(self) -> None:
+        status = await self.status()
+        for what in ("equivocators", "shunned") if status else ():
+            for accused in status[what]:
+                slot = accused["slot"] if isinstance(accused, dict) else accused
+                if (slot, what) not in self.accused:
+                    self.accused.add((slot, what))
+                    self.out.event("accusation", self.slot, slot, what)
+
+
+class Recorder:
+    def __init__(self, out: Writer, addresses: dict[int, Address], load: Load, rng: random.Random) -> None:
+        self.out, self.load, self.rng = out, load, rng
+        self.clients = {slot: Client(slot, address, self) for slot, address in addresses.items()}
+
+    async def run(self) -> None:
+        """Runs until it is cancelled."""
+        async with asyncio.TaskGroup() as group:
+
+            async def repeat(action: Callable[[], Coroutine[Any, Any, None]], rate: float, most: int) -> None:
+                running: set[asyncio.Task[None]] = set()
+                while rate:
+                    await asyncio.sleep(self.rng.uniform(0, 2 / rate))
+                    if len(running) < most:
+                        running.add(task := group.create_task(action()))
+                        task.add_done_callback(running.discard)
+
+            for client in self.clients.values():
+                group.create_task(repeat(client.update, self.load.updates, MAX_IN_FLIGHT))
+                group.create_task(repeat(client.scan, self.load.scans, MAX_IN_FLIGHT))
+                group.create_task(repeat(client.watch, 4 if self.load.watch_ms else 0, 1))
+                group.create_task(repeat(client.note_accusations, 1, 1))
+            while True:
+                self.out.event("alive", list(self.clients), now())
+                await asyncio.sleep(1)

@@ -1,0 +1,108 @@
+"""One cluster's run under load and faults, and the verdict on its record."""
+
+import asyncio
+import base64
+import json
+import random
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import checker, planted, record
+from .faults import CRASHES, CUTS, DISKS, Faults, StallError
+from .fleet import Fleet
+from .recorder import Load, Recorder
+
+# Turns on, at small sizes, the paths that large fleets use.
+FLEET_PATHS = ["tuning.claims_from=1", "tuning.code_from_bytes=0", "tuning.checkpoint_after_bytes=200000"]
+
+
+@dataclass(frozen=True)
+class Scenario:
+    nodes: int
+    seconds: float  # No fault begins after this.
+    fleet_paths: bool = False
+    lie: str = ""
+    liars: int = 0
+    cuts: bool = True
+    plant: bool = False  # Also test the checker, on this run's record.
+    seed: int = 0
+
+    def __str__(self) -> str:
+        lies = f"-{self.liars}-{self.lie}" * bool(self.liars)
+        return f"n{self.nodes}{'-fleet-paths' * self.fleet_paths}{lies}-seed{self.seed}"
+
+
+def cast_liars(scenario: Scenario, fleet: Fleet) -> set[int]:
+    if not scenario.liars:
+        return set()
+    command = [str(fleet.program.with_name("stillframe-liar")), "--lie", scenario.lie]
+    command += ["--liars", str(scenario.liars), "--seed", str(scenario.seed)]
+    listed = subprocess.check_output([*command, "--dir", fleet.site(0), "--print-liars"], text=True)
+    liars = {int(node) for node in listed.split(",")}
+    fleet.commands.update({node: list(command) for node in liars})
+    return liars
+
+
+async def drive(scenario: Scenario, faults: Faults) -> str:
+    """Runs the faults in shuffled rounds, and says which ran."""
+    kinds = CRASHES + DISKS * bool(faults.spare) + CUTS * scenario.cuts
+    deadline, done = time.monotonic() + scenario.seconds, list[str]()
+    async with asyncio.TaskGroup() as group:
+        recording = group.create_task(faults.recorder.run())
+        try:
+            faults.fleet.start(faults.all)
+            await faults.served()
+            while time.monotonic() < deadline:
+                if len(done) % len(kinds) == 0:
+                    faults.rng.shuffle(kinds)
+                fault = kinds[len(done) % len(kinds)]
+                done.append(fault.__name__)
+                faults.doing = f"fault {len(done)}, {fault.__name__}, begun at {time.time():.3f}"
+                await fault(faults)
+                await faults.served()
+                await faults.wait(0, 1.5 if scenario.liars else 0.5)
+        except StallError as stall:
+            done.append(f"STALLED, with these statuses: {stall}")
+        finally:
+            recording.cancel()
+            faults.stop(faults.all)
+    return " ".join(done)
+
+
+def verify_proofs(fleet: Fleet, proofs: Path, out: record.Writer) -> int:
+    """Each saved proof must verify, and must not once a value is changed."""
+    paths = sorted(proofs.iterdir())
+    for path in random.sample(paths, min(len(paths), 12)):
+        scan = json.loads(path.read_text())
+        random.choice(scan["slots"])["value"] = base64.b64encode(b"forged").decode()
+        (forged := path.with_suffix(".forged")).write_text(json.dumps(scan))
+        for file, expected in (path, 0), (forged, 1):
+            result = subprocess.run(
+                [fleet.program, "verify", file, "--roster", fleet.roster], capture_output=True
+            )
+            if result.returncode != expected:
+                out.event("complaint", int(path.name.split("-")[0]), "proof", f"{file}: {result}")
+    return min(len(paths), 12)
+
+
+def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
+    fleet = Fleet(program, folder / "fleet", scenario.nodes, scenario.cuts)
+    liars = cast_liars(scenario, fleet)
+    for command in fleet.commands.values():
+        command += [f"--set={setting}" for setting in FLEET_PATHS if scenario.fleet_paths]
+    (proofs := folder / "proofs").mkdir()
+    out = record.Writer(folder / "record")
+    share = min(1, 16 / scenario.nodes)  # One Python process must keep up with all the answers.
+    load = Load(20 * share, 5 * share, int(100 * scenario.nodes / 4), proofs)
+    recorder = Recorder(out, fleet.addresses, load, random.Random(f"load {scenario}"))
+    done = asyncio.run(drive(scenario, Faults(fleet, recorder, liars, random.Random(f"faults {scenario}"))))
+    verified = verify_proofs(fleet, proofs, out)
+    history = record.read([folder / "record"])
+    passed, report = checker.verdict(history, liars, 0)
+    report = f"liars {sorted(liars)}, {verified} proofs, faults: {done}\n{report}"
+    if passed and scenario.plant:
+        passed, planting = planted.verdict(history)
+        report += f"\n{planting}"
+    return passed, report
