@@ -25,6 +25,9 @@ SECONDS_MAX = 600
 _MARGIN_SHARE = 0.1
 _MARGIN_SECONDS_MAX = 0.25
 
+# A stated length is believed only this far before the bytes arrive.
+_PREALLOCATED_BYTES_MAX = 64 << 20
+
 
 class Transport:
     def __init__(
@@ -60,7 +63,7 @@ class Transport:
         query = {} if query is None else {**query, "timeout_ms": math.ceil(patience * 1000)}
         limits = aiohttp.ClientTimeout(total=seconds, connect=patience, ceil_threshold=math.inf)
         async with self.request(method, path, limits, query, value) as response:
-            return decode(await response.read(), answer)
+            return decode(await _read(response), answer)
 
     @asynccontextmanager
     async def request(
@@ -104,8 +107,18 @@ class Transport:
             raise doubt("bad_answer", message) from error
 
 
-def decode(body: bytes, answer: type[T]) -> T:
+def decode(body: bytes | bytearray, answer: type[T]) -> T:
     return msgspec.json.decode(body, type=answer)
+
+
+async def _read(response: aiohttp.ClientResponse) -> bytearray:
+    """`response.read()` holds a view twice, and faulting that in doubles a large scan's cost."""
+    body, length = bytearray(min(response.content_length or 0, _PREALLOCATED_BYTES_MAX)), 0
+    async for chunk, _ in response.content.iter_chunks():
+        body[length : length + len(chunk)] = chunk
+        length += len(chunk)
+    del body[length:]
+    return body
 
 
 def _authorization(token: str | None, token_file: FilePath | None) -> dict[str, str]:
