@@ -3,6 +3,7 @@
 import asyncio
 import os
 import subprocess
+import sys
 import threading
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from contextlib import aclosing, closing
@@ -123,6 +124,13 @@ def test_closing_ends_a_watch_in_another_thread(node: stillframe.Client) -> None
         assert isinstance(watcher.exception(PATIENCE), CancelledError | RuntimeError)
     with pytest.raises(RuntimeError, match="closed"):
         node.scan()
+
+
+def test_a_program_may_exit_in_the_middle_of_a_watch(cluster: Cluster) -> None:
+    script = "import stillframe, sys; views = stillframe.Client(sys.argv[1]).watch(); next(views)"
+    command = [sys.executable, "-Xdev", "-c", script, cluster.urls[0]]
+    run = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+    assert (run.returncode, run.stderr) == (0, "")
 
 
 def test_tls_and_a_token(cluster: Cluster) -> None:

@@ -2,13 +2,13 @@
 
 import math
 from collections.abc import AsyncGenerator
-from contextlib import aclosing
+from contextlib import closing
 from typing import Self
 
 import aiohttp
 
 from ._errors import Refused, Unavailable
-from ._lines import newest_lines
+from ._lines import NewestLine
 from ._transport import SECONDS_MAX, FilePath, Query, Transport, decode
 from ._types import Ack, Status, UpdatedView, View
 
@@ -93,12 +93,12 @@ class AsyncClient:
             raise ValueError(f"interval must be 0 to {SECONDS_MAX} s, not {interval}")
         limits = aiohttp.ClientTimeout(connect=self._timeout, sock_read=_WATCH_SILENCE_SECONDS_MAX)
         query = {"interval_ms": math.ceil(interval * 1000)}
-        async with (
-            self._transport.request("GET", "v1/watch", limits, query) as response,
-            aclosing(newest_lines(response.content.iter_any())) as lines,
-        ):
-            async for line in lines:
-                yield decode(line, View)
+        # No other async generator may be open here: a closing event loop closes them all at once.
+        with self._transport.own_errors(_WATCH_SILENCE_SECONDS_MAX):
+            async with await self._transport.open("GET", "v1/watch", limits, query) as response:
+                with closing(NewestLine(response.content.iter_any())) as lines:
+                    while line := await lines.take():
+                        yield decode(line, View)
         raise Unavailable("stopped", "the node ended the watch, because it is stopping")
 
     async def status(self, *, timeout: float | None = None) -> Status:

@@ -1,39 +1,45 @@
 """The newest line of a stream."""
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterable
+from collections.abc import AsyncIterable
 
 
-async def newest_lines(chunks: AsyncIterable[bytes]) -> AsyncGenerator[bytes, None]:
-    """Yields the newest whole line that is not empty, each time that the caller is ready.
+class NewestLine:
+    """Reads a stream all the while, and keeps only its newest whole line that is not empty.
 
-    The stream is read all the while. Otherwise a slow caller would be fed old lines from the
-    socket's buffers, which can hold minutes of small views.
+    Otherwise a slow caller would be fed old lines from the socket's buffers, which can hold
+    minutes of small views.
     """
-    newest = b""
-    news = asyncio.Event()
 
-    async def read() -> None:
-        nonlocal newest
+    def __init__(self, chunks: AsyncIterable[bytes]) -> None:
+        self._line = b""
+        self._error: Exception | None = None
+        self._news = asyncio.Event()
+        self._reader = asyncio.create_task(self._read(chunks))
+
+    async def take(self) -> bytes:
+        """Waits for a line not yet taken. It is empty once the stream has ended."""
+        while not self._line and not self._reader.done():
+            self._news.clear()
+            await self._news.wait()
+        line, self._line = self._line, b""
+        if self._error is not None and not line:
+            raise self._error
+        return line
+
+    def close(self) -> None:
+        self._reader.cancel()
+
+    async def _read(self, chunks: AsyncIterable[bytes]) -> None:
         parts: list[bytes] = []
-        async for chunk in chunks:
-            while (end := chunk.find(b"\n")) >= 0:
-                newest = b"".join([*parts, chunk[:end]]) or newest
-                parts, chunk = [], chunk[end + 1 :]
-                news.set()
-            parts.append(chunk)
-
-    reader = asyncio.create_task(read())
-    reader.add_done_callback(lambda _: news.set())
-    try:
-        while not reader.done() or newest:
-            if newest:
-                line, newest = newest, b""
-                yield line
-            else:
-                news.clear()
-                await news.wait()
-        reader.result()
-    finally:
-        reader.cancel()
-        await asyncio.gather(reader, return_exceptions=True)
+        try:
+            async for chunk in chunks:
+                while (end := chunk.find(b"\n")) >= 0:
+                    self._line = b"".join([*parts, chunk[:end]]) or self._line
+                    parts, chunk = [], chunk[end + 1 :]
+                    self._news.set()
+                parts.append(chunk)
+        except Exception as error:
+            self._error = error
+        finally:
+            self._news.set()

@@ -3,8 +3,8 @@
 import math
 import os
 import ssl
-from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -62,42 +62,46 @@ class Transport:
         patience = seconds - min(seconds * _MARGIN_SHARE, _MARGIN_SECONDS_MAX)
         query = {} if query is None else {**query, "timeout_ms": math.ceil(patience * 1000)}
         limits = aiohttp.ClientTimeout(total=seconds, connect=patience, ceil_threshold=math.inf)
-        async with self.request(method, path, limits, query, value) as response:
-            return decode(await _read(response), answer)
+        with self.own_errors(seconds, value):
+            async with await self.open(method, path, limits, query, value) as response:
+                return decode(await _read(response), answer)
 
-    @asynccontextmanager
-    async def request(
+    async def open(
         self,
         method: str,
         path: str,
         limits: aiohttp.ClientTimeout,
         query: Query,
         value: bytes | None = None,
-    ) -> AsyncIterator[aiohttp.ClientResponse]:
-        """A 200 answer. Failures, also those while it is read, become this package's errors."""
+    ) -> aiohttp.ClientResponse:
+        """A 200 answer, not yet read. Call this, and read it, inside `own_errors`."""
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._tls, use_dns_cache=False)
             self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
-        # Once an update may have reached the node, only the node can say that it had no effect.
-        doubt = Unavailable if value is None else OutcomeUnknown
+        response = await self._session.request(
+            method,
+            self._url / path,
+            params=query,
+            data=value,
+            timeout=limits,
+            allow_redirects=False,
+            middlewares=() if value is None else (_send_once,),
+        )
+        if response.status != 200:
+            raise _failure(response.status, await response.read(), _doubt(value))
+        return response
+
+    @contextmanager
+    def own_errors(self, seconds: float, value: bytes | None = None) -> Iterator[None]:
+        """Turns the failures of a request that sends `value` into this package's errors."""
+        doubt = _doubt(value)
         try:
-            async with self._session.request(
-                method,
-                self._url / path,
-                params=query,
-                data=value,
-                timeout=limits,
-                allow_redirects=False,
-                middlewares=() if value is None else (_send_once,),
-            ) as response:
-                if response.status != 200:
-                    raise _failure(response.status, await response.read(), doubt)
-                yield response
+            yield
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
             message = f"cannot reach a node at {self._url}: {error}"
             raise Unavailable("unreachable", message) from error
         except TimeoutError as error:
-            message = f"no answer from {self._url} in {limits.total or limits.sock_read:g} s"
+            message = f"no answer from {self._url} in {seconds:g} s"
             raise doubt("no_answer", message) from error
         except (aiohttp.ClientError, _Lost) as error:
             message = f"the connection to {self._url} failed: {error}"
@@ -132,6 +136,11 @@ def _authorization(token: str | None, token_file: FilePath | None) -> dict[str, 
     if not token or not all("!" <= character <= "~" for character in token):
         raise ValueError("a token is one word of ASCII characters, saved as UTF-8")
     return {"Authorization": f"Bearer {token}"}
+
+
+def _doubt(value: bytes | None) -> type[StillframeError]:
+    """Once an update may have reached the node, only the node can say that it had no effect."""
+    return Unavailable if value is None else OutcomeUnknown
 
 
 def _failure(status: int, body: bytes, doubt: type[StillframeError]) -> StillframeError:
