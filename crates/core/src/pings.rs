@@ -29,16 +29,23 @@ pub(crate) struct Pings {
     ping_at: Time,
     estimate: Duration,
     /// The most by which this node was woken late, in each of the last few spans between pings.
-    stalls: [Duration; 8],
+    stalls: [Duration; 24],
+    stall: Duration,
 }
 
 impl Pings {
     /// How long this node's turns are being kept waiting, by its own work or by its machine. The
-    /// longest stall is left out, so that one pause changes nothing.
+    /// two longest stalls are left out, so that a pause changes nothing.
     pub fn stall(&self) -> Duration {
+        self.stall
+    }
+
+    fn end_span(&mut self) {
         let mut stalls = self.stalls;
         stalls.sort_unstable();
-        stalls[stalls.len() - 2].saturating_sub(STALL_USUAL).min(ROUND_TRIP_MAX)
+        self.stall = stalls[stalls.len() - 3].saturating_sub(STALL_USUAL).min(ROUND_TRIP_MAX / 4);
+        self.stalls.rotate_right(1);
+        self.stalls[0] = Duration::ZERO;
     }
 
     pub fn note_late(&mut self, by: Duration) {
@@ -55,9 +62,8 @@ impl Node {
         // Pings slip past busy peers' work far more often than calls do. A node that is short of processor
         // takes its peers to be so too, or the extra work of going around them would sink them all.
         let pings = &mut self.peers.pings;
-        self.peers.round_trip = pings.estimate + pings.stall() * 2;
-        pings.stalls.rotate_right(1);
-        pings.stalls[0] = Duration::ZERO;
+        pings.end_span();
+        self.peers.round_trip = pings.estimate + pings.stall();
         let (now, starved) = (self.cx.now, self.is_starved());
         // Those that it knows may all be hiding certificates, or answering late.
         let is_in_doubt = starved || self.peers.round_trip > self.cx.tuning.patience_min;
@@ -120,7 +126,7 @@ impl Node {
             pings.pinged.iter().flat_map(|pinged| pinged.round_trip).collect();
         samples.sort_unstable();
         pings.estimate = samples[samples.len() / 4];
-        self.peers.round_trip = pings.estimate + pings.stall() * 2;
+        self.peers.round_trip = pings.estimate + pings.stall();
         if let Some(certificate) = newer {
             self.learn(from, &certificate);
         }

@@ -98,7 +98,8 @@ impl Node {
             |ballot: &Ballot| (ballot.view, ballot.round, ballot.term) != (view, round, term);
 
         let newest = self.proposer.newest(false).map(|open| (open.ballot, open.tally.opened_at));
-        let scan_gap = Duration::from_micros(2000 + 30 * self.cx.roster.slots() as u64);
+        let scan_gap = Duration::from_micros(2000 + 30 * self.cx.roster.slots() as u64)
+            + self.peers.pings.stall() * 4;
         let has_nonces = self.proposer.nonces.has_new() && self.proposer.open.len() < OPEN_MAX;
         let due_at = match newest {
             _ if has_new_seals => Some(self.cx.now),

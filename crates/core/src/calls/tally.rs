@@ -99,7 +99,7 @@ impl Node {
 
     /// The claims that came in time, once the rest are not worth waiting for (R14).
     pub(crate) fn advance_claims(&mut self, tally: &mut Tally) -> Option<Option<MultiSignature>> {
-        let longest = self.fetch_grace() * 2;
+        let longest = self.fetch_grace() * 2 + self.peers.pings.stall() * 4;
         let wait =
             tally.most_took.map_or(longest, |took| (took * 5 / 4 + self.row_linger()).min(longest));
         let is_over = self.cx.is_due(tally.opened_at + wait);
@@ -183,7 +183,9 @@ impl Node {
     fn repeat_if_due(&mut self, tally: &mut Tally) {
         let longest = self.wave_patience() / 3;
         let wait = match tally.most_took {
-            Some(took) if tally.repeats == 0 => (took * 2 + self.linger()).min(longest),
+            Some(took) if tally.repeats == 0 => {
+                (took * 2 + self.linger() + self.peers.pings.stall() * 2).min(longest)
+            }
             _ => doubled(longest, tally.repeats.saturating_sub(1), REPEAT_AFTER_MAX),
         };
         if !self.cx.is_due(tally.sent_at + wait) {

@@ -75,7 +75,7 @@ impl Node {
     /// When the oldest of this node's unmet needs should have been met.
     pub(super) fn overdue_since(&self) -> Option<Time> {
         let nonce =
-            self.scans.oldest_nonce_at().map(|at| at + self.poll_wait() * 2 + self.patience() / 2);
+            self.scans.oldest_nonce_at().map(|at| at + self.poll_wait() * 2 + self.patience());
         let round = self.asker.round_since.map(|(_, at)| at + self.wave_patience() / 2);
         // A node that is behind cannot tell whether its entry is covered.
         let entry = self.owner.uncovered().filter(|_| self.chain.is_caught_up());

@@ -85,7 +85,8 @@ impl Node {
     /// How long a small thing may take. It follows pings and this node's own disk, never the
     /// lead's pace, which a lead could ratchet up.
     pub(crate) fn patience(&self) -> Duration {
-        let measured = self.peers.round_trip * 3 + self.disk.sync_time;
+        let measured =
+            self.peers.round_trip * 3 + self.disk.sync_time + self.peers.pings.stall() * 8;
         (self.cx.tuning.patience_min + measured) * (4 + self.follower.unrest) / 4
     }
 
@@ -95,7 +96,7 @@ impl Node {
     }
 
     pub(crate) fn quorum_silence_max(&self) -> Duration {
-        CERTIFY_EVERY * 2 + self.patience()
+        CERTIFY_EVERY * 2 + self.patience() * 2
     }
 
     /// Whether this node has lately heard too little to trust that it has the newest certificate.
@@ -109,10 +110,10 @@ impl Node {
 
     /// A quorum has served the lead of `term`.
     pub(crate) fn follow(&mut self, term: u64) {
+        let calm_at = self.follower.term_at + CALM_AFTER.max(self.patience() * 16);
         let (follower, now) = (&mut self.follower, self.cx.now);
         if term > follower.term {
-            follower.unrest =
-                (follower.unrest + u32::from(now < follower.term_at + CALM_AFTER)).min(UNREST_MAX);
+            follower.unrest = (follower.unrest + u32::from(now < calm_at)).min(UNREST_MAX);
             (follower.term, follower.term_at, follower.lead_heard_at) = (term, now, now);
             (follower.impatience, follower.aggrieved_until) = (None, now);
             follower.proposer = None;

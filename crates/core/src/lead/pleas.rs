@@ -57,22 +57,23 @@ impl Node {
             self.pleas.is_alone = false;
             return;
         };
-        let luck = self.cx.below(1000) as f64 / 1000.0;
-        let (luck, pleaded_at) = *self.pleas.episode.get_or_insert((luck, since));
+        let new_luck = (1 + self.cx.below(1000)) as f64 / 1000.0;
+        let (luck, pleaded_at) = *self.pleas.episode.get_or_insert((new_luck, since));
         // A plea costs n messages, so when all are left waiting they must not all plead at once.
         let is_fleet_stuck = self.chain.round_at < since;
-        let crowd = if is_fleet_stuck || self.peers.pings.stall() > self.cx.tuning.poll_gap {
-            128
+        let voters = self.cx.roster.voters().len() as u32;
+        let crowd = if is_fleet_stuck || !self.peers.pings.stall().is_zero() {
+            2 * voters.max(16)
         } else {
             doubled_count(self.pleas.others)
         };
-        let spread = Duration::from_millis(self.cx.roster.voters().len() as u64) * crowd;
+        let spread = Duration::from_millis(voters.into()) * crowd;
         let cap = PLEAD_AGAIN_AFTER_MAX.min(patience * 4 + spread);
         let wait = doubled(patience, self.pleas.pleas, cap) + spread.mul_f64(luck);
         if !self.cx.is_due(pleaded_at.max(self.follower.term_at()) + wait) {
             return;
         }
-        self.pleas.episode = Some((luck, now));
+        self.pleas.episode = Some((new_luck, now));
         self.pleas.pleas += 1;
         self.pleas.is_alone = self.pleas.pleas > 2;
         let entry = self.owner.uncovered().map(|(entry, _)| entry.clone());

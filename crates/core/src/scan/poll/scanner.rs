@@ -29,6 +29,7 @@ impl Node {
             + self.peers.round_trip * 5 / 2
             + self.poll_gap() * 2
             + self.disk.sync_time
+            + self.peers.pings.stall() * 4
     }
 
     /// Whether scans should ask the lead for a challenge as well (R9).
@@ -49,6 +50,10 @@ impl Node {
         if !self.uses_polls() {
             return;
         }
+        // While a ballot is open, answers wait for its certificate whichever way they travel.
+        let is_voting = self.lock.voted > self.chain.best.height() || !self.lock.seals.is_empty();
+        let excused_until = if is_voting { now } else { self.chain.round_at };
+        let oldest_at = oldest_at.max(excused_until.min(oldest_at + self.patience()));
         let scanner = &mut self.polls.scanner;
         if now > scanner.detours.1 {
             scanner.detours.0 = 0;
