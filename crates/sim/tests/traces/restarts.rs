@@ -76,6 +76,11 @@ fn assert_x_stays_blank(script: &mut Script, x: Pid, y: Pid) {
 #[test]
 fn a_wiped_node_does_not_make_up_a_quorum() {
     let (mut script, [b, x, y, z]) = cluster();
+    // No certificate that X will be shown holds a vote of its own, which would give the disk away.
+    script.crash(x);
+    let update = script.update(y);
+    script.answer(update);
+    script.wait(ms(100));
     script.crash(b);
     script.swap_disk(x, Vec::new());
     script.start(x);
