@@ -18,7 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::app::App;
 use crate::encode::Head;
 use crate::failure::Failure;
-use crate::request::{Millis, Params, Upload, ViewId};
+use crate::request::{FenceKey, Millis, Params, Upload, ViewId};
 use crate::status::diagnosis;
 use crate::stream::Reader;
 
@@ -38,7 +38,8 @@ pub(crate) struct UpdateQuery {
     #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
     timeout_ms: Millis<1>,
     /// Refuses the update unless this is above the fence of every update that the node has taken.
-    fence: Option<u64>,
+    #[param(value_type = Option<u64>)]
+    fence: Option<FenceKey>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -63,7 +64,7 @@ pub(crate) struct ScanQuery {
 pub(crate) struct UpdateThenScanQuery {
     #[serde(default = "default_timeout")]
     timeout_ms: Millis<1>,
-    fence: Option<u64>,
+    fence: Option<FenceKey>,
     since: Option<ViewId>,
     #[serde(default)]
     proof: bool,
@@ -179,7 +180,7 @@ async fn save(
     app: &App,
     upload: Upload,
     patience: Duration,
-    fence: Option<u64>,
+    fence: Option<FenceKey>,
 ) -> Result<(Ack, Arc<Snapshot>), Failure> {
     let start = Instant::now();
     let deadline = start + patience;
@@ -189,7 +190,8 @@ async fn save(
         );
         Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
     })??;
-    let queue = app.fence.pass(fence, async { Ok(app.handle.update(value).await?) });
+    let queue =
+        app.fence.pass(fence.map(|key| key.0), async { Ok(app.handle.update(value).await?) });
     let pending = timeout_at(deadline, queue).await.map_err(|_| {
         let message = format!("the node's queue stayed full for {patience:?}");
         Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
