@@ -79,8 +79,13 @@ class Dispatcher:
         return False
 
     def fits(self, claim: Claim, view: stillframe.View) -> bool:
-        others = (claim_in(slot) for slot in view.slots if slot.slot != self.slot)
-        taken = sum(other.kw_in(claim.period) if other else SITE_KW for other in others)
+        taken = 0
+        for slot in view.slots:
+            other = claim_in(slot)
+            # A retired site's last value stays for good, so it must not count as the worst case.
+            lapsed = slot.slot in view.retired and not (other and other.period == claim.period)
+            if slot.slot != self.slot and not lapsed:
+                taken += other.kw_in(claim.period) if other else SITE_KW
         return claim.kw <= SITE_KW and taken + claim.kw <= LINE_KW
 
 

@@ -4,8 +4,9 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from typing import Any
 
+import msgspec
 import pytest
-from dispatcher import LINE_KW, SITE_KW, Dispatcher, NaiveDispatcher
+from dispatcher import LINE_KW, SITE_KW, Claim, Dispatcher, NaiveDispatcher
 from harness import Cluster
 
 import stillframe
@@ -125,3 +126,13 @@ def test_a_liar_takes_one_sites_share_and_no_more(sites: Sites) -> None:
         sites[3].update(lie)
         assert not honest.reserve(period, LINE_KW - SITE_KW + 1)
         assert honest.reserve(period, LINE_KW - SITE_KW)
+
+
+def test_a_retired_site_counts_only_in_its_last_period(sites: Sites) -> None:
+    sites[2].update("nonsense")
+    sites[3].update(msgspec.json.encode(Claim(PERIOD, SITE_KW)))
+    view = msgspec.structs.replace(sites[0].scan(), retired=(2, 3))
+    honest = Dispatcher(sites[0])
+    assert honest.fits(Claim(PERIOD, LINE_KW - SITE_KW), view)
+    assert not honest.fits(Claim(PERIOD, SITE_KW), view)
+    assert honest.fits(Claim(PERIOD - 1, SITE_KW), view)

@@ -81,7 +81,8 @@ class AsyncClient:
         answer = await self._transport.call(
             UpdatedView, "POST", "v1/update-then-scan", seconds, query, _bytes(value)
         )
-        return answer.update, View(answer.round, answer.id, answer.slots, answer.proof)
+        view = View(answer.round, answer.id, answer.slots, answer.proof, answer.retired)
+        return answer.update, view
 
     async def watch(self, *, interval: float = 0.0) -> AsyncGenerator[View, None]:
         """Yields the node's newest view whenever it changes, at most one every `interval` seconds.

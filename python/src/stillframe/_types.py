@@ -34,6 +34,8 @@ class View(msgspec.Struct, frozen=True, omit_defaults=True):
     id: str
     slots: tuple[Slot, ...]
     proof: Proof | None = None
+    retired: tuple[int, ...] = ()
+    """Slots whose sites have left the roster. Each keeps its last value."""
 
     def to_json(self) -> bytes:
         """The view as `stillframe verify` reads it, if it was asked for with `proof=True`."""
