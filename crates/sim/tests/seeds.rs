@@ -48,17 +48,25 @@ fn every_operation_finishes_when_timers_fire_at_arbitrary_moments() {
     });
 }
 
-/// Relays exist only above twelve members.
+/// Has no fault but the lie, and 13 members, since relays exist only above twelve.
+fn calm_with_liars(seed: u64, kind: Kind) -> Ending {
+    let mut plan = Plan::new(seed, Some(13));
+    (plan.lies, plan.aftermath) = (Some(Choice::from(kind)), ms(1000));
+    plan.load = Load { updates_per_second: 5.0, scans_per_second: 5.0, ..Load::default() };
+    (plan.setup.tuning, plan.faults, plan.span) = (Tuning::default(), Vec::new(), ms(2000));
+    passes(&plan)
+}
+
+#[test]
+fn every_equivocator_is_named() {
+    let watch = calm_with_liars(0, "equivocate".parse().unwrap()).world.watch;
+    assert_eq!(watch.caught, watch.dishonest.iter().collect());
+}
+
 #[test]
 fn every_lie_is_told_and_breaks_no_promise() {
     Kind::ALL.par_iter().for_each(|kind| {
-        let told = |seed| {
-            let mut plan = Plan::new(seed, Some(13));
-            (plan.lies, plan.aftermath) = (Some(Choice::from(*kind)), ms(1000));
-            plan.load = Load { updates_per_second: 5.0, scans_per_second: 5.0, ..Load::default() };
-            (plan.setup.tuning, plan.faults, plan.span) = (Tuning::default(), Vec::new(), ms(2000));
-            passes(&plan).world.told.count()
-        };
+        let told = |seed| calm_with_liars(seed, *kind).world.told.count();
         assert!((0..3).map(told).sum::<u64>() > 0, "{kind:?} was never told");
     });
 }

@@ -62,6 +62,18 @@ fn an_owner_signs_no_seq_twice_across_a_blackout() {
     script.finish(&[x, y, z]);
 }
 
+/// Returns r. No ballot of a round after r+1 reaches anyone.
+fn wipe_and_stop_at_r_plus_1(script: &mut Script, x: Pid) -> u64 {
+    let r = script.round();
+    script.block(Verdict::Drop, move |_, _, message| {
+        wire::proposal(message).is_some_and(|ballot| ballot.round > r + 1)
+    });
+    script.swap_disk(x, Vec::new());
+    script.start(x);
+    script.until("X holds round r+1", |world| world.status(x).unwrap().round == r + 1);
+    r
+}
+
 /// With B dead, X is needed for a quorum. A sound disk would let it muster.
 fn assert_x_stays_blank(script: &mut Script, x: Pid, y: Pid) {
     script.unblock();
@@ -92,13 +104,7 @@ fn a_wiped_node_does_not_make_up_a_quorum() {
 #[test]
 fn a_wiped_node_that_crashes_while_catching_up_is_still_blank() {
     let (mut script, [b, x, y, z]) = cluster();
-    let r = script.round();
-    script.block(Verdict::Drop, move |_, _, message| {
-        wire::proposal(message).is_some_and(|ballot| ballot.round > r + 1)
-    });
-    script.swap_disk(x, Vec::new());
-    script.start(x);
-    script.until("X holds round r+1", |world| world.status(x).unwrap().round == r + 1);
+    wipe_and_stop_at_r_plus_1(&mut script, x);
     script.update(y);
     script.until("X has half a disk", |world| !world.processes[x].disk.durable.is_empty());
     script.crash(b);
@@ -127,13 +133,7 @@ fn an_owner_whose_entry_was_sealed_without_it_votes_after_a_blackout() {
 #[test]
 fn a_wiped_node_does_not_vote_again_at_r_plus_1() {
     let (mut script, [b, x, y, z]) = cluster();
-    let r = script.round();
-    script.block(Verdict::Drop, move |_, _, message| {
-        wire::proposal(message).is_some_and(|ballot| ballot.round > r + 1)
-    });
-    script.swap_disk(x, Vec::new());
-    script.start(x);
-    script.until("X holds round r+1", |world| world.status(x).unwrap().round == r + 1);
+    let r = wipe_and_stop_at_r_plus_1(&mut script, x);
     script.wait(ms(3000));
     assert_eq!(script.round(), r + 1);
     assert!(is(&script, x, Standing::Blank));

@@ -1,0 +1,48 @@
+# How to check the protocol: seeds, scripts or a model
+
+## The problem
+
+A fault in the rules or in their code may need one schedule in millions. One known example is a wiped
+node that votes again at round r+1. The question was where checking effort pays: random runs of the
+real core, scripted runs, or an exhaustive search.
+
+## What was tried
+
+**An exhaustive search of the real core.** A node cannot be cloned or hashed, so states cannot be
+merged and each schedule must be replayed from the start. One disturbance of a three-request story
+gave 723 schedules. That is cheap enough for the test suite, but it is too shallow for the r+1
+trace, which needs a wipe, a catch-up and then a liar.
+
+**Abstract models.** Dropping messages and proposers, and sorting interchangeable members, left
+487,648 states for four ballots and 24,978,713 for six. With r+1 in place of r+2 the search finds a
+fork within about 130,000 states.
+
+The first model let a rolled-back member vote from its old disk, catch up and stop counting as a
+fault. The search broke that: its catching up can rest on its own vote. The limit is now in
+`docs/testing.md`. A wrong guess was that letting a blank member answer scans would break the model.
+It does not, because that member is one of the f.
+
+**Seeds.** They found every fault in the code. None was a wrong answer.
+
+| Fault | Seen as |
+|---|---|
+| A lead that closed each wave at once kept owners from ever signing | a stall, in the first 500 seeds |
+| A ballot outlived its list of nonces | an honest member shunned, in the first 500 seeds |
+| A restarted node that the lead ignored never mustered | a stall, in the first 500 seeds |
+| A wave that could not be sealed held back the round that its voters needed | a stall, at seed 2,608 |
+| A certified view that no one held stopped every proposer | a stall, in 1 of 4,000 seeds |
+| Two restarted nodes each needed the other's word | a stall, in 1 of 40,000 seeds |
+
+A limit of 60 s on an operation hid a second kind of fault. Listing the passing seeds with the longest
+waits showed a lagging node that asked the same dead peer two times in three, for waits of up to 56 s.
+
+**Scripts.** Weakening rules one at a time showed what seeds miss. No seed noticed the loss of the
+checks on seals' signatures, on rounds and seqs, on poll tags, on claims or on codings, because the
+liars seldom or never forge just those. One scripted forgery each does. The weakening also exposed a
+script that passed for the wrong reason: a wiped node saw its own vote in a certificate, and so
+distrusted a disk that the weakened code had called sound.
+
+## The choice
+
+All three stay, each for what it is best at: models for the rules, seeds for progress, and scripts for
+the checks that only a forgery reaches.
