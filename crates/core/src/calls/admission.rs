@@ -16,6 +16,8 @@ const SERVE_AGAIN_AFTER_MAX: Duration = Duration::from_secs(60);
 /// Older calls are dropped: their proposer repeats any that it still needs.
 const WAITING_FOR_MAX: Duration = Duration::from_secs(5);
 
+const ADMITTED_MAX: usize = 16;
+
 struct Waiting {
     call: Arc<SignedCall>,
     route: Route,
@@ -23,8 +25,20 @@ struct Waiting {
     at: Time,
 }
 
+/// A call whose signature has been checked.
+struct Admitted {
+    from: NodeId,
+    signed: Arc<SignedCall>,
+    route: Route,
+    has_waited: bool,
+    is_new: bool,
+    is_relayed: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Admission {
+    /// Calls that this node has relayed, and takes up itself once they have left.
+    admitted: Vec<Admitted>,
     /// Calls whose signatures have been checked.
     seen: Recent<(), 64>,
     /// The newest batch and ballot from each peer that does not lead.
@@ -32,6 +46,12 @@ pub(crate) struct Admission {
     /// When each proposer that does not lead was last served, and how many times in a row.
     served: BTreeMap<NodeId, (Time, u32)>,
     served_at: Time,
+}
+
+impl Admission {
+    pub fn has_admitted(&self) -> bool {
+        !self.admitted.is_empty()
+    }
 }
 
 impl Node {
@@ -137,24 +157,45 @@ impl Node {
             return self.shun(from);
         }
         self.admission.seen.insert(identity, ());
-        let is_served = |node: &Self| {
-            has_waited
-                || call.proposer == node.cx.me
-                || node.is_followed(call)
-                || node.cx.tuning.leaderless
-        };
-        // The row should not wait while its head checks certificates.
-        let is_relayed = is_served(self);
+        let is_relayed = self.is_served(call, has_waited);
+        let outputs = self.cx.outputs.len();
         if is_relayed {
             self.relay_call(signed, &route, is_new);
         }
+        let admitted =
+            Admitted { from, signed: signed.clone(), route, has_waited, is_new, is_relayed };
+        // The row should not wait while its head checks certificates.
+        let queue = &mut self.admission.admitted;
+        if (self.cx.outputs.len() > outputs || !queue.is_empty()) && queue.len() < ADMITTED_MAX {
+            queue.push(admitted);
+        } else {
+            self.take_call(admitted);
+        }
+    }
+
+    fn is_served(&self, call: &Call, has_waited: bool) -> bool {
+        has_waited
+            || call.proposer == self.cx.me
+            || self.is_followed(call)
+            || self.cx.tuning.leaderless
+    }
+
+    pub(crate) fn take_admitted_calls(&mut self) {
+        std::mem::take(&mut self.admission.admitted)
+            .into_iter()
+            .for_each(|call| self.take_call(call));
+    }
+
+    fn take_call(&mut self, admitted: Admitted) {
+        let Admitted { from, ref signed, route, has_waited, is_new, is_relayed } = admitted;
+        let call = &signed.call;
         if !self.learn(call.proposer, &call.certificate) {
             return;
         }
         if let Body::Notice(Notice { outcome: Some(outcome), .. }) = &call.body {
             self.on_outcome(call.proposer, outcome, &route);
         }
-        if !is_served(self) {
+        if !self.is_served(call, has_waited) {
             // Its news is in, so this time it waits its turn.
             if !matches!(call.body, Body::Notice(_)) && !self.is_news(&call.certificate) {
                 self.on_call(from, signed.clone(), route);

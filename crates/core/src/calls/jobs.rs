@@ -86,6 +86,10 @@ pub(crate) struct Jobs {
 }
 
 impl Jobs {
+    pub fn has_work(&self) -> bool {
+        self.is_stale && !self.jobs.is_empty()
+    }
+
     pub fn retry(&mut self) {
         self.is_stale = true;
     }

@@ -108,6 +108,13 @@ impl Code {
     }
 }
 
+/// The library builds megabytes of tables on first use, which should not delay a first wave.
+pub(crate) fn prepare_coding(roster: &Roster) {
+    if let Some(code) = Code::new(roster) {
+        code.encode(&[], 0, &mut Scratch::default());
+    }
+}
+
 /// Megabytes that would otherwise be mapped and zeroed afresh for every wave.
 #[derive(Default)]
 pub(super) struct Scratch {

@@ -11,6 +11,7 @@ mod shards;
 mod writer;
 
 pub use coding::Shard;
+pub(crate) use coding::prepare_coding;
 pub(crate) use reader::recover;
 pub(crate) use rebuild::Rebuild;
 pub(crate) use record::first_record;

@@ -58,6 +58,8 @@ pub struct Node {
     pub(crate) follower: Follower,
     pub(crate) asker: Asker,
     pub(crate) pleas: Pleas,
+    /// The last turn ended early, with heavy work left for this one.
+    has_yielded: bool,
 }
 
 impl Node {
@@ -92,6 +94,7 @@ impl Node {
         };
         let lock = Lock::new(&stored.snapshot, stored.voted);
         let chain = Chain::new(stored.best, stored.snapshot);
+        crate::disk::prepare_coding(&cx.roster);
         Self {
             peers: Peers::new(&cx),
             disk: Disk::default(),
@@ -100,7 +103,7 @@ impl Node {
             restart: Restart::new(stored.sound, now),
             owner: Owner::default(),
             scans: Scans::default(),
-            polls: Polls::default(),
+            polls: Polls::new(&cx),
             pool: Pool::new(cx.roster.slots()),
             relay: Relay::new(&cx),
             sources: Sources::new(&cx),
@@ -117,6 +120,7 @@ impl Node {
             follower: Follower::new(chain.best.ballot.term, now),
             asker: Asker::default(),
             pleas: Pleas::default(),
+            has_yielded: false,
             chain,
             cx,
         }
@@ -159,6 +163,17 @@ impl Node {
         }
     }
 
+    /// Pairings and coding take milliseconds, so what is ready to be sent goes out first, once.
+    fn advance_heavy_steps(&mut self) {
+        let has_work = self.admission.has_admitted() || self.jobs.has_work();
+        if has_work && !self.cx.outputs.is_empty() && !self.has_yielded {
+            self.cx.deadline = self.cx.now;
+        } else {
+            self.take_admitted_calls();
+            self.advance_jobs();
+        }
+    }
+
     /// One pass over every step. Steps that answer clients come first.
     fn run_steps(&mut self) {
         self.advance_restart();
@@ -168,7 +183,7 @@ impl Node {
         self.advance_owner();
         self.advance_relay();
         self.advance_admission();
-        self.advance_jobs();
+        self.advance_heavy_steps();
         self.advance_head();
         self.advance_asker();
         self.advance_pleas();
@@ -223,12 +238,17 @@ impl Machine for Node {
         loop {
             self.cx.deadline = now + self.heartbeat();
             let (outputs, height) = (self.cx.outputs.len(), self.chain.best.height());
+            let had_work = self.admission.has_admitted();
             self.run_steps();
             // A step that acted may have set a timer, or made work for an earlier step.
-            let acted = self.cx.outputs.len() > outputs || self.chain.best.height() > height;
+            let acted = self.cx.outputs.len() > outputs
+                || self.chain.best.height() > height
+                || (had_work && !self.admission.has_admitted());
             if !acted && self.cx.loopback.is_empty() {
+                self.has_yielded = self.cx.deadline <= now;
                 return;
             }
+            self.has_yielded = false;
             while let Some(message) = self.cx.loopback.pop_front() {
                 self.dispatch(self.cx.me, message);
             }

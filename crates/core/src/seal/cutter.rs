@@ -85,7 +85,11 @@ impl Node {
             return self.look_at(started_at);
         }
         let reached_at = (started_at + self.peers.round_trip + self.linger()).max(first_at);
-        let quiet_at = reached_at.max(self.relay.arrived_at) + self.linger();
+        // Whoever misses the wave waits a whole further one, so even a few are worth a wait.
+        let is_steady = in_time.len() * 8 >= self.sealer.awaited.len() * 7
+            || !self.peers.pings.stall().is_zero();
+        let quiet_at =
+            reached_at.max(self.relay.arrived_at) + self.linger() * if is_steady { 2 } else { 1 };
         self.look_at(quiet_at.min(first_at + self.wave_patience() / 3))
     }
 

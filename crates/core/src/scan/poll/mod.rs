@@ -15,13 +15,24 @@ use std::time::Duration;
 pub use tags::{Question, Tags};
 
 use crate::Node;
+use crate::node::Context;
 
-#[derive(Default)]
 pub(crate) struct Polls {
     keys: tags::Keys,
     scanner: scanner::Scanner,
     portal: portal::Portal,
     row: row::Row,
+}
+
+impl Polls {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            keys: tags::Keys::new(cx),
+            scanner: Default::default(),
+            portal: Default::default(),
+            row: Default::default(),
+        }
+    }
 }
 
 impl Node {

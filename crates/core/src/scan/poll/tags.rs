@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::crypto::{Digest, Statement};
 use crate::lattice::Height;
 use crate::members::Members;
+use crate::node::Context;
 use crate::{Node, NodeId};
 
 /// Asks each voter for its last vote, on behalf of some scanners.
@@ -59,9 +60,21 @@ pub(super) fn add_up(question: &Question, mut parts: Vec<Tags>) -> Vec<Tags> {
     parts
 }
 
-/// The key shared with each member, derived when first needed.
-#[derive(Default)]
-pub(super) struct Keys(Vec<Option<[u8; 32]>>);
+/// The key shared with each member.
+pub(super) struct Keys(Vec<[u8; 32]>);
+
+impl Keys {
+    pub fn new(cx: &Context) -> Self {
+        Self(
+            cx.roster
+                .listing()
+                .members
+                .iter()
+                .map(|member| cx.keys.shared_with(&member.keys))
+                .collect(),
+        )
+    }
+}
 
 impl Node {
     /// What a voter's tags are about.
@@ -71,11 +84,8 @@ impl Node {
 
     /// `voter`'s tag on `topic`, under the key that this node shares with `peer`. Naming the voter
     /// keeps a node's own tag from being handed back to it as the peer's.
-    pub(super) fn tag(&mut self, peer: NodeId, voter: NodeId, topic: Digest) -> u64 {
-        let (keys, members) = (&mut self.polls.keys.0, &self.cx.roster.listing().members);
-        keys.resize(members.len(), None);
-        let peer = usize::from(peer);
-        let key = keys[peer].get_or_insert_with(|| self.cx.keys.shared_with(&members[peer].keys));
+    pub(super) fn tag(&self, peer: NodeId, voter: NodeId, topic: Digest) -> u64 {
+        let key = &self.polls.keys.0[usize::from(peer)];
         let mut message = [0; 34];
         message[..32].copy_from_slice(&topic.0);
         message[32..].copy_from_slice(&voter.to_le_bytes());
