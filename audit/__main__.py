@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import contextlib
 import csv
+import logging
 import multiprocessing
 import random
 import shutil
@@ -18,21 +19,33 @@ from .recorder import Load, Recorder
 from .scenario import Scenario
 from .wire import Address
 
-QUICK = [Scenario(4, 12, cuts=False, plant=True), Scenario(7, 12, fleet_paths=True, cuts=False)]
+QUICK = [
+    Scenario(4, 10, cuts=False, plant=True),
+    Scenario(7, 10, fleet_paths=True, cuts=False),
+    Scenario(4, 0, cuts=False, beyond_f=True),
+]
 FULL = [
     Scenario(4, 150),
     Scenario(4, 150, fleet_paths=True),
     Scenario(7, 150, fleet_paths=True),
-    Scenario(16, 150, fleet_paths=True),
-    Scenario(16, 75, lie="mixed", liars=5),
-    Scenario(7, 75, fleet_paths=True, lie="mixed", liars=1),
-    Scenario(7, 50, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=2),
-    Scenario(4, 50, lie="twins+replay+corrupt", liars=1),
-    Scenario(4, 30, fleet_paths=True, lie="withhold+hide+bad-share", liars=1),
+    Scenario(16, 120, fleet_paths=True),
+    Scenario(16, 60, lie="mixed", liars=5),
+    Scenario(7, 60, fleet_paths=True, lie="mixed", liars=1),
+    Scenario(7, 40, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=2),
     Scenario(34, 25),
-    Scenario(4, 15, plant=True),
+    *QUICK,
 ]
-AT_ONCE = 7
+AT_ONCE = 8
+
+
+def each_lie(program: Path, seed: int) -> list[Scenario]:
+    """One short run for each lie, told by f nodes. The seed decides which get the larger cluster."""
+    sizes = [(4, 1), (7, 2)]
+    return [
+        Scenario(size, 12, (i + seed) % 3 > 0, lie, liars)
+        for i, lie in enumerate(scenario.lies(program))
+        for size, liars in [sizes[(i + seed) % 2]]
+    ]
 
 
 def run_one(job: tuple[Scenario, Path]) -> tuple[bool, str]:
@@ -107,6 +120,7 @@ def arguments() -> argparse.Namespace:
 
 def main() -> bool:
     options = arguments()
+    logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns of each write to a node that has died.
     match options.command:
         case "record":
             asyncio.run(record_host(options))
@@ -120,8 +134,10 @@ def main() -> bool:
         case "one":
             plan = Scenario(options.nodes, options.seconds, options.fleet_paths, options.lie, options.liars)
             return run_all([plan], options)
-        case name:
-            return run_all({"quick": QUICK, "full": FULL}[name], options)
+        case "quick":
+            return run_all(QUICK, options)
+        case _:
+            return run_all(FULL + each_lie(options.program, options.seed), options)
 
 
 if __name__ == "__main__":

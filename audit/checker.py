@@ -14,6 +14,7 @@ DOCUMENTED_ERRORS = {
     400: {"bad_request"},
     403: {"forbidden"},
     408: {"request_timeout"},
+    409: {"fenced"},
     413: {"value_too_large"},
     503: {"overloaded", "stopped"},
     504: {"stopped", "no_quorum", "empty_disk", "catching_up", "timeout"},
@@ -166,13 +167,15 @@ class Checker:
                         known[slot], source[slot] = seq, answer
             if isinstance(op, Update) and 0 < op.seq <= known[op.node]:
                 yield "old-seq", f"{show(op)} began after {show(source[op.node])} had seq {known[op.node]}"
-            if view and not all(map(ge, view.seqs, known)):
-                slot = next(s for s, seq in enumerate(known) if view.seqs[s] < seq)
+            if not view or all(map(ge, view.seqs, known)):
+                continue
+            missed = {type(source[slot]): slot for slot, seq in enumerate(known) if view.seqs[slot] < seq}
+            for kind, slot in missed.items():
                 why = f"{show(view)} has {slot}@{view.seqs[slot]}, but {show(source[slot])} had {known[slot]}"
                 if isinstance(op, Update):
                     yield "causality", f"{why} before {show(op)}, which it includes"
                 else:
-                    yield "lost" if isinstance(source[slot], Update) else "backward", why
+                    yield "lost" if kind is Update else "backward", why
 
     def order(self) -> Iterator[Violation]:
         """A slot never goes back to an update that arrived before one that it has reached."""

@@ -8,9 +8,7 @@ from collections.abc import Iterable, Sequence
 
 from .fleet import Fleet
 from .record import now
-from .recorder import Recorder
-
-STALL_SECONDS = 60  # Far beyond any target, so that a busy machine is not taken for a stall.
+from .recorder import STALL_SECONDS, Recorder
 
 
 class StallError(Exception):
@@ -58,9 +56,17 @@ class Faults:
         if len(nodes) < len(self.all) - self.f:
             return await self.wait(0.5, 1.5)
         start, clients = now(), [self.recorder.clients[node] for node in nodes]
-        while (late := [c for c in clients if min(c.updated, c.scanned) <= start]) and (
-            now() - start < STALL_SECONDS * 1e6
-        ):
+        deadline = start + STALL_SECONDS * 1_000_000
+        if self.rng.random() < 0.35:
+            # Load can hide a stall, when each operation is rescued by the next. So stop it, and send one.
+            self.recorder.resting, lone = True, self.rng.choice(clients)
+            await self.wait(0, 0.5)
+            while lone.scanned <= start and now() < deadline:
+                await asyncio.gather(lone.scan(), asyncio.sleep(0.02))
+            while lone.updated <= start and now() < deadline:
+                await asyncio.gather(lone.write("plain"), asyncio.sleep(0.02))
+            self.recorder.resting = False
+        while (late := [c for c in clients if min(c.updated, c.scanned) <= start]) and now() < deadline:
             await asyncio.sleep(0.05)
         self.out.event("window", "served", nodes, start, now(), self.doing)
         if late:
@@ -83,6 +89,10 @@ class Faults:
             shutil.rmtree(data := self.fleet.site(node) / "data")
             if restore:
                 data.with_name("backup").rename(data)
+
+    async def calm(self) -> None:
+        """Gives liars time to work undisturbed."""
+        await self.wait(1, 3)
 
     async def kill(self) -> None:
         self.stop(nodes := await self.pick(self.f))
@@ -157,6 +167,15 @@ class Faults:
         await self.wait(1, 2.5)
         self.fleet.start(late)
 
+    async def beyond_f(self) -> None:
+        """Rolls back every disk. No promise covers that, so it shows that the audit sees a real loss."""
+        self.back_up(self.all)
+        await self.served()
+        await asyncio.sleep(2)
+        self.stop(self.all)
+        self.erase(self.all, restore=True)
+        self.fleet.start(self.all)
+
     async def upgrade(self) -> None:
         """The runbook's rolling upgrade, at up to four sites."""
         for node in await self.pick(4):
@@ -188,6 +207,6 @@ class Faults:
         self.cut(set())
 
 
-CRASHES = [Faults.kill, Faults.pause, Faults.churn, Faults.blackouts, Faults.upgrade]
+CRASHES = [Faults.calm, Faults.kill, Faults.pause, Faults.churn, Faults.blackouts, Faults.upgrade]
 DISKS = [Faults.empty_disk, Faults.old_disk, Faults.flipped_bit, Faults.amnesia]
 CUTS = [Faults.minority, Faults.split, Faults.partial]

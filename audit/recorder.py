@@ -12,10 +12,12 @@ from typing import Any
 
 from .record import NO_ANSWER, Entry, Writer, digest, now
 from .values import LIMIT, Values
-from .wire import LOST, Address, Http2, Pool, cbor
+from .wire import LOST, Address, Http1, Http2, Pool, cbor
 
 MAX_IN_FLIGHT = 48  # At one node, of updates and of scans.
-MAX_WAIT = 30  # Seconds, which leaves room for a paused node.
+STALL_SECONDS = 60  # Far beyond any target, so that a busy machine is not taken for a stall.
+MAX_WAIT = STALL_SECONDS + 5
+REFUSALS = {"too-large": 413, "from-a-page": 403, "behind-a-fence": 409}
 PROOFS_KEPT = 3  # For each node.
 
 
@@ -53,6 +55,8 @@ class Client:
             self.out.event("complaint", self.slot, "shape", f"{error!r} in {body[:200]!r}")
 
     def timeout(self) -> str:
+        if self.recorder.resting:
+            return f"timeout_ms={STALL_SECONDS * 1000}"
         return f"timeout_ms={self.rng.choices([5000, 1000, 20, 1], [70, 24, 4, 2])[0]}"
 
     def error(self, status: int, body: bytes) -> None:
@@ -120,39 +124,49 @@ class Client:
             return
         if self.rng.random() * self.load.updates < 0.1:
             self.quiet_until = now() + self.rng.randrange(2_000_000)
-        kinds = ["plain", "then-scan", "pipelined", "too-large", "from-a-page"]
-        kind = self.rng.choices(kinds, [85, 8, 6, 0.5, 0.5])[0]
+        kinds = ["plain", "then-scan", "pipelined", "fenced", "too-large", "from-a-page"]
+        await self.write(self.rng.choices(kinds, [83, 8, 6, 2, 0.5, 0.5])[0])
+        # A stale scan is likeliest just after an acknowledgment elsewhere.
+        if self.rng.random() * self.load.updates < self.load.scans / 3 and not self.recorder.resting:
+            await self.rng.choice(list(self.recorder.clients.values())).scan()
+
+    async def write(self, kind: str) -> None:
         try:
-            await (self.pipelined() if kind == "pipelined" else self.single(kind))
+            if kind == "pipelined":
+                return await self.pipelined()
+            async with self.pool.connection(MAX_WAIT) as connection:
+                fence = f"&fence={now()}" * (kind == "fenced")
+                if await self.single(connection, kind, fence) and fence:
+                    # The same connection means the same process, which must remember the fence.
+                    await self.single(connection, "behind-a-fence", fence)
         except LOST:
             self.scan_first |= self.rng.random() < 0.5
 
-    async def single(self, kind: str) -> None:
+    async def single(self, connection: Http1, kind: str, query: str) -> bool:
+        """Sends one update, and says whether it was acknowledged."""
         value = self.rng.randbytes(LIMIT + 1) if kind == "too-large" else self.values.next()
         method, path = ("POST", "/v1/update-then-scan") if kind == "then-scan" else ("PUT", "/v1/slot")
         held = self.held if kind == "then-scan" and self.rng.random() < 0.5 else None
-        path += f"?{self.timeout()}" + (f"&since={held[0]}" if held else "")
+        path += f"?{self.timeout()}{query}" + (f"&since={held[0]}" if held else "")
         origin = "Origin: https://elsewhere.example\r\n" * (kind == "from-a-page")
-        async with self.pool.connection(MAX_WAIT) as connection:
-            start, number = now(), self.out.update(self.slot, value)
-            status, body = await connection.request(method, path, value, origin)
-            if 400 <= status < 500:  # The node may not have read the body.
-                connection.writer.close()
-                connection.reader.feed_eof()
+        start, number = now(), self.out.update(self.slot, value)
+        status, body = await connection.request(method, path, value, origin)
         end = now()
+        if 400 <= status < 500:  # The node may not have read the body.
+            connection.writer.close()
+            connection.reader.feed_eof()
         with self.parsing(body):
-            if status != {"too-large": 413, "from-a-page": 403}.get(kind, status):
+            if kind in REFUSALS and status not in (REFUSALS[kind], 408, 503):
                 raise ValueError(f"status {status} for a {kind} update")
             if status != 200:
                 self.out.event("outcome", number, end, status, 0, False)
-                return self.error(status, body)
+                self.error(status, body)
+                return False
             answer = json.loads(body)
             self.ack(number, start, end, answer["update"] if kind == "then-scan" else answer)
             if kind == "then-scan":
                 self.view("update-then-scan", start, end, answer, held)
-        # A stale scan is likeliest just after an acknowledgment elsewhere.
-        if self.rng.random() * self.load.updates < self.load.scans / 3:
-            await self.rng.choice(list(self.recorder.clients.values())).scan()
+        return status == 200
 
     async def pipelined(self) -> None:
         if not self.pipe or self.pipe.reading.done():
@@ -209,6 +223,7 @@ class Client:
 class Recorder:
     def __init__(self, out: Writer, addresses: dict[int, Address], load: Load, rng: random.Random) -> None:
         self.out, self.load, self.rng = out, load, rng
+        self.resting = False  # No load is sent, and an operation made by hand waits as long as it takes.
         self.clients = {slot: Client(slot, address, self) for slot, address in addresses.items()}
 
     async def run(self) -> None:
@@ -219,7 +234,7 @@ class Recorder:
                 running: set[asyncio.Task[None]] = set()
                 while rate:
                     await asyncio.sleep(self.rng.uniform(0, 2 / rate))
-                    if len(running) < most:
+                    if len(running) < most and not self.resting:
                         running.add(task := group.create_task(action()))
                         task.add_done_callback(running.discard)
 

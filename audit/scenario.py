@@ -27,11 +27,20 @@ class Scenario:
     liars: int = 0
     cuts: bool = True
     plant: bool = False  # Also test the checker, on this run's record.
+    beyond_f: bool = False  # Break the limit of f, and pass only if the audit notices.
     seed: int = 0
 
     def __str__(self) -> str:
         lies = f"-{self.liars}-{self.lie}" * bool(self.liars)
-        return f"n{self.nodes}{'-fleet-paths' * self.fleet_paths}{lies}-seed{self.seed}"
+        flags = "-fleet-paths" * self.fleet_paths + "-beyond-f" * self.beyond_f
+        return f"n{self.nodes}{flags}{lies}-seed{self.seed}"
+
+
+def lies(program: Path) -> list[str]:
+    """The liar names all its lies when it is asked for one that it does not know."""
+    command = [str(program.with_name("stillframe-liar")), "--lie", "?"]
+    refusal = subprocess.run(command, capture_output=True, text=True).stderr
+    return refusal[refusal.index("[") + 1 : refusal.index("]")].split(", ")
 
 
 def cast_liars(scenario: Scenario, fleet: Fleet) -> set[int]:
@@ -48,13 +57,15 @@ def cast_liars(scenario: Scenario, fleet: Fleet) -> set[int]:
 async def drive(scenario: Scenario, faults: Faults) -> str:
     """Runs the faults in shuffled rounds, and says which ran."""
     kinds = CRASHES + DISKS * bool(faults.spare) + CUTS * scenario.cuts
+    if scenario.beyond_f:
+        kinds = [Faults.beyond_f]
     deadline, done = time.monotonic() + scenario.seconds, list[str]()
     async with asyncio.TaskGroup() as group:
         recording = group.create_task(faults.recorder.run())
         try:
             faults.fleet.start(faults.all)
             await faults.served()
-            while time.monotonic() < deadline:
+            while not done or time.monotonic() < deadline:
                 if len(done) % len(kinds) == 0:
                     faults.rng.shuffle(kinds)
                 fault = kinds[len(done) % len(kinds)]
@@ -102,6 +113,8 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     history = record.read([folder / "record"])
     passed, report = checker.verdict(history, liars, 0)
     report = f"liars {sorted(liars)}, {verified} proofs, faults: {done}\n{report}"
+    if scenario.beyond_f:
+        return "VIOLATION lost" in report, f"this run must lose updates: {report.splitlines()[-1]}"
     if passed and scenario.plant:
         passed, planting = planted.verdict(history)
         report += f"\n{planting}"
