@@ -22,7 +22,7 @@ from .wire import Address
 QUICK = [
     Scenario(4, 10, cuts=False, plant=True),
     Scenario(7, 10, fleet_paths=True, cuts=False),
-    Scenario(4, 0, cuts=False, beyond_f=True),
+    Scenario(4, 0, cuts=False, only=("beyond_f",)),
 ]
 FULL = [
     Scenario(4, 150),
@@ -101,6 +101,7 @@ def arguments() -> argparse.Namespace:
     one.add_argument("--fleet-paths", action="store_true", help="use claims, shards and frequent checkpoints")
     one.add_argument("--lie", default="mixed")
     one.add_argument("--liars", type=int, default=0)
+    one.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="such as amnesia; see faults.py")
 
     host = commands.add_parser("record", help="drive one machine's nodes, and append to a record")
     host.add_argument("--nodes-csv", type=Path, required=True, help="as `stillframe init --hosts` wrote it")
@@ -133,7 +134,7 @@ def main() -> bool:
             return passed
         case "one":
             plan = Scenario(options.nodes, options.seconds, options.fleet_paths, options.lie, options.liars)
-            return run_all([plan], options)
+            return run_all([replace(plan, only=tuple(options.only))], options)
         case "quick":
             return run_all(QUICK, options)
         case _:

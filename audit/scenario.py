@@ -27,12 +27,12 @@ class Scenario:
     liars: int = 0
     cuts: bool = True
     plant: bool = False  # Also test the checker, on this run's record.
-    beyond_f: bool = False  # Break the limit of f, and pass only if the audit notices.
+    only: tuple[str, ...] = ()  # Faults to use, in place of all that fit.
     seed: int = 0
 
     def __str__(self) -> str:
         lies = f"-{self.liars}-{self.lie}" * bool(self.liars)
-        flags = "-fleet-paths" * self.fleet_paths + "-beyond-f" * self.beyond_f
+        flags = "-fleet-paths" * self.fleet_paths + "".join(f"-{name}" for name in self.only)
         return f"n{self.nodes}{flags}{lies}-seed{self.seed}"
 
 
@@ -57,8 +57,7 @@ def cast_liars(scenario: Scenario, fleet: Fleet) -> set[int]:
 async def drive(scenario: Scenario, faults: Faults) -> str:
     """Runs the faults in shuffled rounds, and says which ran."""
     kinds = CRASHES + DISKS * bool(faults.spare) + CUTS * scenario.cuts
-    if scenario.beyond_f:
-        kinds = [Faults.beyond_f]
+    kinds = [getattr(Faults, name) for name in scenario.only] or kinds
     deadline, done = time.monotonic() + scenario.seconds, list[str]()
     async with asyncio.TaskGroup() as group:
         recording = group.create_task(faults.recorder.run())
@@ -113,7 +112,7 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     history = record.read([folder / "record"])
     passed, report = checker.verdict(history, liars, 0)
     report = f"liars {sorted(liars)}, {verified} proofs, faults: {done}\n{report}"
-    if scenario.beyond_f:
+    if "beyond_f" in scenario.only:
         return "VIOLATION lost" in report, f"this run must lose updates: {report.splitlines()[-1]}"
     if passed and scenario.plant:
         passed, planting = planted.verdict(history)
