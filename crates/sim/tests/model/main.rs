@@ -3,6 +3,8 @@
 //! `votes` and `seals` check abstract models of the rules, and show that each model breaks when a
 //! rule is weakened. `schedules` drives the real core.
 
+mod beginnings;
+mod hand_overs;
 mod schedules;
 mod seals;
 mod votes;
