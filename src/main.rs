@@ -29,8 +29,8 @@ enum Command {
     Init(init::Args),
     /// Make one site's folder and keys, so that no secret has to travel
     Keygen(keygen::Args),
-    /// Assemble a roster from a host list and the sites' public keys
-    Roster(roster::Args),
+    /// Assemble a first roster, or add, retire, re-key or move sites
+    Roster(Box<roster::Args>),
     /// Run one node in the foreground
     Node(node::Args),
     #[command(flatten)]
@@ -48,7 +48,7 @@ fn main() -> ExitCode {
         Command::Up(args) => block_on(up::run(args)),
         Command::Init(args) => init::run(&args),
         Command::Keygen(args) => keygen::run(&args),
-        Command::Roster(args) => roster::run(&args),
+        Command::Roster(args) => block_on(roster::run(*args)),
         Command::Node(args) => return node::run(&args),
         Command::Client(command) => block_on(stillframe_cli::run(command)),
         Command::Bench(args) => stillframe_bench::bench(*args),

@@ -3,11 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use stillframe_config::ApiSettings;
 use stillframe_config::hosts::{Host, places};
+use stillframe_config::{ApiSettings, OPERATOR_KEY_FILE};
 use stillframe_node::provision::create_cluster;
 
-use super::{CLUSTER_DIR_DEFAULT, PEER_PORT_DEFAULT, describe, port, read_hosts};
+use super::{
+    CLUSTER_DIR_DEFAULT, PEER_PORT_DEFAULT, advise_on_operator_key, describe, port, read_hosts,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,6 +40,7 @@ pub fn run(args: &Args) -> Result<()> {
     let dir = args.dir.display();
     if let Some(path) = &args.hosts {
         create(&args.dir, &read_hosts(path)?, &args.ports)?;
+        advise_on_operator_key(&args.dir.join(OPERATOR_KEY_FILE));
         println!("Copy each folder to the host that {dir}/nodes.csv names, and there run:");
         println!("  stillframe node --dir FOLDER");
     } else {

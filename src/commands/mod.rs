@@ -36,7 +36,11 @@ fn read_hosts(path: &Path) -> Result<Vec<Host>> {
     Ok(list.hosts)
 }
 
+fn advise_on_operator_key(path: &Path) {
+    println!("{} signs changes of the roster: keep it, and keep it off the sites.", path.display());
+}
+
 fn describe(roster: &Roster) -> String {
-    let (nodes, faults, quorum) = (roster.slots(), roster.faults(), roster.quorum());
+    let (nodes, faults, quorum) = (roster.voters().len(), roster.faults(), roster.quorum());
     format!("a cluster of {nodes}, with a quorum of {quorum}, in which {faults} may fail or lie")
 }

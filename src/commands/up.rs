@@ -34,11 +34,11 @@ pub struct Args {
 type Nodes = JoinSet<(usize, std::io::Result<ExitStatus>)>;
 
 pub async fn run(args: Args) -> Result<()> {
-    let urls = prepare(&args)?;
+    let (slots, urls) = prepare(&args)?;
     let interruption = stillframe_node::interruption()?;
     let (stop, stopped) = tokio::sync::watch::channel(());
     let mut nodes = Nodes::new();
-    for slot in 0..urls.len() {
+    for slot in slots {
         let mut child = node_command(&Folder::of(&args.dir, slot).0)?
             .spawn()
             .with_context(|| format!("cannot start node {slot}"))?;
@@ -62,14 +62,15 @@ pub async fn run(args: Args) -> Result<()> {
     outcome
 }
 
-/// Makes the cluster if there is none, and returns its nodes' URLs.
-fn prepare(args: &Args) -> Result<Vec<String>> {
+/// Makes the cluster if there is none, and returns its nodes' slots and URLs.
+fn prepare(args: &Args) -> Result<(Vec<usize>, Vec<String>)> {
     let roster = args.dir.join(ROSTER_FILE);
     if !roster.exists() {
         let hosts = [Host::loopback(args.nodes.unwrap_or(NODES_DEFAULT))];
         init::create(&args.dir, &hosts, &args.ports)?;
     }
-    let count = read_roster(&roster)?.slots();
+    let slots: Vec<_> = read_roster(&roster)?.voters().iter().map(usize::from).collect();
+    let count = slots.len();
     ensure!(
         args.nodes.is_none_or(|asked| asked == count),
         "{} already holds a cluster of {count}: leave out --nodes, or choose another --dir",
@@ -77,7 +78,8 @@ fn prepare(args: &Args) -> Result<Vec<String>> {
     );
     let url =
         |slot| Ok(format!("http://{}", Folder::of(&args.dir, slot).read_settings(&[])?.api.listen));
-    (0..count).map(url).collect()
+    let urls = slots.iter().copied().map(url).collect::<Result<_>>()?;
+    Ok((slots, urls))
 }
 
 fn node_command(dir: &Path) -> Result<Command> {

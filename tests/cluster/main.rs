@@ -8,4 +8,5 @@ mod disks;
 mod mistakes;
 mod neighbours;
 mod restarts;
+mod rosters;
 mod systemd;

@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 use crate::failure::Failure;
 use crate::fence::Fence;
 use crate::recent::{SentViews, Waits};
-use crate::{Handle, guard, monitor, operations, page, status};
+use crate::{Handle, guard, monitor, operations, page, roster, status};
 
 /// How long the driver may take to describe itself.
 const STATUS_WAIT: Duration = Duration::from_secs(2);
@@ -36,7 +36,11 @@ impl App {
             let message = "the node is too busy to describe itself: check its processor and log";
             Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
         })??;
-        let report = status::report(self.handle.slot(), &self.handle.roster(), &status);
+        let mut report = status::report(self.handle.slot(), &self.handle.roster(), &status);
+        if let Some(why) = self.handle.retirement() {
+            report.summary = format!("Node {} serves no more: {why}.", report.slot);
+            report.warnings.clear();
+        }
         Ok(Status { scans: self.scans.latency(), updates: self.updates.latency(), ..report })
     }
 }
@@ -51,6 +55,7 @@ pub(crate) fn router(handle: Handle, token: Option<Digest>) -> Router {
         .routes(routes!(operations::scan))
         .routes(routes!(operations::update_then_scan))
         .routes(routes!(operations::watch))
+        .routes(routes!(roster::submit))
         .routes(routes!(monitor::status))
         .routes(routes!(monitor::overview))
         .routes(routes!(monitor::healthz))

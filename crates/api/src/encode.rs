@@ -10,7 +10,8 @@ use bytes::Bytes;
 use serde::Serialize;
 use stillframe_client::{Ack, Format, Proof};
 use stillframe_core::lattice::Seq;
-use stillframe_core::{NodeId, Snapshot};
+use stillframe_core::roster::number_at;
+use stillframe_core::{NodeId, Roster, Snapshot};
 
 /// All of an answer but its slots.
 #[derive(Serialize)]
@@ -23,14 +24,25 @@ pub(crate) struct Head {
     pub update: Option<Ack>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proof: Option<Proof>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    retired: Vec<NodeId>,
     /// Comes last, so that the encoded head ends with an empty list that can be reopened.
     slots: [(); 0],
 }
 
 impl Head {
-    pub fn of(snapshot: &Snapshot) -> Self {
+    pub fn of(snapshot: &Snapshot, roster: &Roster) -> Self {
         let id = hex::encode(snapshot.certificate.ballot.view.0);
-        Self { round: snapshot.round(), id, since: None, update: None, proof: None, slots: [] }
+        let retired = roster.retired_by(number_at(snapshot.round()));
+        Self {
+            round: snapshot.round(),
+            id,
+            since: None,
+            update: None,
+            proof: None,
+            retired,
+            slots: [],
+        }
     }
 }
 

@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use stillframe_core::crypto::Digest;
+use stillframe_core::crypto::{Digest, PublicKeys};
 use stillframe_core::lattice::Seq;
+use stillframe_core::roster::{SignedChange, number_at};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -26,6 +27,8 @@ pub enum Command {
     Cancel { request: RequestId },
     /// Answer with [`Inbox::status`].
     Status { request: RequestId },
+    /// The operator's next roster, which has been checked. It needs no answer.
+    Submit(SignedChange),
 }
 
 pub(crate) struct Saved {
@@ -75,6 +78,7 @@ type Waiter = (Reply, OwnedSemaphorePermit);
 enum Letter {
     Ask(RequestId, Command, Waiter),
     Cancel(RequestId),
+    Submit(SignedChange, OwnedSemaphorePermit),
 }
 
 /// Joins a server to the driver of the node that owns `slot`. `metrics` makes the Prometheus text.
@@ -89,9 +93,11 @@ pub fn channel(
         changed: Vec::new(),
     });
     let halted = Arc::<OnceLock<String>>::default();
+    let keys = roster.keys(slot).cloned();
     let roster = watch::Sender::new(roster);
     let handle = Handle(Arc::new(Shared {
         slot,
+        keys,
         outbox,
         places: Arc::new(Semaphore::new(REQUESTS_MAX)),
         next_request: AtomicU64::new(0),
@@ -131,6 +137,7 @@ impl Inbox {
                 self.waiters.insert(request, waiter);
                 command
             }
+            Letter::Submit(next, _place) => Command::Submit(next),
             Letter::Cancel(request) => {
                 self.waiters.remove(&request);
                 Command::Cancel { request }
@@ -187,6 +194,7 @@ pub struct Handle(Arc<Shared>);
 
 struct Shared {
     slot: NodeId,
+    keys: Option<PublicKeys>,
     outbox: mpsc::UnboundedSender<Letter>,
     places: Arc<Semaphore>,
     next_request: AtomicU64,
@@ -247,15 +255,47 @@ impl Handle {
 
     /// The update has no effect unless this returns `Ok`.
     pub(crate) async fn update(&self, value: Bytes) -> Result<Pending<'_, Saved>, Stopped> {
+        self.check_membership()?;
         self.ask(|request| Command::Update { request, value }, Reply::Update).await
     }
 
     pub(crate) async fn scan(&self) -> Result<Arc<Snapshot>, Stopped> {
+        self.check_membership()?;
         self.ask(|request| Command::Scan { request }, Reply::Scan).await?.answer().await
     }
 
     pub(crate) async fn status(&self) -> Result<Status, Stopped> {
         self.ask(|request| Command::Status { request }, Reply::Status).await?.answer().await
+    }
+
+    pub(crate) async fn submit(&self, next: SignedChange) -> Result<(), Stopped> {
+        let shared = &*self.0;
+        let place = shared.places.clone().acquire_owned().await.map_err(|_| shared.stopped())?;
+        shared.outbox.send(Letter::Submit(next, place)).map_err(|_| shared.stopped())
+    }
+
+    /// Waits until this node holds a view of the roster with that number, or has been retired.
+    pub(crate) async fn reach_roster(&self, number: u32) {
+        let (mut newest, mut roster) = (self.newest(), self.0.roster.clone());
+        let (slot, keys) = (self.0.slot, self.0.keys.as_ref());
+        let holds = |newest: &Newest| number_at(newest.snapshot.round()) >= number;
+        let drops = |roster: &Arc<Roster>| roster.keys(slot) != keys;
+        tokio::select! {
+            true = async { newest.wait_for(holds).await.is_ok() } => {}
+            true = async { roster.wait_for(drops).await.is_ok() } => {}
+            else => std::future::pending().await,
+        }
+    }
+
+    /// Why the node serves no client, if a roster has dropped its key.
+    pub(crate) fn retirement(&self) -> Option<String> {
+        let roster = self.0.roster.borrow();
+        (roster.keys(self.0.slot) != self.0.keys.as_ref())
+            .then(|| format!("its key is retired, and is not in roster {}", roster.number()))
+    }
+
+    fn check_membership(&self) -> Result<(), Stopped> {
+        self.retirement().map_or(Ok(()), |why| Err(Stopped(why)))
     }
 
     pub(crate) fn slot(&self) -> NodeId {

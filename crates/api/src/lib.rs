@@ -16,6 +16,7 @@ mod order;
 mod page;
 mod recent;
 mod request;
+mod roster;
 mod server;
 mod settings;
 mod status;

@@ -12,6 +12,7 @@ use stillframe_client::wire::{Answer, Problem};
 use stillframe_client::{Ack, Proof};
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::encode;
+use stillframe_core::roster::number_at;
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
@@ -25,7 +26,7 @@ use crate::stream::Reader;
 /// How long past its deadline an operation may wait for the reason why it missed it.
 const DIAGNOSIS_WAIT: Duration = Duration::from_millis(200);
 
-fn default_timeout() -> Millis<1> {
+pub(crate) fn default_timeout() -> Millis<1> {
     Millis(Duration::from_secs(5))
 }
 
@@ -83,7 +84,7 @@ pub(crate) struct WatchQuery {
 #[derive(ToSchema)]
 #[schema(value_type = String, format = Binary)]
 #[expect(dead_code, reason = "only its schema is used")]
-struct Value(Vec<u8>);
+pub(crate) struct Value(Vec<u8>);
 
 /// Write this node's slot
 #[utoipa::path(
@@ -173,7 +174,7 @@ pub(crate) async fn watch(
     Params(query): Params<WatchQuery>,
     reader: Reader,
 ) -> Response {
-    reader.follow(app.handle.newest(), query.interval_ms.map_or(Duration::ZERO, |gap| gap.0))
+    reader.follow(app.handle.clone(), query.interval_ms.map_or(Duration::ZERO, |gap| gap.0))
 }
 
 async fn save(
@@ -234,11 +235,11 @@ fn answer(
 ) -> Response {
     let since = query.since.map(|id| id.0);
     let held = app.sent.exchange(&snapshot, since);
-    let mut head = Head::of(&snapshot);
+    let mut head = Head::of(&snapshot, &app.handle.roster());
     head.since = since.filter(|_| held.is_some()).map(|id| hex::encode(id.0));
     head.update = update;
     head.proof = query.proof.then(|| Proof {
-        roster: app.handle.roster().listing().number,
+        roster: number_at(snapshot.round()),
         certificate: base64_simd::STANDARD.encode_to_string(encode(&snapshot.certificate)),
     });
     reader.answer(&head, snapshot, held.as_deref())

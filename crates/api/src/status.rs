@@ -30,6 +30,7 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, status: &Status) -> Report {
         lead: status.lead,
         roster: roster.listing().number,
         members,
+        retired: roster.retired_by(roster.number()),
         faults: roster.faults(),
         quorum,
         margin: members as i64 - lost as i64 - quorum as i64,

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::encode::{Chunks, Head};
-use crate::handle::Newest;
+use crate::handle::{Handle, Newest};
 use crate::ledger::Account;
 
 const JSON_LINES: &str = "application/x-ndjson";
@@ -72,7 +72,8 @@ impl Reader {
     }
 
     /// The newest view each time that the reader has taken the last, until the node stops.
-    pub fn follow(self, newest: watch::Receiver<Newest>, interval: Duration) -> Response {
+    pub fn follow(self, handle: Handle, interval: Duration) -> Response {
+        let newest = handle.newest();
         let (content_type, heartbeat) = match self.format {
             Format::Json => (JSON_LINES, b'\n'),
             Format::Cbor => (CBOR_SEQUENCE, 0xf6),
@@ -95,7 +96,9 @@ impl Reader {
             }
         };
         let send = move |snapshot: Option<Arc<Snapshot>>| match snapshot {
-            Some(snapshot) => self.chunks(&Head::of(&snapshot), snapshot, None).1.left_stream(),
+            Some(snapshot) => {
+                self.chunks(&Head::of(&snapshot, &handle.roster()), snapshot, None).1.left_stream()
+            }
             None => stream::iter([self.account.charged(vec![heartbeat])]).right_stream(),
         };
         respond(content_type, stream::unfold((newest, Instant::now(), None), next).flat_map(send))

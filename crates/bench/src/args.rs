@@ -30,6 +30,9 @@ pub struct BenchArgs {
     /// How long to wait for the nodes to be ready
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub(crate) ready_timeout: u32,
+    /// How many slots the cluster will have by the end, if sites are added during the run
+    #[arg(long)]
+    pub(crate) slots: Option<Node>,
     /// Threads that make the load [default: one for every 25 nodes]
     #[arg(long)]
     pub(crate) threads: Option<NonZeroUsize>,

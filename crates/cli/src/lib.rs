@@ -11,6 +11,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
+pub use crate::connection::Connection;
+
 /// Flatten this into the program's own subcommands.
 #[derive(Debug, clap::Subcommand)]
 pub enum ClientCommand {

@@ -30,6 +30,8 @@ impl Verify {
         let saved = std::fs::read(&self.scan).with_context(|| format!("cannot read {name}"))?;
         let view = parse(saved.into()).with_context(|| format!("{name} is not a saved scan"))?;
         let roster = stillframe_config::read_roster(&self.roster)?;
+        let earlier = view.proof.as_ref().filter(|proof| proof.roster < roster.number());
+        let roster = earlier.and_then(|proof| roster.earlier(proof.roster)).unwrap_or(roster);
         let signers = check(&view, &roster).with_context(|| format!("{name} is NOT verified"))?;
         let (round, slots, quorum) = (view.round, view.slots.len(), roster.quorum());
         let (cluster, number) = (hex::encode(roster.listing().cluster), roster.listing().number);
@@ -76,6 +78,10 @@ fn check(view: &View, roster: &Roster) -> Result<usize> {
     ensure!(slots == members, "it has {slots} slots, and this roster has {members}");
     ensure!(hash(view)? == ballot.view, "its values or seqs are not the ones that were certified");
     ensure!(view.id == hex::encode(ballot.view.0), "its id is not the one that was certified");
+    ensure!(
+        view.retired.is_empty() || view.retired == roster.retired_by(number),
+        "its retired slots are not the roster's"
+    );
     ensure!(view.round == ballot.round, "its certificate is of round {}", ballot.round);
 
     // That includes round 0, whose empty view has a certificate that anyone can make.

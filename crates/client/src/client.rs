@@ -127,6 +127,13 @@ impl Client {
         serde_json::from_slice(&self.get("/v1/status").await?).map_err(Error::garbled)
     }
 
+    /// Puts the next roster in force. `change` is the operator's signed change, in its binary form.
+    pub async fn submit_roster(&self, change: impl Into<Bytes>) -> Result<Status, Error> {
+        let target = format!("/v1/roster?timeout_ms={}", self.node_timeout_ms());
+        let body = self.call(Method::POST, &target, JSON, change.into()).await?;
+        serde_json::from_slice(&body).map_err(Error::garbled)
+    }
+
     /// Whether the node answers, has caught up, and has lately heard from a quorum.
     pub async fn is_ready(&self) -> bool {
         self.get("/readyz").await.is_ok()

@@ -68,6 +68,9 @@ pub struct View {
     pub id: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Proof>,
+    /// Slots whose sites have left the roster. Each keeps its last value.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired: Vec<u16>,
     pub slots: Vec<Slot>,
 }
 
@@ -117,6 +120,8 @@ pub struct Status {
     pub lead: u16,
     pub roster: u32,
     pub members: usize,
+    /// Slots whose sites have left the roster.
+    pub retired: Vec<u16>,
     /// How many faulty members the cluster tolerates.
     pub faults: usize,
     pub quorum: usize,
@@ -175,6 +180,8 @@ impl Answer {
             since: Option<String>,
             update: Option<Ack>,
             proof: Option<Proof>,
+            #[serde(default)]
+            retired: Vec<u16>,
             #[serde(borrow)]
             slots: Vec<BorrowedSlot<'a>>,
         }
@@ -184,7 +191,7 @@ impl Answer {
             seq: u64,
             value: Option<&'a [u8]>,
         }
-        let Borrowed { round, id, since, update, proof, slots } =
+        let Borrowed { round, id, since, update, proof, retired, slots } =
             minicbor_serde::from_slice(body).map_err(Error::garbled)?;
         let share = |BorrowedSlot { slot, seq, value }| Slot {
             slot,
@@ -192,7 +199,7 @@ impl Answer {
             value: value.map(|value| body.slice_ref(value)),
         };
         let slots = slots.into_iter().map(share).collect();
-        Ok(Self { view: View { round, id, proof, slots }, since, update })
+        Ok(Self { view: View { round, id, proof, retired, slots }, since, update })
     }
 }
 

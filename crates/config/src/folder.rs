@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::{NodeId, Roster, Tuning};
 
@@ -27,7 +27,7 @@ pub struct Config {
     pub peer_listen: SocketAddr,
     /// Addresses to dial in place of the roster's. No file sets these.
     pub routes: HashMap<NodeId, Address>,
-    pub data: PathBuf,
+    pub folder: Folder,
 }
 
 impl Folder {
@@ -101,16 +101,16 @@ impl Folder {
             self.note_checked(&roster);
         }
         let public = keys.public();
-        let mut members = (0..).zip(&roster.listing().members);
-        let (me, member) =
-            members.find(|(_, member)| member.keys == public).with_context(|| {
-                format!(
-                    "{} does not list this node's key: it is another cluster's roster, or was made \
-                 without {}",
-                    self.roster().display(),
-                    self.public_key().display()
-                )
-            })?;
+        let shown = self.roster().display().to_string();
+        let Some(me) = roster.voters().iter().find(|id| roster.keys(*id) == Some(&public)) else {
+            ensure!(roster.arrival_of(&public).is_none(), "{shown} has retired this node's key");
+            bail!(
+                "{shown} does not list this node's key: it is another cluster's roster, or was \
+                 made without {}",
+                self.public_key().display()
+            );
+        };
+        let member = &roster.listing().members[usize::from(me)];
         Ok(Config {
             me,
             keys,
@@ -121,7 +121,7 @@ impl Folder {
                 .unwrap_or(member.address.parse::<Address>()?.listen()),
             api: settings.api,
             routes: HashMap::new(),
-            data: self.data(),
+            folder: self.clone(),
             roster: Arc::new(roster),
         })
     }

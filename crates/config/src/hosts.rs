@@ -5,6 +5,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use stillframe_core::crypto::PublicKeys;
+use stillframe_core::roster::Member;
 use stillframe_core::roster::SLOTS_MAX;
 
 use crate::{Address, text};
@@ -46,6 +48,10 @@ pub struct Place {
 }
 
 impl Place {
+    pub fn member(&self, keys: PublicKeys) -> Member {
+        Member { keys, address: self.address.to_string(), region: self.region.clone() }
+    }
+
     /// Its client address, which is always on loopback.
     pub fn api(&self, first_port: u16) -> Result<SocketAddr> {
         let ip = self.address.loopback().unwrap_or(Ipv4Addr::LOCALHOST.into());

@@ -12,5 +12,7 @@ mod text;
 
 pub use address::Address;
 pub use folder::{Config, Folder};
-pub use roster::{ROSTER_FILE, read_roster, write_roster};
+pub use roster::{
+    OPERATOR_KEY_FILE, ROSTER_FILE, check_addresses, read_roster, replace_roster, write_roster,
+};
 pub use settings::{ApiSettings, Settings};

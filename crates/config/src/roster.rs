@@ -1,26 +1,40 @@
-//! `roster.toml`.
+//! `roster.toml`: a cluster's first roster, and every change that its operator has signed since.
 
 use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use stillframe_core::Roster;
-use stillframe_core::roster::{Listing, Member};
+use stillframe_core::crypto::{Digest, Signature};
+use stillframe_core::roster::{Change, Edit, Listing, Member, OperatorKey, SignedChange};
+use stillframe_core::{NodeId, Roster};
 
 use crate::{Address, keys, text};
 
 pub const ROSTER_FILE: &str = "roster.toml";
+pub const OPERATOR_KEY_FILE: &str = "operator.key";
+
+const HEADING: &str = "\
+# A Stillframe roster. It holds no secret. Change it only with `stillframe roster`.
+# The members are those of the first roster, and any changes follow them.
+";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct File {
     #[serde(with = "hex")]
     cluster: [u8; 16],
+    /// That of the last roster, so that a file that has lost its end is noticed.
     number: u32,
     faults: u16,
+    operator: Option<Operator>,
     member: Vec<Row>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    change: Vec<ChangeTable>,
 }
+
+#[derive(Serialize, Deserialize)]
+struct Operator(#[serde(with = "hex")] OperatorKey);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,6 +43,26 @@ struct Row {
     address: String,
     region: String,
     key: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ChangeTable {
+    number: u32,
+    #[serde(with = "hex")]
+    previous: [u8; 32],
+    faults: u16,
+    #[serde(with = "hex")]
+    signature: Signature,
+    edit: Vec<EditTable>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields, tag = "action", rename_all = "lowercase")]
+enum EditTable {
+    Add { address: String, region: String, key: String },
+    Retire { slot: NodeId },
+    Replace { slot: NodeId, address: String, region: String, key: String },
 }
 
 /// Reads a roster and makes every check on it, at about a millisecond a member.
@@ -47,33 +81,95 @@ pub(crate) fn read_unproven(path: &Path) -> Result<Roster> {
     parse(text::read_toml(path)?).with_context(|| format!("{} is unusable", path.display()))
 }
 
-fn parse(File { cluster, number, faults, member: rows }: File) -> Result<Roster> {
+/// No two members may share an address. That of a retired one is free again.
+pub fn check_addresses(roster: &Roster) -> Result<()> {
     let mut holders = HashMap::new();
-    let mut members = Vec::new();
-    for (place, Row { slot, address, region, key }) in rows.into_iter().enumerate() {
-        ensure!(slot == place, "slots must be listed in order: found {slot} in place of {place}");
-        let context = || format!("slot {slot}");
-        let address: Address = address.parse().with_context(context)?;
+    for slot in roster.voters().iter() {
+        let address = &roster.listing().members[usize::from(slot)].address;
+        let address: Address = address.parse().with_context(|| format!("slot {slot}"))?;
         if let Some(first) = holders.insert(address.clone(), slot) {
             bail!("slots {first} and {slot} share the address {address}");
         }
-        let keys = keys::parse_public(&key).with_context(context)?;
-        members.push(Member { keys, address: address.to_string(), region });
     }
-    Ok(Roster::new(Listing { cluster, number, faults, members })?)
+    Ok(())
 }
 
-/// Refuses to overwrite a file.
-pub fn write_roster(path: &Path, roster: &Roster) -> Result<()> {
-    let Listing { cluster, number, faults, members } = roster.listing().clone();
+fn member(address: &str, region: String, key: &str) -> Result<Member> {
+    let address = address.parse::<Address>()?.to_string();
+    Ok(Member { keys: keys::parse_public(key)?, address, region })
+}
+
+fn parse(File { cluster, number, faults, operator, member: rows, change }: File) -> Result<Roster> {
+    let mut members = Vec::new();
+    for (place, Row { slot, address, region, key }) in rows.into_iter().enumerate() {
+        ensure!(slot == place, "slots must be listed in order: found {slot} in place of {place}");
+        members.push(member(&address, region, &key).with_context(|| format!("slot {slot}"))?);
+    }
+    let count = change.len();
+    ensure!(number as usize == count, "it is roster number {number}, but has {count} changes");
+    let changes = change.into_iter().map(parse_change).collect::<Result<Vec<_>>>()?;
+    let first = Listing { cluster, number: 0, faults, members };
+    let roster = Roster::from_history(first, operator.map(|Operator(key)| key), &changes)?;
+    check_addresses(&roster)?;
+    Ok(roster)
+}
+
+fn parse_change(table: ChangeTable) -> Result<SignedChange> {
+    let ChangeTable { number, previous, faults, signature, edit } = table;
+    let edits = edit.into_iter().map(|edit| match edit {
+        EditTable::Add { address, region, key } => member(&address, region, &key).map(Edit::Add),
+        EditTable::Retire { slot } => Ok(Edit::Retire(slot)),
+        EditTable::Replace { slot, address, region, key } => {
+            member(&address, region, &key).map(|member| Edit::Replace(slot, member))
+        }
+    });
+    let edits = edits.collect::<Result<_>>().with_context(|| format!("change {number}"))?;
+    let change = Change { number, previous: Digest(previous), faults, edits };
+    Ok(SignedChange { change, signature })
+}
+
+fn format(roster: &Roster) -> Result<String> {
+    let Listing { cluster, faults, members, .. } = roster.first().clone();
     let row = |(slot, Member { keys, address, region })| Row {
         slot,
         address,
         region,
         key: keys::format_public(&keys),
     };
-    let member = members.into_iter().enumerate().map(row).collect();
-    let body = toml::to_string(&File { cluster, number, faults, member })?;
-    let heading = "# A Stillframe roster. It holds no secret. Every member needs the same one.\n";
-    text::create(path, &format!("{heading}{body}"), text::PUBLIC)
+    let file = File {
+        cluster,
+        number: roster.number(),
+        faults,
+        operator: roster.operator().map(Operator),
+        member: members.into_iter().enumerate().map(row).collect(),
+        change: roster.changes().iter().cloned().map(format_change).collect(),
+    };
+    Ok(format!("{HEADING}{}", toml::to_string(&file)?))
+}
+
+fn format_change(SignedChange { change, signature }: SignedChange) -> ChangeTable {
+    let Change { number, previous: Digest(previous), faults, edits } = change;
+    let edits = edits.into_iter().map(|edit| match edit {
+        Edit::Add(Member { keys, address, region }) => {
+            EditTable::Add { address, region, key: keys::format_public(&keys) }
+        }
+        Edit::Retire(slot) => EditTable::Retire { slot },
+        Edit::Replace(slot, Member { keys, address, region }) => {
+            EditTable::Replace { slot, address, region, key: keys::format_public(&keys) }
+        }
+    });
+    ChangeTable { number, previous, faults, signature, edit: edits.collect() }
+}
+
+/// Refuses to overwrite a file.
+pub fn write_roster(path: &Path, roster: &Roster) -> Result<()> {
+    text::create(path, &format(roster)?, text::PUBLIC)
+}
+
+/// Puts `roster` in the place of an earlier one, whole or not at all.
+pub fn replace_roster(path: &Path, roster: &Roster) -> Result<()> {
+    let new = path.with_extension("new");
+    std::fs::remove_file(&new).ok();
+    write_roster(&new, roster)?;
+    std::fs::rename(&new, path).with_context(|| format!("cannot replace {}", path.display()))
 }

@@ -42,7 +42,10 @@ impl Grid {
         let region = |id: &NodeId| &listing.members[usize::from(*id)].region;
         let mut order: Vec<_> = roster.voters().iter().collect();
         let mut succession = order.clone();
-        succession.sort_by_cached_key(|id| hash_of("succession", &(listing.cluster, id)));
+        // A site that has only just been listed may not be running yet.
+        let is_new = |id: &NodeId| !roster.staying().contains(*id);
+        succession
+            .sort_by_cached_key(|id| (is_new(id), hash_of("succession", &(listing.cluster, id))));
         order.sort_by_key(region);
         let mut positions = vec![usize::MAX; roster.slots()];
         order.iter().enumerate().for_each(|(at, id)| positions[usize::from(*id)] = at);

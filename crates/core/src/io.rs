@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::lattice::{Equivocation, Round, Seq};
-use crate::{Message, NodeId, Snapshot};
+use crate::{Message, NodeId, Roster, Snapshot};
 
 /// Time since any fixed moment, on a clock that never steps. No answer depends on it.
 pub type Time = Duration;
@@ -70,6 +70,9 @@ pub enum Output {
     },
     /// The node holds a newer certified view. It covers all earlier ones, but may not be fresh.
     Advanced(Arc<Snapshot>),
+    /// The outputs that follow belong to this roster. If it does not list the node's key, the node
+    /// is retired: it serves no client, but still helps the last roster's members across.
+    Roster(Arc<Roster>),
     /// The node must stop. Updates in flight have an unknown outcome.
     Halt(Halt),
 }

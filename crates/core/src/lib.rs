@@ -1,6 +1,7 @@
 //! Stillframe's protocol, with no I/O, clock or threads of its own.
 //!
-//! [`Node`] is the whole state machine; the daemon and the simulator both drive it. Comments cite
+//! [`Node`] is the whole state machine under one roster, and [`Site`] carries it from one roster to
+//! the next. The daemon and the simulator both drive that. Comments cite
 //! the numbered rules (R1, R2, ...) of `docs/protocol.md`.
 //!
 //! | Module | Step |
@@ -11,6 +12,7 @@
 //! | `agree` | lattice agreement over sealed entries |
 //! | `scan` | proves a certified view fresh |
 //! | `restart`, `disk` | what survives a crash, and how a node comes back |
+//! | `handover` | moves from one roster to the next |
 //! | `calls`, `lead` | who speaks first and through whom; these affect only speed |
 
 mod agree;
@@ -18,6 +20,7 @@ mod calls;
 pub mod crypto;
 mod disk;
 pub mod grid;
+pub mod handover;
 pub mod io;
 pub mod lattice;
 mod lead;
@@ -34,6 +37,7 @@ mod scan;
 mod seal;
 mod spread;
 
+pub use handover::Site;
 pub use io::{Machine, Output, RequestId, Status, Time, Tuning};
 pub use lattice::{Snapshot, VALUE_BYTES_MAX};
 pub use message::Message;

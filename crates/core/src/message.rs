@@ -13,13 +13,15 @@ use crate::lattice::{
 use crate::members::Members;
 pub use crate::scan::poll::{Question, Tags};
 pub use crate::spread::Delta;
-use crate::{NodeId, Roster};
+use crate::{NodeId, Roster, handover};
 
 /// The version of the wire format. Peers must agree on it before they exchange messages.
 pub const WIRE_VERSION: u16 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
+    /// A message of the roster with this number. Those of the first roster travel bare.
+    Under(u32, handover::Enclosed),
     /// Times a round trip, and asks for the peer's certificate if it is higher than `above`.
     Ping {
         number: u64,
@@ -107,6 +109,9 @@ pub enum Message {
         nonces: Vec<Digest>,
         parts: Vec<Tags>,
     },
+
+    /// Between sites that are not under the same roster, or are about to leave theirs.
+    Handover(Box<handover::Note>),
 }
 
 /// An entry to fetch. The digest is absent when only a batch's name is known.
@@ -274,6 +279,8 @@ impl Message {
                 Lane::Bulk
             }
             Self::WantShard(_) | Self::Shard(_) => Lane::Bulk,
+            Self::Handover(note) => note.lane(),
+            Self::Under(_, enclosed) => enclosed.lane(),
             _ => Lane::Control,
         }
     }
@@ -297,6 +304,8 @@ impl Message {
             Self::Ask(..) => "ask",
             Self::Plea(_) => "plea",
             Self::Answer { .. } => "answer",
+            Self::Handover(_) => "handover",
+            Self::Under(_, enclosed) => enclosed.kind(),
             Self::Poll { .. } | Self::PollResult { .. } => "poll",
             Self::PollRow(_) | Self::RowTags(_) => "poll_row",
             Self::Questions { .. } | Self::Tagged { .. } => "poll_voter",

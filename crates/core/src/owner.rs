@@ -67,6 +67,12 @@ impl Owner {
             .any(|signed| signed.version == Version { seq: entry.seq, digest: entry.digest })
     }
 
+    /// Takes on the updates that wait under an earlier roster, and signs the newest again (R1).
+    pub fn take_updates(&mut self, old: &mut Self) {
+        let Self { waiting, numbers, newest, .. } = std::mem::take(old);
+        (self.waiting, self.numbers, self.newest) = (waiting, numbers, newest);
+    }
+
     pub fn wanted_round(&self) -> Round {
         self.wanted_round
     }

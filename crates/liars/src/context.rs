@@ -137,6 +137,7 @@ impl Context {
 
     fn addressed(&self, mut to: Vec<NodeId>, message: Message) -> Option<Output> {
         to.retain(|id| *id != self.me);
+        let message = message.under(self.roster.number());
         (!to.is_empty()).then_some(Output::Send { to, message })
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stillframe_core::crypto::SecretKeys;
-use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Status, Time};
+use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Roster, Status, Time};
 
 use crate::context::{Context, call_in};
 use crate::{Plot, Role};
@@ -53,6 +53,7 @@ pub struct Liar {
     node: Box<dyn Machine + Send>,
     lie: Box<dyn Lie>,
     role: Role,
+    plot: Plot,
     cx: Context,
     honest_for: Duration,
     waits_for_load: bool,
@@ -78,6 +79,7 @@ impl Liar {
             node,
             lie: (kind.make)(),
             role: kind.role,
+            plot: plot.clone(),
             cx,
             honest_for,
             waits_for_load,
@@ -100,9 +102,20 @@ impl Liar {
         }
     }
 
+    /// Tells the same lie, from its beginning, under another roster.
+    fn enter(&mut self, roster: Arc<Roster>) {
+        self.plot.roster = roster;
+        self.lie = (self.plot.cast[&self.cx.me].make)();
+        let new = Context::new(&self.plot, self.cx.me, self.cx.keys.clone());
+        let old = std::mem::replace(&mut self.cx, new);
+        (self.cx.now, self.cx.told) = (old.now, old.told);
+        (self.cx.outputs, self.cx.delayed) = (old.outputs, old.delayed);
+    }
+
     fn carry_out(&mut self, output: Output, is_lying: bool) {
         match output {
             Output::Send { to, message } if is_lying => {
+                let (_, message) = message.opened();
                 self.note_heads(&message);
                 self.lie.say(&mut self.cx, to, message);
             }
@@ -113,6 +126,12 @@ impl Liar {
                 }
                 self.cx.outputs.push_back(Output::Advanced(snapshot));
             }
+            Output::Roster(roster) => {
+                if roster.keys(self.cx.me) == Some(&self.cx.keys.public()) {
+                    self.enter(roster.clone());
+                }
+                self.cx.outputs.push_back(Output::Roster(roster));
+            }
             // The node has noticed what is being signed with its key.
             Output::Halt(_) => {}
             other => self.cx.outputs.push_back(other),
@@ -122,8 +141,9 @@ impl Liar {
 
 impl Machine for Liar {
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
-        if !self.is_lying(now) {
-            return self.node.handle_message(now, from, message);
+        let (number, message) = message.opened();
+        if !self.is_lying(now) || number != self.cx.roster.number() {
+            return self.node.handle_message(now, from, message.under(number));
         }
         self.note_heads(&message);
         let cx = &mut self.cx;
@@ -131,7 +151,7 @@ impl Machine for Liar {
             cx.sign_blindly(call);
         }
         if let Some(message) = self.lie.hear(cx, from, message) {
-            self.node.handle_message(now, from, message);
+            self.node.handle_message(now, from, message.under(number));
         }
     }
 

@@ -59,6 +59,7 @@ impl Proposer {
             challenge: hash_of("nonces", &nonces),
             term,
             proposer: cx.me,
+            successor: None,
         };
         let seals = seal.map(Seal::name).into_iter().collect();
         self.open(cx, to, term, Body::Propose { ballot, seals, muster: false }, nonces);
@@ -112,7 +113,12 @@ impl Proposer {
         let Some(Open { body, nonces, .. }) = self.open.remove(at) else { return };
         match (body, &self.secret) {
             (Body::Vouch { batch: name, .. }, Some((_, batch))) if batch.id() == name.id => {
-                self.seal = Some(Seal { batch: batch.clone(), coding: None, vouchers: total });
+                self.seal = Some(Seal {
+                    batch: batch.clone(),
+                    coding: None,
+                    vouchers: total,
+                    origin: None,
+                });
             }
             (Body::Propose { ballot, .. }, _) => {
                 let certificate = Certificate { ballot, votes: total };

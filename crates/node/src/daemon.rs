@@ -12,13 +12,14 @@ use socket2::{Domain, Socket, Type};
 use stillframe_api::{Handle, TlsFiles};
 use stillframe_config::keys::random;
 use stillframe_config::{ApiSettings, Config};
-use stillframe_core::{Machine, Node, Time};
+use stillframe_core::{Machine, Site, Time};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
 use crate::driver::Driver;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
+use crate::rosters::RosterFile;
 use crate::store::format::Owner;
 use crate::store::{Found, Locked, Log, Store};
 use crate::transport::Transport;
@@ -32,15 +33,15 @@ const PARTING: Duration = Duration::from_millis(100);
 
 /// Runs a node until SIGINT or SIGTERM, or until it must stop.
 pub fn run(config: Config) -> Result<()> {
-    run_with(config, |node| node)
+    run_with(config, |site| site)
 }
 
 /// [`run`], with whatever `wrap` makes of the core in its place.
-pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Node) -> P) -> Result<()> {
+pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Result<()> {
     let _span = tracing::error_span!("node", slot = config.me).entered();
     let protection = protection(config.api.clone());
     protection.check(config.api.listen)?;
-    let folder = Locked::take(&config.data)?;
+    let folder = Locked::take(&config.folder.data())?;
     let peer_listener = listen(config.peer_listen, "peers")?;
     let api_listener = listen(config.api.listen, "clients")?;
     let listing = config.roster.listing();
@@ -61,11 +62,11 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Node) -> P) -> Res
     let strangers_max = (raise_descriptor_limit() / 8).clamp(1, STRANGERS_MAX) as usize;
     let transport = Transport::new(&config, peer_listener, strangers_max, peers)?;
     let store = Store::spawn(log, disk, transport.waker())?;
-    let Config { roster, me, keys, tuning, api, peer_listen, .. } = config;
+    let Config { roster, me, keys, tuning, api, peer_listen, .. } = config.clone();
     let (handle, inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
-        members = roster.slots(),
+        members = roster.voters().len(),
         peers = %peer_listen,
         clients = %api.listen,
         "started"
@@ -75,7 +76,7 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Node) -> P) -> Res
     let server = std::thread::Builder::new()
         .name("clients".into())
         .spawn(move || serve_clients(api_listener, handle, protection, stopped))?;
-    let core = wrap(Node::new(roster, me, keys, tuning, records, random(), Time::ZERO));
+    let core = wrap(Site::new(roster, me, keys, tuning, records, random(), Time::ZERO));
     let driver = Driver {
         core,
         epoch: Instant::now(),
@@ -85,6 +86,8 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Node) -> P) -> Res
         reporter: Reporter::start(status),
         metrics: requests,
         asked: HashMap::new(),
+        roster_file: RosterFile::spawn(config.folder.clone(), config.roster.number())?,
+        config,
     };
     let outcome = driver.run();
     if outcome.is_err() {

@@ -2,16 +2,20 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
 use anyhow::Result;
 use prometheus_client::metrics::histogram::Histogram;
 use stillframe_api::{Command, Inbox};
-use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Time};
+use stillframe_config::Config;
+use stillframe_core::handover::Note;
+use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Roster, Time};
 
 use crate::metrics::RequestMetrics;
 use crate::report::Reporter;
+use crate::rosters::RosterFile;
 use crate::store::Store;
 use crate::transport::{Sink, Transport};
 
@@ -29,6 +33,9 @@ pub struct Driver<P> {
     pub metrics: RequestMetrics,
     /// When each open request arrived.
     pub asked: HashMap<RequestId, Time>,
+    /// Its roster is the one that the transport follows.
+    pub config: Config,
+    pub roster_file: RosterFile,
 }
 
 impl<P: Machine> Driver<P> {
@@ -92,14 +99,17 @@ impl<P: Machine> Driver<P> {
                     self.core.handle_cancel(request);
                 }
             }
+            Command::Submit(next) => {
+                self.core.handle_message(now, self.config.me, Note::Next(next).into());
+            }
             Command::Status { request } => self.inbox.status(request, self.core.status(now)),
         }
     }
 
     fn carry_out(&mut self) -> Result<()> {
         let now = self.epoch.elapsed();
-        let mut time = |request, histogram: &Histogram| {
-            if let Some(asked) = self.asked.remove(&request) {
+        let time = |asked: Option<Time>, histogram: &Histogram| {
+            if let Some(asked) = asked {
                 histogram.observe((now - asked).as_secs_f64());
             }
         };
@@ -110,20 +120,35 @@ impl<P: Machine> Driver<P> {
                 }
                 Output::Write(write) => self.store.push(write),
                 Output::Updated { request, seq, superseded, snapshot } => {
-                    time(request, &self.metrics.update_seconds);
+                    time(self.asked.remove(&request), &self.metrics.update_seconds);
                     self.inbox.updated(request, seq, superseded, snapshot);
                 }
                 Output::Scanned { request, snapshot } => {
-                    time(request, &self.metrics.scan_seconds);
+                    time(self.asked.remove(&request), &self.metrics.scan_seconds);
                     self.inbox.scanned(request, snapshot);
                 }
                 Output::Advanced(snapshot) => self.inbox.advanced(snapshot),
+                Output::Roster(roster) => self.change_roster(roster)?,
                 Output::Halt(cause) => return Err(cause.into()),
             }
         }
         self.store.flush();
         self.transport.flush();
         Ok(())
+    }
+
+    fn change_roster(&mut self, roster: Arc<Roster>) -> Result<()> {
+        self.inbox.set_roster(roster.clone());
+        let (me, number) = (self.config.me, roster.number());
+        if roster.keys(me) != self.config.roster.keys(me) {
+            self.reporter.retire();
+            return Ok(());
+        }
+        tracing::info!(number, members = roster.voters().len(), "under another roster");
+        self.reporter.set_roster(&roster);
+        self.roster_file.save(roster.clone());
+        let old = std::mem::replace(&mut self.config.roster, roster);
+        self.transport.change_roster(&old, &self.config)
     }
 }
 

@@ -8,6 +8,7 @@ mod driver;
 mod metrics;
 pub mod provision;
 mod report;
+mod rosters;
 pub mod store;
 mod transport;
 

@@ -99,6 +99,9 @@ impl RequestMetrics {
 }
 
 pub struct StatusMetrics {
+    roster: Gauge,
+    members: Gauge,
+    quorum: Gauge,
     ready: Gauge,
     round: Gauge,
     lead: Gauge,
@@ -110,9 +113,10 @@ pub struct StatusMetrics {
 
 impl StatusMetrics {
     pub fn new(r: &mut Registry, roster: &Roster) -> Self {
-        add::<Gauge>(r, "members", "Members in the roster").set(roster.voters().len() as i64);
-        add::<Gauge>(r, "quorum", "Members that make a quorum").set(roster.quorum() as i64);
-        Self {
+        let metrics = Self {
+            roster: add(r, "roster", "The number of the roster that this node is under"),
+            members: add(r, "members", "Members in the roster"),
+            quorum: add(r, "quorum", "Members that make a quorum"),
             ready: add(r, "ready", "1 if caught up and in touch with a quorum"),
             round: add(r, "round", "The round of the newest certified view"),
             lead: add(r, "lead", "The member that this node follows"),
@@ -120,7 +124,15 @@ impl StatusMetrics {
             equivocators: add(r, "members_equivocating", "Members caught signing rival values"),
             shunned: add(r, "members_shunned", "Members ignored for sending something false"),
             round_trip: add(r, "peer_round_trip_seconds", "A typical round trip to a peer"),
-        }
+        };
+        metrics.set_roster(roster);
+        metrics
+    }
+
+    pub fn set_roster(&self, roster: &Roster) {
+        self.roster.set(roster.number().into());
+        self.members.set(roster.voters().len() as i64);
+        self.quorum.set(roster.quorum() as i64);
     }
 
     pub fn set(&self, status: &Status) {

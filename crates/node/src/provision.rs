@@ -8,9 +8,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use stillframe_config::hosts::Place;
-use stillframe_config::keys::random;
-use stillframe_config::{Folder, ROSTER_FILE, write_roster};
-use stillframe_core::crypto::PublicKeys;
+use stillframe_config::keys::{create_secret, random};
+use stillframe_config::{Folder, OPERATOR_KEY_FILE, ROSTER_FILE, write_roster};
+use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::roster::{Listing, Member, most_faults};
 use stillframe_core::{Node, Roster};
 
@@ -30,27 +30,23 @@ fn create_in(cluster: [u8; 16], folder: &Folder, api_listen: SocketAddr) -> Resu
     Ok(keys)
 }
 
-/// A new cluster's roster, with `keys[i]` at `places[i]`.
-pub fn assemble(places: &[Place], keys: Vec<PublicKeys>) -> Result<Roster> {
-    assemble_as(random(), places, keys)
+/// A new cluster's roster, which only `operator` can change.
+pub fn assemble(members: Vec<Member>, operator: &SecretKeys) -> Result<Roster> {
+    assemble_as(random(), members, operator)
 }
 
-fn assemble_as(cluster: [u8; 16], places: &[Place], keys: Vec<PublicKeys>) -> Result<Roster> {
-    let member = |(place, keys): (&Place, _)| Member {
-        keys,
-        address: place.address.to_string(),
-        region: place.region.clone(),
-    };
-    let members = places.iter().zip(keys).map(member).collect();
-    Ok(Roster::new(Listing { cluster, number: 0, faults: most_faults(places.len()), members })?)
+fn assemble_as(cluster: [u8; 16], members: Vec<Member>, operator: &SecretKeys) -> Result<Roster> {
+    let listing = Listing { cluster, number: 0, faults: most_faults(members.len()), members };
+    Ok(Roster::new(listing, Some(operator.public().signing))?)
 }
 
-/// Makes a whole cluster in `dir`: its roster, a folder for each node, and `nodes.csv`, which says
+/// Makes a whole cluster in `dir`: its roster and operator key, a folder for each node, and `nodes.csv`, which says
 /// where each folder belongs.
 pub fn create_cluster(dir: &Path, places: &[Place], api_port: u16) -> Result<Roster> {
     let folders: Vec<_> = (0..places.len()).map(|slot| Folder::of(dir, slot)).collect();
-    let roster_path = dir.join(ROSTER_FILE);
-    for path in [&roster_path].into_iter().chain(folders.iter().map(|folder| &folder.0)) {
+    let (roster_path, key_path) = (dir.join(ROSTER_FILE), dir.join(OPERATOR_KEY_FILE));
+    for path in [&roster_path, &key_path].into_iter().chain(folders.iter().map(|folder| &folder.0))
+    {
         ensure!(
             !path.exists(),
             "{} already exists, and a cluster is never overwritten: choose another folder",
@@ -72,7 +68,9 @@ pub fn create_cluster(dir: &Path, places: &[Place], api_port: u16) -> Result<Ros
 
     let cluster = random();
     let keys = folders.iter().zip(apis).map(|(folder, api)| create_in(cluster, folder, api));
-    let roster = assemble_as(cluster, places, keys.collect::<Result<_>>()?)?;
+    let members = places.iter().zip(keys).map(|(place, keys)| Ok(place.member(keys?)));
+    let members = members.collect::<Result<_>>()?;
+    let roster = assemble_as(cluster, members, &create_secret(&key_path)?)?;
     fs::write(dir.join("nodes.csv"), table)?;
     write_roster(&roster_path, &roster)?;
     for folder in &folders {

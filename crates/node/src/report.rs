@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sd_notify::NotifyState;
 use stillframe_core::io::Standing;
-use stillframe_core::{Status, Time};
+use stillframe_core::{Roster, Status, Time};
 
 use crate::metrics::StatusMetrics;
 
@@ -18,6 +18,7 @@ pub struct Reporter {
     deadline: Time,
     summary: &'static str,
     equivocations: Vec<u16>,
+    is_retired: bool,
 }
 
 impl Reporter {
@@ -25,7 +26,21 @@ impl Reporter {
     /// for one must not hold up its boot.
     pub fn start(metrics: StatusMetrics) -> Self {
         sd_notify::notify(&[NotifyState::Ready]).ok();
-        Self { metrics, deadline: Time::ZERO, summary: "", equivocations: Vec::new() }
+        Self {
+            metrics,
+            deadline: Time::ZERO,
+            summary: "",
+            equivocations: Vec::new(),
+            is_retired: false,
+        }
+    }
+
+    pub fn set_roster(&self, roster: &Roster) {
+        self.metrics.set_roster(roster);
+    }
+
+    pub fn retire(&mut self) {
+        self.is_retired = true;
     }
 
     pub fn deadline(&self) -> Time {
@@ -37,6 +52,7 @@ impl Reporter {
         self.metrics.set(status);
         let is_hung = disk_busy_for > DISK_HUNG;
         let (summary, is_trouble) = match status.standing {
+            _ if self.is_retired => ("its key is retired: stop it once the others are ready", true),
             _ if is_hung => ("the disk does not answer, so this node cannot vote", true),
             _ if status.ready => ("ready", false),
             Standing::Blank => {

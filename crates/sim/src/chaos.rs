@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use stillframe_core::members::Members;
-use stillframe_core::{NodeId, Tuning, VALUE_BYTES_MAX};
+use stillframe_core::{NodeId, Site, Tuning, VALUE_BYTES_MAX};
 use stillframe_history::{Assumptions, Excuse, check};
 use stillframe_liars::{Choice, Kind, Liar, Plot};
 
+use crate::changes::Changes;
 use crate::load::{Load, ValueKind};
 use crate::nemesis::{self, Nemesis};
 use crate::network::{Cut, Geography, Noise};
@@ -35,6 +36,7 @@ pub struct Plan {
     pub lies: Option<Choice>,
     /// How long the load goes on after the healed members have first served everyone.
     pub aftermath: Duration,
+    pub changes: Option<Changes>,
 }
 
 /// How a run that kept every promise ended.
@@ -90,6 +92,7 @@ impl Plan {
         let mut plan = Self {
             setup: Setup {
                 members,
+                spare: 0,
                 geography,
                 tuning,
                 disk_latency,
@@ -109,6 +112,7 @@ impl Plan {
                 Choice(rng.choose_multiple(Kind::ALL.iter().copied(), count))
             }),
             aftermath: spread_ms(rng, 50.0, if members > 16 { 1000.0 } else { 30_000.0 }),
+            changes: None,
         };
         // Small clusters take the paths that are meant for large ones.
         let tuning = &mut plan.setup.tuning;
@@ -123,6 +127,19 @@ impl Plan {
     }
 
     pub fn run(&self, trace: Option<Trace>) -> Result<Ending, Violation> {
+        if let Some(changes) = &self.changes {
+            return changes.run(self, trace);
+        }
+        let (mut world, mut rng) = self.world(trace);
+        self.cast_liars(&mut world, &mut rng);
+        world.start_all();
+        Nemesis::new(rng.fork()).rage(&mut world, &self.faults, self.fault_gap, self.span)?;
+        let healed = self.heal(&mut world, &mut rng);
+        self.finish(world, &healed)
+    }
+
+    /// The world before anything has started, and the source of all later choices.
+    pub(crate) fn world(&self, trace: Option<Trace>) -> (World, Rng) {
         let mut world = World::new(self.setup.clone());
         let mut rng = world.rng.fork();
         world.trace = trace;
@@ -134,18 +151,17 @@ impl Plan {
                 load.scans_per_second *= rng.f64().powi(3).mul_add(3.0, -0.1).max(0.0);
             }
         }
-        self.cast_liars(&mut world, &mut rng);
-        world.start_all();
-        Nemesis::new(rng.fork()).rage(&mut world, &self.faults, self.fault_gap, self.span)?;
-        let healed = self.heal(&mut world, &mut rng);
+        (world, rng)
+    }
 
+    pub(crate) fn finish(&self, mut world: World, healed: &[Pid]) -> Result<Ending, Violation> {
         // First under the load, which must starve no one, and then in the quiet.
         let healed_at = world.now();
-        world.serve(&healed)?;
+        world.serve(healed)?;
         world.run_for(self.aftermath)?;
-        world.serve(&healed)?;
+        world.serve(healed)?;
         world.clients.loads.fill(Load::default());
-        world.serve(&healed)?;
+        world.serve(healed)?;
         world.check_history()?;
         let operations = world.clients.operations.iter().filter(|op| healed.contains(&op.pid));
         let waits =
@@ -154,8 +170,8 @@ impl Plan {
     }
 
     /// Usually f of them. With fewer, the rest of the f are left for twins and lost disks.
-    fn cast_liars(&self, world: &mut World, rng: &mut Rng) {
-        let (Some(lies), faults @ 1..) = (&self.lies, world.roster.faults()) else { return };
+    pub(crate) fn cast_liars(&self, world: &mut World, rng: &mut Rng) {
+        let (Some(lies), faults @ 1..) = (&self.lies, world.faults_max) else { return };
         let count = if rng.bool() { faults } else { rng.usize(1..=faults) };
         let (roster, tuning) = (world.roster.clone(), self.setup.tuning.clone());
         let mut plot = Plot::new(roster, tuning, lies, count, rng.u64(..));
@@ -164,7 +180,8 @@ impl Plan {
             world.note(&[id], "fault", format_args!("LIES: {kind:?}, after {:?}", plot.honest_for));
             let (keys, plot, told) =
                 (world.keys[usize::from(id)].clone(), plot.clone(), world.told.clone());
-            let wrap = move |node| -> Running {
+            let wrap = move |node: Site| -> Running {
+                let plot = Plot { roster: node.roster().clone(), ..plot.clone() };
                 Box::new(Liar::new(Box::new(node), id, keys.clone(), &plot, told.clone()))
             };
             world.corrupt(id, Box::new(wrap));
@@ -185,6 +202,17 @@ impl Plan {
             );
         }
         pids.sort_unstable();
+        self.heal_only(world, rng, &pids, abandoned);
+        pids
+    }
+
+    pub(crate) fn heal_only(
+        &self,
+        world: &mut World,
+        rng: &mut Rng,
+        pids: &[Pid],
+        mut abandoned: Vec<Pid>,
+    ) {
         world.note(&[], "fault", format_args!("HEALS {pids:?}"));
         let healed: Members = pids.iter().map(|pid| *pid as NodeId).collect();
         world.network.noise = Noise::default();
@@ -224,7 +252,6 @@ impl Plan {
         }
         world.network.healed = healed;
         world.release();
-        pids
     }
 }
 

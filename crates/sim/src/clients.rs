@@ -118,7 +118,9 @@ impl Clients {
                         .0
                         .iter()
                         .map(|slot| history::Cell { seq: slot.seq, value: name(slot.digest) });
-                    record.view(&Vec::from_iter(cells))
+                    let mut cells = Vec::from_iter(cells);
+                    cells.resize(slots.into(), history::Cell { seq: 0, value: 0 });
+                    record.view(&cells)
                 });
                 let own_seq = saved.map_or(0, |(seq, _)| seq);
                 let seen = Some(history::Seen { round: *round, view, own_seq });

@@ -99,7 +99,7 @@ impl World {
         disk.durable = self.processes[usize::from(id)].disk.durable.clone();
         disk.latency = self.setup.disk_latency;
         let twin = self.processes.len();
-        self.processes.push(Process::new(id, disk));
+        self.processes.push(Process::new(id, disk, self.roster.clone()));
         self.transport.twins.insert(id, (twin, audience));
         self.watch.dishonest.insert(id);
         self.start(twin);

@@ -4,6 +4,7 @@
 //! answer as it runs. [`chaos`] turns a seed into a run with faults, [`measure`] reports the cost
 //! of a run without them, and the tests script the rare cases by hand.
 
+pub mod changes;
 pub mod chaos;
 pub mod clients;
 mod clock;

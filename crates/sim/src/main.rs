@@ -69,11 +69,15 @@ struct Overrides {
     /// Have no liars
     #[arg(long, conflicts_with = "lie")]
     honest: bool,
+    /// Add, retire and re-key members during the run
+    #[arg(long, conflicts_with = "n")]
+    changes: bool,
 }
 
 impl Overrides {
     fn plan(&self, seed: u64) -> Plan {
-        let mut plan = Plan::new(seed, self.n);
+        let mut plan =
+            if self.changes { Plan::with_changes(seed) } else { Plan::new(seed, self.n) };
         plan.lies = self.lie.clone().or(plan.lies).filter(|_| !self.honest);
         plan
     }

@@ -165,6 +165,7 @@ impl Options {
         tuning.wave_bytes_per_second = self.wave_budget.unwrap_or(tuning.wave_bytes_per_second);
         let mut world = World::new(Setup {
             members: self.n,
+            spare: 0,
             geography: Geography { regions, round_trip_near, round_trip_far: self.round_trip },
             tuning,
             disk_latency: self.sync,

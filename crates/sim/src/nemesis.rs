@@ -74,6 +74,11 @@ impl Nemesis {
         Self { rng, undos: Vec::new(), backups: Vec::new() }
     }
 
+    /// A store refuses the records of another key.
+    pub(crate) fn forget_backups(&mut self) {
+        self.backups.clear();
+    }
+
     /// Strikes with one of `faults` about every `gap`, for `span`.
     pub(crate) fn rage(
         &mut self,
@@ -180,7 +185,7 @@ impl Nemesis {
 
     fn cut(&mut self, world: &mut World, fault: Fault, victims: &[Pid]) {
         let mut from: Members = victims.iter().map(|pid| world.processes[*pid].id).collect();
-        let others = world.roster.voters().iter().filter(|id| !from.contains(*id));
+        let others = (0..world.setup.members as NodeId).filter(|id| !from.contains(*id));
         let mut to = others.filter(|_| fault != Fault::PartialCut || self.rng.bool()).collect();
         if self.rng.bool() {
             std::mem::swap(&mut from, &mut to);
@@ -242,7 +247,7 @@ impl Undo {
 fn may_fail(world: &World, id: NodeId) -> bool {
     let mut faulty = world.faulty();
     faulty.insert(id);
-    faulty.len() <= world.roster.faults()
+    faulty.len() <= world.faults_max
 }
 
 pub(crate) fn noise(rng: &mut Rng) -> Noise {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stillframe_core::io::Standing;
 use stillframe_core::message::Lane;
-use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Status, Time};
+use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Roster, Status, Time};
 
 use crate::clock::Clock;
 use crate::disk::Disk;
@@ -39,6 +39,9 @@ pub(crate) enum Input {
 
 pub struct Process {
     pub id: NodeId,
+    /// The roster in its folder, and the one that it runs under.
+    pub listed: Arc<Roster>,
+    pub roster: Arc<Roster>,
     pub clock: Clock,
     pub disk: Disk,
     pub uplink: Pipe,
@@ -65,9 +68,11 @@ pub struct Process {
 }
 
 impl Process {
-    pub(crate) fn new(id: NodeId, disk: Disk) -> Self {
+    pub(crate) fn new(id: NodeId, disk: Disk, roster: Arc<Roster>) -> Self {
         Self {
             id,
+            listed: roster.clone(),
+            roster,
             clock: Clock::new(Time::ZERO, Time::ZERO),
             disk,
             uplink: Pipe::default(),
@@ -89,6 +94,12 @@ impl Process {
 
     pub fn is_up(&self) -> bool {
         self.machine.is_some()
+    }
+
+    /// Whether its transport would take `peer`'s key for that of a member.
+    pub(crate) fn knows(&self, peer: &Self) -> bool {
+        Arc::ptr_eq(&self.roster, &peer.roster)
+            || self.roster.keys(peer.id) == peer.roster.keys(peer.id)
     }
 
     pub fn is_amnesiac(&self) -> bool {

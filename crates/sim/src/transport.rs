@@ -88,7 +88,8 @@ impl World {
             _ => to.into(),
         };
         let cut = self.network.cut_between(from, to).map(|cut| cut.holds);
-        let is_open = cut.is_none() && self.processes[recipient].is_up();
+        let (here, there) = (&self.processes[sender], &self.processes[recipient]);
+        let is_open = cut.is_none() && there.is_up() && here.knows(there) && there.knows(here);
         self.hint(sender, to, is_open);
         let verdict = match (cut, &mut self.transport.filter) {
             (Some(true), _) => Verdict::Hold,

@@ -9,6 +9,7 @@ use crate::trace::variant;
 
 /// The name of the message's variant, and for a call that of its body.
 pub fn kind(message: &Message) -> String {
+    let message = if let Message::Under(_, enclosed) = message { enclosed } else { message };
     match body(message) {
         Some(body) => format!("Call{}", variant(body)),
         None => variant(message),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use stillframe_core::crypto::SecretKeys;
-use stillframe_core::{Node, NodeId, Output, RequestId, Roster, Status, Time, Tuning};
+use stillframe_core::{Node, NodeId, Output, RequestId, Roster, Site, Status, Time, Tuning};
 
 use stillframe_liars::Told;
 
@@ -26,11 +26,13 @@ use crate::watch::{Violation, Watch};
 const SPINS_MAX: u32 = 100;
 
 /// Turns a member's honest node into what runs in its place, each time it starts.
-pub type Wrapper = Box<dyn Fn(Node) -> Running>;
+pub type Wrapper = Box<dyn Fn(Site) -> Running>;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub members: usize,
+    /// This many of them, the last, are not in the first roster.
+    pub spare: usize,
     pub geography: Geography,
     pub tuning: Tuning,
     pub disk_latency: Duration,
@@ -45,6 +47,7 @@ impl Setup {
     pub fn new(members: usize) -> Self {
         Self {
             members,
+            spare: 0,
             geography: Geography::default(),
             tuning: Tuning::default(),
             disk_latency: crate::ms(2),
@@ -69,7 +72,10 @@ pub(crate) enum Event {
 /// A cluster with its network and clients. Nothing runs until [`World::start`].
 pub struct World {
     pub setup: Setup,
+    /// The first roster.
     pub roster: Arc<Roster>,
+    /// How many members may be faulty at once.
+    pub faults_max: usize,
     pub keys: Vec<SecretKeys>,
     pub processes: Vec<Process>,
     pub network: Network,
@@ -91,16 +97,19 @@ pub struct World {
 impl World {
     pub fn new(setup: Setup) -> Self {
         let mut rng = Rng::with_seed(setup.seed);
-        let (roster, keys) = Roster::stand_in(setup.members, setup.geography.regions);
+        let (roster, _) = Roster::stand_in(setup.members - setup.spare, setup.geography.regions);
+        let ids = 0..setup.members as NodeId;
+        let keys = ids.clone().map(|id| SecretKeys::stand_in(id, 0)).collect();
         let roster = Arc::new(roster);
         let process = |id| {
             let mut disk = Disk::default();
             disk.durable = vec![Node::first_record().into()];
             (disk.latency, disk.forgetful) = (setup.disk_latency, setup.measuring);
-            Process::new(id, disk)
+            Process::new(id, disk, roster.clone())
         };
         Self {
-            processes: roster.voters().iter().map(process).collect(),
+            processes: ids.map(process).collect(),
+            faults_max: roster.faults(),
             network: Network::new(setup.members, setup.geography.clone(), rng.fork()),
             transport: Transport::default(),
             clients: Clients::new(setup.members, rng.fork()),
@@ -126,14 +135,15 @@ impl World {
     /// Starts a process from its disk, unless it is running.
     pub fn start(&mut self, pid: Pid) {
         let process = &mut self.processes[pid];
-        if process.is_up() {
+        if process.is_up() || !process.listed.voters().contains(process.id) {
             return;
         }
         let (id, local) = (process.id, Duration::from_millis(self.rng.u64(..100_000)));
         let records = process.disk.durable.iter().map(|record| record.to_vec()).collect();
         let (keys, tuning) = (self.keys[usize::from(id)].clone(), self.setup.tuning.clone());
         let entropy = std::array::from_fn(|_| self.rng.u8(..));
-        let node = Node::new(self.roster.clone(), id, keys, tuning, records, entropy, local);
+        let node = Site::new(process.listed.clone(), id, keys, tuning, records, entropy, local);
+        process.roster = node.roster().clone();
         process.machine = Some(match self.wrappers.get(&id) {
             Some(wrap) => wrap(node),
             None => Box::new(node),
@@ -305,6 +315,7 @@ impl World {
 
     fn carry_out(&mut self, pid: Pid, output: Output) {
         let id = self.processes[pid].id;
+        self.watch.roster = self.processes[pid].roster.clone();
         match output {
             Output::Send { to, message } => self.send(pid, &to, message),
             Output::Write(write) => {
@@ -324,6 +335,17 @@ impl World {
                 });
                 self.note(&[id], "view", format_args!("holds round {} {seqs}", snapshot.round()));
                 self.watch.advanced((pid, self.processes[pid].life), id, &snapshot);
+            }
+            Output::Roster(roster) => {
+                self.note(&[id], "fault", format_args!("ENTERS {roster:?}"));
+                let process = &mut self.processes[pid];
+                if roster.keys(id) == process.roster.keys(id) {
+                    // The folder's copy is rewritten too, unless the power fails first.
+                    if roster.number() > process.listed.number() && self.rng.u8(..4) > 0 {
+                        process.listed = roster.clone();
+                    }
+                    process.roster = roster;
+                }
             }
             Output::Halt(halt) => {
                 self.note(&[id], "fault", format_args!("HALTS: {halt}"));

@@ -72,6 +72,11 @@ fn every_lie_is_told_and_breaks_no_promise() {
 }
 
 #[test]
+fn rosters_change_among_faults_and_liars() {
+    (0..300).into_par_iter().for_each(|seed| _ = passes(&Plan::with_changes(seed)));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         let plan = Plan::new(seed, Some(7));

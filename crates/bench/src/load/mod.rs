@@ -37,6 +37,7 @@ struct Run {
     clock: Clock,
     start: Time,
     namer: Namer,
+    slots: Node,
     /// Ends the load early. Operations in flight still finish.
     stop: CancellationToken,
     recording: Mutex<Recording>,
@@ -92,7 +93,9 @@ async fn locate(args: &BenchArgs) -> Result<Vec<(Node, Url)>> {
     if sites.is_empty() {
         let status = (Client::new(args.node.as_str())?.status().await)
             .context("no cluster answers (start one with `stillframe up`, or use --node)")?;
-        sites = Drive::around(status.slot.into(), &args.node, 0..status.members as Node)?.0;
+        let slots = (status.members + status.retired.len()) as Node;
+        sites = Drive::around(status.slot.into(), &args.node, 0..slots)?.0;
+        sites.retain(|(node, _)| !status.retired.contains(&(*node as u16)));
     }
     sites.sort();
     if let Some(pair) = sites.windows(2).find(|pair| pair[0].0 == pair[1].0) {
@@ -141,7 +144,7 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
         let Ok(status) = client.status().await else { continue };
         let slot = Node::from(status.slot);
         ensure!(slot == *node, "the URL given for node {node} leads to node {slot}");
-        members = Some(status.members as Node);
+        members = Some(args.slots.unwrap_or((status.members + status.retired.len()) as Node));
         break;
     }
     let members = members.context("none of the nodes to drive answers")?;
@@ -157,7 +160,7 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
     let namer = Namer { run: start };
     let mut history = History::for_owners(members, nodes.iter().copied());
     if let Some(before) = before {
-        let view = history.view(&site::cells(namer, &before));
+        let view = history.view(&site::cells(namer, &before, members));
         history.inherit(view);
     }
     let workload = args.workload.clone();
@@ -172,7 +175,15 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
         generator_cores: Vec::new(),
     };
     let recording = Mutex::new(Recording { timings, history });
-    Ok(Run { workload, clock, start, namer, stop: CancellationToken::new(), recording })
+    Ok(Run {
+        workload,
+        clock,
+        start,
+        namer,
+        slots: members,
+        stop: CancellationToken::new(),
+        recording,
+    })
 }
 
 /// Reads metrics and shows progress until the load ends, or a signal ends it. Returns the readings

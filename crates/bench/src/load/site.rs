@@ -44,13 +44,16 @@ pub(super) async fn drive_all(run: &Arc<Run>, sites: &[(Node, Url)]) -> Result<(
     Ok(())
 }
 
-/// A view as the history holds it. This reads every byte of every value.
-pub(super) fn cells(namer: Namer, view: &View) -> Vec<Cell> {
+/// A view as the history holds it. This reads every byte of every value. Slots that are yet to be
+/// added count as never written.
+pub(super) fn cells(namer: Namer, view: &View, slots: Node) -> Vec<Cell> {
+    let unlisted = (view.slots.len()..slots as usize).map(|_| Cell::EMPTY);
     (view.slots.iter().zip(0..))
         .map(|(slot, place)| {
             let value = slot.value.as_ref().map_or(0, |value| namer.name(place, value));
             Cell { seq: slot.seq, value }
         })
+        .chain(unlisted)
         .collect()
 }
 
@@ -152,7 +155,7 @@ impl Site {
     }
 
     fn record_scan(&self, start: Time, end: Time, view: Option<View>, own_seq: u64) {
-        let view = view.map(|view| (view.round, cells(self.run.namer, &view)));
+        let view = view.map(|view| (view.round, cells(self.run.namer, &view, self.run.slots)));
         self.run.record(|recording| {
             let history = &mut recording.history;
             let seen =

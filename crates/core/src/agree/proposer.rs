@@ -94,8 +94,8 @@ impl Node {
             is_wanted || opened || view != best.view || self.lock.voted.round > best.round;
         let round = best.round + u64::from(goes_on);
         let term = role.term(self.follower.term);
-        let is_stale =
-            |ballot: &Ballot| (ballot.view, ballot.round, ballot.term) != (view, round, term);
+        let wanted = (view, round, term, self.closing.successor);
+        let is_stale = |b: &Ballot| (b.view, b.round, b.term, b.successor) != wanted;
 
         let newest = self.proposer.newest(false).map(|open| (open.ballot, open.tally.opened_at));
         let scan_gap = Duration::from_micros(2000 + 30 * self.cx.roster.slots() as u64)
@@ -137,7 +137,8 @@ impl Node {
             self.proposer.nonces.draw_again();
         }
         let (view, weight) = (contents.hash, contents.view.weight());
-        let ballot = Ballot { round, view, weight, challenge, term, proposer: self.cx.me };
+        let (proposer, successor) = (self.cx.me, self.closing.successor);
+        let ballot = Ballot { round, view, weight, challenge, term, proposer, successor };
         let seals = self.lock.seals.iter().map(Seal::name).collect();
         let roster = &self.cx.roster;
         let needed = if muster { roster.correct() } else { roster.quorum() };
@@ -171,6 +172,10 @@ impl Node {
     fn conclude(&mut self, open: Open, votes: MultiSignature, older: usize) {
         let Open { ballot, muster, contents, nonces, .. } = open;
         let certificate = Certificate { ballot, votes };
+        if !muster && ballot.successor.is_some() {
+            self.closing.hand_over = Some((certificate, contents));
+            return;
+        }
 
         if muster {
             // The members that it lets vote have already passed over the open ballots.

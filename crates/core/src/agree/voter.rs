@@ -22,6 +22,14 @@ impl Node {
         if self.rebuild.is_some() {
             return Err(Lack::Time);
         }
+        // H1. The news that closes this node may be just behind the ballot.
+        if !muster && ballot.successor != self.closing.successor {
+            return if self.closing.successor.is_none() {
+                Err(Lack::Time)
+            } else {
+                Err(Lack::Hope)
+            };
+        }
         if self.lock.contents.hash != ballot.view {
             self.join_seals(ballot.proposer, base, seals)?;
         }
@@ -75,12 +83,21 @@ impl Node {
             if places.iter().all(|(slot, seq)| *seq <= view.seq(*slot)) {
                 continue;
             }
+            if let Some(ballot) = &name.origin {
+                seals.push(self.check_hand_over(shower, name, ballot)?);
+                continue;
+            }
             if !self.check_seal(name) {
                 self.shun(shower);
                 return Err(Lack::Hope);
             }
             let batch = self.resolve(&name.batch, false)?;
-            seals.push(Seal { batch, coding: name.batch.coding, vouchers: name.vouchers.clone() });
+            seals.push(Seal {
+                batch,
+                coding: name.batch.coding,
+                vouchers: name.vouchers.clone(),
+                origin: None,
+            });
         }
         self.join_sealed(seals)
     }

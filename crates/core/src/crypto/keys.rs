@@ -85,15 +85,17 @@ impl SecretKeys {
         }
     }
 
+    /// The keys that slot `id` is given in the roster with that `number`.
     #[cfg(feature = "stand-in")]
-    pub(crate) fn stand_in(id: NodeId) -> Self {
-        Self { stand_in: Some(id), ..Self::from_seed(&Digest::of(&id.to_le_bytes()).0) }
+    pub fn stand_in(id: NodeId, number: u32) -> Self {
+        Self { stand_in: Some(id), ..Self::from_seed(&super::hash_of("seed", &(id, number)).0) }
     }
 
     pub fn public(&self) -> PublicKeys {
         #[cfg(feature = "stand-in")]
         if let Some(id) = self.stand_in {
-            return super::stand_in::public_keys(id);
+            let signing = self.signing.verification_key().into();
+            return PublicKeys { signing, ..super::stand_in::public_keys(id) };
         }
         let voting = self.voting.sk_to_pk().compress();
         PublicKeys {

@@ -22,10 +22,19 @@ pub(crate) enum Verifier {
 }
 
 impl Verifier {
+    /// Keys that `known` has in the same slots are not parsed again.
     pub(crate) fn new<'a>(
         keys: impl Iterator<Item = &'a PublicKeys>,
+        known: Option<&Roster>,
     ) -> Result<Self, (NodeId, KeyFault)> {
-        let parsed = (0..).zip(keys).map(|(id, keys)| keys.parse().map_err(|fault| (id, fault)));
+        let parsed = (0..).zip(keys).map(|(id, keys)| {
+            match known.filter(|known| known.keys(id) == Some(keys)).map(|known| &known.verifier) {
+                Some(Self::Real { signing, voting, .. }) => {
+                    Ok((signing[usize::from(id)], voting[usize::from(id)]))
+                }
+                _ => keys.parse().map_err(|fault| (id, fault)),
+            }
+        });
         let (signing, voting) = parsed.collect::<Result<_, _>>()?;
         Ok(Self::Real { signing, voting, all: OnceLock::new() })
     }

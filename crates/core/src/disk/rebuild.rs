@@ -122,7 +122,12 @@ impl Node {
                 .then(|| self.adopt(Snapshot { certificate: target, view, values }))?;
         }
         let seal = |(name, batch): (SealName, _)| {
-            Some(Seal { batch: batch?, coding: name.batch.coding, vouchers: name.vouchers })
+            Some(Seal {
+                batch: batch?,
+                coding: name.batch.coding,
+                vouchers: name.vouchers,
+                origin: name.origin,
+            })
         };
         let seals: Vec<_> = seals.into_iter().flat_map(seal).collect();
         let joined = self.lock.joined(&seals, |entry| find(self, entry)).ok()?;

@@ -143,6 +143,13 @@ impl Node {
         }
     }
 
+    /// Replaces the whole store. The next vote has a write of its own, which follows this one.
+    pub(crate) fn save_checkpoint(&mut self) {
+        self.disk.appended_bytes = u64::MAX;
+        self.save_state();
+        self.disk.saved = None;
+    }
+
     /// Returns the write's number.
     pub(crate) fn save_state(&mut self) -> u64 {
         assert!(self.rebuild.is_none(), "the store holds more of the lock than memory does");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Entry, Round, Seq};
+use super::{Ballot, Entry, Round, Seq};
 use crate::crypto::{Digest, MultiSignature, Statement, hash_of};
 use crate::members::Members;
 use crate::{NodeId, Roster};
@@ -109,13 +109,20 @@ pub struct Seal {
     pub batch: Arc<Batch>,
     pub coding: Option<Coding>,
     pub vouchers: MultiSignature,
+    /// For a hand-over, what the last roster's quorum signed in place of the batch (H3).
+    pub origin: Option<Box<Ballot>>,
 }
 
 impl Seal {
+    pub fn handed_over(batch: Arc<Batch>, ballot: Ballot, votes: MultiSignature) -> Self {
+        Self { batch, coding: None, vouchers: votes, origin: Some(Box::new(ballot)) }
+    }
+
     pub fn name(&self) -> SealName {
         SealName {
             batch: BatchName { coding: self.coding, ..self.batch.name() },
             vouchers: self.vouchers.clone(),
+            origin: self.origin.clone(),
         }
     }
 }
@@ -125,4 +132,5 @@ impl Seal {
 pub struct SealName {
     pub batch: BatchName,
     pub vouchers: MultiSignature,
+    pub origin: Option<Box<Ballot>>,
 }

@@ -19,6 +19,8 @@ pub struct Ballot {
     /// Names the lead that the voters follow. Only a hint: nothing is ordered by it.
     pub term: u64,
     pub proposer: NodeId,
+    /// The digest of the next roster, if the ballot hands the view over to it (H2).
+    pub successor: Option<Digest>,
 }
 
 /// Orders certificates: the view of a higher one covers the view of a lower one.
@@ -43,24 +45,36 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// Round 0 certifies the empty view, and needs no votes.
+    /// A roster's first round certifies the empty view, and needs no votes.
     pub fn genesis(roster: &Roster) -> Self {
         let view = View::empty(roster.slots()).hash();
         let ballot = Ballot {
-            round: 0,
+            round: roster.first_round(),
             view,
             weight: 0,
             challenge: Digest::default(),
             term: 0,
             proposer: 0,
+            successor: None,
         };
         Self { ballot, votes: MultiSignature::none() }
     }
 
+    /// Never true of a hand-over, which answers no scan and acknowledges nothing (H2).
     pub fn is_valid(&self, roster: &Roster) -> bool {
+        (self.ballot.successor.is_none() && self.has_quorum(roster))
+            || *self == Self::genesis(roster)
+    }
+
+    /// Whether the roster before `roster` handed this view over to it.
+    pub fn is_hand_over_to(&self, roster: &Roster) -> bool {
+        self.ballot.successor == Some(roster.digest())
+            && roster.previous().is_some_and(|previous| self.has_quorum(previous))
+    }
+
+    fn has_quorum(&self, roster: &Roster) -> bool {
         let topic = Statement::Vote(&self.ballot).topic(roster);
         roster.is_multi_signed(topic, &self.votes, roster.quorum())
-            || *self == Self::genesis(roster)
     }
 
     pub fn height(&self) -> Height {

@@ -53,6 +53,7 @@ impl Node {
         let wanted = [
             self.owner.wanted_round(),
             self.restart_round(),
+            self.handover_round(),
             self.scans.wanted_round(),
             self.pleas.wanted_round(),
         ];

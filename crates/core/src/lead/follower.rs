@@ -36,7 +36,7 @@ pub(crate) struct Follower {
     term_at: Time,
     unrest: u32,
     /// When a new call last came from the lead.
-    lead_heard_at: Time,
+    pub lead_heard_at: Time,
     /// The proposer last followed, the head that it gave this node, and when that head last relayed.
     pub(super) proposer: Option<NodeId>,
     pub(super) head: Option<(NodeId, Time)>,

@@ -15,6 +15,7 @@ use crate::calls::{Admission, Head, Heads, Jobs};
 use crate::crypto::SecretKeys;
 use crate::disk::{self, Disk, Rebuild, Shards};
 use crate::grid::Grid;
+use crate::handover::Closing;
 use crate::io::{Machine, Standing};
 use crate::lead::{Asker, Follower, Pleas};
 use crate::owner::Owner;
@@ -37,6 +38,7 @@ pub struct Node {
     pub(crate) owner: Owner,
     pub(crate) scans: Scans,
     pub(crate) polls: Polls,
+    pub(crate) closing: Closing,
     // Spread.
     pub(crate) pool: Pool,
     pub(crate) relay: Relay,
@@ -104,6 +106,7 @@ impl Node {
             owner: Owner::default(),
             scans: Scans::default(),
             polls: Polls::new(&cx),
+            closing: Closing::default(),
             pool: Pool::new(cx.roster.slots()),
             relay: Relay::new(&cx),
             sources: Sources::new(&cx),
@@ -154,6 +157,7 @@ impl Node {
             Message::Answer { nonce, voted, certificate } => {
                 self.on_answer(from, nonce, voted, &certificate);
             }
+            Message::Handover(_) | Message::Under(..) => {}
             Message::Poll { nonce, singly } => self.on_poll(from, nonce, singly),
             Message::PollRow(question) => self.on_poll_row(from, question),
             Message::Questions { number, questions } => self.on_questions(from, number, &questions),

@@ -62,6 +62,10 @@ impl Scans {
         }
     }
 
+    pub fn requests(&self) -> impl Iterator<Item = RequestId> {
+        self.waiting.values().copied()
+    }
+
     pub fn newest_nonce(&self) -> Option<Digest> {
         self.nonces.back().map(|nonce| nonce.nonce)
     }
@@ -172,7 +176,7 @@ impl Node {
 
     /// R10: answering counts as voting.
     pub(crate) fn answer_inquiry(&mut self, from: NodeId, nonce: Digest) {
-        if self.restart.may_vote() {
+        if self.may_answer() {
             let certificate = Box::new(self.chain.best.clone());
             self.cx.send(from, Message::Answer { nonce, voted: self.lock.stated, certificate });
         }

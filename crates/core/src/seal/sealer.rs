@@ -229,7 +229,7 @@ impl Node {
                 self.voucher.note_valid(open.tally.topic, &vouchers);
                 self.sealer.is_stuck &= open.track != Some(Track::Wave);
                 self.sealer.sealed.push((
-                    Seal { batch: open.batch, coding: open.coding, vouchers },
+                    Seal { batch: open.batch, coding: open.coding, vouchers, origin: None },
                     open.held,
                     open.track,
                 ));

@@ -9,6 +9,7 @@ mod link;
 mod queue;
 mod receive;
 mod resolver;
+mod roster;
 mod stream;
 #[cfg(test)]
 mod tests;

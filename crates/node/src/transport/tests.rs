@@ -63,7 +63,7 @@ impl End {
         drop(transport);
         let mut listing = config.roster.listing().clone();
         change(&mut listing, &mut config.keys);
-        config.roster = Arc::new(Roster::new(listing).unwrap());
+        config.roster = Arc::new(Roster::new(listing, None).unwrap());
         let listener = listen(config.peer_listen, "peers").unwrap();
         Self::new(config, listener)
     }
@@ -105,8 +105,9 @@ fn ends(count: usize) -> Vec<End> {
         region: String::new(),
     };
     let members = addresses.iter().enumerate().map(member).collect();
-    let roster =
-        Arc::new(Roster::new(Listing { cluster: [1; 16], number: 0, faults: 0, members }).unwrap());
+    let roster = Arc::new(
+        Roster::new(Listing { cluster: [1; 16], number: 0, faults: 0, members }, None).unwrap(),
+    );
     let config = |id: usize| Config {
         roster: roster.clone(),
         me: id as NodeId,
@@ -115,7 +116,7 @@ fn ends(count: usize) -> Vec<End> {
         api: ApiSettings::default(),
         peer_listen: addresses[id],
         routes: Default::default(),
-        data: Default::default(),
+        folder: stillframe_config::Folder(Default::default()),
     };
     listeners.into_iter().enumerate().map(|(id, listener)| End::new(config(id), listener)).collect()
 }

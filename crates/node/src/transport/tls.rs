@@ -37,9 +37,8 @@ impl Tls {
             kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
-        let members = roster.listing().members.iter().map(|member| member.keys.signing);
-        let pins =
-            Arc::new(Pins { members: members.zip(0..).collect(), provider: provider.clone() });
+        let members = roster.voters().iter().flat_map(|id| Some((roster.keys(id)?.signing, id)));
+        let pins = Arc::new(Pins { members: members.collect(), provider: provider.clone() });
 
         let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &keys.signing_secret()].concat());
         let signer = ring::sign::any_eddsa_type(&secret)?;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{Ballot, Height};
+use stillframe_core::roster::number_at;
 
 #[derive(Clone, Default)]
 pub(super) struct Chain(BTreeMap<Height, Digest>);
@@ -21,7 +22,9 @@ impl Chain {
     pub fn add(&mut self, ballot: &Ballot) -> Result<(), String> {
         let new = (&ballot.height(), &ballot.view);
         let rises = |low: (&Height, &Digest), high: (&Height, &Digest)| {
-            low.0.weight < high.0.weight || low.1 == high.1
+            // A later roster may have more slots, and so another hash for the same entries.
+            let is_later = number_at(low.0.round) < number_at(high.0.round);
+            low.0.weight < high.0.weight + u64::from(is_later) || low.1 == high.1
         };
         let below = self.0.range(..=new.0).next_back().filter(|below| !rises(*below, new));
         let above = self.0.range(new.0..).next().filter(|above| !rises(new, *above));

@@ -38,12 +38,13 @@ pub struct Watch {
     /// Liars and twins. Nothing is expected of them.
     pub dishonest: Members,
     pub(crate) now: Time,
-    roster: Arc<Roster>,
+    /// That of the node whose output is being checked.
+    pub(crate) roster: Arc<Roster>,
     enabled: bool,
     violation: Option<Violation>,
     certified: Chain,
-    /// What each member has voted for since it last lost its disk.
-    votes: BTreeMap<NodeId, Chain>,
+    /// What each member has voted for under each roster, since it last lost its disk.
+    votes: BTreeMap<(NodeId, u32), Chain>,
     /// Every ballot that has been proposed, by what a voter signs.
     ballots: BTreeMap<Digest, Ballot>,
     proposed: BTreeSet<Height>,
@@ -111,7 +112,7 @@ impl Watch {
     }
 
     pub(crate) fn forget_votes(&mut self, id: NodeId) {
-        self.votes.remove(&id);
+        self.votes.retain(|(voter, _), _| *voter != id);
     }
 
     /// The ballot that a reply on `topic` votes for.
@@ -139,6 +140,7 @@ impl Watch {
         if Message::decode(encoded).ok().as_ref() != Some(message) {
             self.report(id, "encoding", format!("a {kind} does not survive the wire"));
         }
+        let message = if let Message::Under(_, enclosed) = message { enclosed } else { message };
         wire::certificates(message).for_each(|certificate| self.certificate(certificate));
         for entry in wire::carried(message) {
             if self.entries.is_rival(&self.roster, entry) {
@@ -180,7 +182,9 @@ impl Watch {
         if voter.amnesiac {
             return;
         }
-        if let Err(both) = self.votes.entry(voter.id).or_default().add(ballot) {
+        if let Err(both) =
+            self.votes.entry((voter.id, self.roster.number())).or_default().add(ballot)
+        {
             self.report(voter.id, "votes", format!("voted for {both}"));
         }
         if !self.proposed.range(ballot.height()..).any(|height| voter.disk.holds(&encode(height))) {
@@ -189,7 +193,9 @@ impl Watch {
     }
 
     fn certificate(&mut self, certificate: &Certificate) {
-        if !self.certified.holds(&certificate.ballot)
+        // A roster's empty view has no votes, and is no part of the chain.
+        if !certificate.votes.signers.is_empty()
+            && !self.certified.holds(&certificate.ballot)
             && certificate.is_valid(&self.roster)
             && let Err(both) = self.certified.add(&certificate.ballot)
         {

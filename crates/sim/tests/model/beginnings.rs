@@ -1,4 +1,4 @@
-//! The beginning of a roster (R15, R16).
+//! The beginning of a roster (H3, H4).
 //!
 //! The old roster acknowledged one entry, and made two hand-overs: one with that entry and one with
 //! a second as well. Either may be shown to anyone at any time. A third entry is the new roster's.

@@ -1,4 +1,4 @@
-//! The end of a roster (R13, R14), over one sealed entry and two rival successors.
+//! The end of a roster (H1, H2), over one sealed entry and two rival successors.
 //!
 //! As in `votes`, a voter may at any moment be asked for any vote, a vote counts for ever, and the
 //! one fault may move.

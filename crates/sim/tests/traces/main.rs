@@ -8,5 +8,6 @@ mod lies;
 mod owners;
 mod refusals;
 mod restarts;
+mod rosters;
 mod script;
 mod votes;

@@ -55,7 +55,7 @@ impl Node {
         let are_sane = questions.iter().all(|question| is_sane(question, self.cx.roster.voters()));
         let is_head = self.cx.grid.row_of(from) == self.cx.row()
             && (self.heads.is_head(from) || from == self.cx.me);
-        if !self.restart.may_vote() || !are_sane || !is_head {
+        if !self.may_answer() || !are_sane || !is_head {
             return;
         }
         let (voted, mut tags) = (self.lock.stated, Vec::new());

@@ -1,0 +1,111 @@
+//! Takes the operator's next roster.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use stillframe_client::Status;
+use stillframe_client::wire::Problem;
+use stillframe_core::Roster;
+use stillframe_core::roster::{RosterError, SignedChange};
+use tokio::time::{Instant, timeout_at};
+use utoipa::IntoParams;
+
+use crate::app::App;
+use crate::failure::Failure;
+use crate::operations::default_timeout;
+use crate::request::{Millis, Params, Upload};
+use crate::status::diagnosis;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct RosterQuery {
+    /// How long to wait.
+    #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
+    timeout_ms: Millis<1>,
+}
+
+/// Put the next roster in force, as `stillframe roster submit` does
+#[utoipa::path(
+    post,
+    path = "/v1/roster",
+    params(RosterQuery),
+    request_body(content = Option<crate::operations::Value>, content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "It is in force", body = Status),
+        (status = "4XX", description = "Refused, with no effect", body = Problem),
+        (status = 503, description = "Refused, with no effect", body = Problem),
+        (status = 504, description = "It may still take effect", body = Problem),
+    )
+)]
+pub(crate) async fn submit(
+    State(app): State<Arc<App>>,
+    Params(query): Params<RosterQuery>,
+    upload: Upload,
+) -> Result<Json<Status>, Failure> {
+    let deadline = Instant::now() + query.timeout_ms.0;
+    let (body, _) = timeout_at(deadline, upload.receive()).await.map_err(|_| {
+        Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", "the change did not arrive")
+    })??;
+    let signed: SignedChange = borsh::from_slice(&body)
+        .map_err(|_| conflict("the body is not a signed change: use `stillframe roster submit`"))?;
+    let (number, current) = (signed.change.number, app.handle.roster());
+    if current.changes().last() != Some(&signed) {
+        let next = follow(current, signed.clone()).await?;
+        check_quorum(&app.status().await?, &next)?;
+        app.handle.submit(signed.clone()).await?;
+    }
+    if timeout_at(deadline, app.handle.reach_roster(number)).await.is_err() {
+        let why = app.status().await.map(|status| diagnosis(&status).1).unwrap_or_default();
+        let message = format!("Roster {number} is not in force yet, but still may be. {why}");
+        return Err(Failure::new(StatusCode::GATEWAY_TIMEOUT, "timeout", message));
+    }
+    if !app.handle.roster().changes().contains(&signed) {
+        return Err(conflict(format!("another roster number {number} came into force first")));
+    }
+    app.status().await.map(Json)
+}
+
+fn conflict(message: impl ToString) -> Failure {
+    Failure::new(StatusCode::CONFLICT, "wrong_roster", message)
+}
+
+/// Checking keys takes too long for the thread that serves scans.
+async fn follow(current: Arc<Roster>, signed: SignedChange) -> Result<Roster, Failure> {
+    let next = tokio::task::spawn_blocking(move || current.follow(&[signed])).await;
+    next.expect("a panic ends the process").map_err(|fault| match fault {
+        RosterError::NotSigned(_) | RosterError::NoOperator => {
+            Failure::new(StatusCode::FORBIDDEN, "not_signed", fault)
+        }
+        RosterError::DoesNotFollow { offered, current } if offered <= current => conflict(format!(
+            "roster {offered} is old or was never in force: this node is at roster {current}"
+        )),
+        _ => conflict(fault),
+    })
+}
+
+/// A roster that has closed never opens again, so the next must be able to start at once.
+fn check_quorum(status: &Status, next: &Roster) -> Result<(), Failure> {
+    let refuse = |code, message| Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, code, message));
+    let is_live = |id: &u16| !status.unheard.contains(id) && !status.shunned.contains(id);
+    let (live, needed) = (next.staying().iter().filter(is_live).count(), next.staying_needed());
+    if !status.ready || status.margin < 0 {
+        let (code, why) = diagnosis(status);
+        refuse(code, format!("Only a node that is in touch with a quorum takes a roster. {why}"))
+    } else if live < needed {
+        let (number, warnings) = (next.number(), status.warnings.join(" "));
+        refuse(
+            "no_quorum",
+            format!(
+                "Roster {number} could not form a quorum: it takes {needed} of the members that \
+                 stay, and {live} of them are running. {warnings}"
+            ),
+        )
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,46 @@
+//! What a site keeps on disk beside its node's records. It goes in front of each checkpoint, and
+//! of the record that the node writes as it closes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::crypto::encode;
+use crate::lattice::Certificate;
+use crate::roster::SignedChange;
+
+/// No record of a node begins with this.
+const MARK: u8 = 0xff;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Header {
+    /// They lead to the roster that the records belong to.
+    pub changes: Vec<SignedChange>,
+    /// What that roster was entered on.
+    pub proof: Option<Certificate>,
+    /// What the node has closed for (H1).
+    pub next: Option<SignedChange>,
+}
+
+impl Header {
+    /// A store has no header until its first roster closes.
+    pub fn put_before(&self, record: &mut Vec<u8>) {
+        if !self.changes.is_empty() || self.next.is_some() {
+            record.splice(..0, encode(&(MARK, self)));
+        }
+    }
+
+    /// Takes the headers off `records`, and returns the last. If one is unreadable the records are
+    /// of no use, and are dropped.
+    pub fn take_from(records: &mut Vec<Vec<u8>>) -> Option<Self> {
+        let headers = records.iter_mut().filter_map(|record| {
+            let mut rest = record.strip_prefix(&[MARK])?;
+            let header = Self::deserialize(&mut rest).ok();
+            record.drain(..record.len() - rest.len());
+            Some(header)
+        });
+        let headers: Option<Vec<_>> = headers.collect();
+        if headers.is_none() {
+            records.clear();
+        }
+        headers?.pop()
+    }
+}

@@ -1,0 +1,215 @@
+//! Spreads word of the next roster, and brings up to date whoever is under an old one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::node::Whole;
+use super::site::Ground;
+use super::{Note, Site};
+use crate::lattice::Certificate;
+use crate::members::Members;
+use crate::roster::SignedChange;
+use crate::{Message, Node, NodeId, Roster, Time};
+
+/// A peer is sent, and has checked, at most one note of a kind in this time.
+pub(super) const NOTE_GAP: Duration = Duration::from_millis(20);
+const EARLY_MAX: usize = 64;
+const EARLY_BYTES_MAX: usize = 128 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Chore {
+    Tell,
+    Ask,
+    CheckNext,
+    CheckProof,
+    Supply,
+}
+
+#[derive(Default)]
+pub(super) struct News {
+    /// The last later roster that was built, since parsing its keys takes time.
+    built: Option<Arc<Roster>>,
+    /// Messages of the next roster, from peers that reached it a moment sooner.
+    early: VecDeque<(NodeId, Message)>,
+    allowed_at: BTreeMap<(NodeId, Chore), Time>,
+    gossip_at: Time,
+}
+
+impl News {
+    /// Forgets all, and returns the messages that came early.
+    pub fn begin_again(&mut self) -> VecDeque<(NodeId, Message)> {
+        std::mem::take(self).early
+    }
+}
+
+impl Site {
+    /// Whether `peer` may put this node to that trouble now.
+    pub(super) fn allows(&mut self, peer: NodeId, chore: Chore) -> bool {
+        let (now, at) = (self.node.cx.now, self.news.allowed_at.entry((peer, chore)).or_default());
+        let is_allowed = now >= *at;
+        if is_allowed {
+            *at = now + NOTE_GAP;
+        }
+        is_allowed
+    }
+
+    pub(super) fn on_note(&mut self, from: NodeId, note: Note) {
+        let (number, is_retired) = (self.roster().number(), self.retirement.is_some());
+        match note {
+            _ if self.node.peers.is_shunned(from, self.node.cx.now) => {}
+            Note::Behind(theirs) => self.tell(from, theirs),
+            Note::Next(next) if next.change.number <= number || is_retired => {
+                self.tell(from, next.change.number.saturating_sub(1));
+            }
+            Note::Next(next) if next.change.number == number + 1 => self.on_next(from, next),
+            Note::Next(_) => self.ask(from),
+            Note::WantValues { view, seqs } => self.on_want_values(from, view, &seqs),
+            _ if is_retired => {}
+            Note::InForce { changes, proof } => self.on_in_force(from, &changes, proof),
+            Note::Values { view, slots } => self.on_values(from, view, slots),
+        }
+    }
+
+    pub(super) fn on_other_roster(&mut self, from: NodeId, theirs: u32, message: Message) {
+        let number = self.roster().number();
+        if theirs <= number {
+            return self.tell(from, theirs);
+        }
+        self.ask(from);
+        let is_small = borsh::object_length(&message).is_ok_and(|bytes| bytes <= EARLY_BYTES_MAX);
+        if theirs == number + 1 && self.header.next.is_some() && is_small {
+            if self.news.early.len() == EARLY_MAX {
+                self.news.early.pop_front();
+            }
+            self.news.early.push_back((from, message.under(theirs)));
+        }
+    }
+
+    fn ask(&mut self, peer: NodeId) {
+        if self.retirement.is_none() && self.allows(peer, Chore::Ask) {
+            self.send(vec![peer], Note::Behind(self.roster().number()));
+        }
+    }
+
+    pub(super) fn send(&mut self, mut to: Vec<NodeId>, note: Note) {
+        to.retain(|peer| *peer != self.node.cx.me);
+        self.node.cx.send_all(to, note.into());
+    }
+
+    /// Whom this node passes news on to: its source tells the heads, and each head its row.
+    fn audience(&self, is_source: bool) -> Vec<NodeId> {
+        let Node { cx, heads, .. } = &self.node;
+        let mut to = Members::default();
+        if is_source {
+            to.extend((0..cx.grid.rows().len()).map(|row| heads.head(row)));
+            to.insert(self.node.lead());
+        }
+        if is_source || heads.is_head(cx.me) {
+            to.extend(cx.grid.row_members(cx.row()).iter().copied());
+        }
+        to.iter().collect()
+    }
+
+    /// Passes on a hand-over that this node holds, as it leaves its roster for `roster`.
+    pub(super) fn pass_on(&mut self, roster: &Roster, proof: Certificate) {
+        let changes = roster.changes()[self.roster().number() as usize..].to_vec();
+        let to = self.audience(proof.ballot.proposer == self.node.cx.me);
+        self.send(to, Note::InForce { changes, proof });
+    }
+
+    /// The hand-over whose values this site can supply.
+    pub(super) fn hand_over(&self) -> Option<Whole> {
+        match &self.retirement {
+            Some(retirement) => retirement.hand_over.clone(),
+            None => self.node.held_hand_over(self.header.proof.as_ref()),
+        }
+    }
+
+    /// Shows `peer`, who is under roster number `theirs`, that a later one is in force.
+    pub(super) fn tell(&mut self, peer: NodeId, theirs: u32) {
+        let roster = self.retirement.as_ref().map_or(self.roster(), |it| &it.roster).clone();
+        if theirs >= roster.number() || !self.allows(peer, Chore::Tell) {
+            return;
+        }
+        let best = &self.node.chain.best;
+        let proof = (best.ballot.round > roster.first_round()).then(|| best.clone());
+        if let Some(proof) = proof.or_else(|| Some(self.hand_over()?.certificate)) {
+            let changes = roster.changes()[theirs as usize..].to_vec();
+            self.send(vec![peer], Note::InForce { changes, proof });
+        }
+    }
+
+    /// The roster that `changes` make of the current one, if they are valid.
+    fn build(&mut self, changes: &[SignedChange]) -> Option<Arc<Roster>> {
+        let number = self.roster().number() as usize;
+        if self.news.built.as_ref().is_none_or(|built| built.changes()[number..] != *changes) {
+            self.news.built = Some(Arc::new(self.roster().follow(changes).ok()?));
+        }
+        self.news.built.clone()
+    }
+
+    /// H1: a node closes for one successor only.
+    fn on_next(&mut self, from: NodeId, next: SignedChange) {
+        let is_submitted = from == self.node.cx.me;
+        // A node cannot write while it rebuilds its lock. It will be told again.
+        if self.header.next.is_some()
+            || self.node.rebuild.is_some()
+            || !(is_submitted || self.allows(from, Chore::CheckNext))
+        {
+            return;
+        }
+        if self.build(std::slice::from_ref(&next)).is_none() {
+            return self.node.shun(from);
+        }
+        self.send(self.audience(is_submitted), Note::Next(next.clone()));
+        self.news.gossip_at = self.node.cx.now + self.node.heartbeat();
+        self.collect_outputs();
+        self.node.close(next.change.digest());
+        (self.header.next, self.is_header_new) = (Some(next), true);
+    }
+
+    fn on_in_force(&mut self, from: NodeId, changes: &[SignedChange], proof: Certificate) {
+        let number = self.roster().number();
+        let changes = &changes[changes.partition_point(|it| it.change.number <= number)..];
+        let Some(first) = changes.first() else { return };
+        if first.change.number > number + 1 {
+            return self.ask(from);
+        }
+        if !self.allows(from, Chore::CheckProof) {
+            return;
+        }
+        let Some(roster) = self.build(changes) else { return self.node.shun(from) };
+        if proof.ballot.round > roster.first_round() && proof.is_valid(&roster) {
+            self.enter(roster, Ground::Certificate(from, proof));
+        } else if self.fetch.knows(&proof, &roster) || proof.is_hand_over_to(&roster) {
+            self.on_hand_over(from, roster, proof);
+            if let [next] = changes
+                && self.roster().number() == number
+                && self.retirement.is_none()
+            {
+                // Its sender may never supply it, and then the rest must make another.
+                self.on_next(from, next.clone());
+            }
+        } else {
+            self.node.shun(from);
+        }
+    }
+
+    pub(super) fn advance_news(&mut self) {
+        let Some(next) = &self.header.next else { return };
+        let next = next.clone();
+        if let Some((certificate, contents)) = self.node.closing.hand_over.take()
+            && let Some(roster) = self.build(std::slice::from_ref(&next))
+        {
+            self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
+        } else if self.node.cx.is_due(self.news.gossip_at) {
+            // A roster that only some have closed has no quorum of either kind.
+            self.news.gossip_at = self.node.cx.after(self.node.heartbeat());
+            let voters: Vec<_> = self.roster().voters().iter().collect();
+            let upward = self.node.heads_upward();
+            let peer = self.node.cx.pick(&voters).filter(|peer| *peer != upward);
+            self.send(peer.into_iter().chain([upward]).collect(), Note::Next(next));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What sites tell each other about rosters.
+
+use std::io::{Error, Read, Result};
+use std::ops::Deref;
+
+use borsh::de::EnumExt;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::crypto::Digest;
+use crate::lattice::{Certificate, Seq};
+use crate::message::Lane;
+use crate::roster::SignedChange;
+use crate::{Message, NodeId};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Note {
+    /// The operator has signed the next roster. A driver submits one as a note from its own node.
+    Next(SignedChange),
+    /// The sender is under the roster with this number, and has heard of a later one.
+    Behind(u32),
+    /// The last of `changes` is in force. `proof` is a certificate of that roster, or a hand-over
+    /// to it whose values the sender can supply.
+    InForce { changes: Vec<SignedChange>, proof: Certificate },
+    /// Asks for the slots in which the hand-over of this view differs from `seqs`.
+    WantValues { view: Digest, seqs: Vec<Seq> },
+    /// The first of those slots, as many as fit.
+    Values { view: Digest, slots: Vec<(NodeId, Seq, Bytes)> },
+}
+
+impl Note {
+    pub(crate) fn lane(&self) -> Lane {
+        match self {
+            Self::WantValues { .. } | Self::Values { .. } => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+}
+
+impl From<Note> for Message {
+    fn from(note: Note) -> Self {
+        Self::Handover(Box::new(note))
+    }
+}
+
+/// The message inside [`Message::Under`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Enclosed(pub Box<Message>);
+
+impl Deref for Enclosed {
+    type Target = Message;
+
+    fn deref(&self) -> &Message {
+        &self.0
+    }
+}
+
+/// Refuses an envelope in an envelope, with which a peer could overflow the stack.
+impl BorshDeserialize for Enclosed {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            ENVELOPE_TAG => Err(Error::other("a message names its roster twice")),
+            tag => Message::deserialize_variant(reader, tag).map(|message| Self(message.into())),
+        }
+    }
+}
+
+/// The place of [`Message::Under`] among the variants.
+const ENVELOPE_TAG: u8 = 0;
+
+impl Message {
+    /// This message as it travels under the roster with that number. A note is under none.
+    pub fn under(self, number: u32) -> Self {
+        let is_bare = number == 0 || matches!(self, Self::Handover(_));
+        if is_bare { self } else { Self::Under(number, Enclosed(self.into())) }
+    }
+
+    /// Undoes [`Message::under`].
+    pub fn opened(self) -> (u32, Self) {
+        match self {
+            Self::Under(number, Enclosed(message)) => (number, *message),
+            message => (0, message),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_envelope_holds_no_envelope() {
+        let once = Message::Subscribe { on: true }.under(1);
+        assert_eq!(Message::decode(&once.encode()).unwrap(), once);
+        assert!(Message::decode(&once.under(2).encode()).is_err());
+    }
+}

@@ -1,0 +1,246 @@
+//! Runs one [`Node`] at a time, each under one roster.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::fetch::Fetch;
+use super::header::Header;
+use super::news::News;
+use super::node::Whole;
+use crate::crypto::SecretKeys;
+use crate::io::{Standing, Write};
+use crate::lattice::Certificate;
+use crate::members::Members;
+use crate::{Machine, Message, Node, NodeId, Output, RequestId, Roster, Status, Time, Tuning};
+
+/// One member, through every roster that lists its key. Drive it through [`Machine`].
+pub struct Site {
+    pub(super) node: Node,
+    pub(super) header: Header,
+    pub(super) is_header_new: bool,
+    pub(super) news: News,
+    pub(super) fetch: Fetch,
+    pub(super) retirement: Option<Retirement>,
+    /// Whether this process has seen a roster answer a scan. If so it began before any later
+    /// roster did, and no earlier process can have signed anything under those (H3).
+    has_seen_service: bool,
+    /// Until the driver has taken the outputs, it still knows these slots by their old keys.
+    rekeyed: Members,
+    /// How many writes earlier nodes made, and all nodes.
+    writes_before: u64,
+    writes: u64,
+    outputs: VecDeque<Output>,
+}
+
+/// A later roster is in force without this member's key.
+pub(super) struct Retirement {
+    pub roster: Arc<Roster>,
+    /// The other members may have no one else to get it from.
+    pub hand_over: Option<Whole>,
+}
+
+/// Why a roster is known to be in force.
+pub(super) enum Ground {
+    HandOver(Whole),
+    /// A certificate of that roster, and who showed it.
+    Certificate(NodeId, Certificate),
+}
+
+impl Site {
+    /// As [`Node::new`]. `listed` is the roster in the site's folder. The store may be under
+    /// another, which the first output then names.
+    pub fn new(
+        listed: Arc<Roster>,
+        me: NodeId,
+        keys: SecretKeys,
+        tuning: Tuning,
+        mut records: Vec<Vec<u8>>,
+        entropy: [u8; 32],
+        now: Time,
+    ) -> Self {
+        let public = keys.public();
+        let mut header = Header::take_from(&mut records).unwrap_or_else(|| {
+            // Records with no header have never left the roster in which their key arrived.
+            let arrival = listed.arrival_of(&public).filter(|_| !records.is_empty());
+            let changes = listed.changes()[..arrival.unwrap_or(listed.number()) as usize].to_vec();
+            Header { changes, ..Header::default() }
+        });
+        let mut outputs = VecDeque::new();
+        let mut roster = listed;
+        if header.changes != roster.changes() {
+            match roster.replay(&header.changes) {
+                Ok(stored) if stored.keys(me) == Some(&public) => {
+                    roster = Arc::new(stored);
+                    outputs.push_back(Output::Roster(roster.clone()));
+                }
+                _ => {
+                    records.clear();
+                    header = Header { changes: roster.changes().to_vec(), ..Header::default() };
+                }
+            }
+        }
+        let mut node = Node::new(roster, me, keys, tuning, records, entropy, now);
+        node.closing.successor = header.next.as_ref().map(|next| next.change.digest());
+        Self {
+            node,
+            header,
+            is_header_new: false,
+            news: News::default(),
+            fetch: Fetch::default(),
+            retirement: None,
+            has_seen_service: false,
+            rekeyed: Members::default(),
+            writes_before: 0,
+            writes: 0,
+            outputs,
+        }
+    }
+
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.node.cx.roster
+    }
+
+    /// Leaves the current roster for `roster`, a later one.
+    pub(super) fn enter(&mut self, roster: Arc<Roster>, ground: Ground) {
+        if let Ground::HandOver(whole) = &ground {
+            self.pass_on(&roster, whole.certificate.clone());
+        }
+        self.collect_outputs();
+        self.outputs.push_back(Output::Roster(roster.clone()));
+        self.fetch = Fetch::default();
+        let cx = &mut self.node.cx;
+        let (me, now, entropy) = (cx.me, cx.now, cx.nonce().0);
+        if roster.keys(me) != cx.roster.keys(me) {
+            let hand_over = if let Ground::HandOver(whole) = ground { Some(whole) } else { None };
+            self.retirement = Some(Retirement { roster, hand_over });
+            return;
+        }
+
+        // A sound disk would have been under `roster` already, had the node ever voted there.
+        let records = Vec::from_iter(self.node.restart.is_sound().then(Node::first_record));
+        let (keys, tuning) = (cx.keys.clone(), cx.tuning.clone());
+        let mut node = Node::new(roster.clone(), me, keys, tuning, records, entropy, now);
+        self.has_seen_service |= self.node.restart.floor().is_some();
+        if self.has_seen_service {
+            node.restart.learn_horizon(roster.first_round());
+        }
+        let proof = match ground {
+            Ground::HandOver(whole) => {
+                node.begin_with(&whole);
+                if self.has_seen_service {
+                    node.restart.standing = Standing::Voting;
+                }
+                whole.certificate
+            }
+            Ground::Certificate(from, certificate) => {
+                node.accept_certificate(from, &certificate);
+                certificate
+            }
+        };
+        let old = self.node.cx.roster.clone();
+        self.rekeyed.extend(old.voters().iter().filter(|id| old.keys(*id) != roster.keys(*id)));
+        node.succeed(&mut self.node);
+        node.save_checkpoint();
+        self.header = Header { changes: roster.changes().to_vec(), proof: Some(proof), next: None };
+        (self.node, self.writes_before) = (node, self.writes);
+        for (from, message) in self.news.begin_again() {
+            self.handle_message(now, from, message);
+        }
+    }
+
+    /// Call this before the node or the header is changed.
+    pub(super) fn collect_outputs(&mut self) {
+        while let Some(output) = self.take_output() {
+            self.outputs.push_back(output);
+        }
+    }
+
+    fn take_output(&mut self) -> Option<Output> {
+        Some(match self.node.poll_output()? {
+            Output::Send { to, message } => {
+                Output::Send { to, message: message.under(self.roster().number()) }
+            }
+            Output::Write(mut write) => {
+                if std::mem::take(&mut self.is_header_new) || write.checkpoint {
+                    self.header.put_before(&mut write.record);
+                }
+                self.writes = self.writes_before + write.number;
+                Output::Write(Write { number: self.writes, ..write })
+            }
+            output => output,
+        })
+    }
+}
+
+impl Machine for Site {
+    fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
+        self.node.cx.now = now;
+        if !self.roster().voters().contains(from) || self.rekeyed.contains(from) {
+            return;
+        }
+        match message.opened() {
+            (_, Message::Handover(note)) => self.on_note(from, *note),
+            (number, message) if number == self.roster().number() && self.retirement.is_none() => {
+                self.node.handle_message(now, from, message);
+            }
+            (number, message) => self.on_other_roster(from, number, message),
+        }
+    }
+
+    fn handle_link(&mut self, now: Time, peer: NodeId, up: bool) {
+        if self.retirement.is_none() {
+            self.node.handle_link(now, peer, up);
+        }
+    }
+
+    fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes) {
+        self.node.handle_update(now, request, value);
+    }
+
+    fn handle_scan(&mut self, now: Time, request: RequestId) {
+        self.node.handle_scan(now, request);
+    }
+
+    fn handle_cancel(&mut self, request: RequestId) {
+        self.node.handle_cancel(request);
+    }
+
+    fn handle_synced(&mut self, now: Time, number: u64) {
+        if number > self.writes_before {
+            self.node.handle_synced(now, number - self.writes_before);
+        }
+    }
+
+    fn advance(&mut self, now: Time) {
+        while self.retirement.is_none() {
+            let number = self.roster().number();
+            self.node.advance(now);
+            self.advance_news();
+            self.advance_fetch();
+            if self.roster().number() == number {
+                break;
+            }
+        }
+        if self.retirement.is_some() {
+            self.node.cx.deadline = now + self.node.quorum_silence_max();
+        }
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front().or_else(|| {
+            self.rekeyed = Members::default();
+            self.take_output()
+        })
+    }
+
+    fn deadline(&self) -> Time {
+        self.node.deadline()
+    }
+
+    fn status(&self, now: Time) -> Status {
+        let status = self.node.status(now);
+        Status { ready: status.ready && self.retirement.is_none(), ..status }
+    }
+}

@@ -1,0 +1,179 @@
+//! How one roster follows from the last: by a change that the operator has signed.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Listing, Member, NodeId, RosterError, most_faults, quorum_of};
+use crate::crypto::{Digest, SecretKeys, Signature, hash_of};
+use crate::members::Members;
+
+/// The Ed25519 key that signs changes. No site holds its secret.
+pub type OperatorKey = [u8; 32];
+
+/// Beyond this a view's weight, the sum of its seqs, might not fit in 64 bits.
+pub const NUMBER_MAX: u32 = (1 << 14) - 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Edit {
+    /// The member gets a slot that has never been used.
+    Add(Member),
+    /// The slot keeps its last value, and never has a member again.
+    Retire(NodeId),
+    /// The slot's member gets another key, address or region.
+    Replace(NodeId, Member),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Change {
+    /// The number of the roster that it makes.
+    pub number: u32,
+    /// The digest of the roster that it applies to.
+    pub previous: Digest,
+    pub faults: u16,
+    pub edits: Vec<Edit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedChange {
+    pub change: Change,
+    pub signature: Signature,
+}
+
+impl Change {
+    /// Also the digest of the roster that it makes.
+    pub fn digest(&self) -> Digest {
+        hash_of("roster change", self)
+    }
+
+    pub fn sign(self, operator: &SecretKeys) -> SignedChange {
+        SignedChange { signature: operator.sign(self.digest()), change: self }
+    }
+}
+
+impl SignedChange {
+    fn is_signed_by(&self, operator: OperatorKey) -> bool {
+        ed25519_zebra::VerificationKey::try_from(operator)
+            .and_then(|key| key.verify(&self.signature.into(), &self.change.digest().0))
+            .is_ok()
+    }
+}
+
+/// A roster's plain data and its whole past, with no key parsed.
+#[derive(Clone)]
+pub(super) struct Edition {
+    pub listing: Listing,
+    pub voters: Members,
+    pub digest: Digest,
+    pub first: Listing,
+    pub operator: Option<OperatorKey>,
+    pub changes: Vec<SignedChange>,
+    /// The voters that the last change left with their key and address.
+    pub staying: Members,
+}
+
+impl Edition {
+    pub fn new(first: Listing, operator: Option<OperatorKey>) -> Self {
+        Self {
+            voters: (0..).zip(&first.members).map(|(id, _)| id).collect(),
+            digest: hash_of("roster", &(&first, operator)),
+            listing: first.clone(),
+            first,
+            operator,
+            changes: Vec::new(),
+            staying: Members::default(),
+        }
+    }
+
+    /// f stays as high as the size allows, unless it was set lower.
+    pub fn propose(&self, edits: Vec<Edit>) -> Change {
+        let voters = edits.iter().fold(self.voters.len(), |voters, edit| match edit {
+            Edit::Add(_) => voters + 1,
+            Edit::Retire(_) => voters.saturating_sub(1),
+            Edit::Replace(..) => voters,
+        });
+        let (old, most) = (self.listing.faults, most_faults(voters));
+        let faults = if old == most_faults(self.voters.len()) { most } else { old.min(most) };
+        Change { number: self.listing.number + 1, previous: self.digest, faults, edits }
+    }
+
+    /// After an error the edition is of no more use.
+    pub fn apply(&mut self, signed: &SignedChange) -> Result<(), RosterError> {
+        let (change, current) = (&signed.change, self.listing.number);
+        if !signed.is_signed_by(self.operator.ok_or(RosterError::NoOperator)?) {
+            return Err(RosterError::NotSigned(change.number));
+        }
+        if change.number != current + 1 || change.previous != self.digest {
+            return Err(RosterError::DoesNotFollow { offered: change.number, current });
+        }
+        if change.number > NUMBER_MAX {
+            return Err(RosterError::TooManyChanges);
+        }
+        self.staying = self.voters.clone();
+        let spent = self.spent_keys();
+        change.edits.iter().try_for_each(|edit| self.edit(edit, &spent))?;
+        (self.listing.number, self.listing.faults) = (change.number, change.faults);
+        self.digest = change.digest();
+        self.changes.push(signed.clone());
+        let (staying, needed) = (self.staying.len(), self.staying_needed());
+        if staying < needed {
+            return Err(RosterError::TooFewStay { staying, needed });
+        }
+        Ok(())
+    }
+
+    /// H4: those who stay are a quorum by themselves, so every muster has a correct one among them
+    /// and no change waits for a new site. A pair can only need both, and tolerates no fault.
+    pub fn staying_needed(&self) -> usize {
+        let voters = self.voters.len();
+        if voters == 2 { 1 } else { quorum_of(voters, self.listing.faults.into()) }
+    }
+
+    fn edit(&mut self, edit: &Edit, spent: &BTreeSet<[u8; 32]>) -> Result<(), RosterError> {
+        let members = &mut self.listing.members;
+        match edit {
+            Edit::Retire(slot) | Edit::Replace(slot, _) if !self.voters.contains(*slot) => {
+                return Err(RosterError::NoMember(*slot));
+            }
+            Edit::Retire(slot) => {
+                self.voters.remove(*slot);
+                self.staying.remove(*slot);
+            }
+            Edit::Replace(slot, new) => {
+                let old = std::mem::replace(&mut members[usize::from(*slot)], new.clone());
+                if old.keys != new.keys && spent.contains(&new.keys.signing) {
+                    return Err(RosterError::SpentKey(*slot));
+                }
+                if (&old.keys, &old.address) != (&new.keys, &new.address) {
+                    self.staying.remove(*slot);
+                }
+            }
+            Edit::Add(_) if members.len() >= super::SLOTS_MAX => {
+                return Err(RosterError::Size(members.len() + 1));
+            }
+            Edit::Add(new) if spent.contains(&new.keys.signing) => {
+                return Err(RosterError::SpentKey(members.len() as NodeId));
+            }
+            Edit::Add(new) => {
+                self.voters.insert(members.len() as NodeId);
+                members.push(new.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Every member that has been listed, with the number of the roster that brought it.
+    pub fn arrivals(&self) -> impl Iterator<Item = (u32, &Member)> {
+        let later = self.changes.iter().flat_map(|SignedChange { change, .. }| {
+            change.edits.iter().filter_map(|edit| match edit {
+                Edit::Add(member) | Edit::Replace(_, member) => Some((change.number, member)),
+                Edit::Retire(_) => None,
+            })
+        });
+        self.first.members.iter().map(|member| (self.first.number, member)).chain(later)
+    }
+
+    fn spent_keys(&self) -> BTreeSet<[u8; 32]> {
+        self.arrivals().map(|(_, member)| member.keys.signing).collect()
+    }
+}

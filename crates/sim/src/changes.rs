@@ -1,0 +1,202 @@
+//! Changes of roster, and runs in which they meet faults and liars.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use stillframe_core::crypto::SecretKeys;
+use stillframe_core::handover::Note;
+use stillframe_core::roster::{Edit, Member, number_at};
+use stillframe_core::{Message, Node, NodeId, Roster};
+
+use crate::chaos::{Ending, Plan, RECOVERY_MAX};
+use crate::nemesis::Nemesis;
+use crate::process::{Input, Parcel, Pid};
+use crate::trace::Trace;
+use crate::{Verdict, Violation, World, ms, spread_ms, wire};
+
+/// What an operator does to a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Gives the next spare machine a slot.
+    Add,
+    Retire(NodeId),
+    Rekey(NodeId),
+}
+
+impl World {
+    /// The roster that `steps` make of `roster`, signed by the operator, if it may follow.
+    pub fn sign(&self, roster: &Roster, steps: &[Step]) -> Option<Arc<Roster>> {
+        let mut added = roster.slots() as NodeId..;
+        let member = |id: NodeId| Member {
+            keys: SecretKeys::stand_in(id, roster.number() + 1).public(),
+            address: format!("member-{id}:1"),
+            region: format!("region-{}", usize::from(id) % self.setup.geography.regions),
+        };
+        let edits = steps.iter().map(|step| match *step {
+            Step::Add => Edit::Add(member(added.next().unwrap_or_default())),
+            Step::Retire(id) => Edit::Retire(id),
+            Step::Rekey(id) => Edit::Replace(id, member(id)),
+        });
+        let change = roster.propose(edits.collect()).sign(&SecretKeys::from_seed(&[0; 32]));
+        roster.follow(&[change]).ok().map(Arc::new)
+    }
+
+    /// Hands the last change of `roster` to process `pid`, as its client port would.
+    pub fn submit(&mut self, pid: Pid, roster: &Roster) {
+        let next = roster.changes().last().expect("a later roster").clone();
+        let (from, message) = (self.processes[pid].id, Message::from(Note::Next(next)));
+        self.note(&[from], "fault", format_args!("is GIVEN {roster:?}"));
+        let (kind, lane) = (wire::kind(&message), message.lane());
+        if self.processes[pid].is_up() {
+            self.feed(
+                pid,
+                Input::Message(Arc::new(Parcel { from, kind, lane, bytes: 0, message })),
+            );
+        }
+    }
+
+    /// Sets up and starts a machine for each key that `roster` is the first to list.
+    pub fn install(&mut self, roster: &Arc<Roster>) {
+        for id in roster.voters().iter().filter(|id| !roster.staying().contains(*id)) {
+            let pid = usize::from(id);
+            self.crash(pid);
+            self.keys[pid] = SecretKeys::stand_in(id, roster.number());
+            self.wrappers.remove(&id);
+            let process = &mut self.processes[pid];
+            process.disk.durable = vec![Node::first_record().into()];
+            (process.listed, process.amnesiac) = (roster.clone(), false);
+            self.start(pid);
+        }
+    }
+
+    /// The number of the newest roster that has made a certificate.
+    pub fn roster_in_force(&self) -> u32 {
+        number_at(self.watch.height().round)
+    }
+}
+
+/// How the roster changes in a run.
+#[derive(Clone, Debug)]
+pub struct Changes {
+    steps: Vec<Vec<Step>>,
+    /// The chance that a note between sites is held back, which hides hand-overs.
+    hiding: f64,
+}
+
+impl Plan {
+    /// A run in which the roster changes a few times.
+    pub fn with_changes(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(!seed);
+        let founders = [4, 4, 5, 5, 6, 7, 8, 10, 14][rng.usize(..9)];
+        // Someone who was off throughout needs one correct peer that it still knows.
+        let mut movable = Vec::from_iter((founders as NodeId - 1) / 3 + 2..founders as NodeId);
+        let (mut slots, mut voters, mut steps) = (founders, founders, Vec::new());
+        for _ in 0..rng.usize(1..=4) {
+            let mut change = Vec::new();
+            rng.shuffle(&mut movable);
+            for _ in 0..if voters > 6 { rng.usize(1..=2) } else { 1 } {
+                change.push(match (rng.u8(..3), movable.pop()) {
+                    (0, Some(id)) if voters > 4 => {
+                        voters -= 1;
+                        Step::Retire(id)
+                    }
+                    (1, Some(id)) => Step::Rekey(id),
+                    _ => {
+                        (slots, voters) = (slots + 1, voters + 1);
+                        Step::Add
+                    }
+                });
+            }
+            steps.push(change);
+        }
+        let mut plan = Plan::new(seed, Some(slots));
+        plan.setup.spare = slots - founders;
+        plan.faults.retain(|fault| *fault != crate::Fault::Twin);
+        let hiding = [0.0, 0.3, 0.9][rng.usize(..3)];
+        Self { changes: Some(Changes { steps, hiding }), ..plan }
+    }
+}
+
+impl Changes {
+    pub(crate) fn run(&self, plan: &Plan, trace: Option<Trace>) -> Result<Ending, Violation> {
+        let (mut world, mut rng) = plan.world(trace);
+        let rosters = self.sign_all(&mut world);
+        plan.cast_liars(&mut world, &mut rng);
+        let (mut dice, hiding) = (rng.fork(), self.hiding);
+        world.filter(move |parcel, _| match parcel.message {
+            Message::Handover(_) if dice.f64() < hiding => Verdict::Hold,
+            _ => Verdict::Pass,
+        });
+        world.start_all();
+
+        // The operator acts at random moments, and moves on only once a roster is in force.
+        let mut nemesis = Nemesis::new(rng.fork());
+        let (end, mut installed) = (plan.span * 2, 0);
+        while world.now() < end {
+            nemesis.rage(
+                &mut world,
+                &plan.faults,
+                plan.fault_gap,
+                spread_ms(&mut rng, 5.0, 500.0),
+            )?;
+            let in_force = world.roster_in_force() as usize;
+            match rng.u8(..4) {
+                0 => world.release(),
+                1 if installed <= in_force && installed < rosters.len() => {
+                    world.install(&rosters[installed]);
+                    nemesis.forget_backups();
+                    installed += 1;
+                }
+                _ if in_force < rosters.len() && installed >= in_force => {
+                    world.submit(rng.usize(..plan.setup.members), &rosters[in_force]);
+                }
+                _ => {}
+            }
+        }
+
+        world.filter(|_, _| Verdict::Pass);
+        let honest = |pid: &Pid| !world.watch.dishonest.contains(*pid as NodeId);
+        let (mut healed, liars): (Vec<_>, Vec<_>) = (0..plan.setup.members).partition(honest);
+        plan.heal_only(&mut world, &mut rng, &healed, liars);
+        for roster in &rosters {
+            if roster.number() as usize > installed {
+                world.install(roster);
+            }
+            let deadline = world.now() + RECOVERY_MAX;
+            while world.roster_in_force() < roster.number() {
+                if world.now() > deadline {
+                    return Err(world.stall(&format!("{roster:?} never comes into force")));
+                }
+                world.submit(healed[rng.usize(..healed.len())], roster);
+                world.run_for(ms(200))?;
+            }
+        }
+        let last = rosters.last().unwrap_or(&world.roster).clone();
+        healed.retain(|pid| last.voters().contains(*pid as NodeId));
+        plan.finish(world, &healed)
+    }
+
+    /// Signs the changes in turn, and sets the faults that all of their rosters can take.
+    fn sign_all(&self, world: &mut World) -> Vec<Arc<Roster>> {
+        let mut rosters: Vec<Arc<Roster>> = Vec::new();
+        for steps in &self.steps {
+            let Some(next) = world.sign(rosters.last().unwrap_or(&world.roster), steps) else {
+                break;
+            };
+            world.faults_max = world.faults_max.min(next.faults());
+            rosters.push(next);
+        }
+        // A site is out of its old roster from the moment that it is given its new key.
+        if self.steps.iter().flatten().any(|step| matches!(step, Step::Rekey(_))) {
+            let rekeyed = |steps: &Vec<Step>| {
+                steps.iter().filter(|step| matches!(step, Step::Rekey(_))).count()
+            };
+            let most = self.steps.iter().map(rekeyed).max().unwrap_or(0);
+            if most > world.faults_max {
+                rosters.truncate(self.steps.iter().take_while(|it| rekeyed(it) == 0).count());
+            }
+            world.faults_max = world.faults_max.saturating_sub(most);
+        }
+        rosters
+    }
+}

@@ -1,0 +1,212 @@
+//! Changes of roster (H1 to H4).
+
+use std::sync::Arc;
+
+use stillframe_core::crypto::SecretKeys;
+use stillframe_core::handover::Note;
+use stillframe_core::io::Standing;
+use stillframe_core::lattice::Certificate;
+use stillframe_core::roster::number_at;
+use stillframe_core::{Message, NodeId, Roster};
+use stillframe_sim::changes::Step;
+use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::network::Geography;
+use stillframe_sim::process::Pid;
+use stillframe_sim::{Setup, Verdict, World, ms, wire};
+
+use crate::script::{Script, cluster, is, sent_by};
+
+/// The next roster, with the same members.
+fn renewal(world: &World) -> Arc<Roster> {
+    world.sign(&world.roster, &[]).unwrap()
+}
+
+fn is_under(world: &World, pid: Pid, number: u32) -> bool {
+    world.processes[pid].roster.number() == number
+}
+
+fn hand_over_in(message: &Message) -> Option<&Certificate> {
+    let Message::Handover(note) = message else { return None };
+    let Note::InForce { proof, .. } = &**note else { return None };
+    proof.ballot.successor.map(|_| proof)
+}
+
+/// `maker`, the lead, makes a hand-over, and nothing that it says after that gets out.
+fn hide_hand_over(script: &mut Script, maker: Pid, next: &Roster) {
+    script.block(Verdict::Hold, move |from, _, message| {
+        from == maker && (hand_over_in(message).is_some() || matches!(message, Message::Under(..)))
+    });
+    script.submit(maker, next);
+    script.until("a hand-over", |world| is_under(world, maker, 1));
+}
+
+#[test]
+fn updates_that_wait_across_a_change_keep_their_order() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let next = renewal(&script);
+    script.submit(b, &next);
+    script.wait(ms(1));
+    let [first, second, third] = [(); 3].map(|()| script.update(x));
+    script.cancel(third);
+    let (first, second) = (script.answer(first), script.answer(second));
+    assert_eq!(number_at(first.round), 1);
+    assert!(first.saved.unwrap().1 && second.saved == first.saved, "the third replaced both");
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn a_member_that_hears_of_no_change_gets_no_fresh_view_of_the_old_roster() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let next = renewal(&script);
+    // Y and Z have closed, and neither they nor X learn of the hand-over that B has made.
+    script.block(Verdict::Hold, move |from, to, message| match message {
+        Message::Handover(_) => to == x || hand_over_in(message).is_some(),
+        Message::Under(..) => from == b,
+        _ => false,
+    });
+    script.submit(b, &next);
+    script.until("a hand-over", |world| is_under(world, b, 1));
+    script.forget();
+    let (scan, update) = (script.scan(x), script.update(x));
+    script.wait(ms(5000));
+    let is_answer = |it: &Message| matches!(it, Message::Answer { .. } | Message::Tagged { .. });
+    assert!(sent_by(&script, x).any(|it| matches!(it, Message::Plea(_))));
+    assert!(!sent_by(&script, y).chain(sent_by(&script, z)).any(is_answer));
+    assert!(script.clients.answer(scan).is_none() && script.clients.answer(update).is_none());
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn a_larger_hand_over_that_surfaces_late_is_joined() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let (next, early) = (renewal(&script), script.update(y));
+    script.answer(early);
+    hide_hand_over(&mut script, b, &next);
+
+    // The other three seal an entry of X's, and one of them hands that over too.
+    script.block(Verdict::Hold, move |from, to, message| {
+        from == b
+            || to == b
+            || hand_over_in(message).is_some()
+            || matches!(message, Message::Under(..))
+    });
+    let late = script.update(x);
+    script.until("X's entry is signed", |world| {
+        sent_by(world, x).any(|it| !wire::entries(it).is_empty())
+    });
+    script.cancel(late);
+    script.until("another hand-over", |world| [x, y, z].iter().any(|pid| is_under(world, *pid, 1)));
+    let maker = [x, y, z].into_iter().find(|pid| is_under(&script, *pid, 1)).unwrap();
+    let weight = |pid| sent_by(&script, pid).find_map(hand_over_in).unwrap().ballot.weight;
+    assert!(weight(maker) > weight(b));
+
+    // The new roster begins on the smaller one.
+    script.block(Verdict::Hold, move |from, to, _| from == maker || to == maker);
+    script.release();
+    let scan = script.scan(b);
+    let scan = script.answer(scan);
+    assert_eq!((number_at(scan.round), scan.view.seq(x as NodeId)), (1, 0));
+
+    // The maker's lock holds the larger one, and its vote is needed.
+    script.crash(b);
+    script.unblock();
+    let update = script.update(y);
+    let seq = script.answer(update).view.seq(x as NodeId);
+    assert!(seq > 0 && number_at(seq) == 0);
+    script.finish(&[x, y, z]);
+}
+
+#[test]
+fn the_rest_make_another_hand_over_after_a_blackout_that_takes_the_first() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let (next, update) = (renewal(&script), script.update(x));
+    let (seq, _) = script.answer(update).saved.unwrap();
+    hide_hand_over(&mut script, b, &next);
+    script.blackout(&[x, y, z]);
+    let scan = script.scan(z);
+    let scan = script.answer(scan);
+    assert_eq!((number_at(scan.round), scan.view.seq(x as NodeId)), (1, seq));
+    script.finish(&[x, y, z]);
+}
+
+#[test]
+fn a_hand_over_replayed_to_a_wiped_member_does_not_let_it_vote() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let next = renewal(&script);
+    script.submit(b, &next);
+    script.until("all have entered", |world| (0..4).all(|pid| is_under(world, pid, 1)));
+    let replay = sent_by(&script, b).find(|it| hand_over_in(it).is_some()).unwrap().clone();
+    let update = script.update(x);
+    script.answer(update);
+
+    script.swap_disk(x, Vec::new());
+    script.processes[x].listed = script.roster.clone();
+    script.start(x);
+    let only = replay.clone();
+    script.block(Verdict::Drop, move |_, to, message| to == x && *message != only);
+    script.send(b, &[x as NodeId], replay);
+    script.until("X enters", |world| is_under(world, x, 1));
+    script.wait(ms(2000));
+    assert!(is(&script, x, Standing::Blank));
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn of_two_rosters_with_one_number_only_one_comes_into_force() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let (one, other) = (renewal(&script), script.sign(&script.roster, &[Step::Retire(0)]).unwrap());
+    script.block(Verdict::Hold, move |from, to, _| from == z || to == z);
+    script.submit(b, &one);
+    script.submit(z, &other);
+    script.until("a roster is in force", |world| world.roster_in_force() == 1);
+    script.finish(&[b, x, y, z]);
+    assert!(script.processes.iter().all(|process| process.roster.digest() == one.digest()));
+}
+
+#[test]
+fn a_change_that_the_operator_did_not_sign_closes_no_one() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.watch.dishonest.insert(b as NodeId);
+    let forged = script.roster.propose(Vec::new()).sign(&SecretKeys::from_seed(&[1; 32]));
+    script.send(b, &[x, y, z].map(|pid| pid as NodeId), Note::Next(forged).into());
+    script.wait(ms(500));
+    assert_eq!(script.status(x).unwrap().shunned, [b as NodeId]);
+    script.finish(&[x, y, z]);
+    assert_eq!(script.roster_in_force(), 0);
+}
+
+#[test]
+fn no_wait_exceeds_a_second_while_a_hundred_sites_change_under_load() {
+    let geography = Geography { regions: 4, round_trip_near: ms(1), round_trip_far: ms(20) };
+    let mut world = World::new(Setup { spare: 10, geography, grain: ms(1), ..Setup::new(110) });
+    world.start_all();
+    assert!(
+        world.run_until(ms(9000), |it| (0..100).all(|pid| is(it, pid, Standing::Voting))).unwrap()
+    );
+    let values = ValueKind::Random(2048);
+    world.clients.loads.fill(Load {
+        updates_per_second: 20.0,
+        scans_per_second: 5.0,
+        values,
+        impatience: 0.0,
+    });
+    (0..100).for_each(|pid| world.begin_load(pid));
+
+    let mut roster = world.roster.clone();
+    for steps in [vec![Step::Add; 10], (10..20).map(Step::Retire).collect(), vec![Step::Rekey(20)]]
+    {
+        world.run_for(ms(300)).unwrap();
+        roster = world.sign(&roster, &steps).unwrap();
+        world.submit(0, &roster);
+        assert!(world.run_until(ms(9000), |it| it.roster_in_force() == roster.number()).unwrap());
+        world.install(&roster);
+        world.run_for(ms(700)).unwrap();
+    }
+    world.clients.loads.fill(Load::default());
+    world.serve(&Vec::from_iter(roster.voters().iter().map(usize::from))).unwrap();
+    world.check_history().unwrap();
+    let operations = world.clients.operations.iter().filter(|op| !(10..=20).contains(&op.pid));
+    let longest = operations.map(|op| op.answer.as_ref().unwrap().at - op.start).max().unwrap();
+    println!("the longest wait was {longest:?} of simulated time");
+    assert!(longest < ms(1000));
+}

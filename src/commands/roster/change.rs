@@ -1,0 +1,191 @@
+//! Signs a change, and adds it to the roster file.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use stillframe_config::{Address, OPERATOR_KEY_FILE, check_addresses, keys};
+use stillframe_config::{read_roster, replace_roster};
+use stillframe_core::crypto::encode;
+use stillframe_core::roster::{Edit, Member, RosterError};
+use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
+
+use super::File;
+use super::sites::{Sites, outline};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Give new sites a slot each
+    Add {
+        /// One site's public.key
+        #[arg(long, value_name = "FILE", required_unless_present = "hosts")]
+        #[arg(conflicts_with = "hosts", requires = "address")]
+        key: Option<PathBuf>,
+        /// Where peers reach that site
+        #[arg(long, value_name = "HOST:PORT", requires = "key")]
+        address: Option<Address>,
+        /// Its region, if the cluster has more than one
+        #[arg(long, requires = "key")]
+        region: Option<String>,
+        #[command(flatten)]
+        sites: Sites,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Shut sites out for good. Their slots keep their last values
+    Retire {
+        #[arg(required = true, value_name = "SLOT")]
+        slots: Vec<NodeId>,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Give a slot a new key, and shut the old one out
+    Rekey {
+        slot: NodeId,
+        /// The new public.key
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// A new address as well
+        #[arg(long, value_name = "HOST:PORT")]
+        address: Option<Address>,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Give a site another address or region
+    Move {
+        slot: NodeId,
+        /// Where peers are to reach it
+        #[arg(long, value_name = "HOST:PORT", required_unless_present = "region")]
+        address: Option<Address>,
+        /// Its new region
+        #[arg(long)]
+        region: Option<String>,
+        #[command(flatten)]
+        signing: Signing,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Signing {
+    #[command(flatten)]
+    file: File,
+    /// The operator's secret key [default: operator.key beside the roster]
+    #[arg(long, value_name = "FILE")]
+    operator_key: Option<PathBuf>,
+    /// Show what would change, and write nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+pub fn run(command: &Command) -> Result<()> {
+    let (Command::Add { signing, .. }
+    | Command::Retire { signing, .. }
+    | Command::Rekey { signing, .. }
+    | Command::Move { signing, .. }) = command;
+    let path = &signing.file.roster;
+    let roster = read_roster(path)?;
+    let public = roster.operator().ok_or(RosterError::NoOperator)?;
+    let key_path = signing.operator_key.clone().unwrap_or(path.with_file_name(OPERATOR_KEY_FILE));
+    let operator = keys::read_secret(&key_path)?;
+    ensure!(
+        operator.public().signing == public,
+        "{} is not the operator key of the cluster in {}",
+        key_path.display(),
+        path.display()
+    );
+
+    let signed = roster.propose(edits(command, &roster)?).sign(&operator);
+    let count = signed.change.edits.len();
+    ensure!(
+        encode(&signed).len() <= VALUE_BYTES_MAX,
+        "{count} sites are too many for one change: add about 200 at a time"
+    );
+    let next = roster.follow(&[signed]).context("nothing was changed")?;
+    check_addresses(&next).context("nothing was changed")?;
+    print!("{}", summary(&roster, &next));
+    if signing.dry_run {
+        println!("Nothing was written.");
+    } else {
+        replace_roster(path, &next)?;
+        println!(
+            "{} now holds it. Put it in force with `stillframe roster submit`.",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+fn edits(command: &Command, roster: &Roster) -> Result<Vec<Edit>> {
+    let replace = |slot: NodeId, address: &Option<Address>, edit: &dyn Fn(&mut Member)| {
+        roster.keys(slot).ok_or(RosterError::NoMember(slot))?;
+        let old = &roster.listing().members[usize::from(slot)];
+        let address = address.as_ref().map_or(old.address.clone(), Address::to_string);
+        let mut new = Member { address, ..old.clone() };
+        edit(&mut new);
+        ensure!(new != *old, "slot {slot} is already {}", outline(old));
+        Ok(vec![Edit::Replace(slot, new)])
+    };
+    match command {
+        Command::Add { key: Some(key), address: Some(address), region, .. } => {
+            let (keys, region) = (keys::read_public(key)?, choose_region(roster, region)?);
+            Ok(vec![Edit::Add(Member { keys, address: address.to_string(), region })])
+        }
+        Command::Add { sites, .. } => Ok(sites.read()?.into_iter().map(Edit::Add).collect()),
+        Command::Retire { slots, .. } => Ok(slots.iter().copied().map(Edit::Retire).collect()),
+        Command::Rekey { slot, key, address, .. } => {
+            let keys = keys::read_public(key)?;
+            ensure!(roster.keys(*slot) != Some(&keys), RosterError::SpentKey(*slot));
+            replace(*slot, address, &|member| member.keys = keys.clone())
+        }
+        Command::Move { slot, address, region, .. } => {
+            let region = region.as_ref().map(|_| choose_region(roster, region)).transpose()?;
+            replace(*slot, address, &|member| {
+                region.iter().for_each(|region| member.region.clone_from(region));
+            })
+        }
+    }
+}
+
+/// A region that the cluster has is known in any letter case.
+fn choose_region(roster: &Roster, asked: &Option<String>) -> Result<String> {
+    let members = roster.voters().iter().map(|id| &roster.listing().members[usize::from(id)]);
+    let known: std::collections::BTreeSet<_> = members.map(|member| &member.region).collect();
+    let Some(asked) = asked.as_deref().map(str::trim) else {
+        let only = known.first().filter(|_| known.len() == 1);
+        return only
+            .map(|only| only.to_string())
+            .with_context(|| format!("give --region: the cluster has {known:?}"));
+    };
+    let same = known.iter().find(|known| known.to_lowercase() == asked.to_lowercase());
+    Ok(same.map_or(asked, |same| same).to_owned())
+}
+
+fn summary(old: &Roster, new: &Roster) -> String {
+    let mut text = format!("Roster {} becomes roster {}:\n", old.number(), new.number());
+    for (slot, member) in (0..).zip(&new.listing().members) {
+        let line = match old.listing().members.get(usize::from(slot)) {
+            None => format!("is added: {}", outline(member)),
+            Some(was) if old.keys(slot).is_some() && new.keys(slot).is_none() => {
+                format!("is retired: {}", outline(was))
+            }
+            Some(was) if was != member => {
+                format!("was {}\n    and is {}", outline(was), outline(member))
+            }
+            Some(_) => continue,
+        };
+        text += &format!("  slot {slot} {line}\n");
+    }
+    let figures = |roster: &Roster| [roster.voters().len(), roster.quorum(), roster.faults()];
+    let names = ["Members", "Quorum", "May fail or lie (f)"];
+    for ((name, old), new) in names.iter().zip(figures(old)).zip(figures(new)) {
+        text += &format!("{name}: {old} -> {new}\n");
+    }
+    let absent = new.voters().len() - new.staying().len();
+    if absent > 0 {
+        let margin = new.staying().len().saturating_sub(new.quorum());
+        text += &format!(
+            "Until the {absent} new or changed site(s) run, {margin} more may fail before the \
+             cluster stalls.\n"
+        );
+    }
+    text
+}

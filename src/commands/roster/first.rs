@@ -1,0 +1,32 @@
+//! Assembles a cluster's first roster.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use stillframe_config::{OPERATOR_KEY_FILE, ROSTER_FILE, keys, write_roster};
+use stillframe_node::provision::assemble;
+
+use super::sites::Sites;
+use crate::commands::{advise_on_operator_key, describe};
+
+#[derive(clap::Args)]
+#[group(id = "first")]
+pub struct Args {
+    #[command(flatten)]
+    sites: Sites,
+    /// The file to make. The operator's key is made beside it, unless it is there already
+    #[arg(long, default_value = ROSTER_FILE, value_name = "FILE")]
+    out: PathBuf,
+}
+
+pub fn run(Args { sites, out }: &Args) -> Result<()> {
+    let (members, key_path) = (sites.read()?, out.with_file_name(OPERATOR_KEY_FILE));
+    ensure!(!out.exists(), "{} exists, and will not be overwritten", out.display());
+    let load = if key_path.exists() { keys::read_secret } else { keys::create_secret };
+    let roster = assemble(members, &load(&key_path)?)?;
+    write_roster(out, &roster)?;
+    println!("{} describes {}.", out.display(), describe(&roster));
+    println!("Put a copy in every node's folder, as {ROSTER_FILE}.");
+    advise_on_operator_key(&key_path);
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! `stillframe roster`.
+
+mod change;
+mod first;
+mod sites;
+mod submit;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use stillframe_config::{ROSTER_FILE, read_roster};
+
+use super::describe;
+
+/// With no command, assembles a cluster's first roster.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    first: first::Args,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Change(change::Command),
+    /// Put the signed changes in force, by way of any node
+    Submit(submit::Args),
+    /// List the members of a roster file's newest roster
+    Show(File),
+}
+
+#[derive(clap::Args)]
+struct File {
+    /// The roster file
+    #[arg(long, default_value = ROSTER_FILE, value_name = "FILE")]
+    roster: PathBuf,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    match args.command {
+        None => first::run(&args.first),
+        Some(Command::Change(command)) => change::run(&command),
+        Some(Command::Submit(args)) => submit::run(&args).await,
+        Some(Command::Show(file)) => show(&file),
+    }
+}
+
+fn show(file: &File) -> Result<()> {
+    let roster = read_roster(&file.roster)?;
+    let mut text = format!("Roster {} describes {}.\n", roster.number(), describe(&roster));
+    for (slot, member) in (0..).zip(&roster.listing().members) {
+        let what = roster.keys(slot).map_or("retired".into(), |_| sites::outline(member));
+        text += &format!("  slot {slot}: {what}\n");
+    }
+    std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes()).ok();
+    Ok(())
+}

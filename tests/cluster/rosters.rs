@@ -1,0 +1,226 @@
+//! Sites are added, retired, re-keyed and moved while the cluster runs.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use crate::common::{Cluster, PROGRAM, Process, stillframe, succeed, until};
+
+/// `stillframe ARGS` in `dir`: what it printed, as an error if it failed.
+fn run(dir: &Path, args: &str) -> Result<String, String> {
+    let output = Command::new(PROGRAM).current_dir(dir).args(args.split(' ')).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    if output.status.success() { Ok(text) } else { Err(text) }
+}
+
+#[track_caller]
+fn assert_says(text: String, expected: &str) {
+    assert!(text.contains(expected), "expected {expected:?} in: {text}");
+}
+
+impl Cluster {
+    fn operate(&self, args: &str) -> Result<String, String> {
+        run(self.dir.path(), args)
+    }
+
+    fn submit(&self, node: usize, file: &str) -> Result<String, String> {
+        let node = format!("--node=http://127.0.0.1:{}", self.ports.api(node));
+        self.operate(&format!("roster submit {node} --timeout-ms=30000 --roster={file}"))
+    }
+
+    fn copy(&self, from: &str, to: &str) {
+        fs::remove_file(self.dir.path().join(to)).ok();
+        fs::copy(self.dir.path().join(from), self.dir.path().join(to)).unwrap();
+    }
+
+    /// Makes a folder with a new key, and returns its number and the flags that describe it.
+    fn new_site(&mut self) -> (usize, String) {
+        let node = self.nodes.len();
+        self.nodes.push(None);
+        let mut keygen = stillframe("keygen", &self.folder(node));
+        succeed(keygen.arg(format!("--api-port={}", self.ports.api(node))));
+        (
+            node,
+            format!("--key=node-{node}/public.key --address=127.0.0.1:{}", self.ports.peer(node)),
+        )
+    }
+
+    async fn start_with_roster(&mut self, node: usize) {
+        self.copy("roster.toml", &format!("node-{node}/roster.toml"));
+        self.start(node);
+        self.ready(node).await;
+    }
+
+    /// Adds a site and starts it.
+    async fn grow(&mut self) -> usize {
+        let (node, site) = self.new_site();
+        self.operate(&format!("roster add {site}")).unwrap();
+        self.submit_once_all_are_heard(0).await;
+        self.start_with_roster(node).await;
+        node
+    }
+
+    async fn submit_once_all_are_heard(&self, node: usize) {
+        let (client, stopped) = (self.client(node), |id: &u16| self.nodes[*id as usize].is_none());
+        let is_heard = async || client.status().await.unwrap().unheard.iter().all(stopped);
+        until("every running node is heard", is_heard).await;
+        assert_says(self.submit(node, "roster.toml").unwrap(), "is in force");
+    }
+}
+
+#[tokio::test]
+async fn sites_come_and_go_and_no_value_is_lost() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(1, "one").await;
+    cluster.update(3, "three").await;
+    let first = format!("--node=http://127.0.0.1:{}", cluster.ports.api(0));
+    let saved = cluster.operate(&format!("scan --proof {first}")).unwrap();
+    fs::write(cluster.dir.path().join("old.json"), saved).unwrap();
+
+    assert_eq!(cluster.grow().await, 4);
+    cluster.update(4, "four").await;
+    assert_says(cluster.operate("roster retire 3").unwrap(), "Members: 5 -> 4");
+    cluster.submit_once_all_are_heard(4).await;
+    assert_eq!(cluster.scan(4).await, ["", "one", "", "three", "four"]);
+    let refusal = cluster.client(3).with_timeout(std::time::Duration::from_millis(300));
+    assert!(refusal.update("too late").await.is_err());
+    assert_eq!(cluster.client(0).scan().await.unwrap().retired, [3]);
+    cluster.kill(3);
+    cluster.start(3);
+    cluster.process(3).logs("this node's key is not in its roster").await;
+    cluster.kill(3);
+
+    assert_eq!(cluster.grow().await, 5, "a retired slot is not given out again");
+    cluster.update(5, "five").await;
+    [0, 1, 2, 4, 5].into_iter().for_each(|node| cluster.kill(node));
+    [0, 1, 2, 4, 5].into_iter().for_each(|node| cluster.start(node));
+    cluster.ready(2).await;
+    assert_eq!(cluster.scan(2).await, ["", "one", "", "three", "four", "five"]);
+
+    let saved = cluster.operate(&format!("scan --proof {first} --timeout-ms=30000")).unwrap();
+    fs::write(cluster.dir.path().join("new.json"), saved).unwrap();
+    assert_says(cluster.operate("verify old.json --roster=roster.toml").unwrap(), "number 0");
+    assert_says(cluster.operate("verify new.json --roster=roster.toml").unwrap(), "number 3");
+}
+
+#[tokio::test]
+async fn a_replaced_key_is_shut_out() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(3, "old key").await;
+    let (new, site) = cluster.new_site();
+    cluster.operate(&format!("roster rekey 3 {site}")).unwrap();
+    // The old key never hears of the change, and comes back as a thief would.
+    cluster.kill(3);
+    cluster.submit_once_all_are_heard(1).await;
+    cluster.start(3);
+    cluster.process(3).logs("this node's key is not in its roster").await;
+    let thief = cluster.client(3).with_timeout(std::time::Duration::from_secs(1));
+    assert!(thief.update("stolen").await.is_err());
+    assert_eq!(cluster.scan(0).await[3], "old key");
+
+    cluster.start_with_roster(new).await;
+    assert_eq!(cluster.client(new).update("new key").await.unwrap().slot, 3);
+    assert_eq!(cluster.scan(0).await[3], "new key");
+
+    // With two members gone, the old key's vote would make a quorum.
+    cluster.kill(new);
+    cluster.kill(2);
+    let client = cluster.client(0).with_timeout(std::time::Duration::from_secs(1));
+    assert!(client.update("no quorum").await.is_err());
+
+    cluster.kill(3);
+    cluster.copy("roster.toml", "node-3/roster.toml");
+    Process::spawn(&mut cluster.command(3)).fails_with("has retired this node's key").await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_off_or_lost_its_data_catches_up_unaided() {
+    let mut cluster = Cluster::running(7).await;
+    cluster.update(0, "before").await;
+    cluster.kill(5);
+    cluster.kill(6);
+    fs::remove_dir_all(cluster.folder(6).join("data")).unwrap();
+    cluster.operate("roster move 1 --region=north").unwrap();
+    cluster.operate("roster move 2 --region=south").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.update(1, "between").await;
+
+    cluster.start_all().await;
+    for node in [5, 6] {
+        assert_eq!(cluster.client(node).status().await.unwrap().roster, 2);
+        assert_eq!(cluster.scan(node).await[..2], ["before", "between"]);
+        cluster.update(node, "after").await;
+    }
+    let (ours, theirs) =
+        (cluster.dir.path().join("roster.toml"), cluster.folder(6).join("roster.toml"));
+    until("its folder has the new roster", async || fs::read(&ours).ok() == fs::read(&theirs).ok())
+        .await;
+}
+
+#[tokio::test]
+async fn a_site_moves_to_another_address() {
+    let mut cluster = Cluster::running(4).await;
+    let address = format!("127.0.0.1:{}", cluster.ports.peer(9));
+    assert_says(cluster.operate(&format!("roster move 2 --address={address}")).unwrap(), &address);
+    cluster.kill(2);
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.start_with_roster(2).await;
+    cluster.process(2).logs(&address).await;
+    cluster.kill(3);
+    cluster.update(2, "moved").await;
+}
+
+#[tokio::test]
+async fn a_node_refuses_forged_old_and_hopeless_rosters() {
+    let mut cluster = Cluster::running(4).await;
+    let other = Cluster::init(4);
+    other.operate("roster move 0 --region=elsewhere").unwrap();
+    let foreign = other.dir.path().join("roster.toml");
+    assert_says(cluster.submit(0, foreign.to_str().unwrap()).unwrap_err(), "not signed by");
+
+    cluster.copy("roster.toml", "rival.toml");
+    cluster.operate("roster move 0 --region=rival --roster=rival.toml").unwrap();
+    cluster.operate("roster move 0 --region=first").unwrap();
+    cluster.copy("roster.toml", "old.toml");
+    cluster.operate("roster move 0 --region=second").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    for file in ["old.toml", "rival.toml"] {
+        assert_says(cluster.submit(0, file).unwrap_err(), "this node is at roster 2");
+    }
+    let edited = fs::read_to_string(cluster.dir.path().join("roster.toml")).unwrap();
+    fs::write(cluster.dir.path().join("edited.toml"), edited.replace("second", "third")).unwrap();
+    assert_says(cluster.submit(0, "edited.toml").unwrap_err(), "roster 2 is not signed by");
+
+    cluster.kill(3);
+    let client = cluster.client(0);
+    until("node 3 is missed", async || client.status().await.unwrap().unheard == [3]).await;
+    let (_, site) = cluster.new_site();
+    cluster.operate(&format!("roster add {site} --region=first")).unwrap();
+    assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "could not form a quorum");
+    cluster.update(0, "still serving").await;
+}
+
+#[test]
+fn a_change_that_cannot_work_is_not_signed() {
+    let (mut cluster, other) = (Cluster::init(4), Cluster::init(4));
+    let before = fs::read(cluster.dir.path().join("roster.toml")).unwrap();
+    let (taken, foreign) = (cluster.ports.peer(0), other.dir.path().join("operator.key"));
+    let (_, site) = cluster.new_site();
+    for (args, cause) in [
+        ("retire 0 1 2 3".into(), "smaller steps"),
+        ("retire 4".into(), "slot 4 has no member"),
+        ("retire 1 1".into(), "slot 1 has no member"),
+        ("rekey 1 --key=node-1/public.key".into(), "has been in the roster before"),
+        ("add --key=node-1/public.key --address=host:1".into(), "has been in the roster before"),
+        (format!("move 1 --address=127.0.0.1:{taken}"), "share the address"),
+        (format!("retire 1 --operator-key={}", foreign.display()), "is not the operator key"),
+    ] {
+        assert_says(cluster.operate(&format!("roster {args}")).unwrap_err(), cause);
+    }
+    assert_says(cluster.operate("roster retire 1 --dry-run").unwrap(), "(f): 1 -> 0");
+    assert_says(
+        cluster.operate(&format!("roster add {site} --dry-run")).unwrap(),
+        "slot 4 is added",
+    );
+    assert_eq!(fs::read(cluster.dir.path().join("roster.toml")).unwrap(), before);
+}
