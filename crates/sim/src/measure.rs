@@ -38,6 +38,9 @@ pub struct Options {
     /// Each member's link, each way [default: no limit]
     #[arg(long)]
     link_mbit: Option<f64>,
+    /// Member 1's link, each way, from the start of the warm-up
+    #[arg(long)]
+    slow_link_mbit: Option<f64>,
     /// The mean time that a sync takes
     #[arg(long, default_value = "3ms", value_parser = parse_duration)]
     sync: Duration,
@@ -114,6 +117,9 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     world.run_for(options.settle)?;
     world.clients.loads.fill(options.load());
     live.iter().for_each(|pid| world.begin_load(*pid));
+    if let Some(mbit) = options.slow_link_mbit {
+        world.set_link_rate(1, Some((mbit * 1e6) as u64));
+    }
     let told = options.corrupt(&mut world);
     let liars = world.watch.dishonest.clone();
     live.retain(|pid| !liars.contains(world.processes[*pid].id));

@@ -12,6 +12,8 @@ use crate::node::doubled;
 use crate::{Message, Node, NodeId, Snapshot, Time};
 
 const WAIT_MAX: Duration = Duration::from_secs(4);
+/// A slow link still carries this many values at a time.
+const WINDOW_MIN: usize = 8;
 const LOST_AFTER_FAILURES: u32 = 3;
 
 struct Partial {
@@ -31,6 +33,10 @@ pub(crate) struct CatchUp {
     /// Who has been asked in vain. No one is asked twice while others have not been.
     failed: Members,
     partial: Option<Partial>,
+    /// How often the number of values asked for at once has been halved. On a slow link a large
+    /// answer would come too late to be used, and hold up the next.
+    narrowed: u32,
+    asked_at: Time,
     /// Values fetched so far, one a slot. They outlive a peer that fails half way.
     values: BTreeMap<NodeId, (Entry, Bytes)>,
 }
@@ -66,6 +72,7 @@ impl Node {
             Some((peer, _)) => {
                 self.catch_up.failures += 1;
                 self.catch_up.failed.insert(peer);
+                self.narrow_window(self.catch_up.partial.is_some() && self.catch_up.failures > 1);
             }
             // The proposal for this view may be waiting only for the last of the wave.
             None if self.jobs.has_ballot_for(self.chain.best.ballot.view)
@@ -113,7 +120,8 @@ impl Node {
         // A view that comes late is still used, but values that do may not be.
         let slowness = if bytes > 0 { self.sources.slowness() } else { 0 };
         let wait = doubled(base, self.catch_up.failures / 2 + slowness, WAIT_MAX);
-        self.catch_up.asked = Some((peer, self.cx.after(wait)));
+        (self.catch_up.asked, self.catch_up.asked_at) =
+            (Some((peer, self.cx.after(wait))), self.cx.now);
         self.cx.send(peer, want);
     }
 
@@ -143,8 +151,22 @@ impl Node {
             is_useful |= old.is_none_or(|(old, _)| old != *entry);
         }
         if is_useful && self.catch_up.is_asking(from) {
+            self.narrow_window(self.cx.now > self.catch_up.asked_at + self.wave_patience());
             self.continue_view(from);
         }
+    }
+
+    fn window(&self) -> usize {
+        (self.cx.roster.slots() >> self.catch_up.narrowed).max(WINDOW_MIN)
+    }
+
+    fn narrow_window(&mut self, was_slow: bool) {
+        let narrowed = self.catch_up.narrowed;
+        self.catch_up.narrowed = match was_slow {
+            true if self.window() > WINDOW_MIN => narrowed + 2,
+            true => narrowed,
+            false => narrowed.saturating_sub(1),
+        };
     }
 
     fn continue_view(&mut self, peer: NodeId) {
@@ -155,13 +177,13 @@ impl Node {
         };
         match view.values(|entry| fetched(entry).or_else(|| self.find_value(entry))) {
             Ok(values) => {
-                let since = self.catch_up.behind_since;
-                self.catch_up = CatchUp { behind_since: since, ..CatchUp::default() };
+                let CatchUp { behind_since, narrowed, .. } = self.catch_up;
+                self.catch_up = CatchUp { behind_since, narrowed, ..CatchUp::default() };
                 self.adopt(Snapshot { certificate, view, values });
             }
             Err(missing) => {
                 self.catch_up.partial = Some(Partial { certificate, view });
-                let wanted = missing.iter().map(Wanted::from).collect();
+                let wanted = missing.iter().take(self.window()).map(Wanted::from).collect();
                 self.ask_for_view(peer, Message::WantEntries(wanted), crate::spread::CHUNK_BYTES);
             }
         }

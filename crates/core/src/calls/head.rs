@@ -21,13 +21,20 @@ struct Gathered {
 #[derive(Default)]
 pub(crate) struct Head {
     topics: Recent<Gathered, 16>,
+    /// When members that are skipping are next given a call.
+    skippers_at: Time,
 }
 
 impl Node {
     pub(super) fn relay_call(&mut self, signed: &Arc<SignedCall>, route: &Route, is_new: bool) {
         let Route::ToHead { strict } = *route else { return };
         let call = &signed.call;
-        let mut to = self.cx.grid.row_members(self.cx.row()).to_vec();
+        // Members that skip need only know that the lead is alive. It calls them if it needs them.
+        let mut to = self.row_listeners();
+        if self.cx.now >= self.head.skippers_at {
+            self.head.skippers_at = self.cx.now + self.heartbeat() / 2;
+            to = self.cx.grid.row_members(self.cx.row()).to_vec();
+        }
         to.retain(|id| *id != self.cx.me);
         if let Some(topic) = call.body.topic(&self.cx.roster) {
             match self.head.topics.get_mut(topic).filter(|known| known.proposer == call.proposer) {
@@ -50,6 +57,12 @@ impl Node {
             _ => Vec::new(),
         };
         self.cx.send_all(to, Message::Call(signed.clone(), Route::FromHead { nonces }));
+    }
+
+    /// The row, less those who take no bundles: calls and polls alone could fill their links.
+    pub(crate) fn row_listeners(&self) -> Vec<NodeId> {
+        let row = self.cx.grid.row_members(self.cx.row()).iter().copied();
+        row.filter(|id| !self.is_skipping_neighbour(*id)).collect()
     }
 
     /// How long a head waits for more of its row's replies.

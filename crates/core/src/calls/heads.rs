@@ -10,20 +10,35 @@ use super::audit::Audit;
 use crate::crypto::Digest;
 use crate::members::Members;
 use crate::message::{Body, Call, Route, SignedCall};
-use crate::node::Context;
+use crate::node::{Context, doubled};
 use crate::{Message, Node, NodeId, Time};
 
 /// How long a voter that its head left out is called directly.
 const DIRECT_FOR: Duration = Duration::from_secs(4);
 
+const FORMER_FOR: Duration = Duration::from_millis(500);
+/// A head that fails its audit keeps its place this long, doubled for each strike, since in a row
+/// that is half liars every correct head fails.
+const TENURE_MIN: Duration = Duration::from_millis(250);
+
 struct Row {
     head: NodeId,
     appointed_at: Time,
+    /// The head before it, which may still finish the polls that it has begun.
+    former: Option<(NodeId, Time)>,
     /// The time of the first call since the head last sent a sum.
     silent_since: Option<Time>,
     /// A sum from this row has been bad, so its head checks each before sending it.
     strict: bool,
     audit: Audit,
+}
+
+impl Row {
+    fn appoint(&mut self, head: NodeId, now: Time) {
+        self.former = Some((self.head, now + FORMER_FOR));
+        (self.head, self.appointed_at, self.silent_since) = (head, now, None);
+        self.audit = Audit::default();
+    }
 }
 
 pub(crate) struct Heads {
@@ -41,6 +56,7 @@ impl Heads {
             Row {
                 head: members[(usize::from(cx.me) + members.len() / 2) % members.len()],
                 appointed_at: cx.now,
+                former: None,
                 silent_since: None,
                 strict: false,
                 audit: Audit::default(),
@@ -55,7 +71,7 @@ impl Heads {
     pub fn inherit(&mut self, cx: &Context, heads: &[NodeId]) {
         for (at, (row, head)) in self.rows.iter_mut().zip(heads).enumerate() {
             if row.head != *head && cx.grid.contains(&cx.grid.rows()[at], *head) {
-                (row.head, row.audit) = (*head, Audit::default());
+                row.appoint(*head, cx.now);
             }
             row.silent_since = None;
         }
@@ -67,6 +83,11 @@ impl Heads {
 
     pub(super) fn audit(&self, row: usize) -> &Audit {
         &self.rows[row].audit
+    }
+
+    pub fn serves_polls(&self, peer: NodeId, now: Time) -> bool {
+        let was_head = |row: &Row| row.former.is_some_and(|(id, until)| id == peer && now < until);
+        self.is_head(peer) || self.rows.iter().any(was_head)
     }
 
     pub fn is_head(&self, peer: NodeId) -> bool {
@@ -159,6 +180,8 @@ impl Node {
             let members = self.cx.grid.row_members(at);
             let fails_audit = self.heads.rows[at].audit.has_failed(now, members.len());
             let row = &self.heads.rows[at];
+            let strikes = self.peers.strikes(row.head, now) as u32;
+            let tenure = doubled(TENURE_MIN, 2 * strikes, Duration::from_secs(60));
             let is_settled = now > row.appointed_at + patience;
             let leaves_most_out = || {
                 let is_delivered = |id: &&NodeId| {
@@ -171,7 +194,7 @@ impl Node {
             };
             let has_failed = (!self.peers.is_usable(row.head, now)
                 && now > row.appointed_at + self.row_linger())
-                || fails_audit
+                || (fails_audit && now > row.appointed_at + tenure)
                 || row.silent_since.is_some_and(|since| now > since + silence_max)
                 || (is_settled && !self.heads.direct.is_empty() && leaves_most_out());
             if !has_failed || members.len() == 1 {
@@ -187,8 +210,7 @@ impl Node {
             let next = picks
                 .min_by_key(|id| (!self.peers.is_heard_of(*id, now), self.peers.strikes(*id, now)));
             let row = &mut self.heads.rows[at];
-            (row.head, row.appointed_at, row.silent_since) = (next.unwrap_or(row.head), now, None);
-            row.audit = Audit::default();
+            row.appoint(next.unwrap_or(row.head), now);
         }
     }
 }

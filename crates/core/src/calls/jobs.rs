@@ -300,9 +300,12 @@ impl Node {
                 .min(job.started_at + self.wave_patience() / 2),
             (_, fetches) => job.fetched_at + doubled(grace, fetches / 3, FETCH_AGAIN_AFTER_MAX),
         };
-        let is_needed = !self.sources.is_skipping()
-            || job.fetches > 0
-            || self.cx.now > job.started_at + self.patience() && !self.is_overtaken(job);
+        // A node that lags is fetching whole views, and more would only clog its link.
+        let behind_since = self.catch_up.behind_since();
+        let lags = self.sources.is_skipping()
+            || behind_since.is_some_and(|since| self.cx.now > since + self.patience() / 2);
+        let is_needed =
+            !lags || self.cx.now > job.started_at + self.patience() && !self.is_overtaken(job);
         if !is_needed || !self.cx.is_due(due_at) {
             return;
         }
@@ -351,6 +354,10 @@ impl Node {
         let mut by_group = std::collections::BTreeMap::<_, Vec<Wanted>>::new();
         for wanted in wanted {
             by_group.entry(self.relay.locate(&self.cx, wanted.slot)).or_default().push(*wanted);
+        }
+        // No third of the members can keep back so much: the fault lies with this node's own link.
+        if wanted.len() > 2 * self.cx.roster.faults() + 2 {
+            return;
         }
         // The head is near, and can spare a little.
         if wanted.len() <= 2 * self.cx.grid.rows()[self.cx.row()].len() && head != self.cx.me {

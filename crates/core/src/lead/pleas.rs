@@ -20,8 +20,11 @@ const OFFERS_PER_PLEA: usize = 8;
 #[derive(Default)]
 struct Pleader {
     heard_at: Time,
-    /// The seq that it wants certified, and when the lead will have failed it.
+    /// The seq that it wants certified, and when to look whether it is.
     watched: Option<(Seq, Time)>,
+    /// This node has told the lead of it. Otherwise the pleader could tell only some voters, and
+    /// turn them against a lead that never heard.
+    is_offered: bool,
     grieved: Option<(Time, u32)>,
 }
 
@@ -88,16 +91,13 @@ impl Node {
             return;
         }
         pleader.heard_at = now;
-        let may_grieve = pleader.grieved.is_none_or(|(at, times)| {
-            now > at + doubled(GRIEVE_AGAIN_AFTER, times, GRIEVE_AGAIN_AFTER_MAX)
-        });
         let is_watched = pleader.watched.is_some();
         self.pleas.others += u32::from(from != self.cx.me);
         plea.nonce.into_iter().for_each(|nonce| self.answer_inquiry(from, nonce));
         if plea.round <= round && now > self.chain.round_at + patience {
             self.pleas.wanted_round = self.pleas.wanted_round.max(plea.round);
         }
-        let Some(entry) = plea.entry.filter(|_| may_grieve && !is_watched) else { return };
+        let Some(entry) = plea.entry.filter(|_| !is_watched) else { return };
         let is_sealable = entry.slot == from
             && (self.lock.contents.view.seq(from) + 1..=round).contains(&entry.seq)
             && self.restart.floor().is_some_and(|floor| entry.seq >= floor)
@@ -107,9 +107,10 @@ impl Node {
             return self.shun(from);
         }
         self.hold(crate::spread::Held { check: Check::Valid, ..held });
-        let failed_at = now + self.wave_patience();
-        self.pleas.pleaders.entry(from).or_default().watched = Some((entry.seq, failed_at));
-        self.pleas.watch_at = Some(self.pleas.watch_at.map_or(failed_at, |at| at.min(failed_at)));
+        let look_at = now + self.wave_patience();
+        let pleader = self.pleas.pleaders.entry(from).or_default();
+        (pleader.watched, pleader.is_offered) = (Some((entry.seq, look_at)), false);
+        self.pleas.watch_at = Some(self.pleas.watch_at.map_or(look_at, |at| at.min(look_at)));
         if self.cx.below(self.cx.roster.voters().len()) < OFFERS_PER_PLEA {
             self.cx.send(self.lead(), Message::Offer(Box::new(entry)));
         }
@@ -120,12 +121,25 @@ impl Node {
         if !self.pleas.watch_at.is_some_and(|at| self.cx.is_due(at)) {
             return;
         }
-        let (now, patience) = (self.cx.now, self.wave_patience());
+        let (now, patience, lead) = (self.cx.now, self.wave_patience(), self.lead());
         for (id, pleader) in &mut self.pleas.pleaders {
             let Some((seq, _)) = pleader.watched.take_if(|(_, at)| *at <= now) else { continue };
-            let had_time = now >= self.follower.term_at() + patience && self.chain.is_caught_up();
-            if self.lock.contents.view.seq(*id) < seq && had_time && !self.pool.is_proven_liar(*id)
+            let may_grieve = pleader.grieved.is_none_or(|(at, times)| {
+                now > at + doubled(GRIEVE_AGAIN_AFTER, times, GRIEVE_AGAIN_AFTER_MAX)
+            });
+            if self.lock.contents.view.seq(*id) >= seq
+                || self.pool.is_proven_liar(*id)
+                || !may_grieve
             {
+                continue;
+            }
+            if !std::mem::replace(&mut pleader.is_offered, true) {
+                if let Some(held) = self.pool.at(*id, seq).filter(|held| held.check == Check::Valid)
+                {
+                    self.cx.send(lead, Message::Offer(Box::new(held.published())));
+                }
+                pleader.watched = Some((seq, now + patience));
+            } else if now >= self.follower.term_at() + patience && self.chain.is_caught_up() {
                 let last = pleader.grieved.filter(|(at, _)| now < *at + 2 * GRIEVE_AGAIN_AFTER_MAX);
                 pleader.grieved = Some((now, last.map_or(0, |(_, times)| times + 1)));
                 self.follower.aggrieved_until = now + patience;

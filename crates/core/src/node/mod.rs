@@ -136,7 +136,10 @@ impl Node {
             Message::Bundle { level, entries, deltas } => {
                 self.on_bundle(from, level, entries, deltas)
             }
-            Message::Subscribe { on } => self.on_subscribe(from, on),
+            Message::Subscribe { on } => {
+                self.note_subscription(from, on);
+                self.on_subscribe(from, on);
+            }
             Message::Offer(entry) => self.on_offer(from, *entry),
             Message::Evidence(proof) => self.on_evidence(from, *proof),
             Message::WantEntries(wanted) => self.on_want_entries(from, wanted),

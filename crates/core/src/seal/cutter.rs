@@ -25,6 +25,7 @@ impl Node {
                 _ if entry.seq + (REMEMBERED_MAX as Seq) / 2 < round => Track::Old,
                 // Voters that have just restarted would refuse the whole batch (R11).
                 _ if self.restart.floor().is_some_and(|floor| entry.seq < floor) => Track::Slow,
+                _ if self.sealer.is_stuck && entry.seq < round => Track::Old,
                 _ if now < slot.apart_until => Track::Slow,
                 // The grid has not brought it here, so the voters may lack it too.
                 _ if self.pool.pushed(id) < entry.seq => match self.sealer.offered.get(&id) {

@@ -72,7 +72,7 @@ pub(crate) struct Sealer {
     pub(super) first_entry_at: Option<Time>,
     pub(super) closed_at: Time,
     /// The last wave could not be sealed. Its voters may need a new round first (R11).
-    is_stuck: bool,
+    pub(super) is_stuck: bool,
     pub(super) side_cut_at: [Time; 3],
     /// The pool's count of changes at the last look, and when to look again regardless.
     pub(super) looked: (u64, Time),

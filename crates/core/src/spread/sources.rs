@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::grid::Level;
+use crate::lattice::Round;
 use crate::node::{Context, doubled};
 use crate::{Message, Node, NodeId, Time};
 
@@ -34,9 +35,12 @@ pub(crate) struct Sources {
     blamed: BTreeMap<NodeId, (Time, u32)>,
     /// Peers that push although this node does not listen to them.
     unwanted: BTreeSet<NodeId>,
+    skipping_neighbours: BTreeSet<NodeId>,
     /// Until then this node takes no bundles, and only fetches whole views.
     skipping_until: Option<Time>,
     skips: u32,
+    /// The snapshot's round at the last review, and the last two times that it was seen to rise.
+    advanced: (Round, [Time; 2]),
     resumed_at: Time,
     review_at: Time,
 }
@@ -58,8 +62,10 @@ impl Sources {
             sources: cx.grid.levels(cx.me, cx.tuning.grid_levels).iter().map(sources).collect(),
             blamed: BTreeMap::new(),
             unwanted: BTreeSet::new(),
+            skipping_neighbours: BTreeSet::new(),
             skipping_until: None,
             skips: 0,
+            advanced: (0, [cx.now; 2]),
             resumed_at: cx.now,
             review_at: cx.now,
         }
@@ -144,11 +150,26 @@ impl Node {
         }
     }
 
+    /// A neighbour is this node's only source of its own entries, so one that has stopped taking
+    /// them takes none.
+    pub(crate) fn is_skipping_neighbour(&self, peer: NodeId) -> bool {
+        self.sources.skipping_neighbours.contains(&peer)
+    }
+
+    pub(crate) fn note_subscription(&mut self, peer: NodeId, on: bool) {
+        if !on && self.relay.locate(&self.cx, peer).is_some_and(|(level, _)| level == 0) {
+            self.sources.skipping_neighbours.insert(peer);
+        } else {
+            self.sources.skipping_neighbours.remove(&peer);
+        }
+    }
+
     pub(crate) fn on_source_link(&mut self, peer: NodeId, up: bool) {
         let Some((level, sibling)) = self.relay.locate(&self.cx, peer) else { return };
         let source = &self.sources.sources[level][sibling];
         if up {
             self.restore_subscriber(peer);
+            self.note_subscription(peer, true);
         } else if source.current == peer && level > 0 {
             let next = self.other_source(level, sibling);
             self.switch_source(level, sibling, next);
@@ -187,8 +208,14 @@ impl Node {
         let patience = self.wave_patience() * 2;
         let behind_since = self.catch_up.behind_since();
         let sources = &mut self.sources;
+        let (round, [_, last_at]) = sources.advanced;
+        if self.chain.snapshot.round() > round {
+            sources.advanced = (self.chain.snapshot.round(), [last_at, now]);
+        }
+        // Trying the waves again clogs a slow link for long, so first it must fetch views briskly.
+        let is_brisk = behind_since.is_none() || now < sources.advanced.1[0] + patience;
         match sources.skipping_until {
-            Some(until) if now >= until => {
+            Some(until) if now >= until && (is_brisk || now >= until + SKIP_FOR_MAX * 10) => {
                 (sources.skipping_until, sources.resumed_at) = (None, now);
                 sources.unwanted.clear();
                 self.cx.send_all(sources.current(), Message::Subscribe { on: true });

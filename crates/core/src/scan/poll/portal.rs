@@ -36,7 +36,7 @@ pub(super) struct Portal {
 
 impl Node {
     pub(crate) fn on_poll(&mut self, from: NodeId, nonce: Digest, singly: bool) {
-        if self.heads.is_head(self.cx.me) {
+        if self.heads.serves_polls(self.cx.me, self.cx.now) {
             self.polls.portal.waiting.insert(from, nonce);
             self.polls.portal.singly |= singly;
         }
@@ -47,7 +47,7 @@ impl Node {
         for (root, part) in answers {
             let open = self.polls.portal.open.iter_mut().find(|open| open.question.root == root);
             if let Some(open) = open.filter(|open| part.fits(&open.question))
-                && self.heads.is_head(from)
+                && self.heads.serves_polls(from, self.cx.now)
                 && part.voters.is_disjoint(&open.answered)
                 && part.voters.iter().all(|voter| self.cx.grid.contains(row, voter))
             {

@@ -39,7 +39,9 @@ pub(super) struct Row {
 impl Node {
     pub(crate) fn on_poll_row(&mut self, from: NodeId, question: Question) {
         let (now, row) = (self.cx.now, &mut self.polls.row);
-        if !self.heads.is_head(from) || !is_sane(&question, self.cx.roster.voters()) {
+        if !self.heads.serves_polls(from, self.cx.now)
+            || !is_sane(&question, self.cx.roster.voters())
+        {
             return;
         }
         let paid_at = row.paid_at.entry(from).or_default();
@@ -54,7 +56,7 @@ impl Node {
     pub(crate) fn on_questions(&mut self, from: NodeId, number: u64, questions: &[Question]) {
         let are_sane = questions.iter().all(|question| is_sane(question, self.cx.roster.voters()));
         let is_head = self.cx.grid.row_of(from) == self.cx.row()
-            && (self.heads.is_head(from) || from == self.cx.me);
+            && (self.heads.serves_polls(from, self.cx.now) || from == self.cx.me);
         if !self.may_answer() || !are_sane || !is_head {
             return;
         }
@@ -130,7 +132,8 @@ impl Node {
             number,
             questions: questions.iter().map(|(_, q)| q.clone()).collect(),
         };
-        self.cx.send_all(self.cx.grid.row_members(self.cx.row()).to_vec(), message);
+        self.cx.send_all(self.row_listeners(), message);
+        let row = &mut self.polls.row;
         if row.asked.len() == ASKED_MAX {
             row.asked.pop_front();
         }

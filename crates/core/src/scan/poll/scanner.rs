@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use super::Tags;
 use crate::crypto::Digest;
+use crate::node::doubled;
 use crate::scan::gathering::root;
 use crate::{Message, Node, NodeId, Time};
 
 /// How long a node keeps its guard up after a poll has failed it.
 const WARY_FOR: Duration = Duration::from_secs(2);
+const WARY_FOR_MAX: Duration = Duration::from_secs(60);
 const SINGLY_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -19,6 +21,8 @@ pub(super) struct Scanner {
     /// Whether the last nonce has been sent by a second route.
     is_hedged: bool,
     wary_until: Time,
+    /// How many times in a row polls have failed it again soon after it let its guard down.
+    relapses: u32,
     singly_until: Time,
 }
 
@@ -62,7 +66,12 @@ impl Node {
         // A second portal hides a lost packet or a dead portal. Only if that fails too is the
         // lead troubled, since that costs every voter a signature.
         if self.cx.is_due(oldest_at + wait * if scanner.detours.0 > 1 { 1 } else { 2 }) {
-            scanner.wary_until = now + WARY_FOR;
+            if now >= scanner.wary_until {
+                let is_relapse =
+                    now < scanner.wary_until + WARY_FOR / 2 && !scanner.wary_until.is_zero();
+                scanner.relapses = if is_relapse { scanner.relapses + 1 } else { 0 };
+            }
+            scanner.wary_until = now + doubled(WARY_FOR, 2 * scanner.relapses, WARY_FOR_MAX);
         }
         scanner.is_hedged &= is_late;
         let is_new = scanner.polled.is_none_or(|(polled, _)| polled != nonce);
