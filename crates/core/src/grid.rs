@@ -7,8 +7,8 @@ use crate::{NodeId, Roster};
 
 /// Up to this many voters, everyone talks to everyone.
 const FLAT_VOTERS_MAX: usize = 12;
-/// Up to this many, two levels keep a node's neighbours near fifty.
-const TWO_LEVEL_VOTERS_MAX: usize = 700;
+/// Beyond this many, a third level saves more in messages than it costs in time.
+const TWO_LEVEL_VOTERS_MAX: usize = 400;
 
 const ROWS_PER_PORTAL_MAX: usize = 8;
 
@@ -63,6 +63,10 @@ impl Grid {
 
     pub fn contains(&self, group: &Group, id: NodeId) -> bool {
         self.positions.get(usize::from(id)).is_some_and(|at| group.contains(at))
+    }
+
+    pub fn is_in_one_region(&self, group: &Group) -> bool {
+        self.regions[group.start] == self.regions[group.end - 1]
     }
 
     pub fn rows(&self) -> &[Group] {

@@ -35,6 +35,8 @@ pub(crate) struct Owner {
     uncovered: Vec<Signed>,
     last_signed: Option<Published>,
     last_signed_update: u64,
+    /// When the first update after that one arrived.
+    unsigned_since: Time,
     certified_seq: Seq,
     /// The wave of this round is closed, so an entry signed now would only wait for the next.
     closed_round: Round,
@@ -49,7 +51,10 @@ pub(crate) struct Owner {
 }
 
 impl Owner {
-    pub fn push(&mut self, request: RequestId, value: Bytes) {
+    pub fn push(&mut self, request: RequestId, value: Bytes, now: Time) {
+        if self.newest.0 == self.last_signed_update {
+            self.unsigned_since = now;
+        }
         self.newest = (self.newest.0 + 1, value);
         self.waiting.insert(self.newest.0, request);
         self.numbers.insert(request, self.newest.0);
@@ -121,7 +126,9 @@ impl Node {
         let sign_at = match ready_in == round {
             true if self.owner.closed_round >= round => latest,
             // Alone it would cost a message to every node, and keep the wave open for all.
-            true if self.relay.wave >= round && ready_at > wave_at + self.linger() / 2 => {
+            true if self.relay.wave >= round
+                && self.owner.unsigned_since > wave_at + self.linger() / 2 =>
+            {
                 ready_at + self.fetch_grace() * 2
             }
             _ => wave_at.min(latest),

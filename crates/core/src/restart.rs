@@ -6,7 +6,7 @@ use crate::crypto::{Digest, Statement};
 use crate::io::Standing;
 use crate::lattice::{Certificate, Round, Seq};
 use crate::recent::Recent;
-use crate::{Node, NodeId, Time};
+use crate::{Message, Node, NodeId, Time};
 
 /// R11 gets this long, and the node's patience, before a sound disk is trusted instead.
 const MUSTER_AFTER: Duration = Duration::from_millis(300);
@@ -74,6 +74,8 @@ impl Node {
             // R11: this view covers every vote of an earlier life that could ever count.
             self.lock.voted = self.lock.voted.max(snapshot);
             self.become_(Standing::Voting);
+            // This opens the grid's connections, which the first wave would otherwise wait for.
+            self.cx.send_all(self.sources.current(), Message::Subscribe { on: true });
             return;
         }
         let progress_at = self.restart.horizon.map(|_| self.chain.round_at).unwrap_or_default();

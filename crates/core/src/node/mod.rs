@@ -221,7 +221,7 @@ impl Machine for Node {
     fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes) {
         assert!(value.len() <= crate::VALUE_BYTES_MAX, "the driver refuses oversized values");
         self.cx.now = now;
-        self.owner.push(request, value);
+        self.owner.push(request, value, now);
     }
 
     fn handle_scan(&mut self, now: Time, request: RequestId) {

@@ -2,6 +2,7 @@
 
 use super::sealer::Track;
 use super::voucher::REMEMBERED_MAX;
+use crate::grid::Group;
 use crate::lattice::{Entry, Published, Seq, SignedEntry};
 use crate::lead::Role;
 use crate::members::Members;
@@ -85,12 +86,22 @@ impl Node {
         {
             return self.look_at(started_at);
         }
-        let reached_at = (started_at + self.peers.round_trip + self.linger()).max(first_at);
-        // Whoever misses the wave waits a whole further one, so even a few are worth a wait.
-        let is_steady = in_time.len() * 8 >= self.sealer.awaited.len() * 7
-            || !self.peers.pings.stall().is_zero();
-        let quiet_at =
-            reached_at.max(self.relay.arrived_at) + self.linger() * if is_steady { 2 } else { 1 };
+        // Whoever misses the wave waits a whole further one. Once every row has been heard from, those
+        // still missing have probably nothing to send; until then a relay may be lingering.
+        let awaited = &self.sealer.awaited;
+        let is_heard = |row: &Group| {
+            let members = self.cx.grid.members(row).iter().filter(|id| awaited.contains(**id));
+            let (here, missing): (Vec<NodeId>, Vec<NodeId>) =
+                members.partition(|id| in_time.contains(**id));
+            missing.len() * 3 <= here.len()
+        };
+        let lingers = if self.cx.grid.rows().iter().all(is_heard) {
+            1
+        } else {
+            2 * self.relay.levels.len() as u32
+        };
+        let reached_at = (started_at + self.peers.round_trip).max(first_at);
+        let quiet_at = reached_at.max(self.relay.arrived_at) + self.linger() * lingers;
         self.look_at(quiet_at.min(first_at + self.wave_patience() / 3))
     }
 

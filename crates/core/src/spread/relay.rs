@@ -188,7 +188,7 @@ impl Node {
 
     /// How long a relay waits for the rest of its group's entries.
     pub(crate) fn linger(&self) -> Duration {
-        Duration::from_millis(4) + self.peers.round_trip / 2
+        Duration::from_millis(4) + self.peers.round_trip / 8 + self.peers.pings.stall()
     }
 
     pub(crate) fn advance_relay(&mut self) {
@@ -199,7 +199,13 @@ impl Node {
             }
             let (since, sent_at) = (outlet.waiting_since, outlet.sent_at);
             let has_news = std::mem::take(&mut outlet.has_news);
-            let linger = self.linger() * level as u32;
+            let own = &self.relay.levels[level].own;
+            let skew = if self.cx.grid.is_in_one_region(own) {
+                Duration::ZERO
+            } else {
+                self.peers.round_trip
+            };
+            let linger = (self.linger() + skew) * level as u32;
             let is_rested = self.cx.now >= sent_at + linger;
             if (has_news && is_rested && self.is_wave_complete(level))
                 || self.cx.is_due(since + linger)
