@@ -83,6 +83,11 @@ pub enum Message {
         voted: Height,
         certificate: Box<Certificate>,
     },
+    /// The same from a node with a sound disk that may not vote yet. No scan counts it (R12).
+    Present {
+        nonce: Digest,
+        voted: Height,
+    },
 
     /// From a scanner to a portal (R13).
     Poll {
@@ -303,7 +308,7 @@ impl Message {
             Self::Refusal(_) | Self::Outdated(_) => "refusal",
             Self::Ask(..) => "ask",
             Self::Plea(_) => "plea",
-            Self::Answer { .. } => "answer",
+            Self::Answer { .. } | Self::Present { .. } => "answer",
             Self::Handover(_) => "handover",
             Self::Under(_, enclosed) => enclosed.kind(),
             Self::Poll { .. } | Self::PollResult { .. } => "poll",

@@ -157,6 +157,7 @@ impl Node {
             Message::Outdated(newer) => self.on_outdated(from, *newer),
             Message::Ask(ask, addressee) => self.on_ask(from, ask, addressee),
             Message::Plea(plea) => self.on_plea(from, *plea),
+            Message::Present { nonce, voted } => self.scans.note_present(from, nonce, voted),
             Message::Answer { nonce, voted, certificate } => {
                 self.on_answer(from, nonce, voted, &certificate);
             }

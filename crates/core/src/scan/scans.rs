@@ -20,6 +20,8 @@ struct Nonce {
     /// R10: the voters that stated their last votes after they saw it, and how many stated each.
     answered: Members,
     answers: BTreeMap<Height, usize>,
+    /// R12: the same from members that may not vote yet.
+    present: BTreeMap<NodeId, Height>,
 }
 
 impl Nonce {
@@ -84,9 +86,20 @@ impl Scans {
         Some(*self.inquiry.get_or_insert(nonce))
     }
 
-    /// Whether `count` voters have answered one nonce with a last vote no higher than `height`.
+    /// R12: whether `count` members, voting or not, have answered one nonce with a last vote no
+    /// higher than `height`.
     pub fn has_answers(&self, count: usize, height: Height) -> bool {
-        self.nonces.iter().any(|own| own.height_above(count).is_some_and(|above| above <= height))
+        self.nonces.iter().any(|own| {
+            let voters: usize = own.answers.range(..=height).map(|(_, voters)| voters).sum();
+            let others = own.present.iter().filter(|(id, _)| !own.answered.contains(**id));
+            voters + others.filter(|(_, voted)| **voted <= height).count() >= count
+        })
+    }
+
+    pub fn note_present(&mut self, from: NodeId, nonce: Digest, voted: Height) {
+        if let Some(own) = self.nonces.iter_mut().find(|own| own.nonce == nonce) {
+            own.present.entry(from).or_insert(voted);
+        }
     }
 
     /// Each voter's first answer to a nonce stands.
@@ -133,6 +146,7 @@ impl Node {
                 drawn_at: self.cx.now,
                 answered: Members::default(),
                 answers: BTreeMap::new(),
+                present: BTreeMap::new(),
             });
         }
     }
@@ -179,6 +193,8 @@ impl Node {
         if self.may_answer() {
             let certificate = Box::new(self.chain.best.clone());
             self.cx.send(from, Message::Answer { nonce, voted: self.lock.stated, certificate });
+        } else if self.restart.is_sound() && from != self.cx.me {
+            self.cx.send(from, Message::Present { nonce, voted: self.lock.stated });
         }
     }
 

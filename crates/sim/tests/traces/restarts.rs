@@ -2,9 +2,10 @@
 
 use stillframe_core::io::Standing;
 use stillframe_core::{NodeId, Tuning};
-use stillframe_sim::load::ValueKind;
+use stillframe_sim::chaos::RECOVERY_MAX;
+use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::process::Pid;
-use stillframe_sim::{Verdict, ms, wire};
+use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
 use crate::lies;
 use crate::script::{
@@ -161,4 +162,28 @@ fn a_value_that_no_disk_holds_whole_survives_a_blackout_and_a_dead_node() {
         assert_eq!(script.answer(scan).view, saved);
         script.finish(&survivors);
     }
+}
+
+/// B is the lead and votes, but neither hears nor calls the two that restart.
+#[test]
+fn restarted_nodes_that_the_lead_ignores_muster_with_each_other() {
+    let mut world = World::new(Setup::new(7));
+    world.clients.loads.fill(Load { updates_per_second: 50.0, ..Load::default() });
+    world.start_all();
+    world.run_for(ms(2000)).unwrap();
+    let b = usize::from(world.status(0).unwrap().lead);
+    let [accomplice, x, y] = [1, 2, 3].map(|offset| (b + offset) % 7);
+    world.filter(move |parcel, to| {
+        let ends = [parcel.from, to].map(usize::from);
+        let touches = |one, other| ends.contains(&one) || ends.contains(&other);
+        if touches(b, accomplice) && touches(x, y) { Verdict::Drop } else { Verdict::Pass }
+    });
+    for pid in [x, y] {
+        world.crash(pid);
+        world.start(pid);
+    }
+    let has_mustered = |world: &World| [x, y].iter().any(|pid| is(world, *pid, Standing::Mustered));
+    assert!(world.run_until(RECOVERY_MAX, has_mustered).unwrap());
+    world.serve(&[x, y]).unwrap();
+    world.check_history().unwrap();
 }
