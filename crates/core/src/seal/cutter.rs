@@ -36,6 +36,8 @@ impl Node {
                     }
                     _ => Track::Slow,
                 },
+                // So may any voter that restarted later than this node, and it does not say so.
+                _ if self.sealer.is_stuck && entry.seq < round => Track::Slow,
                 _ => Track::Wave,
             };
             tracks[track as usize].push(entry);
