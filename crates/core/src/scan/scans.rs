@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::gathering::root;
 use crate::crypto::Digest;
+use crate::io::Standing;
 use crate::lattice::{Certificate, Height, Round};
 use crate::members::Members;
 use crate::message::{Outcome, Route};
@@ -193,7 +194,7 @@ impl Node {
         if self.may_answer() {
             let certificate = Box::new(self.chain.best.clone());
             self.cx.send(from, Message::Answer { nonce, voted: self.lock.stated, certificate });
-        } else if self.restart.is_sound() && from != self.cx.me {
+        } else if self.restart.standing == Standing::CatchingUp && from != self.cx.me {
             self.cx.send(from, Message::Present { nonce, voted: self.lock.stated });
         }
     }
