@@ -29,10 +29,13 @@ impl Kind {
     pub const ALL: &[Self] = &[
         Self::of::<owners::Equivocate>("equivocate", Role::Owner),
         Self::of::<owners::BadSignature>("bad-signature", Role::Owner),
+        Self::of::<owners::BadDelta>("bad-delta", Role::Owner),
         Self::of::<owners::Withhold>("withhold", Role::Owner),
         Self::of::<owners::StaleSeq>("stale-seq", Role::Owner),
         Self::of::<owners::Bloat>("bloat", Role::Owner),
         Self::of::<leads::Fork>("fork", Role::Lead),
+        Self::of::<leads::Forge>("forge", Role::Lead),
+        Self::of::<leads::Miscode>("miscode", Role::Lead),
         Self::of::<leads::CensorSlot>("censor-slot", Role::Lead),
         Self::of::<leads::CensorScanner>("censor-scanner", Role::Lead),
         Self::of::<leads::Hide>("hide", Role::Lead),

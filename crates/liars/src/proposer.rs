@@ -39,12 +39,21 @@ impl Proposer {
     pub fn seal(&mut self, cx: &mut Context, term: u64, bytes: usize) {
         if self.secret.as_ref().is_none_or(|(entry, _)| entry.seq < cx.round()) {
             let entry = cx.entry_of(cx.round(), bytes);
-            let batch =
-                Batch::new(vec![entry.signed_entry().entry]).expect("one entry is in order");
-            let body = Body::Vouch { batch: batch.name(), wave: false, claims: None };
-            self.secret = Some((entry, Arc::new(batch)));
-            self.open(cx, cx.everyone(), term, body, Vec::new());
+            self.seal_entry(cx, term, entry, None);
         }
+    }
+
+    pub fn seal_entry(
+        &mut self,
+        cx: &mut Context,
+        term: u64,
+        entry: Published,
+        claims: Option<MultiSignature>,
+    ) {
+        let batch = Batch::new(vec![entry.signed_entry().entry]).expect("one entry is in order");
+        let body = Body::Vouch { batch: batch.name(), wave: false, claims };
+        self.secret = Some((entry, Arc::new(batch)));
+        self.open(cx, cx.everyone(), term, body, Vec::new());
     }
 
     /// Proposes the certified view, joined with its own seal and no other.
@@ -91,7 +100,9 @@ impl Proposer {
                 }
             }
             (Message::WantEntries(wanted), Some((entry, _)))
-                if wanted.iter().any(|wanted| (wanted.slot, wanted.seq) == (cx.me, entry.seq)) =>
+                if wanted
+                    .iter()
+                    .any(|wanted| (wanted.slot, wanted.seq) == (entry.slot, entry.seq)) =>
             {
                 cx.send(vec![from], Message::Entries(vec![entry.clone()]));
             }

@@ -13,7 +13,8 @@ impl Lie for CensorSlot {
         let victim = cx.victim();
         match &mut message {
             _ if !cx.is_lead() => {}
-            Message::Bundle { entries, .. } => {
+            Message::Bundle { entries, deltas, .. } => {
+                deltas.extract_if(.., |delta| delta.slot == victim).for_each(|_| cx.told.add());
                 entries.extract_if(.., |entry| entry.slot == victim).for_each(|_| cx.told.add());
             }
             Message::Offer(entry) if entry.slot == victim => return None,

@@ -1,11 +1,13 @@
 //! Lies about a member's own slot, told anew in every round.
 
+mod bad_delta;
 mod bad_signature;
 mod bloat;
 mod equivocate;
 mod stale_seq;
 mod withhold;
 
+pub(crate) use bad_delta::BadDelta;
 pub(crate) use bad_signature::BadSignature;
 pub(crate) use bloat::Bloat;
 pub(crate) use equivocate::Equivocate;

@@ -16,6 +16,9 @@ impl Lie for Corrupt {
         if !is_relayed(&message) {
             return cx.send(to, message);
         }
+        if let Message::Bundle { deltas, .. } = &mut message {
+            deltas.iter_mut().for_each(|delta| delta.signature.reverse());
+        }
         match &mut message {
             Message::Bundle { entries, .. } | Message::Entries(entries) => {
                 let other = cx.entry(1);

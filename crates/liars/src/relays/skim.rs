@@ -21,6 +21,9 @@ impl Lie for Skim {
             }
             is_kept
         };
+        if let Message::Bundle { deltas, .. } = &mut message {
+            deltas.retain(|delta| is_kept(delta.slot));
+        }
         match &mut message {
             Message::Bundle { entries, .. } | Message::Entries(entries) => {
                 entries.retain(|entry| is_kept(entry.slot));

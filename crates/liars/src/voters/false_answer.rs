@@ -1,5 +1,5 @@
 //! Tells scanners that it last voted long ago or far ahead, and gives those who are catching up an
-//! old view or the wrong values.
+//! old view, the wrong values or a spoilt shard.
 
 use std::sync::Arc;
 
@@ -41,6 +41,10 @@ impl Lie for FalseAnswer {
     }
 
     fn say(&mut self, cx: &mut Context, to: Vec<NodeId>, mut message: Message) {
+        if let Message::Shard(shard) = &mut message {
+            shard.bytes = shard.bytes.iter().map(|byte| !byte).collect();
+            return cx.tell(to, message);
+        }
         let Message::Entries(entries) = &mut message else { return cx.send(to, message) };
         // One true value keeps the asker hoping.
         entries.iter_mut().skip(1).for_each(|entry| entry.value.clear());
