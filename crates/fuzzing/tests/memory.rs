@@ -1,0 +1,50 @@
+//! No lie makes a correct node grow. This is the only test in its program, since it counts the
+//! whole heap.
+
+use std::alloc::System;
+
+use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
+use stillframe_liars::{Liar, Plot, Told};
+use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::{Setup, World, ms};
+
+#[global_allocator]
+static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
+
+const MEMBERS: usize = 13;
+
+/// The bytes that the correct nodes hold after so many seconds, found by dropping them.
+fn held(lies: &str, seconds: u64) -> usize {
+    let mut setup = Setup { measuring: true, grain: ms(2), ..Setup::new(MEMBERS) };
+    // A node lists the values written since its last checkpoint, so a run must span several.
+    setup.tuning.checkpoint_after_bytes = 64 << 10;
+    let mut world = World::new(setup);
+    let values = ValueKind::Random(100);
+    let load = Load { updates_per_second: 10.0, scans_per_second: 3.0, values, impatience: 0.0 };
+    world.clients.loads.fill(load);
+    world.start_all();
+    let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
+    let (plot, told) = (Plot::new(roster, tuning, &lies.parse().unwrap(), 4, 0), Told::default());
+    for &id in plot.cast.keys() {
+        let keys = world.keys[usize::from(id)].clone();
+        world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told.clone())));
+    }
+    world.run_for(ms(seconds * 1000)).unwrap();
+    assert!(told.count() > 1000, "{lies} were hardly told");
+    let region = Region::new(ALLOCATOR);
+    plot.dupes().into_iter().for_each(|id| world.crash(id.into()));
+    let change = region.change();
+    change.bytes_deallocated - change.bytes_allocated
+}
+
+#[test]
+fn no_flood_makes_a_node_grow() {
+    for lies in [
+        "flood-fetches+flood-asks+flood-pleas+flood-calls",
+        "flood-entries+flood-polls+replay+rival",
+    ] {
+        let (early, late) = (held(lies, 15), held(lies, 60));
+        println!("{lies}: {early} bytes, then {late}");
+        assert!(late < early * 5 / 4, "{lies}: {early} bytes grew to {late}");
+    }
+}
