@@ -158,11 +158,11 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            wave_bytes_per_second: 8_500_000,
+            wave_bytes_per_second: 8_000_000,
             wave_gap_min: Duration::from_millis(30),
             grid_levels: None,
             code_from_bytes: 24 << 10,
-            claims_from: 200,
+            claims_from: 64,
             poll_gap: Duration::from_millis(10),
             patience_min: Duration::from_millis(150),
             checkpoint_after_bytes: 8 << 20,
