@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
 use serde_json::Value;
 use stillframe_core::{NodeId, Tuning};
-use stillframe_liars::{Choice, Plot};
+use stillframe_liars::{Choice, Plot, Role};
 
-use crate::cluster::{Cluster, part};
+use crate::cluster::{Cluster, PATIENCE, part};
 use crate::fault::Nemesis;
 use crate::member::{TOLD, list};
 use crate::scenario::Scenario;
@@ -47,16 +48,30 @@ pub struct Options {
     /// Where clusters are made. One whose run fails is left there, with its logs and recording
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
+    /// Run only every Nth scenario, starting with the Ith, beside `none`
+    #[arg(long, value_name = "I/N", default_value = "0/1", value_parser = share)]
+    share: (usize, usize),
     /// Print each run's whole report, second by second
     #[arg(short, long)]
     verbose: bool,
+}
+
+fn share(text: &str) -> Result<(usize, usize)> {
+    let (first, every) = text.split_once('/').context("write it as 0/6")?;
+    let (first, every) = (first.parse()?, every.parse()?);
+    ensure!(first < every, "I must be less than N");
+    Ok((first, every))
 }
 
 /// Fails if any run does.
 pub fn run_all(options: &Options) -> Result<()> {
     let scenarios = options.scenarios.iter().map(|text| Scenario::parse(text));
     let mut rows = Vec::new();
-    for scenario in scenarios.collect::<Result<Vec<_>>>()?.concat() {
+    let (first, every) = options.share;
+    for (at, scenario) in scenarios.collect::<Result<Vec<_>>>()?.concat().into_iter().enumerate() {
+        if at % every != first && scenario.name != "none" {
+            continue;
+        }
         println!("{}", scenario.name);
         let dir = tempfile::tempdir_in(&options.dir)
             .with_context(|| format!("cannot make a folder in {}", options.dir.display()))?;
@@ -84,6 +99,7 @@ fn run(
     let mut nemesis = Nemesis::prepare(&mut cluster, &scenario.faults, plot.dupes(), needed)?;
     cluster.ids().try_for_each(|id| cluster.start(id))?;
     cluster.await_ready(&Vec::from_iter(cluster.ids()))?;
+    seat_liar(&mut cluster, &plot)?;
 
     let share = Duration::from_secs(options.seconds.into());
     let duration = share * scenario.faults.len().max(1) as u32;
@@ -157,6 +173,30 @@ fn cast(options: &Options, scenario: &Scenario, cluster: &mut Cluster) -> Result
     }
     let choice = scenario.lies.clone().unwrap_or_else(Choice::mixed);
     Ok(Plot::new(cluster.roster.clone(), Tuning::default(), &choice, count, seed))
+}
+
+/// The lead may change while nodes start. If only a lead can tell the plot's lies, pauses one lead
+/// after another until a liar has the place.
+fn seat_liar(cluster: &mut Cluster, plot: &Plot) -> Result<()> {
+    if plot.cast.is_empty() || plot.cast.values().any(|kind| kind.role != Role::Lead) {
+        return Ok(());
+    }
+    let (began, witness) = (Instant::now(), *plot.cast.keys().next().expect("it is not empty"));
+    let lead = |cluster: &Cluster| {
+        anyhow::Ok(cluster.ask(witness, async |client| client.status().await)??.lead)
+    };
+    loop {
+        let old = lead(cluster)?;
+        if plot.cast.contains_key(&old) {
+            return cluster.await_ready(&Vec::from_iter(cluster.ids()));
+        }
+        cluster.signal(&[old], Signal::STOP)?;
+        while lead(cluster)? == old {
+            ensure!(began.elapsed() < PATIENCE, "no liar leads after {PATIENCE:?}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        cluster.signal(&[old], Signal::CONT)?;
+    }
 }
 
 /// After the load, every correct node must serve, and must accuse only liars.
