@@ -23,7 +23,8 @@ use crate::{Handle, ServeError, Settings, app};
 const CONNECTIONS_MAX: u64 = 1024;
 /// Further requests on one HTTP/2 connection wait in the client.
 const STREAMS_MAX: u32 = 1024;
-/// Caps a request's head, and what is queued for a reader before the next chunk is encoded.
+/// Caps what is queued for a reader before the next chunk is encoded. An unfinished head of this
+/// size is refused too, though one read can take a head past it.
 const BUFFER_BYTES_MAX: usize = 32 << 10;
 /// Caps what the kernel keeps for a client that is not reading.
 #[cfg(target_os = "linux")]

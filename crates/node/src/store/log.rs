@@ -138,18 +138,19 @@ fn failure(folder: &Locked) -> String {
 }
 
 fn check_owner(found: Owner, expected: Owner, folder: &Path) -> Result<()> {
-    let advice = "Nothing was changed. Put back this node's own data, or move the folder away to \
-                  catch up from peers";
+    let advice = "put back this node's own data, or move the folder away to catch up from peers";
     ensure!(
         [expected.cluster, Owner::NO_CLUSTER].contains(&found.cluster),
-        "{} holds the data of another cluster: {}, not the roster's {}. {advice}",
+        "{} holds the data of another cluster: {}, not the roster's {}. Nothing was changed. \
+         First compare roster.toml with another member's. Only if they agree, {advice}",
         folder.display(),
         hex::encode(found.cluster),
         hex::encode(expected.cluster)
     );
     ensure!(
         found.member == expected.member,
-        "{} holds the data of another member, whose key begins {}. {advice}",
+        "{} holds the data of another member, whose key begins {}. Nothing was changed. If \
+         secret.key is this node's, {advice}",
         folder.display(),
         hex::encode(&found.member[..8])
     );
