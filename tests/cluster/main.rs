@@ -5,6 +5,7 @@ mod common;
 
 mod commands;
 mod disks;
+mod formats;
 mod mistakes;
 mod neighbours;
 mod restarts;

@@ -3,8 +3,10 @@
 use std::fs::{self, Permissions};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::time::Duration;
 
-use crate::common::{Cluster, Process, stillframe};
+use crate::common::{Cluster, Process, stillframe, succeed, until};
 
 async fn refuses(cluster: &Cluster, cause: &str) {
     Process::spawn(&mut cluster.command(0)).fails_with(cause).await;
@@ -90,4 +92,31 @@ async fn init_over_a_cluster() {
     init.fails_with("never overwritten").await;
     assert_eq!(secret(), before);
     assert!(!cluster.folder(1).exists());
+}
+
+#[tokio::test]
+async fn a_copy_of_a_node_beside_the_original() {
+    let mut cluster = Cluster::running(4).await;
+    // The copy has ports of its own, so only the protocol can find it out.
+    let (copy, ports) = (4, &cluster.ports);
+    succeed(Command::new("cp").arg("-r").args([cluster.folder(3), cluster.folder(copy)]));
+    let mut command = cluster.command(copy);
+    command.arg(format!("--set=api.listen=127.0.0.1:{}", ports.api(copy)));
+    command.arg(format!("--set=peers.listen=127.0.0.1:{}", ports.peer(copy)));
+    let mut twins = [cluster.nodes[3].take().unwrap(), Process::spawn(&mut command)];
+
+    let client = |node| cluster.client(node).with_timeout(Duration::from_millis(500));
+    let (clients, mut halted) = ([client(3), client(copy)], None);
+    until("one of the two halts", async || {
+        _ = tokio::join!(clients[0].update("original"), clients[1].update("copy"));
+        halted = twins.iter_mut().position(|twin| twin.child.try_wait().unwrap().is_some());
+        halted.is_some()
+    })
+    .await;
+    let halted = &mut twins[halted.unwrap()];
+    assert_eq!(halted.exit().await.code(), Some(4));
+    assert!(halted.log().contains("another process is signing for slot 3 with this node's key"));
+
+    cluster.update(0, "unharmed").await;
+    assert_eq!(cluster.scan(1).await[0], "unharmed");
 }

@@ -66,7 +66,7 @@ impl Header {
         self.encode_as(VERSION)
     }
 
-    pub(super) fn encode_as(&self, version: u32) -> Vec<u8> {
+    pub fn encode_as(&self, version: u32) -> Vec<u8> {
         let Owner { cluster, member } = &self.owner;
         let mut bytes = [&MAGIC[..], &version.to_le_bytes(), cluster, member, &self.salt].concat();
         bytes.extend(checksum(&[&bytes]));

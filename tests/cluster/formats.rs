@@ -1,0 +1,125 @@
+//! Data that an earlier build wrote stays readable, and data in an unknown format stays untouched.
+//!
+//! `tests/fixtures/disk-N` is a cluster that was killed while it used disk format N. Its keys are
+//! for this test only. If it no longer opens, the format has changed: raise [`VERSION`], and run
+//! `cargo test --test cluster -- --ignored write_the_fixture`.
+
+use std::collections::BTreeSet;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use stillframe_node::store::format::{VERSION, recover};
+
+use crate::common::{Cluster, Process};
+
+const NODES: usize = 4;
+const NODE_FILES: [&str; 2] = ["secret.key", "data/log"];
+
+/// A record's first byte.
+const SHARD: u8 = 2;
+const CHECKPOINT: u8 = 3;
+const STATE: u8 = 4;
+
+fn fixture() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/disk-{VERSION}"))
+}
+
+fn value(node: usize, turn: usize) -> String {
+    format!("value {turn} of node {node}. ").repeat(8)
+}
+
+/// Makes the fixture's roster fit any cluster's ports.
+fn addresses(cluster: &Cluster) -> impl Iterator<Item = (String, String)> {
+    let address = |node| format!("\"127.0.0.1:{}\"", cluster.ports.peer(node));
+    (0..NODES).map(move |node| (address(node), format!("\"node-{node}.invalid:11400\"")))
+}
+
+/// The fixture, on free ports and not yet started.
+fn restore() -> Cluster {
+    let cluster = Cluster::init(NODES);
+    let roster = fs::read_to_string(fixture().join("roster.toml")).unwrap();
+    let roster = addresses(&cluster).fold(roster, |text, (real, kept)| text.replace(&kept, &real));
+    for node in 0..NODES {
+        let (from, to) = (fixture().join(format!("node-{node}")), cluster.folder(node));
+        fs::write(to.join("roster.toml"), &roster).unwrap();
+        for file in NODE_FILES {
+            fs::copy(from.join(file), to.join(file)).unwrap();
+            fs::set_permissions(to.join(file), Permissions::from_mode(0o600)).unwrap();
+        }
+    }
+    cluster
+}
+
+#[tokio::test]
+async fn any_quorum_of_the_fixture_has_every_value() {
+    for absent in 0..NODES {
+        let mut cluster = restore();
+        let present = || (0..NODES).filter(move |node| *node != absent);
+        let mut kinds = BTreeSet::new();
+        for node in present() {
+            let log = recover(&fs::read(cluster.log_file(node)).unwrap()).unwrap();
+            kinds.extend(log.records.iter().map(|record| record[0]));
+            cluster.start(node);
+        }
+        assert!(kinds.is_superset(&[CHECKPOINT, SHARD, STATE].into()), "{kinds:?}");
+        for node in present() {
+            cluster.ready(node).await;
+            assert_eq!(cluster.scan(node).await, Vec::from_iter((0..NODES).map(|at| value(at, 2))));
+        }
+        cluster.update((absent + 1) % NODES, "it carries on").await;
+    }
+}
+
+#[tokio::test]
+async fn an_unknown_disk_format_is_refused_and_left_alone() {
+    let cluster = restore();
+    let mut log = fs::read(cluster.log_file(0)).unwrap();
+    let header = recover(&log).unwrap().header.encode_as(VERSION + 1);
+    log[..header.len()].copy_from_slice(&header);
+    fs::write(cluster.log_file(0), &log).unwrap();
+
+    let cause = format!("in format {}, and this program reads only format {VERSION}", VERSION + 1);
+    Process::spawn(&mut cluster.command(0)).fails_with(&cause).await;
+    assert!(fs::read(cluster.log_file(0)).unwrap() == log);
+}
+
+#[test]
+fn the_manual_states_both_versions() {
+    let (manual, wire) =
+        (include_str!("../../docs/operations.md"), stillframe_core::message::WIRE_VERSION);
+    assert!(manual.contains(&format!("| Disk | {VERSION} |")));
+    assert!(manual.contains(&format!("| Wire | {wire} |")));
+}
+
+#[tokio::test]
+#[ignore = "it replaces the fixture"]
+async fn write_the_fixture() {
+    let mut cluster = Cluster::init(NODES);
+    for node in 0..NODES {
+        let mut command = cluster.command(node);
+        command.arg("--set=tuning.code_from_bytes=1");
+        cluster.nodes[node] = Some(Process::spawn(&mut command));
+    }
+    cluster.start_all().await;
+    for turn in [1, 2] {
+        for node in 0..NODES {
+            cluster.update(node, &value(node, turn)).await;
+        }
+    }
+    (0..NODES).for_each(|node| cluster.kill(node));
+
+    for node in 0..NODES {
+        let mut log = fs::read(cluster.log_file(node)).unwrap();
+        log.truncate(recover(&log).unwrap().end);
+        fs::write(cluster.log_file(node), log).unwrap();
+        let to = fixture().join(format!("node-{node}"));
+        fs::create_dir_all(to.join("data")).unwrap();
+        for file in NODE_FILES {
+            fs::copy(cluster.folder(node).join(file), to.join(file)).unwrap();
+        }
+    }
+    let roster = fs::read_to_string(cluster.folder(0).join("roster.toml")).unwrap();
+    let roster = addresses(&cluster).fold(roster, |text, (real, kept)| text.replace(&real, &kept));
+    fs::write(fixture().join("roster.toml"), roster).unwrap();
+}
