@@ -1,0 +1,1 @@
+//! Empty. porcupine-rs depends on criterion, but only its benchmarks use it.
