@@ -96,7 +96,8 @@ impl Node {
         self.restart.standing = standing;
         self.restart.wants_muster = false;
         self.lock.stated = self.lock.voted;
-        self.restart.before = (before, self.save_state());
+        // R15: a whole snapshot stands in for any shards that an earlier life lost.
+        self.restart.before = (before, self.save_checkpoint());
         self.jobs.retry();
     }
 

@@ -144,14 +144,15 @@ impl Node {
     }
 
     /// Replaces the whole store. The next vote has a write of its own, which follows this one.
-    pub(crate) fn save_checkpoint(&mut self) {
+    pub(crate) fn save_checkpoint(&mut self) -> u64 {
         self.disk.appended_bytes = u64::MAX;
         self.save_state();
         self.disk.saved = None;
+        self.disk.written
     }
 
     /// Returns the write's number.
-    pub(crate) fn save_state(&mut self) -> u64 {
+    fn save_state(&mut self) -> u64 {
         assert!(self.rebuild.is_none(), "the store holds more of the lock than memory does");
         let is_checkpoint = self.is_checkpoint_due();
         let (disk, lock, snapshot) = (&mut self.disk, &self.lock, &self.chain.snapshot);
