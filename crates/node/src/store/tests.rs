@@ -13,6 +13,17 @@ const MARK_BYTES: usize = 16;
 
 type Records = Vec<Vec<u8>>;
 
+/// What a power cut does to the last group.
+#[derive(Clone, Copy, Debug)]
+enum Tear {
+    /// Any of its sectors are lost.
+    Sectors,
+    /// It ends in junk.
+    Junk,
+    /// Any of its bytes are lost, and so is its end mark.
+    BytesAndMark,
+}
+
 fn open(folder: &Path, owner: Owner) -> anyhow::Result<(Log, Found)> {
     Log::open(Locked::take(folder)?, owner)
 }
@@ -72,35 +83,38 @@ proptest! {
         }
     }
 
-    /// A power cut may keep any of the last group's sectors, and may leave junk at its end.
     #[test]
     fn a_torn_tail_needs_no_repair(
         groups in groups(),
-        holes in vec(any::<Index>(), 1..4),
-        is_junk in any::<bool>(),
+        holes in vec(any::<Index>(), 1..6),
     ) {
-        let (folder, mut bytes, ends) = written(&groups);
-        let (start, end) = (ends[ends.len() - 2], ends[ends.len() - 1]);
-        for at in holes.iter().map(|hole| start + hole.index(end - start)) {
-            let sector = at - at % SECTOR_BYTES;
-            if is_junk {
-                bytes[at..end].fill_with(|| fastrand::u8(..));
-            } else {
-                bytes[sector.max(start)..sector + SECTOR_BYTES].fill(0);
+        for tear in [Tear::Sectors, Tear::Junk, Tear::BytesAndMark] {
+            let (folder, mut bytes, ends) = written(&groups);
+            let (start, end) = (ends[ends.len() - 2], ends[ends.len() - 1]);
+            for at in holes.iter().map(|hole| start + hole.index(end - start)) {
+                let sector = at - at % SECTOR_BYTES;
+                match tear {
+                    Tear::Sectors => bytes[sector.max(start)..sector + SECTOR_BYTES].fill(0),
+                    Tear::Junk => bytes[at..end].fill_with(|| fastrand::u8(..)),
+                    Tear::BytesAndMark => {
+                        bytes[at] = 0;
+                        bytes[end - MARK_BYTES..].fill(0);
+                    }
+                }
             }
+            fs::write(folder.path().join("log"), bytes).unwrap();
+
+            let (mut log, Found::Records(mut kept)) = open(folder.path(), OWNER).unwrap() else {
+                panic!("a torn tail ({tear:?}) was taken for damage");
+            };
+            prop_assert!(kept.starts_with(&groups[..groups.len() - 1].concat()));
+            prop_assert!(groups.concat().starts_with(&kept));
+
+            commit(&mut log, false, &vec![b"later".to_vec()]);
+            drop(log);
+            kept.push(b"later".to_vec());
+            prop_assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(kept));
         }
-        fs::write(folder.path().join("log"), bytes).unwrap();
-
-        let (mut log, Found::Records(mut kept)) = open(folder.path(), OWNER).unwrap() else {
-            panic!("a torn tail was taken for damage");
-        };
-        prop_assert!(kept.starts_with(&groups[..groups.len() - 1].concat()));
-        prop_assert!(groups.concat().starts_with(&kept));
-
-        commit(&mut log, false, &vec![b"later".to_vec()]);
-        drop(log);
-        kept.push(b"later".to_vec());
-        prop_assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(kept));
     }
 
     #[test]
