@@ -152,7 +152,7 @@ impl Node {
     }
 
     /// Returns the write's number.
-    fn save_state(&mut self) -> u64 {
+    pub(crate) fn save_state(&mut self) -> u64 {
         assert!(self.rebuild.is_none(), "the store holds more of the lock than memory does");
         let is_checkpoint = self.is_checkpoint_due();
         let (disk, lock, snapshot) = (&mut self.disk, &self.lock, &self.chain.snapshot);
