@@ -11,6 +11,8 @@ const PING_EVERY: Duration = Duration::from_millis(200);
 /// The estimate is the lower quartile over this many peers. With a third of all members lying, they
 /// hold it at about one node in 600.
 const PINGED_PEERS: usize = 13;
+/// As many more are in this node's own row. The quickest of them counts.
+const PINGED_IN_ROW: usize = 3;
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 
 /// A wave's hashing and pairings keep a healthy node from its timers for about this long.
@@ -18,6 +20,7 @@ const STALL_USUAL: Duration = Duration::from_millis(8);
 
 struct Pinged {
     peer: NodeId,
+    is_in_row: bool,
     /// The number and time of a ping that has had no pong.
     sent: Option<(u64, Time)>,
     round_trip: Option<Duration>,
@@ -27,7 +30,9 @@ struct Pinged {
 pub(crate) struct Pings {
     pinged: Vec<Pinged>,
     ping_at: Time,
-    estimate: Duration,
+    /// The round trips across the fleet and within the row.
+    far: Duration,
+    pub near: Duration,
     /// The most by which this node was woken late, in each of the last few spans between pings.
     stalls: [Duration; 24],
     stall: Duration,
@@ -38,6 +43,11 @@ impl Pings {
     /// two longest stalls are left out, so that a pause changes nothing.
     pub fn stall(&self) -> Duration {
         self.stall
+    }
+
+    /// From a proposer through a head to a voter, and back.
+    fn round_trip(&self) -> Duration {
+        self.far + self.near + self.stall
     }
 
     fn end_span(&mut self) {
@@ -59,23 +69,29 @@ impl Node {
             return;
         }
         self.peers.pings.ping_at = self.cx.after(PING_EVERY);
-        // Pings slip past busy peers' work far more often than calls do. A node that is short of processor
-        // takes its peers to be so too, or the extra work of going around them would sink them all.
+        // Pings slip past busy peers' work far more often than calls do. A node that is short of
+        // processor takes its peers to be so too, or the work of going around them sinks them all.
         let pings = &mut self.peers.pings;
         pings.end_span();
-        self.peers.round_trip = pings.estimate + pings.stall();
+        self.peers.round_trip = pings.round_trip();
         let (now, starved) = (self.cx.now, self.is_starved());
         // Those that it knows may all be hiding certificates, or answering late.
         let is_in_doubt = starved || self.peers.round_trip > self.cx.tuning.patience_min;
         let pinged = &mut self.peers.pings.pinged;
         pinged.retain(|pinged| pinged.sent.is_none_or(|(_, at)| now <= at + ROUND_TRIP_MAX));
-        if is_in_doubt && pinged.len() == PINGED_PEERS && self.cx.below(4) == 0 {
+        if is_in_doubt && pinged.len() >= PINGED_PEERS && self.cx.below(4) == 0 {
             pinged.swap_remove(self.cx.below(PINGED_PEERS));
         }
-        if pinged.len() < PINGED_PEERS
-            && let Some(peer) = self.pick_unpinged()
-        {
-            self.peers.pings.pinged.insert(0, Pinged { peer, sent: None, round_trip: None });
+        let in_row = pinged.iter().filter(|pinged| pinged.is_in_row).count();
+        let far = pinged.len() - in_row;
+        let near = (in_row < PINGED_IN_ROW.min(far)).then(|| self.pick_unpinged(true)).flatten();
+        let far =
+            (far < PINGED_PEERS && near.is_none()).then(|| self.pick_unpinged(false)).flatten();
+        if let Some(peer) = near.or(far) {
+            self.peers.pings.pinged.insert(
+                0,
+                Pinged { peer, is_in_row: near.is_some(), sent: None, round_trip: None },
+            );
         }
         let pinged = &mut self.peers.pings.pinged;
         let Some(next) = pinged.iter().position(|pinged| pinged.sent.is_none()) else { return };
@@ -89,13 +105,15 @@ impl Node {
         pinged.push(next);
     }
 
-    /// A peer in another region, unless this node's own can make a quorum.
-    fn pick_unpinged(&mut self) -> Option<NodeId> {
+    /// A peer in the row, or else in another region, unless this node's own can make a quorum.
+    fn pick_unpinged(&mut self, is_in_row: bool) -> Option<NodeId> {
         let (roster, pinged) = (&self.cx.roster, &self.peers.pings.pinged);
         let region = |id: NodeId| &roster.listing().members[usize::from(id)].region;
         let (near, mut among): (Vec<_>, Vec<_>) =
             roster.voters().iter().partition(|id| region(*id) == region(self.cx.me));
-        if near.len() >= roster.quorum() {
+        if is_in_row {
+            among = self.cx.grid.row_members(self.cx.row()).to_vec();
+        } else if near.len() >= roster.quorum() {
             among = near;
         }
         among.retain(|id| pinged.iter().all(|pinged| pinged.peer != *id));
@@ -122,11 +140,18 @@ impl Node {
         // The first sample includes a handshake, so a fall counts at once and a rise by halves.
         pinged.round_trip =
             Some(pinged.round_trip.map_or(sample, |old| sample.min((old + sample) / 2)));
-        let mut samples: Vec<_> =
-            pings.pinged.iter().flat_map(|pinged| pinged.round_trip).collect();
-        samples.sort_unstable();
-        pings.estimate = samples[samples.len() / 4];
-        self.peers.round_trip = pings.estimate + pings.stall();
+        let samples = |is_in_row| {
+            pings
+                .pinged
+                .iter()
+                .filter(move |pinged| pinged.is_in_row == is_in_row)
+                .flat_map(|pinged| pinged.round_trip)
+        };
+        let (mut far, near): (Vec<_>, _) = (samples(false).collect(), samples(true).min());
+        far.sort_unstable();
+        pings.far = far.get(far.len() / 4).copied().unwrap_or(pings.far);
+        pings.near = near.unwrap_or_default().min(pings.far);
+        self.peers.round_trip = pings.round_trip();
         if let Some(certificate) = newer {
             self.learn(from, &certificate);
         }

@@ -92,7 +92,9 @@ impl Node {
 
     /// How long an entry may take to be certified.
     pub(crate) fn wave_patience(&self) -> Duration {
-        self.patience() * 2 + self.cx.time_for(self.pool.bytes().max(self.chain.wave_bytes))
+        self.patience() * 2
+            + self.peers.pings.near * 8
+            + self.cx.time_for(self.pool.bytes().max(self.chain.wave_bytes))
     }
 
     pub(crate) fn quorum_silence_max(&self) -> Duration {

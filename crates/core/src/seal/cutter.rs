@@ -102,7 +102,8 @@ impl Node {
         } else {
             2 * self.relay.levels.len() as u32
         };
-        let reached_at = (started_at + self.peers.round_trip).max(first_at);
+        let reached_at =
+            (started_at + self.peers.round_trip + self.peers.pings.near / 2).max(first_at);
         let quiet_at = reached_at.max(self.relay.arrived_at) + self.linger() * lingers;
         self.look_at(quiet_at.min(first_at + self.wave_patience() / 3))
     }

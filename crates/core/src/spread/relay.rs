@@ -201,7 +201,7 @@ impl Node {
             let has_news = std::mem::take(&mut outlet.has_news);
             let own = &self.relay.levels[level].own;
             let skew = if self.cx.grid.is_in_one_region(own) {
-                Duration::ZERO
+                self.peers.pings.near / 2
             } else {
                 self.peers.round_trip
             };
