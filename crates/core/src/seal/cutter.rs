@@ -105,7 +105,11 @@ impl Node {
         let reached_at =
             (started_at + self.peers.round_trip + self.peers.pings.near / 2).max(first_at);
         let quiet_at = reached_at.max(self.relay.arrived_at) + self.linger() * lingers;
-        self.look_at(quiet_at.min(first_at + self.wave_patience() / 3))
+        // Entries held up by lost packets can trickle in for longer than the next wave would take.
+        let longest = self.fetch_grace() * 2
+            + self.cx.time_for(self.pool.bytes())
+            + self.peers.pings.stall() * 8;
+        self.look_at(quiet_at.min(first_at + longest.min(self.wave_patience() / 3)))
     }
 
     fn close_wave(&mut self, term: u64, wave: &[Entry], is_lead: bool) {

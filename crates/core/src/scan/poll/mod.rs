@@ -40,7 +40,9 @@ impl Node {
     fn poll_gap(&self) -> Duration {
         let voters = self.cx.roster.voters().len() as u32;
         let gap = self.cx.tuning.poll_gap;
-        (gap * voters / 200).min(gap.max(self.peers.round_trip / 3).min(gap * 4))
+        let paced = (gap * voters / 200).min(gap.max(self.peers.round_trip / 3).min(gap * 4));
+        // On a slow link, fewer packets mean fewer losses for the rest to wait behind.
+        paced.max((self.peers.pings.near / 3).min(gap * 4))
     }
 
     pub(crate) fn advance_polls(&mut self) {
