@@ -87,8 +87,9 @@ impl Node {
         let (first, rows) = (self.cx.grid.portal_row(self.cx.row()), self.cx.grid.rows().len());
         let heads =
             (0..rows).map(|step| self.heads.head((first + scanner.detours.0 + step) % rows));
-        let portals = heads.filter(|head| self.peers.is_usable(*head, now)).take(2).collect();
-        self.cx.send_all(portals, Message::Poll { nonce, singly });
+        if let Some(portal) = heads.into_iter().find(|head| self.peers.is_usable(*head, now)) {
+            self.cx.send(portal, Message::Poll { nonce, singly });
+        }
     }
 
     /// R13: a tag that checks is the voter's answer to each of this node's nonces under the root.
