@@ -88,8 +88,7 @@ impl Node {
         let view = self.lock.contents.hash;
         // A new round sets off a new wave, so none begins while one is being sealed. A ballot only
         // for scans stays in the old round, and costs the voters no write.
-        let is_wanted = (self.proposer.wanted_round > best.round && !self.sealer.is_mid_wave())
-            || self.sealer.is_sealing(best.round + 1);
+        let is_wanted = self.proposer.wanted_round > best.round && !self.sealer.is_mid_wave();
         let opened = self.proposer.open.iter().any(|open| open.ballot.round > best.round);
         let goes_on =
             is_wanted || opened || view != best.view || self.lock.voted.round > best.round;

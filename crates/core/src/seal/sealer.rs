@@ -122,14 +122,6 @@ impl Sealer {
         self.at(entry.slot, entry.seq).filter(|held| held.signed.entry == *entry)
     }
 
-    /// Whether a wave of this round is out, so that the next round can open beside it.
-    pub fn is_sealing(&self, round: Seq) -> bool {
-        self.open.iter().any(|open| {
-            open.track == Some(Track::Wave)
-                && open.batch.entries().iter().any(|entry| entry.seq == round)
-        })
-    }
-
     pub fn is_mid_wave(&self) -> bool {
         !self.is_stuck && (self.first_entry_at.is_some() || self.is_busy(Track::Wave))
     }
