@@ -13,6 +13,7 @@ const PING_EVERY: Duration = Duration::from_millis(200);
 const PINGED_PEERS: usize = 13;
 /// As many more are in this node's own row. The quickest of them counts.
 const PINGED_IN_ROW: usize = 3;
+const NEAR_MAX: Duration = Duration::from_millis(25);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 
 /// A wave's hashing and pairings keep a healthy node from its timers for about this long.
@@ -43,6 +44,11 @@ impl Pings {
     /// two longest stalls are left out, so that a pause changes nothing.
     pub fn stall(&self) -> Duration {
         self.stall
+    }
+
+    /// Whether even this node's row is far away, as over a cellular link.
+    pub fn is_row_far(&self) -> bool {
+        self.near > NEAR_MAX && self.stall.is_zero()
     }
 
     /// From a proposer through a head to a voter, and back.

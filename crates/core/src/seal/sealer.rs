@@ -16,8 +16,7 @@ use crate::{Node, NodeId, Time};
 
 /// Batches that have lost their track stay open, but only this many in all.
 const OPEN_MAX: usize = 6;
-/// Where even a row is this far apart, the claims' round trip costs more than it saves.
-const CLAIM_NEAR_MAX: Duration = Duration::from_millis(25);
+
 const APART_FOR: Duration = Duration::from_secs(10);
 const APART_FOR_MAX: Duration = Duration::from_secs(600);
 
@@ -257,8 +256,7 @@ impl Node {
 
     pub(super) fn cut(&mut self, term: u64, track: Track, entries: &[Entry], wave: bool) {
         // Only for many entries is a round trip and a pairing cheaper than checking each.
-        let pings = &self.peers.pings;
-        let is_far = pings.near > CLAIM_NEAR_MAX && pings.stall().is_zero();
+        let is_far = self.peers.pings.is_row_far();
         let is_claimed = wave && entries.len() >= self.cx.tuning.claims_from && !is_far;
         let is_checked =
             |entry: &&Entry| !is_claimed || self.sealer.slots[usize::from(entry.slot)].is_doubted;

@@ -57,15 +57,16 @@ impl Node {
         // While a ballot is open, answers wait for its certificate whichever way they travel.
         let is_voting = self.lock.voted > self.chain.best.height() || !self.lock.seals.is_empty();
         let excused_until = if is_voting { now } else { self.chain.round_at };
-        let oldest_at = oldest_at.max(excused_until.min(oldest_at + self.patience()));
+        let excused_at = oldest_at.max(excused_until.min(oldest_at + self.patience()));
+        let is_strained = !self.peers.pings.stall().is_zero();
         let scanner = &mut self.polls.scanner;
         if now > scanner.detours.1 {
             scanner.detours.0 = 0;
         }
-        let is_late = self.cx.is_due(oldest_at + wait);
+        let is_late = self.cx.is_due(if is_strained { excused_at } else { oldest_at } + wait);
         // A second portal hides a lost packet or a dead portal. Only if that fails too is the
         // lead troubled, since that costs every voter a signature.
-        if self.cx.is_due(oldest_at + wait * if scanner.detours.0 > 1 { 1 } else { 2 }) {
+        if self.cx.is_due(excused_at + wait * if scanner.detours.0 > 1 { 1 } else { 2 }) {
             if now >= scanner.wary_until {
                 let is_relapse =
                     now < scanner.wary_until + WARY_FOR / 2 && !scanner.wary_until.is_zero();
@@ -87,9 +88,10 @@ impl Node {
         let (first, rows) = (self.cx.grid.portal_row(self.cx.row()), self.cx.grid.rows().len());
         let heads =
             (0..rows).map(|step| self.heads.head((first + scanner.detours.0 + step) % rows));
-        if let Some(portal) = heads.into_iter().find(|head| self.peers.is_usable(*head, now)) {
-            self.cx.send(portal, Message::Poll { nonce, singly });
-        }
+        // On a slow link a lost packet costs so much that a second route is worth it from the start.
+        let routes = if self.peers.pings.is_row_far() { 2 } else { 1 };
+        let portals = heads.filter(|head| self.peers.is_usable(*head, now)).take(routes).collect();
+        self.cx.send_all(portals, Message::Poll { nonce, singly });
     }
 
     /// R13: a tag that checks is the voter's answer to each of this node's nonces under the root.
