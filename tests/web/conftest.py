@@ -16,14 +16,21 @@ NODES = 4
 TOKEN = "the-token-of-the-last-node"
 
 
-def free_ports(count: int) -> int:
-    """The first of `count` free ports, below those given to outgoing connections."""
+def claim_ports(count: int) -> tuple[int, socket.socket]:
+    """The first of `count` free ports, below those given to outgoing connections.
+
+    Listening on the port after them keeps other runs out until the nodes have started.
+    """
     while True:
-        first = random.randrange(24_000, 25_000 - count)
-        with contextlib.suppress(OSError):
+        first = random.randrange(24_000, 25_000 - count, count + 1)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+            claim = held.enter_context(
+                socket.create_server(("127.0.0.1", first + count))
+            )
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()
-            return first
+            held.pop_all()
+            return first, claim
 
 
 class Cluster:
@@ -33,7 +40,7 @@ class Cluster:
         self.program = os.environ["STILLFRAME"]
         self.folder = folder
         self.token = TOKEN
-        self.port = free_ports(2 * NODES)
+        self.port, self.claim = claim_ports(2 * NODES)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         ports = [f"--api-port={self.port}", f"--peer-port={self.port + NODES}"]
         subprocess.run(
@@ -71,6 +78,7 @@ class Cluster:
 
     def wait_until_ready(self, node: int) -> None:
         for _ in range(600):
+            assert self.processes[node].poll() is None, f"node {node} has stopped"
             with contextlib.suppress(OSError):
                 self.call(node, "/readyz")
                 return
@@ -90,3 +98,4 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
     finally:
         for node in list(cluster.processes):
             cluster.kill(node)
+        cluster.claim.close()

@@ -176,11 +176,14 @@ function draw(overview) {
 }
 
 async function refresh() {
+  const shown = token;
   const response = await fetch(`/v1/overview${chosen === null ? "" : `?slot=${chosen}`}`, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: shown ? { Authorization: `Bearer ${shown}` } : {},
     signal: AbortSignal.timeout(5000),
   });
   const body = await response.json();
+  // The answer says nothing about a token that was typed meanwhile.
+  if (shown !== token) return;
   $("login").hidden = response.status !== 401;
   if (response.status === 401) {
     main.hidden = true;
