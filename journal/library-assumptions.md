@@ -1,0 +1,52 @@
+# What the code assumes about its libraries
+
+Each assumption was read against the source of the version in `Cargo.lock`, or against Linux's manual pages (6.03). Read
+its rows again when a library is upgraded.
+
+## Mismatches
+
+| Assumed | Found | Outcome |
+|---|---|---|
+| hyper's `max_buf_size` caps a request's head | It is checked only while a head is unfinished, so one read can pass it: a 40,000-byte header got 200. hyper-util's builder does not offer the exact `max_header_size` | Memory is still bounded. The manual and the comment now promise only that 32 KiB is read |
+| zstd takes the earlier value as plain bytes | One that begins `37 A4 30 EC` is parsed as a trained dictionary, and usually fails | Harmless, and left. The owner then sends the value whole, a receiver that cannot unpack fetches it, and the signature covers the result either way |
+| porcupine-rs brings only what it needs | It depends on criterion, which its source never names | Patched with an empty crate, in `tests/unused-criterion` |
+
+## Confirmed
+
+| Library | Assumption | Evidence |
+|---|---|---|
+| rustls 0.23.49 | A client without a key is refused | `client_auth_mandatory` follows `offer_client_auth`, which is true by default |
+| | No session is resumed past the roster's check | The server sends no tickets, and its default ticketer is `NeverProducesTickets` |
+| | With no buffer limit, `write_vectored` takes all that it is given | `send_plaintext` loops until it has, also across a change of keys |
+| | A connection may outlast AES-GCM's limit | rustls changes keys by itself before 2²⁴ records |
+| | `read_tls` fails while its plaintext buffer is full, and returns 0 after `close_notify` | The loop in `Stream::fill` drains after each read, and ends on 0 |
+| | A key that is not in the roster reaches its holder as `AccessDenied` | That is the alert for `ApplicationVerificationFailure` |
+| blst 0.3.17 | Decoding does not check a point's subgroup | So every `verify` asks for the signature's check, and keys are validated with their proofs |
+| | Keys that add up to infinity verify nothing | `aggregate.c` returns `BLST_PK_IS_INFINITY`, even without `pk_validate` |
+| | `add` panics on an empty slice | It reads `self[0]`. Each caller rules that out first |
+| | `sub_aggregate` is right for equal and opposite points | It negates, then uses the add-or-double formula |
+| | It starts no threads | The `no-threads` feature replaces its pool |
+| ed25519-zebra 5.0.1 | A batch and a single check always agree | It follows ZIP 215, with the cofactored equation |
+| | Keys of small order are accepted | So the roster refuses them itself |
+| | Adding the group's order to a signature gives no second one | `s` must be canonical |
+| reed-solomon-simd 3.1.0 | Any even shard size works | Its README says so. Ours are multiples of 64, whose coding it keeps the same across versions, as stored shards need |
+| | `decode` returns only the missing originals, in order | It returns a `BTreeMap`, to which we add the others |
+| | With no recovery shard, `decode` only counts the originals | It checks neither indices nor sizes then, so shards must be distinct and of one root before the call |
+| zstd-safe 7.4.2 | Packed frames state their length | `ZSTD_compress_usingDict` always sets `contentSizeFlag` |
+| | A false length cannot exhaust memory | One-shot decompression writes only into the buffer's capacity, which we cap at a value's limit |
+| hyper 1.13.1 | HTTP/2 heads are capped at 16 KiB | That is its default |
+| | It does not time out a slow head | Its 30 s default is ignored without a timer. [The ledger](stuck-clients.md) closes such connections at a cap |
+| TCP | A short read has emptied the socket, under edge-triggered epoll | epoll(7) says so for streams. The end of the stream is tracked apart, since it raises no second event |
+| | `TCP_USER_TIMEOUT` ends a connection whose data goes unacknowledged | tcp(7). It also ends one whose peer stops reading for as long, and is not promised to cover connecting, which has our own timer |
+| The file system | `O_DIRECT` does not make a write durable | open(2). Every group still ends in `fdatasync` |
+| | `fdatasync` covers a new length, and the first write into reserved room | fsync(2): it flushes the metadata that is needed to read the data back |
+| | A rename is durable only after its folder is synced | fsync(2). The store does that, and again at each start |
+| | Reserved room reads as zeros, and counts in the length | fallocate(2), mode 0 |
+
+## Not confirmed by any document
+
+- **A power cut leaves each 512-byte sector old or new.** The log writes its last block again as that fills, so a disk that
+  garbles a sector in mid-write can damage synced data. The checksum then fails, and the node repairs itself from its peers,
+  or the damage passes for a torn last group and the disk is an old one.
+- **4 KiB alignment suits direct writes.** open(2) leaves it to each file system. One that wants more either falls back to the
+  page cache or fails with `EINVAL`, which stops the node at its first write.
