@@ -166,7 +166,10 @@ impl Node {
         let is_older =
             |entry: &Entry| entry.slot == slot && entry.seq + (REMEMBERED_MAX as Seq) / 2 < seq;
         let tracked = self.sealer.open.iter().filter(|open| open.track.is_some());
-        if !tracked.flat_map(|open| open.batch.entries()).any(is_older) {
+        // No voter has vouched for a seq from the future. An owner that had this node pass over all
+        // below one could then turn the voters against it.
+        let is_future = seq > self.chain.current_round();
+        if is_future || !tracked.flat_map(|open| open.batch.entries()).any(is_older) {
             return;
         }
         if !newer.is_valid(&self.cx.roster) {
