@@ -6,7 +6,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::Duration;
 
-use crate::common::{Cluster, Process, stillframe, succeed, until};
+use rustix::process::Signal;
+
+use crate::common::{Cluster, Process, stillframe, succeed};
 
 async fn refuses(cluster: &Cluster, cause: &str) {
     Process::spawn(&mut cluster.command(0)).fails_with(cause).await;
@@ -94,29 +96,31 @@ async fn init_over_a_cluster() {
     assert!(!cluster.folder(1).exists());
 }
 
+/// Peers answer on one connection to a member, so of two twins, one may hear nothing and so sign
+/// nothing. Pausing the original lets each be heard in turn.
 #[tokio::test]
-async fn a_copy_of_a_node_beside_the_original() {
+async fn a_node_halts_once_a_copy_of_it_has_signed() {
     let mut cluster = Cluster::running(4).await;
+    cluster.update(3, "original").await;
+    let mut original = cluster.nodes[3].take().unwrap();
+    original.signal(Signal::STOP);
+    // Any sooner, and peers would take the copy's connections for ones that crossed their own.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
     // The copy has ports of its own, so only the protocol can find it out.
     let (copy, ports) = (4, &cluster.ports);
     succeed(Command::new("cp").arg("-r").args([cluster.folder(3), cluster.folder(copy)]));
     let mut command = cluster.command(copy);
     command.arg(format!("--set=api.listen=127.0.0.1:{}", ports.api(copy)));
     command.arg(format!("--set=peers.listen=127.0.0.1:{}", ports.peer(copy)));
-    let mut twins = [cluster.nodes[3].take().unwrap(), Process::spawn(&mut command)];
+    let process = Process::spawn(&mut command);
+    cluster.ready(copy).await;
+    cluster.client(copy).update("copy").await.unwrap();
+    drop(process);
 
-    let client = |node| cluster.client(node).with_timeout(Duration::from_millis(500));
-    let (clients, mut halted) = ([client(3), client(copy)], None);
-    until("one of the two halts", async || {
-        _ = tokio::join!(clients[0].update("original"), clients[1].update("copy"));
-        halted = twins.iter_mut().position(|twin| twin.child.try_wait().unwrap().is_some());
-        halted.is_some()
-    })
-    .await;
-    let halted = &mut twins[halted.unwrap()];
-    assert_eq!(halted.exit().await.code(), Some(4));
-    assert!(halted.log().contains("another process is signing for slot 3 with this node's key"));
-
+    original.signal(Signal::CONT);
+    assert_eq!(original.exit().await.code(), Some(4));
+    assert!(original.log().contains("another process is signing for slot 3 with this node's key"));
     cluster.update(0, "unharmed").await;
-    assert_eq!(cluster.scan(1).await[0], "unharmed");
+    assert_eq!(cluster.scan(1).await, ["unharmed", "", "", "copy"]);
 }

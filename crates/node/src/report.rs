@@ -56,7 +56,7 @@ impl Reporter {
             _ if is_hung => ("the disk does not answer, so this node cannot vote", true),
             _ if status.ready => ("ready", false),
             Standing::Blank => {
-                ("its data is empty, so it needs a quorum of other nodes to catch up", true)
+                ("its data is empty or old, so it needs a quorum of other nodes to catch up", true)
             }
             Standing::CatchingUp | Standing::Mustered => ("catching up", false),
             Standing::Voting => ("out of touch with a quorum: see `stillframe status`", true),
