@@ -18,7 +18,7 @@ const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(4);
 
 /// How much is encrypted ahead of the socket, and how much the kernel holds unsent. The rest stays
 /// in the queue, where newer messages can still displace it.
-const AHEAD_BYTES: usize = 128 << 10;
+const AHEAD_BYTES: usize = 32 << 10;
 
 const LENGTH_BYTES: usize = 4;
 

@@ -13,7 +13,8 @@ const CONNECT_TIME_MAX: Duration = Duration::from_millis(2200);
 const OPENING_TIME_MAX: Duration = Duration::from_secs(10);
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 
-/// A message that has waited this long for a connection is of no more use.
+/// A message that has waited this long, for a connection or behind others on a slow one, is of no
+/// more use.
 const UNSENT_TIME_MAX: Duration = Duration::from_secs(3);
 
 impl Connection {
@@ -42,7 +43,7 @@ impl Transport {
             .filter_map(|(key, connection)| Some((key, connection.overdue(now)?)))
             .collect();
         overdue.into_iter().for_each(|(key, fault)| self.close(key, fault));
-        for link in self.links.iter_mut().filter(|link| link.writer.is_none()) {
+        for link in &mut self.links {
             let dropped = link.queue.shed(|_, frame| now - frame.made > UNSENT_TIME_MAX);
             if dropped > 0 {
                 self.metrics.dropped.inc_by(dropped);
