@@ -21,7 +21,8 @@ struct Peer {
     heard_at: Option<Time>,
     /// When the lead last said that it had heard from it.
     reported_at: Option<Time>,
-    down: bool,
+    /// Since when its link has been down, with no sign of the peer.
+    down_at: Option<Time>,
     shunned_until: Time,
     /// When its last strike will be forgiven.
     forgiven_at: Time,
@@ -43,19 +44,20 @@ impl Peers {
     /// Notes a message from `peer`, and says whether to read it.
     pub fn admit(&mut self, peer: NodeId, message: &Message, now: Time) -> bool {
         let state = &mut self.peers[usize::from(peer)];
-        (state.heard_at, state.down) = (Some(now), false);
+        (state.heard_at, state.down_at) = (Some(now), None);
         // Others will certify a shunned peer's own entries, so this node needs them too.
         state.shunned_until <= now || matches!(message, Message::Bundle { level: 0, .. })
     }
 
-    pub fn set_link(&mut self, peer: NodeId, up: bool) {
-        self.peers[usize::from(peer)].down = !up;
+    pub fn set_link(&mut self, peer: NodeId, up: bool, now: Time) {
+        let down_at = &mut self.peers[usize::from(peer)].down_at;
+        *down_at = (!up).then(|| down_at.unwrap_or(now));
     }
 
     pub fn note_signers(&mut self, signers: &Members, now: Time) {
         for id in signers.iter() {
             if let Some(peer) = self.peers.get_mut(usize::from(id)) {
-                (peer.heard_at, peer.down) = (Some(now), false);
+                (peer.heard_at, peer.down_at) = (Some(now), None);
             }
         }
     }
@@ -77,6 +79,13 @@ impl Peers {
         peer.heard_at.max(peer.reported_at).is_some_and(|at| now < at + HEARD_WITHIN / 2)
     }
 
+    /// For operators. Once a link has failed, the lead's word counts only if it cannot be older.
+    pub fn seems_alive(&self, peer: NodeId, now: Time) -> bool {
+        let Peer { down_at, reported_at, .. } = self.peers[usize::from(peer)];
+        let is_lost = down_at.is_some_and(|at| reported_at < Some(at + HEARD_WITHIN * 3 / 5));
+        self.is_heard_of(peer, now) && !is_lost
+    }
+
     pub fn is_shunned(&self, peer: NodeId, now: Time) -> bool {
         self.peers[usize::from(peer)].shunned_until > now
     }
@@ -94,7 +103,7 @@ impl Peers {
     }
 
     pub fn is_down(&self, peer: NodeId) -> bool {
-        self.peers[usize::from(peer)].down
+        self.peers[usize::from(peer)].down_at.is_some()
     }
 
     pub fn is_usable(&self, peer: NodeId, now: Time) -> bool {

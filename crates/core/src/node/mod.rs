@@ -214,7 +214,7 @@ impl Machine for Node {
     fn handle_link(&mut self, now: Time, peer: NodeId, up: bool) {
         self.cx.now = now;
         if self.cx.roster.voters().contains(peer) && peer != self.cx.me {
-            self.peers.set_link(peer, up);
+            self.peers.set_link(peer, up, now);
             self.on_source_link(peer, up);
         }
     }
@@ -282,7 +282,7 @@ impl Machine for Node {
             quorum_heard_ago,
             ready: standing == Standing::Voting
                 && quorum_heard_ago.is_some_and(|ago| ago < self.quorum_silence_max()),
-            unheard: others().filter(|id| !self.peers.is_heard_of(*id, now)).collect(),
+            unheard: others().filter(|id| !self.peers.seems_alive(*id, now)).collect(),
             equivocations: self.pool.equivocations().collect(),
             shunned: others().filter(|id| self.peers.is_shunned(*id, now)).collect(),
             round_trip: self.peers.round_trip,
