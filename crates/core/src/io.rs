@@ -134,7 +134,7 @@ pub struct Status {
 pub struct Tuning {
     /// Paces waves of values, so that a node receives, and sends, about this much a second.
     pub wave_bytes_per_second: u64,
-    /// Waves begin at least this far apart, however small they are.
+    /// Waves begin at least this far apart, and up to three times as far if they have many entries.
     pub wave_gap_min: Duration,
     /// How many hops a value takes to reach every node. By default it follows the roster's size.
     /// All members should agree on it.

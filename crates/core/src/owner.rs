@@ -216,7 +216,8 @@ impl Node {
 
     /// The lead paces waves, but cannot hold one back for longer than its bytes justify.
     pub(crate) fn on_wave_announced(&mut self, wait: Duration) {
-        let longest = self.cx.time_for(self.chain.wave_bytes) + self.cx.tuning.wave_gap_min;
+        let longest =
+            self.cx.time_for(self.chain.wave_bytes) + self.cx.wave_gap(self.cx.roster.slots());
         self.owner.wave_at = (self.cx.now + wait).min(self.chain.round_at + longest);
     }
 }

@@ -73,6 +73,12 @@ impl Context {
         Duration::from_micros(bytes as u64 * 1_000_000 / self.tuning.wave_bytes_per_second.max(1))
     }
 
+    /// The least time from a wave of `entries` to the next. Waves run back to back would hardly
+    /// speed updates up, and would keep every processor too busy to answer scans.
+    pub fn wave_gap(&self, entries: usize) -> Duration {
+        self.tuning.wave_gap_min * entries.clamp(30, 90) as u32 / 30
+    }
+
     pub fn row(&self) -> usize {
         self.grid.row_of(self.me)
     }

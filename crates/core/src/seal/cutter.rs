@@ -116,7 +116,7 @@ impl Node {
         let (now, round) = (self.cx.now, self.chain.current_round());
         let held = wave.iter().flat_map(|entry| self.pool.get(entry));
         let bytes = held.map(|held| held.value.len() + ENTRY_OVERHEAD_BYTES).sum();
-        let period = self.cx.time_for(bytes).max(self.cx.tuning.wave_gap_min);
+        let period = self.cx.time_for(bytes).max(self.cx.wave_gap(wave.len()));
         let sealer = &mut self.sealer;
         let announced_at = sealer.wave_at.max(self.chain.round_at);
         let first_at = sealer.first_entry_at.take().unwrap_or(now);
