@@ -153,3 +153,43 @@ impl Grid {
         pieces
     }
 }
+
+#[cfg(all(test, feature = "stand-in"))]
+mod tests {
+    use super::*;
+
+    fn grid(members: usize, regions: usize) -> Grid {
+        Grid::new(&Roster::stand_in(members, regions).0)
+    }
+
+    #[test]
+    fn every_member_hears_of_every_other_exactly_once() {
+        for (members, regions) in [(1, 1), (4, 4), (13, 2), (37, 5), (100, 30), (601, 4)] {
+            let grid = grid(members, regions);
+            for (id, count) in
+                (0..members as NodeId).zip([None, Some(1), Some(2), Some(3)].into_iter().cycle())
+            {
+                let mut heard = vec![id];
+                for Level { own, siblings } in grid.levels(id, count) {
+                    for group in &siblings {
+                        assert!(grid.contains(group, grid.source(id, &own, group)));
+                        heard.extend(grid.members(group));
+                    }
+                }
+                heard.sort_unstable();
+                assert!(heard.into_iter().eq(0..members as NodeId), "member {id} of {members}");
+            }
+        }
+    }
+
+    #[test]
+    fn rows_and_their_portals_stay_inside_large_regions() {
+        let grid = grid(600, 4);
+        assert_eq!(grid.rows().len(), 24);
+        for (at, row) in grid.rows().iter().enumerate() {
+            let portal = &grid.rows()[grid.portal_row(at)];
+            assert!(grid.is_in_one_region(&(portal.start..row.end)));
+            assert!(grid.members(row).iter().all(|id| grid.row_of(*id) == at));
+        }
+    }
+}

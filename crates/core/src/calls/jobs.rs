@@ -1,4 +1,4 @@
-//! Calls and refusals that this node is working on, and fetching what they lack.
+//! Calls and refusals that this node is working on.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,14 +6,12 @@ use std::time::Duration;
 use crate::crypto::{Digest, MultiSignature};
 use crate::lattice::{BatchName, Entry, Seq};
 use crate::message::{Body, Refusal, Route, SignedCall, Wanted};
-use crate::node::doubled;
 use crate::recent::Recent;
 use crate::{Message, Node, NodeId, Time};
 
 const JOBS_PER_PEER_MAX: usize = 8;
 const JOBS_MAX: usize = 32;
 const JOB_AGE_MAX: Duration = Duration::from_secs(20);
-const FETCH_AGAIN_AFTER_MAX: Duration = Duration::from_secs(2);
 
 /// Why a job cannot be done yet.
 pub(crate) enum Lack {
@@ -43,12 +41,12 @@ pub(crate) enum Reply {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Recipient {
+pub(super) enum Recipient {
     Head(NodeId),
     Proposer(NodeId),
 }
 
-enum Work {
+pub(super) enum Work {
     Call {
         call: Arc<SignedCall>,
         topic: Digest,
@@ -59,19 +57,19 @@ enum Work {
     Refusal(Box<Refusal>),
 }
 
-struct Job {
-    work: Work,
+pub(super) struct Job {
+    pub work: Work,
     /// Who stands behind it and must supply what it lacks, and who passed it on.
-    author: NodeId,
-    via: NodeId,
-    started_at: Time,
-    lack: Lack,
+    pub author: NodeId,
+    pub via: NodeId,
+    pub started_at: Time,
+    pub lack: Lack,
     /// What it lacks will not come by itself.
-    is_urgent: bool,
-    fetches: u32,
-    fetched_at: Time,
+    pub is_urgent: bool,
+    pub fetches: u32,
+    pub fetched_at: Time,
     /// A peer that has just supplied part of what it lacks.
-    supplier: Option<NodeId>,
+    pub supplier: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -276,67 +274,6 @@ impl Node {
         }
     }
 
-    /// Asks first near each entry's owner, then whoever passed the job on, then its author.
-    fn fetch_for(&mut self, job: &mut Job) {
-        let grace = self.fetch_grace();
-        let wave = match &job.work {
-            Work::Call { call, .. } => match &call.call.body {
-                Body::Vouch { batch, wave, .. } => {
-                    Some((batch.id, *wave && self.is_followed(&call.call)))
-                }
-                _ => None,
-            },
-            Work::Refusal(_) => None,
-        };
-        let due_at = match (&job.lack, job.fetches) {
-            (Lack::Time | Lack::Hope, _) => return,
-            _ if job.supplier.is_some() => self.cx.now,
-            (_, 0) if job.is_urgent => self.cx.now,
-            (Lack::Batch(_), 0) if wave.is_some() => self.cx.now,
-            // A side batch holds entries that the grid did not bring.
-            (_, 0) if wave.is_some_and(|(_, is_wave)| !is_wave) => self.cx.now,
-            // While bundles still come, the rest of the wave is probably behind them.
-            (_, 0) => (job.started_at.max(self.jobs.fed_at) + grace)
-                .min(job.started_at + self.wave_patience() / 2),
-            (_, fetches) => job.fetched_at + doubled(grace, fetches / 3, FETCH_AGAIN_AFTER_MAX),
-        };
-        // A node that lags is fetching whole views, and more would only clog its link.
-        let behind_since = self.catch_up.behind_since();
-        let lags = self.sources.is_skipping()
-            || behind_since.is_some_and(|since| self.cx.now > since + self.patience() / 2);
-        let is_needed =
-            !lags || self.cx.now > job.started_at + self.patience() && !self.is_overtaken(job);
-        if !is_needed || !self.cx.is_due(due_at) {
-            return;
-        }
-        let supplier = job.supplier.take();
-        // A lead that calls many voters directly cannot supply them all.
-        let is_direct = job.via == job.author && job.author == self.lead();
-        let near = if is_direct { self.heads.head(self.cx.row()) } else { job.via };
-        let is_near = job.fetches.is_multiple_of(2)
-            && near != self.cx.me
-            && self.peers.is_usable(near, self.cx.now);
-        let holder = supplier.unwrap_or(if is_near { near } else { job.author });
-        match (&job.lack, wave) {
-            (Lack::Entries(wanted), Some((_, true))) if job.fetches == 0 => {
-                self.fetch_near_owners(wanted, near)
-            }
-            (Lack::Entries(wanted), _) => {
-                // Without digests, a peer can find only entries that its pool still holds.
-                if let Some((id, _)) =
-                    wave.filter(|_| job.fetches > 1 && wanted[0].digest.is_none())
-                {
-                    self.cx.send(holder, Message::WantBatch(id));
-                }
-                self.cx.send(holder, Message::WantEntries(wanted.clone()));
-            }
-            (Lack::Batch(id), _) => self.cx.send(holder, Message::WantBatch(*id)),
-            _ => {}
-        }
-        job.fetches += u32::from(supplier.is_none());
-        job.fetched_at = self.cx.now;
-    }
-
     /// Whether the snapshot has all that sealing the batch could bring.
     fn is_certified(&self, name: &BatchName) -> bool {
         let is_covered = |(seq, slots): &(_, crate::members::Members)| {
@@ -346,28 +283,7 @@ impl Node {
     }
 
     /// Whether the others have gone on without this node's reply.
-    fn is_overtaken(&self, job: &Job) -> bool {
+    pub(super) fn is_overtaken(&self, job: &Job) -> bool {
         matches!(&job.work, Work::Call { call, .. } if call.call.certificate.height() < self.chain.best.height())
-    }
-
-    fn fetch_near_owners(&mut self, wanted: &[Wanted], head: NodeId) {
-        let mut by_group = std::collections::BTreeMap::<_, Vec<Wanted>>::new();
-        for wanted in wanted {
-            by_group.entry(self.relay.locate(&self.cx, wanted.slot)).or_default().push(*wanted);
-        }
-        // No third of the members can keep back so much: the fault lies with this node's own link.
-        if wanted.len() > 2 * self.cx.roster.faults() + 2 {
-            return;
-        }
-        // The head is near, and can spare a little.
-        if wanted.len() <= 2 * self.cx.grid.rows()[self.cx.row()].len() && head != self.cx.me {
-            self.cx.send(head, Message::WantEntries(wanted.to_vec()));
-        }
-        for wanted in by_group.into_values() {
-            let slots: Vec<_> = wanted.iter().map(|wanted| wanted.slot).collect();
-            if let Some(source) = self.blame_source_of(&slots) {
-                self.cx.send(source, Message::WantEntries(wanted));
-            }
-        }
     }
 }

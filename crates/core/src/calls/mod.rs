@@ -5,6 +5,7 @@
 
 mod admission;
 mod audit;
+mod fetching;
 mod head;
 mod heads;
 mod jobs;
