@@ -29,13 +29,15 @@ impl Node {
                 _ if self.sealer.is_stuck && entry.seq < round => Track::Old,
                 _ if now < slot.apart_until => Track::Slow,
                 // The grid has not brought it here, so the voters may lack it too.
-                _ if self.pool.pushed(id) < entry.seq => match self.sealer.offered.get(&id) {
-                    Some((_, at)) if now < *at + grace => {
-                        look_at.get_or_insert(*at + grace);
-                        continue;
+                _ if self.pool.pushed(id) < entry.seq || slot.offered == entry.seq => {
+                    match self.sealer.offered.get(&id) {
+                        Some((_, at)) if now < *at + grace => {
+                            look_at.get_or_insert(*at + grace);
+                            continue;
+                        }
+                        _ => Track::Slow,
                     }
-                    _ => Track::Slow,
-                },
+                }
                 // So may any voter that restarted later than this node, and it does not say so.
                 _ if self.sealer.is_stuck && entry.seq < round => Track::Slow,
                 _ => Track::Wave,
@@ -155,6 +157,7 @@ impl Node {
         }
         held.check = Check::Valid;
         self.hold(held);
+        self.sealer.slots[usize::from(signed.entry.slot)].offered = signed.entry.seq;
         if !self.pool.is_proven_liar(signed.entry.slot) {
             self.sealer.offered.entry(signed.entry.slot).or_insert((signed, self.cx.now));
         }

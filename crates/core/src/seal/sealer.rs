@@ -51,6 +51,8 @@ pub(super) struct Slot {
     /// No entry up to this seq is batched: it has been already, or is outdated.
     pub(super) batched: Seq,
     pub(super) apart_until: Time,
+    /// The seq of an entry that came by offer, and not intact by the grid.
+    pub(super) offered: Seq,
     /// How often it has been set apart.
     times_apart: u32,
     /// A bad signature of its has spoilt a batch, so each is now checked before it is batched.
@@ -132,6 +134,7 @@ impl Sealer {
     pub fn note_relayed(&mut self, signed: &SignedEntry) {
         if self.offered.get(&signed.entry.slot).is_some_and(|(offered, _)| offered == signed) {
             self.offered.remove(&signed.entry.slot);
+            self.slots[usize::from(signed.entry.slot)].offered = 0;
         }
     }
 

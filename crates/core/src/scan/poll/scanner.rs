@@ -13,16 +13,32 @@ const WARY_FOR: Duration = Duration::from_secs(2);
 const WARY_FOR_MAX: Duration = Duration::from_secs(60);
 const SINGLY_FOR: Duration = Duration::from_secs(60);
 
+/// Stays up for longer each time that it is needed again soon after it was let down.
+#[derive(Default)]
+struct Guard {
+    until: Time,
+    relapses: u32,
+}
+
+impl Guard {
+    fn raise(&mut self, now: Time) {
+        if now >= self.until {
+            let is_relapse = now < self.until + WARY_FOR / 2 && !self.until.is_zero();
+            self.relapses = if is_relapse { self.relapses + 1 } else { 0 };
+        }
+        self.until = now + doubled(WARY_FOR, 2 * self.relapses, WARY_FOR_MAX);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Scanner {
     polled: Option<(Digest, Time)>,
-    /// How many portals have failed this node in a row, and when it tries its own again.
-    detours: (usize, Time),
+    /// How many portals have failed this node in a row. It tries its own again after `detouring`.
+    detours: usize,
+    detouring: Guard,
     /// Whether the last nonce has been sent by a second route.
     is_hedged: bool,
-    wary_until: Time,
-    /// How many times in a row polls have failed it again soon after it let its guard down.
-    relapses: u32,
+    wary: Guard,
     singly_until: Time,
 }
 
@@ -38,7 +54,7 @@ impl Node {
 
     /// Whether scans should ask the lead for a challenge as well (R9).
     pub(crate) fn is_polling_in_doubt(&self) -> bool {
-        self.cx.now < self.polls.scanner.wary_until || !self.uses_polls()
+        self.cx.now < self.polls.scanner.wary.until || !self.uses_polls()
     }
 
     fn uses_polls(&self) -> bool {
@@ -60,34 +76,29 @@ impl Node {
         let excused_at = oldest_at.max(excused_until.min(oldest_at + self.patience()));
         let is_strained = !self.peers.pings.stall().is_zero();
         let scanner = &mut self.polls.scanner;
-        if now > scanner.detours.1 {
-            scanner.detours.0 = 0;
+        if now > scanner.detouring.until {
+            scanner.detours = 0;
         }
         let is_late = self.cx.is_due(if is_strained { excused_at } else { oldest_at } + wait);
         // A second portal hides a lost packet or a dead portal. Only if that fails too is the
         // lead troubled, since that costs every voter a signature.
-        if self.cx.is_due(excused_at + wait * if scanner.detours.0 > 1 { 1 } else { 2 }) {
-            if now >= scanner.wary_until {
-                let is_relapse =
-                    now < scanner.wary_until + WARY_FOR / 2 && !scanner.wary_until.is_zero();
-                scanner.relapses = if is_relapse { scanner.relapses + 1 } else { 0 };
-            }
-            scanner.wary_until = now + doubled(WARY_FOR, 2 * scanner.relapses, WARY_FOR_MAX);
+        if self.cx.is_due(excused_at + wait * if scanner.detours > 1 { 1 } else { 2 }) {
+            scanner.wary.raise(now);
         }
         scanner.is_hedged &= is_late;
         let is_new = scanner.polled.is_none_or(|(polled, _)| polled != nonce);
         let again_at = scanner.polled.map_or(now, |(_, at)| at + wait);
         if is_late && (!scanner.is_hedged || self.cx.is_due(again_at)) {
             scanner.is_hedged = true;
-            scanner.detours = (scanner.detours.0 + 1, now + WARY_FOR);
+            scanner.detours += 1;
+            scanner.detouring.raise(now);
         } else if !is_new {
             return;
         }
         scanner.polled = Some((nonce, now));
         let singly = now < scanner.singly_until;
         let (first, rows) = (self.cx.grid.portal_row(self.cx.row()), self.cx.grid.rows().len());
-        let heads =
-            (0..rows).map(|step| self.heads.head((first + scanner.detours.0 + step) % rows));
+        let heads = (0..rows).map(|step| self.heads.head((first + scanner.detours + step) % rows));
         // On a slow link a lost packet costs so much that a second route is worth it from the start.
         let routes = if self.peers.pings.is_row_far() { 2 } else { 1 };
         let portals = heads.filter(|head| self.peers.is_usable(*head, now)).take(routes).collect();
