@@ -53,6 +53,8 @@ pub enum Message {
     Batch(Vec<Entry>),
     /// Asks for the peer's newest whole view, if it is higher than this.
     WantView(Height),
+    /// For a peer that may have voted for the wanted view, and not know that it won.
+    Certificate(Box<Certificate>),
     View(Box<Certificate>, View),
     /// Asks for the peer's shard, or else for a view that makes it needless (R15).
     WantShard(Coding),
@@ -283,7 +285,7 @@ impl Message {
             Self::WantEntries(_) | Self::Entries(_) | Self::WantView(_) | Self::View(..) => {
                 Lane::Bulk
             }
-            Self::WantShard(_) | Self::Shard(_) => Lane::Bulk,
+            Self::WantShard(_) | Self::Shard(_) | Self::Certificate(_) => Lane::Bulk,
             Self::Handover(note) => note.lane(),
             Self::Under(_, enclosed) => enclosed.lane(),
             _ => Lane::Control,
@@ -299,7 +301,10 @@ impl Message {
             Self::Offer(_) => "offer",
             Self::WantShard(_) | Self::Shard(_) => "shard",
             Self::Evidence(_) => "evidence",
-            Self::WantEntries(_) | Self::WantBatch(_) | Self::WantView(_) => "want",
+            Self::WantEntries(_)
+            | Self::WantBatch(_)
+            | Self::WantView(_)
+            | Self::Certificate(_) => "want",
             Self::Entries(_) | Self::Batch(_) | Self::View(..) => "fetched",
             Self::Call(_, Route::Direct) => "direct_call",
             Self::Call(..) => "call",

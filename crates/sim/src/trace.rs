@@ -59,7 +59,10 @@ impl Trace {
 static SHORTHAND: LazyLock<Vec<(Regex, &str)>> = LazyLock::new(|| {
     let rules = [
         (r#"b"([^"\\]|\\.)*"|\[(\d+, ){47,}\d+\]"#, ".."),
-        (r", (signature|value): \.\.|serial: \d+, heads: \[[^]]*\], |, challenge: \w+", ""),
+        (
+            r", (signature|value): \.\.|serial: \d+, heads: \[[^]]*\], |, challenge: \w+|, (successor|origin|coding|claims): None",
+            "",
+        ),
         (
             r"Ballot \{ round: (\d+), view: (\w+), weight: (\d+), term: (\d+), proposer: (\d+) \}",
             "<r$1 w$3 $2 t$4 by $5>",

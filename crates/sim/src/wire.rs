@@ -50,9 +50,9 @@ pub fn outcome(message: &Message) -> Option<&Certificate> {
 pub fn certificates(message: &Message) -> impl Iterator<Item = &Certificate> {
     let carried = match message {
         Message::Pong { certificate, .. } => certificate.as_deref(),
-        Message::View(certificate, ..) | Message::Answer { certificate, .. } => {
-            Some(&**certificate)
-        }
+        Message::Certificate(certificate)
+        | Message::View(certificate, ..)
+        | Message::Answer { certificate, .. } => Some(&**certificate),
         Message::Refusal(refusal) => Some(&refusal.certificate),
         _ => call(message).map(|call| &call.certificate),
     };

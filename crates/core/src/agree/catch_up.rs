@@ -83,6 +83,9 @@ impl Node {
             None => {}
         }
         if let Some(peer) = self.pick_holder() {
+            if self.catch_up.failures > 0 {
+                self.cx.send(peer, Message::Certificate(Box::new(self.chain.best.clone())));
+            }
             self.catch_up.partial = None;
             self.ask_for_view(peer, Message::WantView(self.chain.snapshot.certificate.height()), 0);
         }

@@ -146,6 +146,7 @@ impl Node {
             Message::Entries(entries) => self.on_entries(from, entries),
             Message::WantBatch(id) => self.on_want_batch(from, id),
             Message::Batch(entries) => self.on_batch(entries),
+            Message::Certificate(certificate) => _ = self.learn(from, &certificate),
             Message::WantView(above) => self.on_want_view(from, above),
             Message::View(certificate, view) => self.on_view(from, *certificate, view),
             Message::WantShard(coding) => self.on_want_shard(from, coding),

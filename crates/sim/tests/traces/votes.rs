@@ -120,3 +120,28 @@ fn a_certificate_whose_view_no_one_holds_stalls_nothing() {
     assert!([x, y, z].iter().all(|pid| script.status(*pid).unwrap().round < orphan.round));
     script.finish(&[x, y, z]);
 }
+
+/// The voters hold the view in their locks, and X alone knows that it was certified.
+#[test]
+fn a_node_that_asks_for_a_view_in_vain_shows_its_certificate() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let (round, weight) = (script.round(), script.watch.height().weight);
+    let shows_it =
+        move |message: &Message| wire::certificates(message).any(|it| it.ballot.weight > weight);
+    script.block(Verdict::Drop, move |_, to, message| match to == x {
+        true => carries_entry_of(message, b) || lies::outweighs(weight)(message),
+        false => shows_it(message),
+    });
+    let update = script.update(b);
+    script.answer(update);
+    script.crash(b);
+    script.wait(ms(1));
+    assert!([x, y, z].iter().all(|pid| script.status(*pid).unwrap().round == round));
+
+    // Neither pings nor a new ballot may come to the rescue.
+    script.block(Verdict::Drop, |_, _, message| {
+        wire::call(message).is_some() || matches!(message, Message::Ping { .. } | Message::Plea(_))
+    });
+    script.until("X holds the view", |world| world.status(x).unwrap().round > round);
+    script.finish(&[x, y, z]);
+}
