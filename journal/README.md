@@ -1,0 +1,36 @@
+# Journal
+
+One file for each design decision: the problem, what was tried, the figures at the time, and why we chose as we did. Today's figures are in
+[docs/performance.md](../docs/performance.md).
+
+| Entry | Decision |
+|---|---|
+| [baseline](baseline.md) | The plain design, against which the rest is measured |
+| **Protocol** | |
+| [heights](heights.md) | A voter states its last vote as two numbers, not as its lock |
+| [leads](leads.md) | Voters follow a term, which is only a hint |
+| [going-around-liars](going-around-liars.md) | How nodes find and avoid peers that slow them |
+| [roster-changes](roster-changes.md) | Voters close a roster and hand its view over |
+| **Speed** | |
+| [polls](polls.md) | Scans ask voters under pairwise keys, not through the lead |
+| [claims](claims.md) | Owners sign a wave together |
+| [shards](shards.md) | A voter stores one shard of each wave |
+| [differences](differences.md) | Values travel as differences |
+| [slow-links](slow-links.md) | A poll takes two routes only on a slow link |
+| [pacing-and-levels](pacing-and-levels.md) | Waves are spaced out, and take three hops in a large fleet |
+| [waves-in-flight](waves-in-flight.md) | One wave at a time |
+| [overload](overload.md) | Timeouts grow when a node is short of processor |
+| [processor](processor.md) | Where the time goes, and what is left to try |
+| **Node and clients** | |
+| [runtime](runtime.md) | One plain event loop drives the core |
+| [store](store.md) | How the log reaches the disk |
+| [sending-a-view](sending-a-view.md) | How a view reaches a client |
+| [stuck-clients](stuck-clients.md) | Clients that hog a node |
+| [fencing-late-updates](fencing-late-updates.md) | A late request cannot overwrite a newer one |
+| [python-client](python-client.md) | The Python client's transport |
+| [library-assumptions](library-assumptions.md) | What the code assumes about its libraries |
+| **Checking and measuring** | |
+| [checking-the-protocol](checking-the-protocol.md) | Seeds, scripted traces and models |
+| [recording-a-history](recording-a-history.md) | A fleet's history in little space |
+| [load-generator-cost](load-generator-cost.md) | What the load generator costs |
+| [tuning-the-alternatives](tuning-the-alternatives.md) | How etcd and simplex were set up |
