@@ -22,7 +22,7 @@ fault. The search broke that: its catching up can rest on its own vote. The limi
 `docs/testing.md`. A wrong guess was that letting a blank member answer scans would break the model.
 It does not, because that member is one of the f.
 
-**Seeds.** They found every fault in the code. None was a wrong answer.
+**Seeds.** They found these faults in the code. None was a wrong answer.
 
 | Fault | Seen as |
 |---|---|
@@ -32,6 +32,7 @@ It does not, because that member is one of the f.
 | A wave that could not be sealed held back the round that its voters needed | a stall, at seed 2,608 |
 | A certified view that no one held stopped every proposer | a stall, in 1 of 4,000 seeds |
 | Two restarted nodes each needed the other's word | a stall, in 1 of 40,000 seeds |
+| The one node that knew a certificate never showed it to the voters that held its view | a stall, in 1 of 38,000 seeds |
 
 A limit of 60 s on an operation hid a second kind of fault. Listing the passing seeds with the longest
 waits showed a lagging node that asked the same dead peer two times in three, for waits of up to 56 s.

@@ -187,3 +187,26 @@ fn restarted_nodes_that_the_lead_ignores_muster_with_each_other() {
     world.serve(&[x, y]).unwrap();
     world.check_history().unwrap();
 }
+
+/// The shards that it vouched with before are gone, and a whole view must stand in for them.
+#[test]
+fn a_wiped_node_has_a_whole_view_on_disk_when_it_votes_again() {
+    let (mut script, [b, x, y, z]) =
+        cluster_with(Tuning { code_from_bytes: 1, ..Tuning::default() });
+    script.clients.loads[y].values = ValueKind::Random(4096);
+    wipe_and_stop_at_r_plus_1(&mut script, x);
+    script.update(y);
+    // Its first write is a checkpoint in any case, so that must come earlier.
+    script.until("X stores a shard", |world| !world.processes[x].disk.durable.is_empty());
+    let weight = script.watch.height().weight;
+    script.block(Verdict::Drop, move |_, _, message| {
+        wire::proposal(message).is_some_and(|it| it.weight == weight)
+    });
+    script.until("X votes again", |world| is(world, x, Standing::Voting));
+
+    assert!(script.watch.height().weight > weight);
+    let value = entries_of(&script, y).remove(0).value;
+    assert!(script.processes[x].disk.holds(&value));
+    assert!(!script.processes[z].disk.holds(&value));
+    script.finish(&[b, x, y, z]);
+}
