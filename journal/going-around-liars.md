@@ -46,7 +46,9 @@ again for every open call's values and so filled its own link, and on a fast clu
 it could carry. A lagging node now fetches only views, a window at a time, and its head spares it most of the rest. That
 was enough in the simulator, and not with real sockets. Two guesses failed there: smaller socket buffers alone, and sending
 the request to stop on the control connection. The cause was the senders' queues, which kept megabytes of old bundles for
-a peer that was connected. Messages now expire there too.
+a peer that was connected. Messages now expire there too. The clogged link also delayed pings, which stretched the wait
+before the node began to skip to 15 s; judged before it fell behind, that wait was 1.4 s. The link still stays clogged for
+about 20 s, so the first scan takes 27 s or more. Resetting the bulk connections when a node begins to skip has not been tried.
 
 ## Not done
 

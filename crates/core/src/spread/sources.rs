@@ -39,6 +39,8 @@ pub(crate) struct Sources {
     /// Until then this node takes no bundles, and only fetches whole views.
     skipping_until: Option<Time>,
     skips: u32,
+    /// How long this node may be behind before it skips, as judged when it last was not.
+    patience: Duration,
     /// The snapshot's round at the last review, and the last two times that it was seen to rise.
     advanced: (Round, [Time; 2]),
     resumed_at: Time,
@@ -65,6 +67,7 @@ impl Sources {
             skipping_neighbours: BTreeSet::new(),
             skipping_until: None,
             skips: 0,
+            patience: Duration::ZERO,
             advanced: (0, [cx.now; 2]),
             resumed_at: cx.now,
             review_at: cx.now,
@@ -205,8 +208,12 @@ impl Node {
     /// A node whose link cannot carry the waves would never finish fetching a view beside them.
     fn review_skipping(&mut self) {
         let now = self.cx.now;
-        let patience = self.wave_patience() * 2;
         let behind_since = self.catch_up.behind_since();
+        // A clogged link delays pings too, and would stretch the wait as fast as it passes.
+        if behind_since.is_none() || self.sources.patience.is_zero() {
+            self.sources.patience = self.wave_patience() * 2;
+        }
+        let patience = self.sources.patience.min(self.wave_patience() * 2);
         let sources = &mut self.sources;
         let (round, [_, last_at]) = sources.advanced;
         if self.chain.snapshot.round() > round {
