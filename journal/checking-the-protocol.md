@@ -33,6 +33,7 @@ It does not, because that member is one of the f.
 | A certified view that no one held stopped every proposer | a stall, in 1 of 4,000 seeds |
 | Two restarted nodes each needed the other's word | a stall, in 1 of 40,000 seeds |
 | The one node that knew a certificate never showed it to the voters that held its view | a stall, in 1 of 38,000 seeds |
+| A proposer whose own head was dead never heard its own muster | a stall, in 1 of 100,000 seeds |
 
 A limit of 60 s on an operation hid a second kind of fault. Listing the passing seeds with the longest
 waits showed a lagging node that asked the same dead peer two times in three, for waits of up to 56 s.

@@ -210,6 +210,15 @@ impl Call {
 }
 
 impl Body {
+    /// Whether it asks for a muster or announces one (R12).
+    pub(crate) fn is_muster(&self) -> bool {
+        match self {
+            Self::Propose { muster, .. } => *muster,
+            Self::Notice(notice) => notice.outcome.as_ref().is_some_and(|outcome| outcome.muster),
+            _ => false,
+        }
+    }
+
     /// What voters sign in reply, if anything.
     pub fn topic(&self, roster: &Roster) -> Option<Digest> {
         let statement = match self {

@@ -168,6 +168,10 @@ impl Node {
                 (0..heads.rows.len()).flat_map(|row| self.pick_probe(row)).collect();
             direct.extend(probes.into_iter().filter(|id| !self.heads.is_direct(*id)));
         }
+        // The others can complete a muster without its proposer, whose own head may be dead.
+        if signed.call.body.is_muster() && !self.heads.is_head(self.cx.me) {
+            direct.push(self.cx.me);
+        }
         self.cx.send_all(direct, Message::Call(signed.clone(), Route::Direct));
         signed
     }
