@@ -54,3 +54,17 @@ about 20 s, so the first scan takes 27 s or more. Resetting the bulk connections
 
 A lead that is slow but inside every timeout could be deposed by voters who count their slow scans. That was not built: an
 overloaded fleet would look the same, and changes of lead make overload worse.
+
+## The slow link, still open
+
+With a tenth of the needed bandwidth at 100 real nodes, the first scan takes about as long as the test's 30 s limit. The node began to skip waves
+within 2 s, yet its link stayed full for 20 s. Three further changes were tried, each on top of the last, and none was kept:
+
+| Change | First scan, each run |
+|---|---|
+| Close the bulk connections when skipping begins | 23 s; over 30 s |
+| Close them 4 s later, once the senders' queues have expired, and plead less | 14 s; over 30 s; 25 s; 29 s; over 30 s |
+| Wait 8 s for a peer's values before asking another | 24 s; over 30 s; 26 s |
+
+So the bytes held in sockets are not the whole cause. The node's round-trip estimate stayed at 0.4 ms throughout, so its timers stayed short and it kept
+asking again. The next step is to count what it receives by kind.
