@@ -9,6 +9,7 @@ use crate::node::doubled;
 use crate::spread::Check;
 use crate::{Message, Node, NodeId, Time};
 
+const PASSED_OVER_ROUNDS: Round = 3;
 const PLEAD_AGAIN_AFTER_MAX: Duration = Duration::from_secs(20);
 /// After a peer has made this node impatient, it cannot again for this long, doubling each time.
 /// Otherwise one entry that cannot be sealed would unseat every lead.
@@ -32,6 +33,8 @@ struct Pleader {
 pub(crate) struct Pleas {
     /// While this node's needs are overdue: a random share of the wait, and when it last pleaded.
     episode: Option<(f64, Time)>,
+    /// The current round when the episode began.
+    first_round: Round,
     pleas: u32,
     /// Pleas heard from others during the episode. Many mean that the whole fleet is slow.
     others: u32,
@@ -58,6 +61,7 @@ impl Node {
         let Some(since) = self.overdue_since().filter(|since| *since <= now) else {
             (self.pleas.episode, self.pleas.pleas, self.pleas.others) = (None, 0, 0);
             self.pleas.is_alone = false;
+            self.pleas.first_round = self.chain.current_round();
             return;
         };
         let new_luck = (1 + self.cx.below(1000)) as f64 / 1000.0;
@@ -65,7 +69,11 @@ impl Node {
         // A plea costs n messages, so when all are left waiting they must not all plead at once.
         let is_fleet_stuck = self.chain.round_at < since;
         let voters = self.cx.roster.voters().len() as u32;
-        let crowd = if is_fleet_stuck || !self.peers.pings.stall().is_zero() {
+        // A busy node takes the fleet to be slow too, until it has seen the fleet go on without it.
+        let is_passed_over =
+            self.chain.current_round() >= self.pleas.first_round + PASSED_OVER_ROUNDS;
+        let is_fleet_slow = !self.peers.pings.stall().is_zero() && !is_passed_over;
+        let crowd = if is_fleet_stuck || is_fleet_slow {
             2 * voters.max(16)
         } else {
             doubled_count(self.pleas.others)
