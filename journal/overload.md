@@ -28,6 +28,8 @@ once, and stay slow for that reason. We found three such loops:
 - That the first run's failures were the protocol's. In a fresh virtual machine the kernel took 41 to 56% of all time, against 18 to 24% in
   a later run of the same build. We take that for the first touch of some 30 GB of memory, but did not prove it. Turning off huge pages in
   the allocator cut a node's memory from 55 to 44 MiB and did not save the run. Delaying the allocator's purges changed nothing at 100 nodes.
+- That a busy node can safely put its pleas off. On a starved machine, a node that a lying lead censored then waited up to 20 s, and two fault tests
+  failed. It now pleads as usual once three rounds have passed it by (`47dfe58`).
 
 **What remains.** At 600 nodes the machine is full at about one wave a second. Its time goes to the kernel (18%), pairings (15%), the HTTP
 threads (14%), hashing (7%) and the load generator (about 12%). No one of these is enough to reach 250 ms. See `processor.md`.
