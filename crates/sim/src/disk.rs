@@ -57,6 +57,10 @@ impl Disk {
         self.durable.iter().rev().any(|record| memchr::memmem::find(record, bytes).is_some())
     }
 
+    pub fn checkpoint_holds(&self, bytes: &[u8]) -> bool {
+        self.durable.first().is_some_and(|record| memchr::memmem::find(record, bytes).is_some())
+    }
+
     pub(crate) fn has_synced_up_to(&self, time: Time) -> bool {
         self.unsynced.front().is_none_or(|(at, _)| *at > time)
     }

@@ -71,6 +71,18 @@ fn every_lie_is_told_and_breaks_no_promise() {
     });
 }
 
+/// Some lies take seconds to do harm.
+#[test]
+fn every_lie_told_for_long_breaks_no_promise() {
+    Kind::ALL.par_iter().for_each(|kind| {
+        let mut plan = Plan::new(0, Some(13));
+        (plan.lies, plan.aftermath) = (Some(Choice::from(*kind)), ms(5000));
+        plan.load = Load { updates_per_second: 5.0, scans_per_second: 5.0, ..Load::default() };
+        (plan.setup.tuning, plan.faults) = (Tuning::default(), Vec::new());
+        passes(&plan);
+    });
+}
+
 #[test]
 fn rosters_change_among_faults_and_liars() {
     (0..300).into_par_iter().for_each(|seed| _ = passes(&Plan::with_changes(seed)));

@@ -162,10 +162,13 @@ impl Watch {
             self.proposed.insert(ballot.height());
         }
         let reply = wire::signatures(message).filter(|(_, sum)| sum.signers.contains(id));
-        // R15: a shard may be dropped only for a view of a later round.
+        // R15: a shard may be dropped only for a checkpoint of a later round.
         if let Some(coding) = reply.and_then(|(topic, _)| self.codings.get(&topic))
             && !sender.disk.holds(&coding.root.0)
-            && sender.status(self.now).is_some_and(|status| status.round <= coding.round)
+            && (sender.status(self.now).is_some_and(|status| status.round <= coding.round)
+                || !self.ballots.values().any(|ballot| {
+                    ballot.round > coding.round && sender.disk.checkpoint_holds(&encode(ballot))
+                }))
         {
             self.report(id, "unsynced", "vouched before its shard was synced".into());
         }
