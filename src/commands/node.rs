@@ -8,13 +8,14 @@ use anyhow::{Result, ensure};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use stillframe_config::Folder;
 use stillframe_core::io::Halt;
+use stillframe_node::Twin;
 
 use crate::logging;
 
 /// How long a node that has stopped waits to write its last lines to a blocked log.
 const LAST_WORDS: Duration = Duration::from_secs(3);
 
-/// The protocol itself stopped the node, and a restart would not help.
+/// Another process holds the node's key, so a restart would not help.
 const EXIT_HALTED: u8 = 4;
 
 #[derive(clap::Args)]
@@ -37,7 +38,7 @@ pub fn run(args: &Args) -> ExitCode {
     let outcome = serve(args).inspect_err(|error| tracing::error!("{error:#}"));
     let code: u8 = match outcome {
         Ok(()) => 0,
-        Err(error) if error.is::<Halt>() => EXIT_HALTED,
+        Err(error) if error.is::<Halt>() || error.is::<Twin>() => EXIT_HALTED,
         Err(_) => 1,
     };
     std::thread::spawn(move || {

@@ -11,3 +11,4 @@ mod neighbours;
 mod restarts;
 mod rosters;
 mod systemd;
+mod twins;

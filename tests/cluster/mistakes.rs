@@ -3,12 +3,8 @@
 use std::fs::{self, Permissions};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
-use std::time::Duration;
 
-use rustix::process::Signal;
-
-use crate::common::{Cluster, Process, stillframe, succeed};
+use crate::common::{Cluster, Process, stillframe};
 
 async fn refuses(cluster: &Cluster, cause: &str) {
     Process::spawn(&mut cluster.command(0)).fails_with(cause).await;
@@ -94,33 +90,4 @@ async fn init_over_a_cluster() {
     init.fails_with("never overwritten").await;
     assert_eq!(secret(), before);
     assert!(!cluster.folder(1).exists());
-}
-
-/// Peers answer on one connection to a member, so of two twins, one may hear nothing and so sign
-/// nothing. Pausing the original lets each be heard in turn.
-#[tokio::test]
-async fn a_node_halts_once_a_copy_of_it_has_signed() {
-    let mut cluster = Cluster::running(4).await;
-    cluster.update(3, "original").await;
-    let mut original = cluster.nodes[3].take().unwrap();
-    original.signal(Signal::STOP);
-    // Any sooner, and peers would take the copy's connections for ones that crossed their own.
-    tokio::time::sleep(Duration::from_secs(2)).await;
-
-    // The copy has ports of its own, so only the protocol can find it out.
-    let (copy, ports) = (4, &cluster.ports);
-    succeed(Command::new("cp").arg("-r").args([cluster.folder(3), cluster.folder(copy)]));
-    let mut command = cluster.command(copy);
-    command.arg(format!("--set=api.listen=127.0.0.1:{}", ports.api(copy)));
-    command.arg(format!("--set=peers.listen=127.0.0.1:{}", ports.peer(copy)));
-    let process = Process::spawn(&mut command);
-    cluster.ready(copy).await;
-    cluster.client(copy).update("copy").await.unwrap();
-    drop(process);
-
-    original.signal(Signal::CONT);
-    assert_eq!(original.exit().await.code(), Some(4));
-    assert!(original.log().contains("another process is signing for slot 3 with this node's key"));
-    cluster.update(0, "unharmed").await;
-    assert_eq!(cluster.scan(1).await, ["unharmed", "", "", "copy"]);
 }

@@ -13,3 +13,4 @@ pub mod store;
 mod transport;
 
 pub use daemon::{interruption, run, run_with};
+pub use transport::Twin;

@@ -9,6 +9,7 @@ use mio::{Interest, Token};
 use stillframe_core::NodeId;
 use stillframe_core::message::Lane;
 
+use super::hello::Hello;
 use super::link::LinkId;
 use super::queue::Queue;
 use super::stream::Stream;
@@ -135,7 +136,8 @@ impl Transport {
         }
         connection.stage = Stage::Proven(peer);
         let lane = connection.dialled_for.map_or(Lane::Control, |id| id.lane);
-        connection.stream.greet(&hello::encode(&self.directory.cluster, lane))?;
+        let hello = Hello { lane, cards: self.twins.cards_for(peer) };
+        connection.stream.greet(&hello::encode(&self.directory.cluster, hello))?;
         // The end that dialled need not wait a round trip for the other's hello.
         if let Some(id) = connection.dialled_for {
             self.choose_writer(id, key);
@@ -144,7 +146,10 @@ impl Transport {
     }
 
     /// The peer's hello is in order.
-    pub(super) fn open(&mut self, key: usize, peer: NodeId, lane: Lane) {
+    pub(super) fn open(&mut self, key: usize, peer: NodeId, Hello { lane, cards }: Hello) {
+        if self.twins.handle_cards(peer, cards) {
+            self.part_from(peer);
+        }
         let connection = &mut self.connections[key];
         let id = connection.dialled_for.unwrap_or(LinkId { peer, lane });
         connection.stage = Stage::Open(id);
@@ -164,6 +169,17 @@ impl Transport {
         }
         tracing::debug!(peer, lane = ?id.lane, "connected");
         self.hints.push((peer, true));
+    }
+
+    /// Closes the connections to the member's last process. That is dead, or else a twin, which
+    /// will dial again and be found out.
+    fn part_from(&mut self, peer: NodeId) {
+        let links = LANES.map(|lane| &self.links[LinkId { peer, lane }.index()]);
+        for key in links.map(|link| [link.dialled, link.accepted]).into_iter().flatten().flatten() {
+            if matches!(self.connections[key].stage, Stage::Open(_)) {
+                self.close(key, Fault::Parted);
+            }
+        }
     }
 
     /// The newer connection wins, since the older may be left over from before the peer's restart.

@@ -14,6 +14,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod twins;
 mod upkeep;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
@@ -36,6 +37,8 @@ use self::queue::{Frame, Gauge, Queue};
 use self::resolver::Resolver;
 use self::stream::Stream;
 use self::tls::Tls;
+pub use self::twins::Twin;
+use self::twins::Twins;
 use self::upkeep::Complaints;
 use crate::metrics::PeerMetrics;
 
@@ -146,6 +149,7 @@ pub struct Transport {
     scratch: Vec<u8>,
     now: Instant,
     upkeep_at: Instant,
+    twins: Twins,
     complaints: Complaints,
     metrics: PeerMetrics,
 }
@@ -193,6 +197,7 @@ impl Transport {
             scratch: vec![0; receive::READ_BYTES],
             now,
             upkeep_at: now,
+            twins: Twins::new(config.me, &config.keys),
             complaints: Complaints::default(),
             metrics,
         })
@@ -203,8 +208,10 @@ impl Transport {
         self.waker.clone()
     }
 
-    /// Sleeps until there is something to do, or at most until `deadline`.
-    pub fn wait(&mut self, deadline: Instant) -> io::Result<()> {
+    /// Sleeps until there is something to do, or at most until `deadline`. Fails with [`Twin`] if
+    /// this process must give way to another.
+    pub fn wait(&mut self, deadline: Instant) -> Result<()> {
+        self.twins.check()?;
         let is_busy = self.listener_is_ready
             || !self.hints.is_empty()
             || self.lines.iter().any(|line| !line.is_empty());

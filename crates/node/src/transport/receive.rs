@@ -105,8 +105,8 @@ impl Transport {
         let connection = &mut self.connections[key];
         if let Stage::Proven(peer) = connection.stage {
             let check = |hello: &[u8]| hello::check(&self.directory.cluster, hello);
-            if let Some(lane) = connection.stream.take_frame(HELLO_BYTES_MAX, now, check)? {
-                self.open(key, peer, lane);
+            if let Some(hello) = connection.stream.take_frame(HELLO_BYTES_MAX, now, check)? {
+                self.open(key, peer, hello);
             }
         }
         let connection = &mut self.connections[key];

@@ -210,8 +210,9 @@ fn an_outsider_neither_hears_nor_is_heard() {
 
 #[test]
 fn another_wire_version_is_named() {
-    let mut greeting = hello::encode(&[1; 16], Bulk);
-    assert_eq!(hello::check(&[1; 16], &greeting).unwrap(), Bulk);
+    let hello = || hello::Hello { lane: Bulk, cards: [[2; _], [3; _]] };
+    let mut greeting = hello::encode(&[1; 16], hello());
+    assert_eq!(hello::check(&[1; 16], &greeting).unwrap(), hello());
     greeting[..2].copy_from_slice(&999u16.to_le_bytes());
     assert!(
         hello::check(&[1; 16], &greeting).unwrap_err().to_string().contains("wire version 999")
