@@ -39,8 +39,20 @@ group lacks its mark or a whole sector, and a flipped bit leaves both in place. 
 a power cut, which would have taken the old mark with it. Records are masked, since a value full of zeros would otherwise
 look like a missing sector.
 
-One case remains. A disk that loses whole sectors of the last group or two after saying that they were synced looks like an
-old disk, and counts among the f.
+That left a synced group that later loses a whole sector. Its bytes are exactly those of a torn one, so only something written
+after the sync can tell. Calling every torn tail damage is no way out: nodes sync together, so a blackout tears most logs. A C
+program timed a 12 KB direct write and its sync, 1,000 times for each way, interleaved, in two runs:
+
+| After the sync | p50, µs | Processor time, µs |
+|---|---|---|
+| Nothing | 176, 198 | 71, 86 |
+| A receipt in another file, through the page cache | 178, 201 | 74, 90 |
+| The same, written directly | 229, 258 | 97, 117 |
+| The same, and synced | 292, 325 | 114, 138 |
+
+The first receipt is nearly free, and the log's format stays. It catches any loss except one that comes with a power cut before the
+kernel has written the receipt. Syncing it would make every vote wait for two syncs, and would still trust a disk that has just lost
+a synced sector to keep another. Such a disk is an old one, and counts among the f.
 
 Groups are not padded. Tiny records padded to 4 KiB would make the log many times larger than the core believes, so the last
 block is written again instead, which the page cache did too. `stillframe_disk_bytes_written_total` counts those bytes.

@@ -73,6 +73,25 @@ async fn a_flipped_bit_is_repaired_from_peers() {
 }
 
 #[tokio::test]
+async fn a_node_that_lost_its_last_synced_sector_does_not_vote_from_its_disk() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.kill(2);
+    cluster.update(0, "saved").await;
+    [0, 1, 3].into_iter().for_each(|node| cluster.kill(node));
+    let mut log = fs::read(cluster.log_file(3)).unwrap();
+    let last = log.iter().rposition(|byte| *byte != 0).unwrap();
+    log[last - last % 512..].fill(0);
+    fs::write(cluster.log_file(3), log).unwrap();
+
+    [1, 2, 3].into_iter().for_each(|node| cluster.start(node));
+    cluster.process(3).logs("needs a quorum of other nodes").await;
+    assert!(cluster.client(2).with_timeout(Duration::from_secs(2)).scan().await.is_err());
+    cluster.start_all().await;
+    assert_eq!(cluster.metric(3, "stillframe_disk_damaged").await, 1.0);
+    assert_eq!(cluster.scan(3).await[0], "saved");
+}
+
+#[tokio::test]
 async fn a_torn_tail_needs_no_peer() {
     let mut cluster = Cluster::running(1).await;
     cluster.update(0, "saved").await;

@@ -55,12 +55,16 @@ async fn a_blackout_loses_nothing_even_if_a_node_stays_dead() {
 async fn a_node_catches_up_from_an_empty_or_old_disk() {
     let mut cluster = Cluster::running(4).await;
     cluster.update(3, "old").await;
-    let backup = fs::read(cluster.log_file(3)).unwrap();
+    // With its own receipt, an old log looks like a good one.
+    let files = ["receipt", "log"].map(|name| cluster.log_file(3).with_file_name(name));
+    let backup = files.map(|file| (fs::read(&file).unwrap(), file));
     for (value, backup) in [("lost", None), ("restored", Some(backup))] {
         cluster.update(3, value).await;
         cluster.kill(3);
         match backup {
-            Some(backup) => fs::write(cluster.log_file(3), backup).unwrap(),
+            Some(backup) => {
+                backup.into_iter().for_each(|(old, file)| fs::write(file, old).unwrap())
+            }
             None => fs::remove_dir_all(cluster.folder(3).join("data")).unwrap(),
         }
         cluster.start_all().await;

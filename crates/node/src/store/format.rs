@@ -5,6 +5,8 @@
 //! header = magic version:u32 cluster:16 member:32 salt:16 checksum:16
 //! group  = record* salt
 //! record = length:u64 checksum:16 bytes
+//!
+//! receipt = synced:u64 checksum:16
 //! ```
 //!
 //! A group is what one sync covers, and the next is begun only after that sync. The salt, which
@@ -21,6 +23,8 @@
 //! | The last group, which lacks a sector          | torn          | keep what precedes it |
 //! | The last group, which has all of its sectors  | damage        | trust nothing         |
 //! | A group that anything follows                 | damage        | trust nothing         |
+//!
+//! Whatever it looks like, a log that ends before its receipt says is damaged too.
 
 const MAGIC: &[u8; 12] = b"stillframe\0\n";
 
@@ -29,6 +33,7 @@ pub const VERSION: u32 = 2;
 
 const HEADER_BYTES: usize = 96;
 const CHECKSUM_BYTES: usize = 16;
+pub(super) const RECEIPT_BYTES: usize = size_of::<u64>() + CHECKSUM_BYTES;
 pub(super) const SECTOR_BYTES: usize = 512;
 pub(super) const MASK: u8 = 0xb7;
 
@@ -86,6 +91,16 @@ impl Header {
     pub fn prefix(&self, offset: u64, record: &[u8]) -> Vec<u8> {
         let sum = checksum(&[&self.salt, &offset.to_le_bytes(), record]);
         [&(record.len() as u64).to_le_bytes()[..], &sum].concat()
+    }
+
+    pub(super) fn encode_receipt(&self, synced: u64) -> Vec<u8> {
+        let synced = synced.to_le_bytes();
+        [&synced[..], &checksum(&[b"receipt", &self.salt, &synced])].concat()
+    }
+
+    pub(super) fn decode_receipt(&self, bytes: &[u8]) -> Option<u64> {
+        let synced = u64::from_le_bytes(*bytes.first_chunk()?);
+        (bytes == self.encode_receipt(synced)).then_some(synced)
     }
 
     /// The intact record at `offset`, and where it ends.

@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_config::keys::random;
 
-use super::format::{Header, Owner, Unreadable, recover};
+use super::format::{Header, Owner, Recovered, Unreadable, recover};
+use super::receipt::Receipt;
 use super::tail::Tail;
 
 const LOG: &str = "log";
@@ -19,6 +20,7 @@ const DAMAGED: &str = "log.damaged";
 pub struct Locked {
     path: PathBuf,
     handle: File,
+    receipt: Receipt,
 }
 
 impl Locked {
@@ -27,16 +29,24 @@ impl Locked {
         let open = || {
             fs::create_dir_all(path)?;
             File::open(path.join(".."))?.sync_all()?;
-            File::open(path)
+            io::Result::Ok((File::open(path)?, Receipt::open(path)?))
         };
-        let handle = open().with_context(|| format!("cannot open {shown}"))?;
+        let (handle, receipt) = open().with_context(|| format!("cannot open {shown}"))?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), handle }),
+            Ok(()) => Ok(Self { path: path.into(), handle, receipt }),
             Err(TryLockError::WouldBlock) => {
                 bail!("another process is using {shown}: stop it, or give this node its own folder")
             }
             Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {shown}")),
         }
+    }
+
+    fn recover(&self, bytes: &[u8]) -> Result<Recovered, Unreadable> {
+        let found = recover(bytes)?;
+        if (found.end as u64) < self.receipt.read(&found.header) {
+            return Err(Unreadable::Damaged { owner: found.header.owner, offset: found.end });
+        }
+        Ok(found)
     }
 
     /// Makes a log of `records` and puts it in the old one's place, atomically.
@@ -83,7 +93,7 @@ impl Log {
             }
             read => read.with_context(|| format!("cannot read {shown}"))?,
         };
-        let found = match recover(&bytes) {
+        let found = match folder.recover(&bytes) {
             Ok(found) => found,
             Err(cause @ Unreadable::Version(_)) => {
                 bail!("cannot use {shown}: {cause}: run the version that wrote it, or a newer one")
@@ -123,7 +133,8 @@ impl Log {
             self.tail.reserve(records.iter().map(|record| record.len() as u64).sum());
             self.tail.commit(records)
         };
-        outcome.with_context(|| failure(&self.folder))?;
+        let note = |()| self.folder.receipt.write(&self.tail.header, self.tail.end());
+        outcome.and_then(note).with_context(|| failure(&self.folder))?;
         Ok(std::mem::take(&mut self.tail.written))
     }
 

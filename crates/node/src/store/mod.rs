@@ -2,6 +2,7 @@
 
 pub mod format;
 mod log;
+mod receipt;
 mod tail;
 #[cfg(test)]
 mod tests;

@@ -56,7 +56,7 @@ impl Tail {
         Ok(tail)
     }
 
-    fn end(&self) -> u64 {
+    pub fn end(&self) -> u64 {
         self.offset + self.filled as u64
     }
 

@@ -11,6 +11,9 @@ use super::{Found, Locked, Log};
 const OWNER: Owner = Owner { cluster: [1; 16], member: [2; 32] };
 const MARK_BYTES: usize = 16;
 
+/// Where [`written`] keeps the receipt from before the last group was synced.
+const EARLIER_RECEIPT: &str = "receipt.earlier";
+
 type Records = Vec<Vec<u8>>;
 
 /// What a power cut does to the last group.
@@ -38,6 +41,7 @@ fn written(groups: &[Records]) -> (tempfile::TempDir, Vec<u8>, Vec<usize>) {
     let (mut log, _) = open(folder.path(), OWNER).unwrap();
     let mut ends = Vec::new();
     for group in groups {
+        fs::copy(folder.path().join("receipt"), folder.path().join(EARLIER_RECEIPT)).unwrap();
         commit(&mut log, ends.is_empty(), group);
         ends.push(recover(&fs::read(folder.path().join("log")).unwrap()).unwrap().end);
     }
@@ -103,6 +107,7 @@ proptest! {
                 }
             }
             fs::write(folder.path().join("log"), bytes).unwrap();
+            fs::rename(folder.path().join(EARLIER_RECEIPT), folder.path().join("receipt")).unwrap();
 
             let (mut log, Found::Records(mut kept)) = open(folder.path(), OWNER).unwrap() else {
                 panic!("a torn tail ({tear:?}) was taken for damage");
@@ -131,6 +136,33 @@ fn a_lost_sector_before_the_last_group_is_damage() {
         let mut bytes = bytes.clone();
         bytes[sector * SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
         assert!(recover(&bytes).is_err(), "sector {sector}");
+    }
+}
+
+#[test]
+fn a_lost_sector_or_end_of_the_last_synced_group_is_damage() {
+    let groups = vec![vec![vec![1; 1500]]; 3];
+    let ends = written(&groups).2;
+    for sector in ends[1] / SECTOR_BYTES..ends[2].div_ceil(SECTOR_BYTES) {
+        for lost_bytes in [SECTOR_BYTES, usize::MAX] {
+            let (folder, mut bytes, _) = written(&groups);
+            bytes[sector * SECTOR_BYTES..].iter_mut().take(lost_bytes).for_each(|byte| *byte = 0);
+            fs::write(folder.path().join("log"), bytes).unwrap();
+            assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Damage, "sector {sector}");
+        }
+    }
+}
+
+#[test]
+fn a_receipt_that_is_lost_garbled_or_for_another_log_condemns_nothing() {
+    let (longer, ..) = written(&[vec![vec![1; 9000]]]);
+    let groups = [vec![vec![1; 50]], vec![vec![2; 50]]];
+    let (folder, ..) = written(&groups);
+    let mut garbled = fs::read(folder.path().join("receipt")).unwrap();
+    garbled[3] ^= 1;
+    for receipt in [vec![], garbled, fs::read(longer.path().join("receipt")).unwrap()] {
+        fs::write(folder.path().join("receipt"), receipt).unwrap();
+        assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(groups.concat()));
     }
 }
 
