@@ -17,6 +17,17 @@ What was given up: a seal would have stopped two rival rosters before either clo
 with a roster that could never change again. With closing, rivals that split the voters stall it. Neither can fork it. Choosing between
 rivals is consensus, so the operator must sign one roster a number.
 
+## Keeping rivals apart
+
+The likely way to a rival was a `submit` that timed out, and an operator who went back to a backup of the file. A node judged its quorum
+by its status, which lags a partition by seconds, so a minority could take the first change and close for good. Nothing could take back
+a mistyped change either, except such a backup.
+
+Reopening closed voters was not built. In an even split no one can prove that a hand-over does not exist, since f liars may have voted
+for both. A sound way needs a round of promises before anyone closes, and new stored records. Instead the key keeps a note of what it has
+signed, `withdraw` takes a change back, and both `withdraw` and `submit` begin with a scan. Closed voters answer none, so a scan shows that
+a quorum is still free to take the change.
+
 ## What the model showed
 
 Two exhaustive searches, for four members with one fault that may move (`cargo test -p stillframe-sim --test model`). The rules hold in

@@ -3,6 +3,12 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use stillframe_client::Error;
+use stillframe_config::read_roster;
+use stillframe_core::crypto::encode;
 
 use crate::common::{Cluster, PROGRAM, Process, stillframe, succeed, until};
 
@@ -31,6 +37,25 @@ impl Cluster {
     fn copy(&self, from: &str, to: &str) {
         fs::remove_file(self.dir.path().join(to)).ok();
         fs::copy(self.dir.path().join(from), self.dir.path().join(to)).unwrap();
+    }
+
+    /// As a second operator might, whose key does not know what the first has signed.
+    fn sign_with_a_copy_of_the_key(&self, change: &str) {
+        self.copy("operator.key", "copy.key");
+        self.operate(&format!("roster {change} --operator-key=copy.key")).unwrap();
+    }
+
+    /// The status and code with which a node refuses `body` as a roster.
+    async fn refusal(&self, node: usize, body: Vec<u8>) -> (u16, String) {
+        let client = self.client(node).with_timeout(Duration::from_secs(2));
+        match client.submit_roster(body).await {
+            Err(Error::Refused { status, code, .. }) => (status, code),
+            other => panic!("it was not refused: {other:?}"),
+        }
+    }
+
+    fn last_change(&self, file: &str) -> Vec<u8> {
+        encode(read_roster(&self.dir.path().join(file)).unwrap().changes().last().unwrap())
     }
 
     /// Makes a folder with a new key, and returns its number and the flags that describe it.
@@ -82,7 +107,7 @@ async fn sites_come_and_go_and_no_value_is_lost() {
     assert_says(cluster.operate("roster retire 3").unwrap(), "Members: 5 -> 4");
     cluster.submit_once_all_are_heard(4).await;
     assert_eq!(cluster.scan(4).await, ["", "one", "", "three", "four"]);
-    let refusal = cluster.client(3).with_timeout(std::time::Duration::from_millis(300));
+    let refusal = cluster.client(3).with_timeout(Duration::from_millis(300));
     assert!(refusal.update("too late").await.is_err());
     assert_eq!(cluster.client(0).scan().await.unwrap().retired, [3]);
     cluster.kill(3);
@@ -114,7 +139,7 @@ async fn a_replaced_key_is_shut_out() {
     cluster.submit_once_all_are_heard(1).await;
     cluster.start(3);
     cluster.process(3).logs("this node's key is not in its roster").await;
-    let thief = cluster.client(3).with_timeout(std::time::Duration::from_secs(1));
+    let thief = cluster.client(3).with_timeout(Duration::from_secs(1));
     assert!(thief.update("stolen").await.is_err());
     assert_eq!(cluster.scan(0).await[3], "old key");
 
@@ -125,7 +150,7 @@ async fn a_replaced_key_is_shut_out() {
     // With two members gone, the old key's vote would make a quorum.
     cluster.kill(new);
     cluster.kill(2);
-    let client = cluster.client(0).with_timeout(std::time::Duration::from_secs(1));
+    let client = cluster.client(0).with_timeout(Duration::from_secs(1));
     assert!(client.update("no quorum").await.is_err());
 
     cluster.kill(3);
@@ -179,7 +204,7 @@ async fn a_node_refuses_forged_old_and_hopeless_rosters() {
     assert_says(cluster.submit(0, foreign.to_str().unwrap()).unwrap_err(), "not signed by");
 
     cluster.copy("roster.toml", "rival.toml");
-    cluster.operate("roster move 0 --region=rival --roster=rival.toml").unwrap();
+    cluster.sign_with_a_copy_of_the_key("move 0 --region=rival --roster=rival.toml");
     cluster.operate("roster move 0 --region=first").unwrap();
     cluster.copy("roster.toml", "old.toml");
     cluster.operate("roster move 0 --region=second").unwrap();
@@ -187,6 +212,17 @@ async fn a_node_refuses_forged_old_and_hopeless_rosters() {
     for file in ["old.toml", "rival.toml"] {
         assert_says(cluster.submit(0, file).unwrap_err(), "this node is at roster 2");
     }
+    cluster.copy("roster.toml", "ahead.toml");
+    for region in ["third", "fourth"] {
+        cluster
+            .sign_with_a_copy_of_the_key(&format!("move 1 --region={region} --roster=ahead.toml"));
+    }
+    let changes = ["old.toml", "rival.toml", "ahead.toml"].map(|file| cluster.last_change(file));
+    for body in changes.into_iter().chain([b"no change at all".into()]) {
+        assert_eq!(cluster.refusal(0, body).await, (409, "wrong_roster".into()));
+    }
+    let forged = other.last_change("roster.toml");
+    assert_eq!(cluster.refusal(0, forged).await, (403, "not_signed".into()));
     let edited = fs::read_to_string(cluster.dir.path().join("roster.toml")).unwrap();
     fs::write(cluster.dir.path().join("edited.toml"), edited.replace("second", "third")).unwrap();
     assert_says(cluster.submit(0, "edited.toml").unwrap_err(), "roster 2 is not signed by");
@@ -197,6 +233,52 @@ async fn a_node_refuses_forged_old_and_hopeless_rosters() {
     let (_, site) = cluster.new_site();
     cluster.operate(&format!("roster add {site} --region=first")).unwrap();
     assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "could not form a quorum");
+    cluster.update(0, "still serving").await;
+}
+
+#[tokio::test]
+async fn a_rival_is_signed_only_once_the_first_change_is_withdrawn() {
+    let (cluster, other) = (Cluster::running(4).await, Cluster::running(4).await);
+    let withdraw = |at: &Cluster, file: &str| {
+        let node = format!("--node=http://127.0.0.1:{}", at.ports.api(0));
+        cluster.operate(&format!("roster withdraw {node} --timeout-ms=30000 --roster={file}"))
+    };
+    cluster.copy("roster.toml", "backup.toml");
+    cluster.operate("roster retire 1").unwrap();
+    cluster.operate("roster move 0 --region=north").unwrap();
+    let refusal = cluster.operate("roster retire 2 --roster=backup.toml").unwrap_err();
+    assert_says(refusal.clone(), "already signed another roster 1");
+    assert_says(refusal, "slot 1 is retired");
+
+    assert_says(withdraw(&other, "roster.toml").unwrap_err(), "is not from roster 0 of");
+    assert_says(withdraw(&cluster, "roster.toml").unwrap(), "ends at roster 0");
+    cluster.operate("roster retire 2").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    assert_eq!(cluster.client(1).scan().await.unwrap().retired, [2]);
+
+    assert_says(withdraw(&cluster, "roster.toml").unwrap_err(), "nothing has been signed after");
+    assert_says(withdraw(&cluster, "backup.toml").unwrap_err(), "backup.toml is old");
+    assert!(cluster.operate("roster retire 3 --roster=backup.toml").is_err());
+}
+
+/// A half that took it would close for it, and no later rival could ever win a quorum.
+#[tokio::test]
+async fn a_node_that_has_only_just_lost_its_quorum_takes_no_roster() {
+    let cluster = Cluster::running(4).await;
+    cluster.copy("roster.toml", "rival.toml");
+    cluster.operate("roster move 0 --region=first").unwrap();
+    cluster.sign_with_a_copy_of_the_key("move 0 --region=rival --roster=rival.toml");
+    let signal = |nodes: [usize; 2], signal| nodes.map(|node| cluster.process(node).signal(signal));
+    let client = cluster.client(0);
+    until("all are heard", async || client.status().await.unwrap().unheard.is_empty()).await;
+
+    signal([2, 3], Signal::STOP);
+    assert_eq!(cluster.refusal(0, cluster.last_change("roster.toml")).await.0, 503);
+    signal([2, 3], Signal::CONT);
+    cluster.update(2, "healed").await;
+    let client = cluster.client(2);
+    until("all are heard", async || client.status().await.unwrap().unheard.is_empty()).await;
+    assert_says(cluster.submit(2, "rival.toml").unwrap(), "Roster 1 is in force");
     cluster.update(0, "still serving").await;
 }
 

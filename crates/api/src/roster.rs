@@ -10,7 +10,7 @@ use stillframe_client::Status;
 use stillframe_client::wire::Problem;
 use stillframe_core::Roster;
 use stillframe_core::roster::{RosterError, SignedChange};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use utoipa::IntoParams;
 
 use crate::app::App;
@@ -57,6 +57,7 @@ pub(crate) async fn submit(
     if current.changes().last() != Some(&signed) {
         let next = follow(current, signed.clone()).await?;
         check_quorum(&app.status().await?, &next)?;
+        check_open(&app, number, deadline).await?;
         app.handle.submit(signed.clone()).await?;
     }
     if timeout_at(deadline, app.handle.reach_roster(number)).await.is_err() {
@@ -86,6 +87,22 @@ async fn follow(current: Arc<Roster>, signed: SignedChange) -> Result<Roster, Fa
         )),
         _ => conflict(fault),
     })
+}
+
+/// H1: a scan shows that a quorum is in touch now, and has not closed for a rival, which the node's
+/// status is too slow to say. If a change is under way, this waits for its end.
+async fn check_open(app: &App, number: u32, deadline: Instant) -> Result<(), Failure> {
+    tokio::select! {
+        scanned = app.handle.scan() => Ok(scanned.map(drop)?),
+        () = app.handle.reach_roster(number) => Ok(()),
+        () = sleep_until(deadline) => {
+            let message = format!(
+                "Roster {number} was not taken: no quorum answered in time, or an earlier submission \
+                 is still under way. Submit the same file again."
+            );
+            Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "no_quorum", message))
+        }
+    }
 }
 
 /// A roster that has closed never opens again, so the next must be able to start at once.

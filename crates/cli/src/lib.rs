@@ -12,6 +12,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 pub use crate::connection::Connection;
+pub use crate::verify::signers_of;
 
 /// Flatten this into the program's own subcommands.
 #[derive(Debug, clap::Subcommand)]

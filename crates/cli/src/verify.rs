@@ -32,7 +32,8 @@ impl Verify {
         let roster = stillframe_config::read_roster(&self.roster)?;
         let earlier = view.proof.as_ref().filter(|proof| proof.roster < roster.number());
         let roster = earlier.and_then(|proof| roster.earlier(proof.roster)).unwrap_or(roster);
-        let signers = check(&view, &roster).with_context(|| format!("{name} is NOT verified"))?;
+        let signers =
+            signers_of(&view, &roster).with_context(|| format!("{name} is NOT verified"))?;
         let (round, slots, quorum) = (view.round, view.slots.len(), roster.quorum());
         let (cluster, number) = (hex::encode(roster.listing().cluster), roster.listing().number);
         if self.json {
@@ -61,7 +62,7 @@ fn parse(saved: Bytes) -> Result<View> {
 }
 
 /// How many members signed `view`, if they are a quorum of `roster`.
-fn check(view: &View, roster: &Roster) -> Result<usize> {
+pub fn signers_of(view: &View, roster: &Roster) -> Result<usize> {
     let proof = view.proof.as_ref().context("it has no proof: save it with `scan --proof`")?;
     let number = roster.listing().number;
     ensure!(

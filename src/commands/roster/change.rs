@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use stillframe_config::{Address, OPERATOR_KEY_FILE, check_addresses, keys};
+use stillframe_config::{Address, check_addresses, keys};
 use stillframe_config::{read_roster, replace_roster};
 use stillframe_core::crypto::encode;
 use stillframe_core::roster::{Edit, Member, RosterError};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
-use super::File;
+use super::Operator;
+use super::signed::Signed;
 use super::sites::{Sites, outline};
 
 #[derive(clap::Subcommand)]
@@ -67,10 +68,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Signing {
     #[command(flatten)]
-    file: File,
-    /// The operator's secret key [default: operator.key beside the roster]
-    #[arg(long, value_name = "FILE")]
-    operator_key: Option<PathBuf>,
+    operator: Operator,
     /// Show what would change, and write nothing
     #[arg(long)]
     dry_run: bool,
@@ -81,10 +79,9 @@ pub fn run(command: &Command) -> Result<()> {
     | Command::Retire { signing, .. }
     | Command::Rekey { signing, .. }
     | Command::Move { signing, .. }) = command;
-    let path = &signing.file.roster;
+    let (path, key_path) = (&signing.operator.file.roster, signing.operator.key_path());
     let roster = read_roster(path)?;
     let public = roster.operator().ok_or(RosterError::NoOperator)?;
-    let key_path = signing.operator_key.clone().unwrap_or(path.with_file_name(OPERATOR_KEY_FILE));
     let operator = keys::read_secret(&key_path)?;
     ensure!(
         operator.public().signing == public,
@@ -101,11 +98,17 @@ pub fn run(command: &Command) -> Result<()> {
     );
     let next = roster.follow(&[signed]).context("nothing was changed")?;
     check_addresses(&next).context("nothing was changed")?;
-    print!("{}", summary(&roster, &next));
+    let (note, summary) = (Signed::after(&roster, &key_path), summary(&roster, &next));
+    note.check(&next)?;
+    print!("{summary}");
     if signing.dry_run {
         println!("Nothing was written.");
     } else {
         replace_roster(path, &next)?;
+        // The key may be on a medium that is read-only.
+        if let Err(error) = note.record(&next, &summary) {
+            eprintln!("warning: nothing will stop this key from signing a rival: {error:#}");
+        }
         println!(
             "{} now holds it. Put it in force with `stillframe roster submit`.",
             path.display()

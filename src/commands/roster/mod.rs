@@ -2,13 +2,15 @@
 
 mod change;
 mod first;
+mod signed;
 mod sites;
 mod submit;
+mod withdraw;
 
 use std::path::PathBuf;
 
 use anyhow::Result;
-use stillframe_config::{ROSTER_FILE, read_roster};
+use stillframe_config::{OPERATOR_KEY_FILE, ROSTER_FILE, read_roster};
 
 use super::describe;
 
@@ -28,6 +30,8 @@ enum Command {
     Change(change::Command),
     /// Put the signed changes in force, by way of any node
     Submit(submit::Args),
+    /// Take back the signed changes that are neither in force nor under way
+    Withdraw(withdraw::Args),
     /// List the members of a roster file's newest roster
     Show(File),
 }
@@ -39,11 +43,27 @@ struct File {
     roster: PathBuf,
 }
 
+#[derive(clap::Args)]
+struct Operator {
+    #[command(flatten)]
+    file: File,
+    /// The operator's secret key [default: operator.key beside the roster]
+    #[arg(long, value_name = "FILE")]
+    operator_key: Option<PathBuf>,
+}
+
+impl Operator {
+    fn key_path(&self) -> PathBuf {
+        self.operator_key.clone().unwrap_or(self.file.roster.with_file_name(OPERATOR_KEY_FILE))
+    }
+}
+
 pub async fn run(args: Args) -> Result<()> {
     match args.command {
         None => first::run(&args.first),
         Some(Command::Change(command)) => change::run(&command),
         Some(Command::Submit(args)) => submit::run(&args).await,
+        Some(Command::Withdraw(args)) => withdraw::run(&args).await,
         Some(Command::Show(file)) => show(&file),
     }
 }

@@ -1,0 +1,51 @@
+//! Remembers what the operator's key has signed, so that an old copy of the roster file cannot lead
+//! it to sign a rival.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use stillframe_core::Roster;
+
+/// A note of the change that was made of one roster. Its first line is the digest of the result.
+pub struct Signed(PathBuf);
+
+impl Signed {
+    pub fn after(roster: &Roster, key_path: &Path) -> Self {
+        Self(key_path.with_extension("signed").join(hex::encode(roster.digest().0)))
+    }
+
+    /// Refuses `next` if a rival of it has been signed.
+    pub fn check(&self, next: &Roster) -> Result<()> {
+        let note = match fs::read_to_string(&self.0) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            read => read.with_context(|| format!("cannot read {}", self.0.display()))?,
+        };
+        let (digest, summary) = note.split_once('\n').unwrap_or_default();
+        ensure!(
+            digest == hex::encode(next.digest().0),
+            "this key has already signed another roster {}, and rivals can stall the cluster. \
+             Nothing was changed. Add to the newest roster file, which any node's folder has once \
+             it is in force, or take that change back with `stillframe roster withdraw`. It was:\n{}",
+            next.number(),
+            summary.trim_end()
+        );
+        Ok(())
+    }
+
+    pub fn record(&self, next: &Roster, summary: &str) -> Result<()> {
+        let note = format!("{}\n{summary}", hex::encode(next.digest().0));
+        let made = self.0.parent().map_or(Ok(()), fs::create_dir_all);
+        made.and_then(|()| fs::write(&self.0, note))
+            .with_context(|| format!("cannot create {}", self.0.display()))
+    }
+
+    /// Returns whether there was a note.
+    pub fn forget(&self) -> Result<bool> {
+        match fs::remove_file(&self.0) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            done => done.map(|()| true).context(format!("cannot remove {}", self.0.display())),
+        }
+    }
+}
