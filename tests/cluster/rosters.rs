@@ -226,6 +226,10 @@ async fn a_node_refuses_forged_old_and_hopeless_rosters() {
     let edited = fs::read_to_string(cluster.dir.path().join("roster.toml")).unwrap();
     fs::write(cluster.dir.path().join("edited.toml"), edited.replace("second", "third")).unwrap();
     assert_says(cluster.submit(0, "edited.toml").unwrap_err(), "roster 2 is not signed by");
+    assert_says(
+        cluster.operate("roster show --roster=edited.toml").unwrap_err(),
+        "has been edited",
+    );
 
     cluster.kill(3);
     let client = cluster.client(0);
@@ -280,6 +284,20 @@ async fn a_node_that_has_only_just_lost_its_quorum_takes_no_roster() {
     until("all are heard", async || client.status().await.unwrap().unheard.is_empty()).await;
     assert_says(cluster.submit(2, "rival.toml").unwrap(), "Roster 1 is in force");
     cluster.update(0, "still serving").await;
+}
+
+#[test]
+fn a_listed_site_joins_a_region_whatever_its_letter_case() {
+    let mut cluster = Cluster::init(4);
+    cluster.operate("roster move 0 --region=Zürich").unwrap();
+    let (node, _) = cluster.new_site();
+    cluster.copy(&format!("node-{node}/public.key"), "quay.key");
+    let add = |list: &[u8]| {
+        fs::write(cluster.dir.path().join("hosts.csv"), list).unwrap();
+        cluster.operate("roster add --hosts=hosts.csv --keys=. --dry-run")
+    };
+    assert_says(add("quay,ZÜRICH".as_bytes()).unwrap(), "quay:11400 in \"Zürich\"");
+    assert_says(add(b"quay,Z\xfcrich").unwrap_err(), "is not UTF-8");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::{NodeId, Roster, Tuning};
 
-use crate::{Address, ApiSettings, ROSTER_FILE, Settings, keys, roster};
+use crate::{Address, ApiSettings, ROSTER_FILE, Settings, keys, roster, text};
 
 /// Names the files in a node's folder.
 #[derive(Clone, Debug)]
@@ -63,6 +63,7 @@ impl Folder {
     /// Makes the folder, with new keys, and with settings unless it has some.
     pub fn create(&self, api_listen: SocketAddr) -> Result<PublicKeys> {
         fs::create_dir_all(&self.0)
+            .and_then(|()| text::sync_name(&self.0))
             .with_context(|| format!("cannot create {}", self.0.display()))?;
         for path in [self.secret_key(), self.data()] {
             ensure!(!path.exists(), "{} exists, and will not be overwritten", path.display());

@@ -6,8 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_core::crypto::PublicKeys;
-use stillframe_core::roster::Member;
-use stillframe_core::roster::SLOTS_MAX;
+use stillframe_core::roster::{Member, SLOTS_MAX};
 
 use crate::{Address, text};
 
@@ -210,6 +209,10 @@ fn host(columns: &[Option<Column>], cells: &[String]) -> Result<Host> {
         "{name:?} looks like a row of totals: remove it, or give the host's full name"
     );
     let region = cell(Column::Region).map_or(REGION_DEFAULT, String::as_str);
+    ensure!(
+        !region.contains(char::REPLACEMENT_CHARACTER),
+        "the region {region:?} is not UTF-8: save the list as \"CSV UTF-8\""
+    );
     let region = region.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
     let nodes = number(Column::Nodes)?.map_or(1, usize::from);
     Ok(Host { name, port: port.or(number(Column::Port)?), region, nodes })

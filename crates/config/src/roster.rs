@@ -6,7 +6,9 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use stillframe_core::crypto::{Digest, Signature};
-use stillframe_core::roster::{Change, Edit, Listing, Member, OperatorKey, SignedChange};
+use stillframe_core::roster::{
+    Change, Edit, Listing, Member, OperatorKey, RosterError, SignedChange,
+};
 use stillframe_core::{NodeId, Roster};
 
 use crate::{Address, keys, text};
@@ -109,7 +111,12 @@ fn parse(File { cluster, number, faults, operator, member: rows, change }: File)
     ensure!(number as usize == count, "it is roster number {number}, but has {count} changes");
     let changes = change.into_iter().map(parse_change).collect::<Result<Vec<_>>>()?;
     let first = Listing { cluster, number: 0, faults, members };
-    let roster = Roster::from_history(first, operator.map(|Operator(key)| key), &changes)?;
+    let roster = match Roster::from_history(first, operator.map(|Operator(key)| key), &changes) {
+        Err(fault @ (RosterError::NotSigned(_) | RosterError::DoesNotFollow { .. })) => {
+            bail!("{fault}, so the file has been edited: take the copy in any node's folder")
+        }
+        roster => roster?,
+    };
     check_addresses(&roster)?;
     Ok(roster)
 }
@@ -171,5 +178,7 @@ pub fn replace_roster(path: &Path, roster: &Roster) -> Result<()> {
     let new = path.with_extension("new");
     std::fs::remove_file(&new).ok();
     write_roster(&new, roster)?;
-    std::fs::rename(&new, path).with_context(|| format!("cannot replace {}", path.display()))
+    std::fs::rename(&new, path)
+        .and_then(|()| text::sync_name(path))
+        .with_context(|| format!("cannot replace {}", path.display()))
 }

@@ -1,7 +1,7 @@
 //! Reads and writes small text files.
 
-use std::fs::OpenOptions;
-use std::io::Write;
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
@@ -26,7 +26,13 @@ pub fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()
+        file.sync_all()?;
+        sync_name(path)
     };
     write().with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// A name that was made or moved lasts only once its folder is synced.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
 }

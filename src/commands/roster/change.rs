@@ -132,7 +132,12 @@ fn edits(command: &Command, roster: &Roster) -> Result<Vec<Edit>> {
             let (keys, region) = (keys::read_public(key)?, choose_region(roster, region)?);
             Ok(vec![Edit::Add(Member { keys, address: address.to_string(), region })])
         }
-        Command::Add { sites, .. } => Ok(sites.read()?.into_iter().map(Edit::Add).collect()),
+        Command::Add { sites, .. } => {
+            let add = |site: Member| {
+                Ok(Edit::Add(Member { region: choose_region(roster, &Some(site.region))?, ..site }))
+            };
+            sites.read()?.into_iter().map(add).collect()
+        }
         Command::Retire { slots, .. } => Ok(slots.iter().copied().map(Edit::Retire).collect()),
         Command::Rekey { slot, key, address, .. } => {
             let keys = keys::read_public(key)?;
