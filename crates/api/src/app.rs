@@ -16,7 +16,8 @@ use utoipa_axum::routes;
 
 use crate::failure::Failure;
 use crate::fence::Fence;
-use crate::recent::{SentViews, Waits};
+use crate::sent::SentViews;
+use crate::waits::Waits;
 use crate::{Handle, guard, monitor, operations, page, roster, status};
 
 /// How long the driver may take to describe itself.

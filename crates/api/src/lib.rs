@@ -14,13 +14,14 @@ mod monitor;
 mod operations;
 mod order;
 mod page;
-mod recent;
 mod request;
 mod roster;
+mod sent;
 mod server;
 mod settings;
 mod status;
 mod stream;
+mod waits;
 
 pub use handle::{Command, Handle, Inbox, channel};
 pub use server::serve;

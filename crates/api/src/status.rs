@@ -4,7 +4,7 @@ use stillframe_client::{Standing as Stage, Status as Report};
 use stillframe_core::io::Standing;
 use stillframe_core::{NodeId, Roster, Status};
 
-use crate::recent::millis;
+use crate::waits::millis;
 
 /// A sentence names at most this many runs of nodes.
 const RUNS_MAX: usize = 12;
@@ -28,7 +28,7 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, status: &Status) -> Report {
         },
         round: status.round,
         lead: status.lead,
-        roster: roster.listing().number,
+        roster: roster.number(),
         members,
         retired: roster.retired_by(roster.number()),
         faults: roster.faults(),

@@ -35,7 +35,7 @@ impl Verify {
         let signers =
             signers_of(&view, &roster).with_context(|| format!("{name} is NOT verified"))?;
         let (round, slots, quorum) = (view.round, view.slots.len(), roster.quorum());
-        let (cluster, number) = (hex::encode(roster.listing().cluster), roster.listing().number);
+        let (cluster, number) = (hex::encode(roster.listing().cluster), roster.number());
         if self.json {
             return print_json(&serde_json::json!({
                 "verified": true, "round": round, "id": view.id, "slots": slots,
@@ -64,7 +64,7 @@ fn parse(saved: Bytes) -> Result<View> {
 /// How many members signed `view`, if they are a quorum of `roster`.
 pub fn signers_of(view: &View, roster: &Roster) -> Result<usize> {
     let proof = view.proof.as_ref().context("it has no proof: save it with `scan --proof`")?;
-    let number = roster.listing().number;
+    let number = roster.number();
     ensure!(
         proof.roster == number,
         "it was certified under roster number {}, and this roster is number {number}",

@@ -62,9 +62,10 @@ impl Folder {
 
     /// Makes the folder, with new keys, and with settings unless it has some.
     pub fn create(&self, api_listen: SocketAddr) -> Result<PublicKeys> {
-        fs::create_dir_all(&self.0)
-            .and_then(|()| text::sync_name(&self.0))
-            .with_context(|| format!("cannot create {}", self.0.display()))?;
+        if !self.0.is_dir() {
+            (fs::create_dir_all(&self.0).and_then(|()| text::sync_name(&self.0)))
+                .with_context(|| format!("cannot create {}", self.0.display()))?;
+        }
         for path in [self.secret_key(), self.data()] {
             ensure!(!path.exists(), "{} exists, and will not be overwritten", path.display());
         }

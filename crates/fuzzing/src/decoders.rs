@@ -10,7 +10,7 @@ use stillframe_core::Message;
 use stillframe_core::members::Members;
 use stillframe_history::{Assumptions, History, check};
 use stillframe_node::provision::create_cluster;
-use stillframe_node::store::format::{Header, Owner, recover};
+use stillframe_node::store::format::{Header, Identity, recover};
 
 use crate::nodes::Testbed;
 use crate::script::Script;
@@ -30,7 +30,8 @@ pub fn message(input: &[u8]) {
 pub fn store(input: &[u8]) {
     const MASK: u8 = 0xb7;
     static LOG: LazyLock<(Vec<Vec<u8>>, Vec<u8>)> = LazyLock::new(|| {
-        let header = Header { owner: Owner { cluster: [1; 16], member: [2; 32] }, salt: [3; 16] };
+        let header =
+            Header { identity: Identity { cluster: [1; 16], member: [2; 32] }, salt: [3; 16] };
         let mut log = header.encode();
         for at in 0..6 {
             let record = vec![at + 1; usize::from(at) * 90];

@@ -20,7 +20,7 @@ use crate::driver::Driver;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
 use crate::rosters::RosterFile;
-use crate::store::format::Owner;
+use crate::store::format::Identity;
 use crate::store::{Found, Locked, Log, Store};
 use crate::transport::Transport;
 
@@ -46,7 +46,7 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
     let api_listener = listen(config.api.listen, "clients")?;
     let listing = config.roster.listing();
     let member = listing.members[usize::from(config.me)].keys.signing;
-    let (log, found) = Log::open(folder, Owner { cluster: listing.cluster, member })?;
+    let (log, found) = Log::open(folder, Identity { cluster: listing.cluster, member })?;
 
     let mut registry = Registry::with_prefix("stillframe");
     let (peers, disk) = (PeerMetrics::new(&mut registry), DiskMetrics::new(&mut registry));

@@ -14,19 +14,19 @@ use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::roster::{Listing, Member, most_faults};
 use stillframe_core::{Node, Roster};
 
-use crate::store::format::Owner;
+use crate::store::format::Identity;
 use crate::store::{Locked, Log};
 
 /// Makes a folder with new keys, for a member of a cluster that may have no roster yet.
 pub fn create_member(folder: &Folder, api_listen: SocketAddr) -> Result<PublicKeys> {
-    create_in(Owner::NO_CLUSTER, folder, api_listen)
+    create_in(Identity::NO_CLUSTER, folder, api_listen)
 }
 
 fn create_in(cluster: [u8; 16], folder: &Folder, api_listen: SocketAddr) -> Result<PublicKeys> {
     let keys = folder.create(api_listen)?;
     // R12: a key that has never voted has a sound disk.
-    let owner = Owner { cluster, member: keys.signing };
-    Log::create(Locked::take(&folder.data())?, owner, &[&Node::first_record()])?;
+    let identity = Identity { cluster, member: keys.signing };
+    Log::create(Locked::take(&folder.data())?, identity, &[&Node::first_record()])?;
     Ok(keys)
 }
 

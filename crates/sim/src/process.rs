@@ -102,10 +102,6 @@ impl Process {
             || self.roster.keys(peer.id) == peer.roster.keys(peer.id)
     }
 
-    pub fn is_amnesiac(&self) -> bool {
-        self.amnesiac
-    }
-
     pub fn status(&self, now: Time) -> Option<Status> {
         self.machine.as_ref().map(|machine| machine.status(self.clock.read(now)))
     }

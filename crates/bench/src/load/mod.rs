@@ -139,17 +139,17 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
         eprintln!("{problem}");
     }
 
-    let mut members = None;
+    let mut slots = None;
     for (node, client) in clients {
         let Ok(status) = client.status().await else { continue };
         let slot = Node::from(status.slot);
         ensure!(slot == *node, "the URL given for node {node} leads to node {slot}");
-        members = Some(args.slots.unwrap_or((status.members + status.retired.len()) as Node));
+        slots = Some(args.slots.unwrap_or((status.members + status.retired.len()) as Node));
         break;
     }
-    let members = members.context("none of the nodes to drive answers")?;
+    let slots = slots.context("none of the nodes to drive answers")?;
     let nodes: Vec<Node> = clients.iter().map(|(node, _)| *node).collect();
-    ensure!(nodes.iter().all(|node| *node < members), "the cluster has only {members} nodes");
+    ensure!(nodes.iter().all(|node| *node < slots), "the cluster has only {slots} nodes");
 
     let witness = live.iter().find(|(node, _)| !unready.contains(node));
     let before = match witness {
@@ -158,9 +158,9 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
     };
     let start = start_at.unwrap_or(clock.now() + LEAD_IN);
     let namer = Namer { run: start };
-    let mut history = History::for_owners(members, nodes.iter().copied());
+    let mut history = History::for_owners(slots, nodes.iter().copied());
     if let Some(before) = before {
-        let view = history.view(&site::cells(namer, &before, members));
+        let view = history.view(&site::cells(namer, &before, slots));
         history.inherit(view);
     }
     let workload = args.workload.clone();
@@ -175,15 +175,7 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
         generator_cores: Vec::new(),
     };
     let recording = Mutex::new(Recording { timings, history });
-    Ok(Run {
-        workload,
-        clock,
-        start,
-        namer,
-        slots: members,
-        stop: CancellationToken::new(),
-        recording,
-    })
+    Ok(Run { workload, clock, start, namer, slots, stop: CancellationToken::new(), recording })
 }
 
 /// Reads metrics and shows progress until the load ends, or a signal ends it. Returns the readings

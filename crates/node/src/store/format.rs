@@ -39,20 +39,20 @@ pub(super) const MASK: u8 = 0xb7;
 
 /// Whose data a log holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Owner {
-    /// [`Owner::NO_CLUSTER`] until the member first starts with a roster.
+pub struct Identity {
+    /// [`Identity::NO_CLUSTER`] until the member first starts with a roster.
     pub cluster: [u8; 16],
     /// The member's signing key.
     pub member: [u8; 32],
 }
 
-impl Owner {
+impl Identity {
     pub const NO_CLUSTER: [u8; 16] = [0; 16];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
-    pub owner: Owner,
+    pub identity: Identity,
     pub salt: [u8; 16],
 }
 
@@ -72,7 +72,7 @@ impl Header {
     }
 
     pub fn encode_as(&self, version: u32) -> Vec<u8> {
-        let Owner { cluster, member } = &self.owner;
+        let Identity { cluster, member } = &self.identity;
         let mut bytes = [&MAGIC[..], &version.to_le_bytes(), cluster, member, &self.salt].concat();
         bytes.extend(checksum(&[&bytes]));
         bytes
@@ -82,7 +82,7 @@ impl Header {
         let (version, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
         let (&cluster, rest) = rest.split_first_chunk()?;
         let (&member, rest) = rest.split_first_chunk()?;
-        let header = Self { owner: Owner { cluster, member }, salt: *rest.first_chunk()? };
+        let header = Self { identity: Identity { cluster, member }, salt: *rest.first_chunk()? };
         let version = u32::from_le_bytes(*version);
         bytes.starts_with(&header.encode_as(version)).then_some((version, header))
     }
@@ -143,7 +143,7 @@ pub enum Unreadable {
     #[error("it is in format {0}, and this program reads only format {VERSION}")]
     Version(u32),
     #[error("synced data at byte {offset} fails its checksum")]
-    Damaged { owner: Owner, offset: usize },
+    Damaged { identity: Identity, offset: usize },
 }
 
 /// Reads a whole log.
@@ -167,7 +167,7 @@ pub fn recover(bytes: &[u8]) -> Result<Recovered, Unreadable> {
             let synced = if synced == HEADER_BYTES { start } else { synced };
             return Ok(Recovered { header, records, synced, end });
         } else {
-            return Err(Unreadable::Damaged { owner: header.owner, offset: end });
+            return Err(Unreadable::Damaged { identity: header.identity, offset: end });
         }
     }
 }

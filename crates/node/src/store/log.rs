@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_config::keys::random;
 
-use super::format::{Header, Owner, Recovered, Unreadable, recover};
+use super::format::{Header, Identity, Recovered, Unreadable, recover};
 use super::receipt::Receipt;
 use super::tail::Tail;
 
@@ -44,17 +44,17 @@ impl Locked {
     fn recover(&self, bytes: &[u8]) -> Result<Recovered, Unreadable> {
         let found = recover(bytes)?;
         if (found.end as u64) < self.receipt.read(&found.header) {
-            return Err(Unreadable::Damaged { owner: found.header.owner, offset: found.end });
+            return Err(Unreadable::Damaged { identity: found.header.identity, offset: found.end });
         }
         Ok(found)
     }
 
     /// Makes a log of `records` and puts it in the old one's place, atomically.
-    fn replace(&self, owner: Owner, records: &[&[u8]]) -> io::Result<Tail> {
+    fn replace(&self, identity: Identity, records: &[&[u8]]) -> io::Result<Tail> {
         let next = self.path.join(NEXT);
         let mut options = OpenOptions::new();
         let file = options.write(true).create(true).truncate(true).mode(0o600).open(&next)?;
-        let mut tail = Tail::new(file, Header { owner, salt: random() });
+        let mut tail = Tail::new(file, Header { identity, salt: random() });
         tail.put(&tail.header.encode(), 0)?;
         tail.commit(records)?;
         fs::rename(next, self.path.join(LOG))?;
@@ -78,18 +78,18 @@ pub enum Found {
 }
 
 impl Log {
-    pub fn create(folder: Locked, owner: Owner, records: &[&[u8]]) -> Result<Self> {
-        let tail = folder.replace(owner, records).with_context(|| failure(&folder))?;
+    pub fn create(folder: Locked, identity: Identity, records: &[&[u8]]) -> Result<Self> {
+        let tail = folder.replace(identity, records).with_context(|| failure(&folder))?;
         Ok(Self { folder, tail })
     }
 
-    pub fn open(folder: Locked, owner: Owner) -> Result<(Self, Found)> {
+    pub fn open(folder: Locked, identity: Identity) -> Result<(Self, Found)> {
         let path = folder.path.join(LOG);
         let shown = path.display();
         fs::remove_file(folder.path.join(NEXT)).ok();
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                return Ok((Self::create(folder, owner, &[])?, Found::Records(Vec::new())));
+                return Ok((Self::create(folder, identity, &[])?, Found::Records(Vec::new())));
             }
             read => read.with_context(|| format!("cannot read {shown}"))?,
         };
@@ -99,26 +99,26 @@ impl Log {
                 bail!("cannot use {shown}: {cause}: run the version that wrote it, or a newer one")
             }
             Err(cause) => {
-                if let Unreadable::Damaged { owner: found, .. } = cause {
-                    check_owner(found, owner, &folder.path)?;
+                if let Unreadable::Damaged { identity: found, .. } = cause {
+                    check_identity(found, identity, &folder.path)?;
                 }
                 tracing::error!(
                     "{shown} is damaged: {cause}. It is set aside as {DAMAGED}, and this node \
                      will repair itself from its peers. Check the disk"
                 );
                 fs::rename(&path, folder.path.join(DAMAGED)).with_context(|| failure(&folder))?;
-                return Ok((Self::create(folder, owner, &[])?, Found::Damage));
+                return Ok((Self::create(folder, identity, &[])?, Found::Damage));
             }
         };
-        check_owner(found.header.owner, owner, &folder.path)?;
+        check_identity(found.header.identity, identity, &folder.path)?;
         if bytes[found.end..].iter().any(|byte| *byte != 0) {
             tracing::info!("dropped the end of the log, which a crash left unsynced");
         }
-        let tail = if found.header.owner == owner {
+        let tail = if found.header.identity == identity {
             // A crash may have come between a checkpoint's rename and the sync of its folder.
             folder.handle.sync_all().and_then(|()| Tail::resume(&path, &bytes, &found))
         } else {
-            folder.replace(owner, &found.records.iter().map(Vec::as_slice).collect::<Vec<_>>())
+            folder.replace(identity, &found.records.iter().map(Vec::as_slice).collect::<Vec<_>>())
         };
         let tail = tail.with_context(|| failure(&folder))?;
         Ok((Self { folder, tail }, Found::Records(found.records)))
@@ -128,7 +128,7 @@ impl Log {
     /// place. Returns the number of bytes written.
     pub fn commit(&mut self, checkpoint: bool, records: &[&[u8]]) -> Result<u64> {
         let outcome = if checkpoint {
-            self.folder.replace(self.tail.header.owner, records).map(|tail| self.tail = tail)
+            self.folder.replace(self.tail.header.identity, records).map(|tail| self.tail = tail)
         } else {
             self.tail.reserve(records.iter().map(|record| record.len() as u64).sum());
             self.tail.commit(records)
@@ -148,10 +148,10 @@ fn failure(folder: &Locked) -> String {
     format!("cannot save to {}, so this node stops: check the disk", folder.path.display())
 }
 
-fn check_owner(found: Owner, expected: Owner, folder: &Path) -> Result<()> {
+fn check_identity(found: Identity, expected: Identity, folder: &Path) -> Result<()> {
     let advice = "put back this node's own data, or move the folder away to catch up from peers";
     ensure!(
-        [expected.cluster, Owner::NO_CLUSTER].contains(&found.cluster),
+        [expected.cluster, Identity::NO_CLUSTER].contains(&found.cluster),
         "{} holds the data of another cluster: {}, not the roster's {}. Nothing was changed. \
          First compare roster.toml with another member's. Only if they agree, {advice}",
         folder.display(),

@@ -5,10 +5,10 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use super::format::{Header, Owner, SECTOR_BYTES, recover};
+use super::format::{Header, Identity, SECTOR_BYTES, recover};
 use super::{Found, Locked, Log};
 
-const OWNER: Owner = Owner { cluster: [1; 16], member: [2; 32] };
+const IDENTITY: Identity = Identity { cluster: [1; 16], member: [2; 32] };
 const MARK_BYTES: usize = 16;
 
 /// Where [`written`] keeps the receipt from before the last group was synced.
@@ -27,8 +27,8 @@ enum Tear {
     BytesAndMark,
 }
 
-fn open(folder: &Path, owner: Owner) -> anyhow::Result<(Log, Found)> {
-    Log::open(Locked::take(folder)?, owner)
+fn open(folder: &Path, identity: Identity) -> anyhow::Result<(Log, Found)> {
+    Log::open(Locked::take(folder)?, identity)
 }
 
 fn commit(log: &mut Log, checkpoint: bool, records: &Records) {
@@ -38,7 +38,7 @@ fn commit(log: &mut Log, checkpoint: bool, records: &Records) {
 /// A log of `groups`, the first a checkpoint, and where each ends.
 fn written(groups: &[Records]) -> (tempfile::TempDir, Vec<u8>, Vec<usize>) {
     let folder = tempfile::tempdir().unwrap();
-    let (mut log, _) = open(folder.path(), OWNER).unwrap();
+    let (mut log, _) = open(folder.path(), IDENTITY).unwrap();
     let mut ends = Vec::new();
     for group in groups {
         fs::copy(folder.path().join("receipt"), folder.path().join(EARLIER_RECEIPT)).unwrap();
@@ -109,7 +109,7 @@ proptest! {
             fs::write(folder.path().join("log"), bytes).unwrap();
             fs::rename(folder.path().join(EARLIER_RECEIPT), folder.path().join("receipt")).unwrap();
 
-            let (mut log, Found::Records(mut kept)) = open(folder.path(), OWNER).unwrap() else {
+            let (mut log, Found::Records(mut kept)) = open(folder.path(), IDENTITY).unwrap() else {
                 panic!("a torn tail ({tear:?}) was taken for damage");
             };
             prop_assert!(kept.starts_with(&groups[..groups.len() - 1].concat()));
@@ -118,13 +118,13 @@ proptest! {
             commit(&mut log, false, &vec![b"later".to_vec()]);
             drop(log);
             kept.push(b"later".to_vec());
-            prop_assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(kept));
+            prop_assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Records(kept));
         }
     }
 
     #[test]
     fn noise_after_a_header_yields_no_record(noise in vec(any::<u8>(), 0..200)) {
-        let bytes = [Header { owner: OWNER, salt: [7; 16] }.encode(), vec![7; 16], noise].concat();
+        let bytes = [Header { identity: IDENTITY, salt: [7; 16] }.encode(), vec![7; 16], noise].concat();
         prop_assert!(recover(&bytes).unwrap().records.is_empty());
     }
 }
@@ -148,7 +148,7 @@ fn a_lost_sector_or_end_of_the_last_synced_group_is_damage() {
             let (folder, mut bytes, _) = written(&groups);
             bytes[sector * SECTOR_BYTES..].iter_mut().take(lost_bytes).for_each(|byte| *byte = 0);
             fs::write(folder.path().join("log"), bytes).unwrap();
-            assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Damage, "sector {sector}");
+            assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Damage, "sector {sector}");
         }
     }
 }
@@ -162,7 +162,7 @@ fn a_receipt_that_is_lost_garbled_or_for_another_log_condemns_nothing() {
     garbled[3] ^= 1;
     for receipt in [vec![], garbled, fs::read(longer.path().join("receipt")).unwrap()] {
         fs::write(folder.path().join("receipt"), receipt).unwrap();
-        assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(groups.concat()));
+        assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Records(groups.concat()));
     }
 }
 
@@ -171,11 +171,11 @@ fn a_checkpoint_reclaims_space() {
     let groups = [vec![vec![1; 500_000]], vec![vec![2; 700_000], vec![3; 9]]];
     let (folder, before, _) = written(&groups);
     assert!(recover(&before).unwrap().records == groups.concat());
-    let (mut log, _) = open(folder.path(), OWNER).unwrap();
+    let (mut log, _) = open(folder.path(), IDENTITY).unwrap();
     commit(&mut log, true, &vec![vec![3]]);
     assert!(log.bytes() < before.len() as u64 / 10);
     drop(log);
-    assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(vec![vec![3]]));
+    assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Records(vec![vec![3]]));
 }
 
 #[test]
@@ -183,22 +183,22 @@ fn a_damaged_log_is_set_aside_for_good() {
     let (folder, mut bytes, _) = written(&[vec![vec![1; 50]], vec![vec![2; 50]]]);
     bytes[140] ^= 1;
     fs::write(folder.path().join("log"), &bytes).unwrap();
-    assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Damage);
+    assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Damage);
     assert_eq!(fs::read(folder.path().join("log.damaged")).unwrap(), bytes);
-    assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(vec![]));
+    assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Records(vec![]));
 }
 
 #[test]
 fn foreign_data_is_refused_untouched() {
-    let header = |owner| Header { owner, salt: [7; 16] };
+    let header = |identity| Header { identity, salt: [7; 16] };
     for (bytes, cause) in [
-        (header(Owner { cluster: [9; 16], ..OWNER }).encode(), "another cluster"),
-        (header(Owner { member: [9; 32], ..OWNER }).encode(), "another member"),
-        (header(OWNER).encode_as(99), "format 99"),
+        (header(Identity { cluster: [9; 16], ..IDENTITY }).encode(), "another cluster"),
+        (header(Identity { member: [9; 32], ..IDENTITY }).encode(), "another member"),
+        (header(IDENTITY).encode_as(99), "format 99"),
     ] {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("log"), &bytes).unwrap();
-        let error = open(folder.path(), OWNER).err().unwrap().to_string();
+        let error = open(folder.path(), IDENTITY).err().unwrap().to_string();
         assert!(error.contains(cause), "{error}");
         assert_eq!(fs::read(folder.path().join("log")).unwrap(), bytes);
     }
@@ -207,8 +207,8 @@ fn foreign_data_is_refused_untouched() {
 #[test]
 fn a_new_key_joins_the_first_cluster_that_it_meets() {
     let folder = tempfile::tempdir().unwrap();
-    let unbound = Owner { cluster: Owner::NO_CLUSTER, ..OWNER };
+    let unbound = Identity { cluster: Identity::NO_CLUSTER, ..IDENTITY };
     Log::create(Locked::take(folder.path()).unwrap(), unbound, &[b"first"]).unwrap();
-    assert_eq!(open(folder.path(), OWNER).unwrap().1, Found::Records(vec![b"first".to_vec()]));
-    assert!(open(folder.path(), Owner { cluster: [9; 16], ..OWNER }).is_err());
+    assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Records(vec![b"first".to_vec()]));
+    assert!(open(folder.path(), Identity { cluster: [9; 16], ..IDENTITY }).is_err());
 }

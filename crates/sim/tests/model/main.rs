@@ -1,7 +1,7 @@
 //! Exhaustive searches at n = 4, f = 1.
 //!
-//! `votes` and `seals` check abstract models of the rules, and show that each model breaks when a
-//! rule is weakened. `schedules` drives the real core.
+//! `schedules` drives the real core. The others check abstract models of the rules, and show that
+//! each model breaks when a rule is weakened.
 
 mod beginnings;
 mod hand_overs;
