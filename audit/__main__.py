@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import contextlib
 import csv
+import json
 import logging
 import multiprocessing
 import random
@@ -23,6 +24,7 @@ QUICK = [
     Scenario(4, 10, cuts=False, plant=True),
     Scenario(7, 10, fleet_paths=True, cuts=False),
     Scenario(4, 0, cuts=False, only=("beyond_f",)),
+    Scenario(4, 0, cuts=False, plant=True, only=("add", "retire", "rekey")),
 ]
 FULL = [
     Scenario(4, 150),
@@ -33,6 +35,12 @@ FULL = [
     Scenario(7, 60, fleet_paths=True, lie="mixed", liars=1),
     Scenario(7, 40, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=2),
     Scenario(34, 25),
+    Scenario(4, 120, changes=True),
+    Scenario(7, 120, fleet_paths=True, changes=True),
+    Scenario(16, 90, fleet_paths=True, lie="mixed", liars=3, changes=True),
+    Scenario(
+        7, 60, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=2, changes=True
+    ),
     *QUICK,
 ]
 AT_ONCE = 8
@@ -92,16 +100,17 @@ def arguments() -> argparse.Namespace:
     local = argparse.ArgumentParser(add_help=False)
     local.add_argument("--program", type=Path, default=Path("target/release/stillframe"))
     local.add_argument("--seed", type=int, default=0, help="picks the faults and the liars")
-    commands.add_parser("quick", parents=[local], help="two small clusters on loopback")
+    commands.add_parser("quick", parents=[local], help="small clusters on loopback")
     commands.add_parser("full", parents=[local], help="every scenario; needs root and stillframe-liar")
 
     one = commands.add_parser("one", parents=[local], help="one scenario of your own; needs root")
     one.add_argument("--nodes", type=int, default=4)
     one.add_argument("--seconds", type=float, default=60)
     one.add_argument("--fleet-paths", action="store_true", help="use claims, shards and frequent checkpoints")
+    one.add_argument("--changes", action="store_true", help="also change the roster")
     one.add_argument("--lie", default="mixed")
     one.add_argument("--liars", type=int, default=0)
-    one.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="such as amnesia; see faults.py")
+    one.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="such as amnesia or rekey")
 
     host = commands.add_parser("record", help="drive one machine's nodes, and append to a record")
     host.add_argument("--nodes-csv", type=Path, required=True, help="as `stillframe init --hosts` wrote it")
@@ -115,6 +124,7 @@ def arguments() -> argparse.Namespace:
     check = commands.add_parser("check", help="merge records and check them")
     check.add_argument("records", type=Path, nargs="+")
     check.add_argument("--clock-error-ms", type=float, required=True, help="the most that two clocks differ")
+    check.add_argument("--windows", type=Path, help="when nodes had to serve, or could not: see README.md")
     check.add_argument("--liars", default="", help="the nodes that lied, such as 3,10")
     return parser.parse_args()
 
@@ -129,12 +139,14 @@ def main() -> bool:
         case "check":
             liars = {int(node) for node in options.liars.split(",") if node}
             history = record.read(options.records)
+            for line in options.windows.read_text().splitlines() if options.windows else ():
+                history.windows.append(record.Window(**json.loads(line)))
             passed, report = checker.verdict(history, liars, int(options.clock_error_ms * 1000))
             print(f"{len(options.records)} records of {len(history.last_seen)} nodes: {report}")
             return passed
         case "one":
             plan = Scenario(options.nodes, options.seconds, options.fleet_paths, options.lie, options.liars)
-            return run_all([replace(plan, only=tuple(options.only))], options)
+            return run_all([replace(plan, changes=options.changes, only=tuple(options.only))], options)
         case "quick":
             return run_all(QUICK, options)
         case _:

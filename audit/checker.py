@@ -6,7 +6,7 @@ from collections.abc import Iterator, Set
 from itertools import pairwise
 from operator import attrgetter, ge
 
-from .record import History, Update, View
+from .record import ROSTER_SPAN, History, Roster, Update, View
 
 Violation = tuple[str, str]  # The rule, and the evidence.
 
@@ -59,10 +59,19 @@ class Checker:
                 self.first_seen.setdefault(entry, view)
 
     def violations(self) -> Iterator[Violation]:
-        if len({len(view.seqs) for view in self.views}) != 1:
-            yield "shape", "there are no views, or they differ in their number of slots"
+        if not self.views:
+            yield "shape", "there are no views"
             return
-        for rule in (self.answers, self.values, self.one_chain, self.real_time, self.order, self.progress):
+        for rule in (
+            self.answers,
+            self.values,
+            self.one_chain,
+            self.real_time,
+            self.order,
+            self.rosters,
+            self.old_keys,
+            self.progress,
+        ):
             yield from rule()
 
     def answers(self) -> Iterator[Violation]:
@@ -109,10 +118,10 @@ class Checker:
             if lower.round < higher.round and (why := behind(higher, lower)):
                 yield "round", why
         by_id: dict[str, View] = {}
-        by_seqs: dict[tuple[int, ...], View] = {}
+        by_seqs: dict[tuple[int, ...], View] = {}  # For each number of slots.
         streams: dict[tuple[int, int], View] = {}
         for view in self.views:
-            for other in by_id.setdefault(view.id, view), by_seqs.setdefault(view.seqs, view):
+            for other in by_id.setdefault(view.id, view), by_seqs.setdefault(view.seqs[: view.slots], view):
                 if (other.id, other.seqs) != (view.id, view.seqs):
                     yield "id", f"{show(view)} and {show(other)} agree in only one of id and slots"
             if view.kind == "watch":
@@ -184,11 +193,12 @@ class Checker:
         # At one seq, the updates that it stands for come before the one that it holds.
         points = [(u.node, seq, False, u) for u, seq in self.placed()]
         points += [(node, seq, True, u) for (node, seq), u in holders.items()]
-        latest: dict[int, Update] = {}
-        in_lane: dict[tuple[int, tuple[int, int] | None], Update] = {}
+        latest: dict[tuple[int, int], Update] = {}
+        in_lane: dict[tuple[int, int, tuple[int, int] | None], Update] = {}
         for node, seq, is_holder, update in sorted(points, key=lambda point: point[:3]):
-            last = latest[node] = max(latest.get(node, update), update, key=attrgetter("start"))
-            key = (node, update.lane)
+            owner = (node, update.key)
+            last = latest[owner] = max(latest.get(owner, update), update, key=attrgetter("start"))
+            key = (*owner, update.lane)
             piped = in_lane[key] = max(in_lane.get(key, update), update, key=attrgetter("number"))
             if not is_holder:
                 continue
@@ -199,6 +209,39 @@ class Checker:
                 yield "pipeline", f"{node}@{seq} holds {show(update)}, though it had reached {show(piped)}"
             if update.superseded and update.seq == seq:
                 yield "superseded", f"{node}@{seq} holds the very value of {show(update)}"
+
+    def rosters(self) -> Iterator[Violation]:
+        """A view lists the slots of the roster that its round belongs to, and that was in force."""
+        rosters = self.history.rosters
+        for view in self.views:
+            number = view.round // ROSTER_SPAN
+            roster = rosters.get(number)
+            if number and (not roster or view.end + self.skew < roster.signed):
+                yield "roster", f"{show(view)} is of roster {number}, which had not been signed"
+            elif (view.slots, view.retired) != (
+                (roster.slots, roster.retired) if roster else (self.chain[0].slots, [])
+            ):
+                yield "roster", f"{show(view)} has {view.slots} slots, with {view.retired} retired"
+        for roster in rosters.values():
+            for scan in self.scans if roster.in_force else ():
+                if scan.round < roster.number * ROSTER_SPAN and self.after(roster, scan):
+                    yield "old-roster", f"{show(scan)} began after roster {roster.number} was in force"
+
+    def after(self, roster: Roster, op: Update | View) -> bool:
+        return roster.in_force is not None and op.start > roster.in_force + self.skew
+
+    def old_keys(self) -> Iterator[Violation]:
+        """A key that was retired or replaced writes nothing more, though its process may run on."""
+        placed, last = list(self.placed()), self.chain[-1]
+        for roster in self.history.rosters.values():
+            first_seq = roster.number * ROSTER_SPAN
+            for slot in set(roster.shut_out) & set(roster.retired):
+                if last.seqs[slot] >= first_seq:
+                    yield "shut-out", f"{show(last)} has {slot}@{last.seqs[slot]}, after its retirement"
+            for update, seq in placed:
+                is_old = update.node in roster.shut_out and update.key < roster.number
+                if is_old and (seq >= first_seq or self.after(roster, update)):
+                    yield "shut-out", f"{show(update)} reached seq {seq}, despite roster {roster.number}"
 
     def progress(self) -> Iterator[Violation]:
         acks: dict[int, list[Update | View]] = defaultdict(list)
@@ -218,7 +261,7 @@ class Checker:
                     if window.kind == "served" and not inside:
                         seconds = (window.end - window.start) / 1e6
                         yield "stall", f"node {node} finished no {name} in {seconds:.0f} s, in {window.why}"
-        for node in self.driven:
+        for node in self.driven.difference(*(roster.retired for roster in self.history.rosters.values())):
             since = self.history.last_seen[node] - FINAL_WINDOW
             if not all(any(op.end > since for op in done) for done in (acks[node], scans[node])):
                 yield "stall", f"node {node} was not serving when its record ended"
@@ -233,7 +276,9 @@ class Checker:
         named = sorted({accused for node, accused, _ in self.history.accusations if node not in self.liars})
         return (
             f"{len(self.updates)} updates {dict(updates)}, {len(self.views)} views {dict(views)}, "
-            f"longest time with no scan {gap / 1e6:.1f} s" + f", caught lying {named}" * bool(named)
+            f"longest time with no scan {gap / 1e6:.1f} s"
+            + f", {len(self.history.rosters)} rosters" * (len(self.history.rosters) > 1)
+            + f", caught lying {named}" * bool(named)
         )
 
 

@@ -23,10 +23,21 @@ class Faults:
     def __init__(self, fleet: Fleet, recorder: Recorder, liars: set[int], rng: random.Random) -> None:
         self.fleet, self.recorder, self.out, self.rng = fleet, recorder, recorder.out, rng
         self.all = list(range(fleet.size))
-        self.correct = [node for node in self.all if node not in liars]
-        self.f = (fleet.size - 1) // 3
-        self.spare = self.f - len(liars)  # How many correct nodes may lose their disks at once.
+        self.liars = liars
         self.doing = "the start"
+
+    @property
+    def correct(self) -> list[int]:
+        return [node for node in self.all if node not in self.liars]
+
+    @property
+    def f(self) -> int:
+        return (len(self.all) - 1) // 3
+
+    @property
+    def spare(self) -> int:
+        """How many correct nodes may lose their disks at once."""
+        return self.f - len(self.liars.intersection(self.all))
 
     def others(self, nodes: Sequence[int]) -> list[int]:
         return [node for node in self.all if node not in nodes]
@@ -48,7 +59,8 @@ class Faults:
 
     def cut(self, links: set[tuple[int, int]]) -> None:
         assert self.fleet.network, "cuts need namespaces"
-        self.fleet.network.cut(links)
+        sites = self.fleet.sites
+        self.fleet.network.cut({(sites[a].host, sites[b].host) for a, b in links})
 
     async def served(self, without: Sequence[int] = ()) -> None:
         """If n-f correct nodes are left, waits until each has finished a new update and a new scan."""

@@ -3,18 +3,22 @@
 import contextlib
 import ctypes
 import functools
+import itertools
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 from .wire import Address
 
 CLONE_NEWNET = 0x4000_0000
 PR_SET_PDEATHSIG = 1
+SPARE_HOSTS = 5  # For sites that are added or moved.
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -92,21 +96,34 @@ def free_ports(count: int) -> int:
             return first
 
 
+@dataclass
+class Site:
+    """One key's folder, and where its process runs."""
+
+    folder: Path
+    host: int
+    api_port: int
+    command: list[str]
+
+
 class Fleet:
+    """Sites go by their slots. One whose key has been shut out goes by a negative number."""
+
     def __init__(self, program: Path, folder: Path, size: int, namespaces: bool) -> None:
         self.program, self.folder, self.size = program, folder, size
-        self.network = Network(size) if namespaces else None
-        self.commands = {node: [str(program), "node"] for node in range(size)}
+        self.network = Network(size + SPARE_HOSTS) if namespaces else None
+        self.settings: list[str] = []
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.roster = folder / "roster.toml"
+        self.ports = itertools.count(11401)
+        port = 0 if self.network else free_ports(2 * size)
+        self.sites = {
+            i: Site(folder / f"node-{i}", i, port + i if port else 7400, [str(program), "node"])
+            for i in range(size)
+        }
         if self.network:
-            self.addresses = {
-                i: Address("127.0.0.1", 7400, h.make_socket) for i, h in enumerate(self.network.hosts)
-            }
             self.set_up_sites()
         else:
-            port = free_ports(2 * size)
-            self.addresses = {i: Address("127.0.0.1", port + i) for i in range(size)}
             self.run("init", "--nodes", size, "--dir", folder, "--api-port", port, "--peer-port", port + size)
 
     def run(self, *arguments: object) -> None:
@@ -118,28 +135,61 @@ class Fleet:
         keys.mkdir(parents=True)
         for node in range(self.size):
             self.run("keygen", "--dir", self.site(node))
-            (keys / f"{Network.ip(node)}.key").write_bytes((self.site(node) / "public.key").read_bytes())
+            shutil.copy(self.site(node) / "public.key", keys / f"{Network.ip(node)}.key")
         hosts.write_text("host,region\n" + "".join(f"{Network.ip(i)},r{i % 2}\n" for i in range(self.size)))
         self.run("roster", "--hosts", hosts, "--keys", keys, "--out", self.roster)
         for node in range(self.size):
-            (self.site(node) / "roster.toml").write_bytes(self.roster.read_bytes())
+            self.copy_roster(node)
+
+    def copy_roster(self, node: int, source: Path | None = None) -> None:
+        (path := self.site(node) / "roster.toml").unlink(missing_ok=True)  # `init` links the copies.
+        shutil.copy(source or self.roster, path)
+
+    def new_port(self) -> int:
+        return next(self.ports) if self.network else free_ports(1)
+
+    def new_address(self, host: int) -> str:
+        return f"{Network.ip(host) if self.network else '127.0.0.1'}:{self.new_port()}"
+
+    def new_site(self, name: str, host: int) -> Site:
+        site = Site(self.folder / name, host, self.new_port(), [str(self.program), "node"])
+        self.run("keygen", "--dir", site.folder, "--api-port", site.api_port)
+        return site
 
     def site(self, node: int) -> Path:
-        return self.folder / f"node-{node}"
+        return self.sites[node].folder
+
+    def address(self, node: int) -> Address:
+        site = self.sites[node]
+        make_socket = self.network.hosts[site.host].make_socket if self.network else socket.socket
+        return Address("127.0.0.1", site.api_port, make_socket)
+
+    def spawn(self, node: int, command: Sequence[str | Path], log: Path) -> subprocess.Popen[bytes]:
+        """Runs a command on a node's host."""
+        host = self.sites[node].host
+        place = self.network.hosts[host].entered() if self.network else contextlib.nullcontext()
+        with log.open("ab") as output, place:
+            return subprocess.Popen(
+                command,
+                stdout=output,
+                stderr=output,
+                preexec_fn=functools.partial(libc.prctl, PR_SET_PDEATHSIG, int(signal.SIGKILL)),
+            )
+
+    def log(self, node: int) -> Path:
+        return self.site(node).with_suffix(".log")
 
     def start(self, nodes: Iterable[int]) -> None:
         """Starts those that are not running."""
         for node in nodes:
-            if node in self.processes:
-                continue
-            place = self.network.hosts[node].entered() if self.network else contextlib.nullcontext()
-            with (self.folder / f"node-{node}.log").open("ab") as log, place:
-                self.processes[node] = subprocess.Popen(
-                    [*self.commands[node], "--dir", self.site(node)],
-                    stdout=log,
-                    stderr=log,
-                    preexec_fn=functools.partial(libc.prctl, PR_SET_PDEATHSIG, int(signal.SIGKILL)),
-                )
+            if node not in self.processes:
+                command = [*self.sites[node].command, *self.settings, "--dir", str(self.site(node))]
+                self.processes[node] = self.spawn(node, command, self.log(node))
+
+    def set_aside(self, node: int, name: int) -> None:
+        self.sites[name] = self.sites.pop(node)
+        if node in self.processes:
+            self.processes[name] = self.processes.pop(node)
 
     def send(self, nodes: Iterable[int], number: signal.Signals) -> None:
         for node in nodes:

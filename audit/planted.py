@@ -6,13 +6,15 @@ from dataclasses import replace
 from itertools import pairwise
 
 from .checker import Checker
-from .record import History, Update, View, Window, digest
+from .record import ROSTER_SPAN, History, Roster, Update, View, Window, digest
 
-PLANTS: list[tuple[str, Callable[[Checker], None]]] = []
+Plants = list[tuple[str, Callable[[Checker], None]]]
+PLANTS: Plants = []
+ROSTER_PLANTS: Plants = []  # For a history in which sites were added, retired and re-keyed.
 
 
-def plant(rule: str) -> Callable[[Callable[[Checker], None]], None]:
-    return lambda change: PLANTS.append((rule, change))
+def plant(rule: str, among: Plants = PLANTS) -> Callable[[Callable[[Checker], None]], None]:
+    return lambda change: among.append((rule, change))
 
 
 def shown_ack(c: Checker) -> tuple[Update, View]:
@@ -156,6 +158,92 @@ def undocumented_error(c: Checker) -> None:
     c.history.errors.append((0, 500, "internal"))
 
 
+def retirement(c: Checker) -> Roster:
+    return next(r for r in c.history.rosters.values() if r.retired)
+
+
+def rekeying(c: Checker) -> Roster:
+    return next(r for r in c.history.rosters.values() if set(r.shut_out) - set(r.retired))
+
+
+def first_view(c: Checker, roster: Roster) -> View:
+    return next(v for v in c.views if v.round >= roster.number * ROSTER_SPAN)
+
+
+def last_old_write(c: Checker, roster: Roster) -> Update:
+    """The last update that a view showed, of a key that the roster shut out."""
+    old = [(u, seq) for u, seq in c.shown() if u.node in roster.shut_out and u.key < roster.number]
+    return max(old, key=lambda pair: pair[1])[0]
+
+
+@plant("lost", ROSTER_PLANTS)
+def hand_over_drops_the_retired_slot(c: Checker) -> None:
+    roster = retirement(c)
+    c.history.views = [v for v in c.views if v.round >= roster.number * ROSTER_SPAN]
+    for view in c.history.views:
+        view.seqs = changed(view.seqs, roster.retired[0], -view.seqs[roster.retired[0]])
+
+
+@plant("backward", ROSTER_PLANTS)
+def scan_without_an_added_slot(c: Checker) -> None:
+    add_scan(c, next(v for v in reversed(c.chain) if v.slots < len(v.seqs)), c.views[-1].end + 1)
+    c.history.updates = [replace(u, status=0, seq=0) for u in c.updates]
+
+
+@plant("roster", ROSTER_PLANTS)
+def added_slot_not_listed(c: Checker) -> None:
+    c.chain[-1].slots -= 1
+
+
+@plant("roster", ROSTER_PLANTS)
+def retired_slot_not_marked(c: Checker) -> None:
+    first_view(c, retirement(c)).retired = []
+
+
+@plant("roster", ROSTER_PLANTS)
+def roster_that_nobody_signed(c: Checker) -> None:
+    c.chain[-1].round += ROSTER_SPAN
+
+
+@plant("roster", ROSTER_PLANTS)
+def roster_before_it_was_signed(c: Checker) -> None:
+    retirement(c).signed = first_view(c, retirement(c)).end + 1
+
+
+@plant("old-roster", ROSTER_PLANTS)
+def scan_under_the_last_roster(c: Checker) -> None:
+    roster = retirement(c)
+    old = next(v for v in reversed(c.chain) if v.round < roster.number * ROSTER_SPAN)
+    add_scan(c, old, (roster.in_force or 0) + 1)
+
+
+@plant("shut-out", ROSTER_PLANTS)
+def retired_slot_changes(c: Checker) -> None:
+    c.chain[-1].seqs = changed(c.chain[-1].seqs, retirement(c).retired[0], ROSTER_SPAN)
+
+
+@plant("shut-out", ROSTER_PLANTS)
+def retired_key_takes_a_late_update(c: Checker) -> None:
+    last_old_write(c, retirement(c)).start = (retirement(c).in_force or 0) + 1
+
+
+@plant("shut-out", ROSTER_PLANTS)
+def replaced_key_takes_a_late_update(c: Checker) -> None:
+    last_old_write(c, rekeying(c)).start = (rekeying(c).in_force or 0) + 1
+
+
+@plant("shut-out", ROSTER_PLANTS)
+def replaced_key_writes_under_the_new_roster(c: Checker) -> None:
+    roster = rekeying(c)
+    update = next(u for u in c.acks if u.node in roster.shut_out and u.key == roster.number)
+    update.key, roster.in_force = 0, None
+
+
+@plant("stall", ROSTER_PLANTS)
+def new_site_never_serves(c: Checker) -> None:
+    c.history.views = [v for v in c.views if v.node < c.chain[0].slots]
+
+
 def broken_rules(history: History, skew: int = 0) -> set[str]:
     return {rule for rule, _ in Checker(history, set(), skew).violations()}
 
@@ -177,13 +265,15 @@ def respects_clock_error(history: History) -> bool:
 
 
 def verdict(history: History) -> tuple[bool, str]:
+    plants = ROSTER_PLANTS if len(history.rosters) > 1 else PLANTS
     missed = [] if respects_clock_error(history) else ["clock error"]
-    for rule, change in PLANTS:
+    for rule, change in plants:
         changed_history = replace(
             history,
             updates=[replace(update) for update in history.updates],
             views=[replace(view) for view in history.views],
             windows=history.windows[:],
+            rosters={number: replace(roster) for number, roster in history.rosters.items()},
             errors=history.errors[:],
             accusations=history.accusations[:],
         )
@@ -192,5 +282,5 @@ def verdict(history: History) -> tuple[bool, str]:
             missed.append(change.__name__)
     return (
         not missed,
-        f"the checker MISSED {missed}" if missed else f"caught {len(PLANTS) + 1} planted violations",
+        f"the checker MISSED {missed}" if missed else f"caught {len(plants) + 1} planted violations",
     )

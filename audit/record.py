@@ -16,6 +16,7 @@ from typing import Any
 
 NO_ANSWER = 0  # In place of an HTTP status.
 RESTART = bytes(3)  # An empty frame.
+ROSTER_SPAN = 2**36  # The rounds and seqs of roster k start at k times this.
 SYNC_TAIL = b"\0\0\xff\xff"  # Ends every flushed block, so it need not be stored.
 
 Entry = tuple[int, str]  # A seq and its value's digest, which is empty for no value.
@@ -50,9 +51,9 @@ class Writer:
         frame = (self.deflate.compress(text) + self.deflate.flush(zlib.Z_SYNC_FLUSH))[: -len(SYNC_TAIL)]
         self.file.write(len(frame).to_bytes(3) + frame)
 
-    def update(self, node: int, value: bytes, lane: int = 0) -> int:
+    def update(self, node: int, key: int, value: bytes, lane: int = 0) -> int:
         """Notes an update that is about to be sent, and returns its number."""
-        self.event("update", node, now(), digest(value), lane)
+        self.event("update", node, key, now(), digest(value), lane)
         self.updates += 1
         return self.updates - 1
 
@@ -71,6 +72,7 @@ class Writer:
 class Update:
     clock: int
     node: int
+    key: int  # The first roster to list the key of the process that it was sent to.
     start: int
     value: str
     lane: tuple[int, int] | None  # The HTTP/2 connection, on which `number` gives the order.
@@ -91,8 +93,22 @@ class View:
     own_seq: int  # For update-then-scan, the acknowledged seq.
     round: int
     id: str
+    slots: int  # How many it listed. Slots that were added later follow, as never written.
+    retired: list[int]
     seqs: tuple[int, ...]
     values: tuple[str, ...]
+
+
+@dataclass(slots=True)
+class Roster:
+    """What the operator signed."""
+
+    number: int
+    slots: int
+    retired: list[int]
+    shut_out: list[int]  # The slots whose keys this change retired or replaced.
+    signed: int
+    in_force: int | None = None  # When `roster submit` succeeded.
 
 
 @dataclass(slots=True)
@@ -111,6 +127,7 @@ class History:
     updates: list[Update] = field(default_factory=list)
     views: list[View] = field(default_factory=list)
     windows: list[Window] = field(default_factory=list)
+    rosters: dict[int, Roster] = field(default_factory=dict)
     errors: list[tuple[int, int, str]] = field(default_factory=list)  # node, status, code
     accusations: list[tuple[int, int, str]] = field(default_factory=list)  # accuser, accused, of what
     complaints: list[tuple[int, str, str]] = field(default_factory=list)  # node, rule, what was seen
@@ -127,23 +144,26 @@ def read(paths: Sequence[Path]) -> History:
                 told: dict[tuple[int, int], str] = {}
                 continue
             match json.loads(inflate.decompress(frame + SYNC_TAIL)):
-                case ["update", node, start, value, lane]:
+                case ["update", node, key, start, value, lane]:
                     number = len(history.updates)
                     history.updates.append(
-                        Update(clock, node, start, value, (first, lane) if lane else None, number)
+                        Update(clock, node, key, start, value, (first, lane) if lane else None, number)
                     )
                 case ["outcome", number, end, status, seq, superseded]:
                     update = history.updates[first + number]
                     update.end, update.status, update.seq, update.superseded = end, status, seq, superseded
-                case ["view", [node, kind, start, end, own_seq], round_, view_id, lags, news]:
+                case ["view", [node, kind, start, end, own_seq, retired], round_, view_id, lags, news]:
                     seqs = tuple(round_ - lag for lag in lags)
                     told.update(
                         (key, new) for key, new in zip(enumerate(seqs), news, strict=True) if new != 0
                     )
                     values = tuple(told[key] for key in enumerate(seqs))
-                    history.views.append(
-                        View(clock, node, kind, start, end, own_seq, round_, view_id, seqs, values)
-                    )
+                    head = (clock, node, kind, start, end, own_seq, round_, view_id)
+                    history.views.append(View(*head, len(seqs), retired, seqs, values))
+                case ["roster", number, *fields]:
+                    history.rosters[number] = Roster(number, *fields)
+                case ["in-force", number, at]:
+                    history.rosters[number].in_force = at
                 case ["window", *fields]:
                     history.windows.append(Window(*fields))
                 case ["error", node, status, code]:
@@ -156,4 +176,8 @@ def read(paths: Sequence[Path]) -> History:
                     history.last_seen.update(dict.fromkeys(nodes, at))
                 case event:
                     raise ValueError(f"{path} holds an unknown event: {event}")
+    slots = max((view.slots for view in history.views), default=0)
+    for view in history.views:
+        view.seqs += (0,) * (slots - view.slots)
+        view.values += ("",) * (slots - view.slots)
     return history

@@ -17,7 +17,7 @@ from .wire import LOST, Address, Http1, Http2, Pool, cbor
 MAX_IN_FLIGHT = 48  # At one node, of updates and of scans.
 STALL_SECONDS = 60  # Far beyond any target, so that a busy machine is not taken for a stall.
 MAX_WAIT = STALL_SECONDS + 5
-REFUSALS = {"too-large": 413, "from-a-page": 403, "behind-a-fence": 409}
+REFUSALS = {"too-large": 413, "from-a-page": 403, "foreign-host": 403, "misspelt": 400, "behind-a-fence": 409}
 PROOFS_KEPT = 3  # For each node.
 
 
@@ -32,8 +32,8 @@ class Load:
 class Client:
     """All the clients of one node."""
 
-    def __init__(self, slot: int, address: Address, recorder: "Recorder") -> None:
-        self.slot, self.pool, self.recorder = slot, Pool(address), recorder
+    def __init__(self, slot: int, key: int, address: Address, recorder: "Recorder") -> None:
+        self.slot, self.key, self.pool, self.recorder = slot, key, Pool(address), recorder
         self.out, self.load, self.rng = recorder.out, recorder.load, recorder.rng
         self.values = Values(self.rng)
         self.pipe: Http2 | None = None
@@ -83,9 +83,10 @@ class Client:
                 value = base64.b64decode(value, validate=True)
             listed[item["slot"]] = (seq, "" if value is None else digest(value))
         if "since" in answer:
-            if not held or answer["since"] != held[0] or any(held[1][s] == e for s, e in listed.items()):
+            if not held or answer["since"] != held[0] or listed.items() & enumerate(held[1]):
                 raise ValueError("changed slots that were not asked for, or did not change")
-            entries = [listed.get(slot, entry) for slot, entry in enumerate(held[1])]
+            merged = dict(enumerate(held[1])) | listed
+            entries = [merged[slot] for slot in range(len(merged))]
         elif [item["slot"] for item in answer["slots"]] != list(range(len(listed))):
             raise ValueError("slots out of order")
         else:
@@ -93,7 +94,8 @@ class Client:
         if kind == "since" and "since" not in answer:
             kind = "scan"
         own_seq = answer["update"]["seq"] if kind == "update-then-scan" else 0
-        self.out.view([self.slot, kind, start, end, own_seq], answer["round"], answer["id"], entries)
+        head = [self.slot, kind, start, end, own_seq, answer.get("retired", [])]
+        self.out.view(head, answer["round"], answer["id"], entries)
         if kind != "watch":
             self.held = (answer["id"], entries)
             self.scanned, self.scan_first = max(self.scanned, start), False
@@ -124,8 +126,17 @@ class Client:
             return
         if self.rng.random() * self.load.updates < 0.1:
             self.quiet_until = now() + self.rng.randrange(2_000_000)
-        kinds = ["plain", "then-scan", "pipelined", "fenced", "too-large", "from-a-page"]
-        await self.write(self.rng.choices(kinds, [83, 8, 6, 2, 0.5, 0.5])[0])
+        kinds = [
+            "plain",
+            "then-scan",
+            "pipelined",
+            "fenced",
+            "too-large",
+            "from-a-page",
+            "foreign-host",
+            "misspelt",
+        ]
+        await self.write(self.rng.choices(kinds, [83, 8, 6, 2, 0.5, 0.5, 0.2, 0.2])[0])
         # A stale scan is likeliest just after an acknowledgment elsewhere.
         if self.rng.random() * self.load.updates < self.load.scans / 3 and not self.recorder.resting:
             await self.rng.choice(list(self.recorder.clients.values())).scan()
@@ -148,9 +159,11 @@ class Client:
         method, path = ("POST", "/v1/update-then-scan") if kind == "then-scan" else ("PUT", "/v1/slot")
         held = self.held if kind == "then-scan" and self.rng.random() < 0.5 else None
         path += f"?{self.timeout()}{query}" + (f"&since={held[0]}" if held else "")
+        path += "&fense=1" * (kind == "misspelt")
         origin = "Origin: https://elsewhere.example\r\n" * (kind == "from-a-page")
-        start, number = now(), self.out.update(self.slot, value)
-        status, body = await connection.request(method, path, value, origin)
+        host = "elsewhere.example" if kind == "foreign-host" else "localhost"
+        start, number = now(), self.out.update(self.slot, self.key, value)
+        status, body = await connection.request(method, path, value, origin, host)
         end = now()
         if 400 <= status < 500:  # The node may not have read the body.
             connection.writer.close()
@@ -177,7 +190,7 @@ class Client:
         values = [self.values.next()[:6000] for _ in range(self.rng.randrange(2, 7))]
         if sum(map(len, values)) > self.pipe.window:
             return
-        start, numbers = now(), [self.out.update(self.slot, value, self.lane) for value in values]
+        start, numbers = now(), [self.out.update(self.slot, self.key, value, self.lane) for value in values]
         answers = self.pipe.put("/v1/slot", values, backwards=self.rng.random() < 0.5)
         for number, answer in zip(numbers, answers, strict=True):
             if (body := await asyncio.wait_for(answer, MAX_WAIT)) is not None:
@@ -224,25 +237,47 @@ class Recorder:
     def __init__(self, out: Writer, addresses: dict[int, Address], load: Load, rng: random.Random) -> None:
         self.out, self.load, self.rng = out, load, rng
         self.resting = False  # No load is sent, and an operation made by hand waits as long as it takes.
-        self.clients = {slot: Client(slot, address, self) for slot, address in addresses.items()}
+        self.clients: dict[int, Client] = {}
+        self.loads: dict[Client, list[asyncio.Task[None]]] = {}
+        self.group: asyncio.TaskGroup | None = None
+        for slot, address in addresses.items():
+            self.add(slot, 0, address)
+
+    def add(self, slot: int, key: int, address: Address) -> None:
+        """Drives one more process. The load on an earlier one for that slot goes on until `drop`."""
+        client = self.clients[slot] = Client(slot, key, address, self)
+        self.out.event("alive", [slot], now())
+        self.loads[client] = []
+        if self.group:
+            self.drive(client, self.group)
+
+    def drop(self, client: Client) -> None:
+        for task in self.loads.pop(client):
+            task.cancel()
+        if self.clients[client.slot] is client:
+            del self.clients[client.slot]
+
+    def drive(self, client: Client, group: asyncio.TaskGroup) -> None:
+        async def repeat(action: Callable[[], Coroutine[Any, Any, None]], rate: float, most: int) -> None:
+            running: set[asyncio.Task[None]] = set()
+            while rate:
+                await asyncio.sleep(self.rng.uniform(0, 2 / rate))
+                if len(running) < most and not self.resting:
+                    running.add(task := group.create_task(action()))
+                    task.add_done_callback(running.discard)
+
+        self.loads[client] = [
+            group.create_task(repeat(client.update, self.load.updates, MAX_IN_FLIGHT)),
+            group.create_task(repeat(client.scan, self.load.scans, MAX_IN_FLIGHT)),
+            group.create_task(repeat(client.watch, 4 if self.load.watch_ms else 0, 1)),
+            group.create_task(repeat(client.note_accusations, 1, 1)),
+        ]
 
     async def run(self) -> None:
         """Runs until it is cancelled."""
-        async with asyncio.TaskGroup() as group:
-
-            async def repeat(action: Callable[[], Coroutine[Any, Any, None]], rate: float, most: int) -> None:
-                running: set[asyncio.Task[None]] = set()
-                while rate:
-                    await asyncio.sleep(self.rng.uniform(0, 2 / rate))
-                    if len(running) < most and not self.resting:
-                        running.add(task := group.create_task(action()))
-                        task.add_done_callback(running.discard)
-
-            for client in self.clients.values():
-                group.create_task(repeat(client.update, self.load.updates, MAX_IN_FLIGHT))
-                group.create_task(repeat(client.scan, self.load.scans, MAX_IN_FLIGHT))
-                group.create_task(repeat(client.watch, 4 if self.load.watch_ms else 0, 1))
-                group.create_task(repeat(client.note_accusations, 1, 1))
+        async with asyncio.TaskGroup() as self.group:
+            for client in self.loads:
+                self.drive(client, self.group)
             while True:
                 self.out.event("alive", list(self.clients), now())
                 await asyncio.sleep(1)

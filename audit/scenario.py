@@ -4,13 +4,15 @@ import asyncio
 import base64
 import json
 import random
+import re
 import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
 from . import checker, planted, record
-from .faults import CRASHES, CUTS, DISKS, Faults, StallError
+from .changes import CHANGES, Changes
+from .faults import CRASHES, CUTS, DISKS, StallError
 from .fleet import Fleet
 from .recorder import Load, Recorder
 
@@ -26,13 +28,15 @@ class Scenario:
     lie: str = ""
     liars: int = 0
     cuts: bool = True
+    changes: bool = False  # Change the roster between the other faults.
     plant: bool = False  # Also test the checker, on this run's record.
     only: tuple[str, ...] = ()  # Faults to use, in place of all that fit.
     seed: int = 0
 
     def __str__(self) -> str:
         lies = f"-{self.liars}-{self.lie}" * bool(self.liars)
-        flags = "-fleet-paths" * self.fleet_paths + "".join(f"-{name}" for name in self.only)
+        flags = "-fleet-paths" * self.fleet_paths + "-changes" * self.changes
+        flags += "".join(f"-{name}" for name in self.only)
         return f"n{self.nodes}{flags}{lies}-seed{self.seed}"
 
 
@@ -50,21 +54,28 @@ def cast_liars(scenario: Scenario, fleet: Fleet) -> set[int]:
     command += ["--liars", str(scenario.liars), "--seed", str(scenario.seed)]
     listed = subprocess.check_output([*command, "--dir", fleet.site(0), "--print-liars"], text=True)
     liars = {int(node) for node in listed.split(",")}
-    fleet.commands.update({node: list(command) for node in liars})
+    for node in liars:
+        fleet.sites[node].command = command
     return liars
 
 
-async def drive(scenario: Scenario, faults: Faults) -> str:
+def lies_told(log: Path) -> int:
+    """Each second, a liar prints how many lies it has told since it started."""
+    lives = log.read_text(errors="replace").split("this node lies")
+    return sum(max(map(int, re.findall(r"lies told: (\d+)", life)), default=0) for life in lives)
+
+
+async def drive(scenario: Scenario, faults: Changes) -> str:
     """Runs the faults in shuffled rounds, and says which ran."""
-    kinds = CRASHES + DISKS * bool(faults.spare) + CUTS * scenario.cuts
-    kinds = [getattr(Faults, name) for name in scenario.only] or kinds
+    kinds = [*CRASHES, *DISKS * bool(faults.spare), *CUTS * scenario.cuts, *CHANGES * 2 * scenario.changes]
+    kinds = [getattr(Changes, name) for name in scenario.only] or kinds
     deadline, done = time.monotonic() + scenario.seconds, list[str]()
     async with asyncio.TaskGroup() as group:
         recording = group.create_task(faults.recorder.run())
         try:
             faults.fleet.start(faults.all)
             await faults.served()
-            while not done or time.monotonic() < deadline:
+            while len(done) < max(1, len(scenario.only)) or time.monotonic() < deadline:
                 if len(done) % len(kinds) == 0:
                     faults.rng.shuffle(kinds)
                 fault = kinds[len(done) % len(kinds)]
@@ -77,7 +88,7 @@ async def drive(scenario: Scenario, faults: Faults) -> str:
             done.append(f"STALLED, with these statuses: {stall}")
         finally:
             recording.cancel()
-            faults.stop(faults.all)
+            faults.stop(list(faults.fleet.processes))
     return " ".join(done)
 
 
@@ -100,18 +111,19 @@ def verify_proofs(fleet: Fleet, proofs: Path, out: record.Writer) -> int:
 def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     fleet = Fleet(program, folder / "fleet", scenario.nodes, scenario.cuts)
     liars = cast_liars(scenario, fleet)
-    for command in fleet.commands.values():
-        command += [f"--set={setting}" for setting in FLEET_PATHS if scenario.fleet_paths]
+    fleet.settings = [f"--set={setting}" for setting in FLEET_PATHS if scenario.fleet_paths]
     (proofs := folder / "proofs").mkdir()
     out = record.Writer(folder / "record")
     share = min(1, 16 / scenario.nodes)  # One Python process must keep up with all the answers.
     load = Load(20 * share, 5 * share, int(100 * scenario.nodes / 4), proofs)
-    recorder = Recorder(out, fleet.addresses, load, random.Random(f"load {scenario}"))
-    done = asyncio.run(drive(scenario, Faults(fleet, recorder, liars, random.Random(f"faults {scenario}"))))
+    addresses = {node: fleet.address(node) for node in fleet.sites}
+    recorder = Recorder(out, addresses, load, random.Random(f"load {scenario}"))
+    done = asyncio.run(drive(scenario, Changes(fleet, recorder, liars, random.Random(f"faults {scenario}"))))
     verified = verify_proofs(fleet, proofs, out)
     history = record.read([folder / "record"])
     passed, report = checker.verdict(history, liars, 0)
-    report = f"liars {sorted(liars)}, {verified} proofs, faults: {done}\n{report}"
+    told = sum(lies_told(fleet.folder / f"node-{node}.log") for node in liars)
+    report = f"liars {sorted(liars)} told {told} lies, {verified} proofs, faults: {done}\n{report}"
     if "beyond_f" in scenario.only:
         return "VIOLATION lost" in report, f"this run must lose updates: {report.splitlines()[-1]}"
     if passed and scenario.plant:

@@ -38,9 +38,11 @@ class Http1:
         self.reader, self.writer = reader, writer
         self.headers: dict[str, str] = {}
 
-    async def begin(self, method: str, path: str, body: bytes = b"", extra: str = "") -> int:
+    async def begin(
+        self, method: str, path: str, body: bytes = b"", extra: str = "", host: str = "localhost"
+    ) -> int:
         """Sends a request, and returns the answer's status."""
-        head = f"{method} {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n{extra}\r\n"
+        head = f"{method} {path} HTTP/1.1\r\nHost: {host}\r\nContent-Length: {len(body)}\r\n{extra}\r\n"
         self.writer.write(head.encode() + body)
         first, *lines = (await self.reader.readuntil(b"\r\n\r\n")).decode().strip().lower().split("\r\n")
         self.headers = {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
@@ -54,8 +56,10 @@ class Http1:
             yield (await self.reader.readexactly(size + 2))[:-2]
         await self.reader.readexactly(2)
 
-    async def request(self, method: str, path: str, body: bytes = b"", extra: str = "") -> tuple[int, bytes]:
-        status = await self.begin(method, path, body, extra)
+    async def request(
+        self, method: str, path: str, body: bytes = b"", extra: str = "", host: str = "localhost"
+    ) -> tuple[int, bytes]:
+        status = await self.begin(method, path, body, extra, host)
         return status, b"".join([chunk async for chunk in self.chunks()])
 
 

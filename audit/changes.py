@@ -1,0 +1,186 @@
+"""Changes of the roster, made as docs/roster.md says, and each struck by a fault while it is submitted."""
+
+import asyncio
+import random
+import shutil
+import signal
+from collections.abc import Sequence
+from pathlib import Path
+
+from .faults import Faults, StallError, between
+from .fleet import SPARE_HOSTS, Fleet
+from .record import now
+from .recorder import STALL_SECONDS, Client, Recorder
+
+MOST_ADDED = SPARE_HOSTS - 2
+
+
+class Changes(Faults):
+    """The roster never gets smaller than it began, so the liars stay within f."""
+
+    def __init__(self, fleet: Fleet, recorder: Recorder, liars: set[int], rng: random.Random) -> None:
+        super().__init__(fleet, recorder, liars, rng)
+        self.number, self.slots, self.retired = 0, fleet.size, list[int]()
+        self.shut_out: dict[int, Client] = {}  # Old keys that still run under load, as a thief's would.
+        self.out.event("roster", 0, self.slots, [], [], 0)
+
+    def free_host(self) -> int:
+        taken = {site.host for site in self.fleet.sites.values()}
+        return self.rng.choice([host for host in range(self.fleet.size + SPARE_HOSTS) if host not in taken])
+
+    def sign(self, *arguments: object, shut_out: Sequence[int] = ()) -> None:
+        shutil.copy(self.fleet.roster, self.fleet.folder / "previous.toml")
+        self.number += 1
+        self.out.event("roster", self.number, self.slots, sorted(self.retired), list(shut_out), now())
+        self.fleet.run("roster", *arguments, "--roster", self.fleet.roster)
+
+    async def offer(self, node: int, roster: Path) -> bool:
+        url = f"http://127.0.0.1:{self.fleet.sites[node].api_port}"
+        command = [str(self.fleet.program), "roster", "submit", "--roster", str(roster), "--node", url]
+        process = self.fleet.spawn(node, command, self.fleet.folder / "submit.log")
+        while process.poll() is None:
+            await asyncio.sleep(0.005)
+        return process.returncode == 0
+
+    async def submit(self, staying: Sequence[int]) -> None:
+        """Repeats the command, which is harmless, at any correct node that stays."""
+        deadline = now() + STALL_SECONDS * 1_000_000
+        while not await self.offer(self.rng.choice(staying), self.fleet.roster):
+            if now() > deadline:
+                self.out.event("complaint", staying[0], "stall", f"no roster in force, in {self.doing}")
+                raise StallError([await self.recorder.clients[node].status() for node in staying[:3]])
+            await asyncio.sleep(0.05)
+        self.out.event("in-force", self.number, now())
+
+    async def strike(self) -> None:
+        """A brief fault that keeps disks whole, aimed at the moments of the hand-over."""
+        running = [node for node in self.all if node in self.fleet.processes]
+        some = [node for node in await self.pick(self.f) if node in running]
+        kinds = ["none", "kill", "pause", "blackout", *["split"] * bool(self.fleet.network)]
+        kind, pause = self.rng.choice(kinds), self.rng.uniform(0, 1)
+        self.doing += f", with {kind}"
+        await self.wait(0, 0.06)
+        if kind == "pause":
+            self.fleet.send(some, signal.SIGSTOP)
+        elif kind == "split":
+            half = self.rng.sample(self.all, self.rng.randint(1, len(self.all) // 2))
+            self.cut(between(half, self.others(half)))
+        elif kind != "none":
+            self.stop(some if kind == "kill" else running)
+        await asyncio.sleep(pause)
+        self.fleet.send(some, signal.SIGCONT)
+        self.fleet.start(running)
+        if kind == "split":
+            self.cut(set())
+
+    async def put_in_force(self, leaving: Sequence[int] = ()) -> None:
+        staying = [node for node in self.correct if node not in leaving and node in self.fleet.processes]
+        await asyncio.gather(self.submit(staying), self.strike())
+
+    def leave_running(self, node: int) -> None:
+        """Keeps an old key's process under load, until another has been shut out."""
+        name = min(self.shut_out, default=0) - 1
+        self.fleet.set_aside(node, name)
+        self.shut_out[name] = self.recorder.clients[node]
+        if len(self.shut_out) > 1:
+            self.discard(oldest := max(self.shut_out), self.shut_out.pop(oldest))
+
+    def discard(self, node: int, client: Client) -> None:
+        self.stop([node])
+        self.recorder.drop(client)
+        del self.fleet.sites[node]
+
+    def bring_up(self, node: int) -> None:
+        self.fleet.copy_roster(node)
+        self.fleet.start([node])
+
+    async def add(self) -> None:
+        if len(self.all) >= self.fleet.size + MOST_ADDED:
+            return await self.retire()
+        node, self.slots = self.slots, self.slots + 1
+        site = self.fleet.sites[node] = self.fleet.new_site(f"node-{node}", self.free_host())
+        place = [
+            "--address",
+            self.fleet.new_address(site.host),
+            *["--region", "r0"] * bool(self.fleet.network),
+        ]
+        self.sign("add", "--key", site.folder / "public.key", *place)
+        self.recorder.add(node, self.number, self.fleet.address(node))
+        if early := self.rng.random() < 0.5:
+            self.bring_up(node)
+            await self.wait(0, 0.5)
+        await self.put_in_force()
+        self.all.append(node)
+        if not early:
+            self.bring_up(node)
+
+    async def retire(self) -> None:
+        """More often than not, the lead. A liar too may be retired, and lies on."""
+        if len(self.all) == self.fleet.size:
+            await self.add()
+            await self.served()
+        node = self.rng.choice([*await self.pick(1) * 3, self.rng.choice(self.all)])
+        self.retired.append(node)
+        self.sign("retire", node, shut_out=[node])
+        await self.put_in_force(leaving=[node])
+        self.all.remove(node)
+        self.leave_running(node)
+
+    async def rekey(self) -> None:
+        """Either the new key replaces the old at its address, or both run at once."""
+        [node], beside = await self.pick(1), self.rng.random() < 0.6
+        host = self.free_host() if beside else self.fleet.sites[node].host
+        site = self.fleet.new_site(f"node-{node}-key-{self.number + 1}", host)
+        place = ["--address", self.fleet.new_address(host)] * beside
+        self.sign("rekey", node, "--key", site.folder / "public.key", *place, shut_out=[node])
+        await self.put_in_force(leaving=[node])
+        if beside:
+            self.leave_running(node)
+        else:
+            await self.wait(0, 0.5)
+            self.discard(node, self.recorder.clients[node])
+        self.fleet.sites[node] = site
+        self.recorder.add(node, self.number, self.fleet.address(node))
+        self.bring_up(node)
+
+    async def move(self) -> None:
+        [node], host = await self.pick(1), self.free_host()
+        self.sign("move", node, "--address", self.fleet.new_address(host))
+        await self.put_in_force(leaving=[node])
+        self.stop([node])
+        self.fleet.sites[node].host = host
+        self.recorder.clients[node].pool.address = self.fleet.address(node)
+        self.bring_up(node)
+
+    async def sleeper(self) -> None:
+        """A node misses two changes, and wakes with its old roster and a whole, empty or old disk."""
+        if not self.spare:
+            return
+        nodes = await self.pick(1)
+        if (disk := self.rng.choice(["whole", "empty", "old"])) == "old":
+            self.back_up(nodes)
+            await self.served()
+        self.stop(nodes)
+        self.doing += f", with a sleeper whose disk is {disk}"
+        for _ in range(2):
+            self.sign("move", self.rng.choice(self.all), "--region", f"r{self.number + 2}")
+            await self.put_in_force()
+            await self.served(without=nodes)
+        if disk != "whole":
+            self.erase(nodes, restore=disk == "old")
+        self.fleet.start(nodes)
+
+    async def rival(self) -> None:
+        """A second change with the number of the one in force is refused. Every node has the real file."""
+        await self.rekey()
+        await self.served()
+        rival, node = self.fleet.folder / "previous.toml", self.rng.choice(self.correct)
+        self.fleet.run("roster", "move", node, "--region", "rival", "--roster", rival)
+        if await self.offer(node, rival):
+            self.out.event("complaint", node, "roster", f"took a rival of roster {self.number}")
+        for node in self.correct:
+            if (self.fleet.site(node) / "roster.toml").read_bytes() != self.fleet.roster.read_bytes():
+                self.out.event("complaint", node, "roster", f"its file is not roster {self.number}")
+
+
+CHANGES = [Changes.add, Changes.retire, Changes.rekey, Changes.move, Changes.sleeper, Changes.rival]
