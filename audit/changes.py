@@ -34,22 +34,25 @@ class Changes(Faults):
         self.out.event("roster", self.number, self.slots, sorted(self.retired), list(shut_out), now())
         self.fleet.run("roster", *arguments, "--roster", self.fleet.roster)
 
-    async def offer(self, node: int, roster: Path) -> bool:
+    async def offer(self, node: int, roster: Path, action: str = "submit") -> bool:
         url = f"http://127.0.0.1:{self.fleet.sites[node].api_port}"
-        command = [str(self.fleet.program), "roster", "submit", "--roster", str(roster), "--node", url]
+        command = [str(self.fleet.program), "roster", action, "--roster", str(roster), "--node", url]
         process = self.fleet.spawn(node, command, self.fleet.folder / "submit.log")
         while process.poll() is None:
             await asyncio.sleep(0.005)
         return process.returncode == 0
 
-    async def submit(self, staying: Sequence[int]) -> None:
-        """Repeats the command, which is harmless, at any correct node that stays."""
+    async def operate(self, action: str, staying: Sequence[int]) -> None:
+        """Repeats the command until it succeeds, at any correct node that stays."""
         deadline = now() + STALL_SECONDS * 1_000_000
-        while not await self.offer(self.rng.choice(staying), self.fleet.roster):
+        while not await self.offer(self.rng.choice(staying), self.fleet.roster, action):
             if now() > deadline:
-                self.out.event("complaint", staying[0], "stall", f"no roster in force, in {self.doing}")
+                self.out.event("complaint", staying[0], "stall", f"`roster {action}` fails, in {self.doing}")
                 raise StallError([await self.recorder.clients[node].status() for node in staying[:3]])
             await asyncio.sleep(0.05)
+
+    async def submit(self, staying: Sequence[int]) -> None:
+        await self.operate("submit", staying)
         self.out.event("in-force", self.number, now())
 
     async def strike(self) -> None:
@@ -170,12 +173,21 @@ class Changes(Faults):
             self.erase(nodes, restore=disk == "old")
         self.fleet.start(nodes)
 
+    async def withdrawn(self) -> None:
+        """A change is signed and taken back, and another takes its number."""
+        node = self.rng.choice(self.correct)
+        self.fleet.run("roster", "move", node, "--region", "withdrawn", "--roster", self.fleet.roster)
+        await self.operate("withdraw", self.correct)
+        await self.retire()
+
     async def rival(self) -> None:
         """A second change with the number of the one in force is refused. Every node has the real file."""
         await self.rekey()
         await self.served()
         rival, node = self.fleet.folder / "previous.toml", self.rng.choice(self.correct)
-        self.fleet.run("roster", "move", node, "--region", "rival", "--roster", rival)
+        (other := self.fleet.folder / f"operator-{self.number}").mkdir()
+        key = shutil.copy(self.fleet.folder / "operator.key", other)  # The original would refuse to sign it.
+        self.fleet.run("roster", "move", node, "--region", "rival", "--roster", rival, "--operator-key", key)
         if await self.offer(node, rival):
             self.out.event("complaint", node, "roster", f"took a rival of roster {self.number}")
         for node in self.correct:
@@ -183,4 +195,12 @@ class Changes(Faults):
                 self.out.event("complaint", node, "roster", f"its file is not roster {self.number}")
 
 
-CHANGES = [Changes.add, Changes.retire, Changes.rekey, Changes.move, Changes.sleeper, Changes.rival]
+CHANGES = [
+    Changes.add,
+    Changes.retire,
+    Changes.rekey,
+    Changes.move,
+    Changes.sleeper,
+    Changes.withdrawn,
+    Changes.rival,
+]

@@ -2,9 +2,11 @@
 
 import asyncio
 import random
+import resource
 import shutil
 import signal
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 
 from .fleet import Fleet
 from .record import now
@@ -102,6 +104,16 @@ class Faults:
             if restore:
                 data.with_name("backup").rename(data)
 
+    async def halts(self, node: int, status: int, cause: str) -> None:
+        """The process must end by itself, and say why."""
+        process, deadline = self.fleet.processes[node], now() + STALL_SECONDS * 1_000_000
+        while process.poll() is None and now() < deadline:
+            await asyncio.sleep(0.05)
+        if process.returncode != status or cause not in self.fleet.log(node).read_text():
+            text = f"exit status {process.returncode}, and not {status} with `{cause}`, in {self.doing}"
+            self.out.event("complaint", node, "no-halt", text)
+        self.fleet.stop([node])
+
     async def calm(self) -> None:
         """Gives liars time to work undisturbed."""
         await self.wait(1, 3)
@@ -149,6 +161,42 @@ class Faults:
             data[self.rng.randrange(len(data.rstrip(b"\0")))] ^= 1 << self.rng.randrange(8)
             log.write_bytes(data)
         self.fleet.start(nodes)
+
+    async def lost_sector(self) -> None:
+        self.stop(nodes := await self.pick(self.spare))
+        for node in nodes:
+            data = (log := self.fleet.site(node) / "data/log").read_bytes()
+            log.write_bytes(data[: (len(data.rstrip(b"\0")) - 1) // 512 * 512].ljust(len(data), b"\0"))
+        self.fleet.start(nodes)
+
+    async def full_disk(self) -> None:
+        """Writes past 8 KiB fail. The node's messages go to an emptied file, so that they still fit."""
+        for node in (nodes := await self.pick(self.f)):
+            shutil.copy(log := self.fleet.log(node), log.with_suffix(f".{now()}.log"))
+            log.write_text("")
+            resource.prlimit(self.fleet.processes[node].pid, resource.RLIMIT_FSIZE, (8192, 8192))
+        for node in nodes:
+            await self.halts(node, 1, "cannot save to")
+            self.fleet.start([node])
+
+    async def twin(self) -> None:
+        """A snapshot of a running node is started beside it, and must give way."""
+        [node], copy = await self.pick(1), -1000
+        site = self.fleet.sites[node]
+        folder, api, peers = (
+            site.folder.with_name(f"twin-{now()}"),
+            self.fleet.new_port(),
+            self.fleet.new_port(),
+        )
+        self.fleet.send([node], signal.SIGSTOP)
+        await asyncio.sleep(0.1)
+        shutil.copytree(site.folder, folder)
+        self.fleet.send([node], signal.SIGCONT)
+        ports = [f"--set=api.listen=127.0.0.1:{api}", f"--set=peers.listen=127.0.0.1:{peers}"]
+        self.fleet.sites[copy] = replace(site, folder=folder, command=[*site.command, *ports])
+        self.fleet.start([copy])
+        await self.halts(copy, 4, "another process is signing")
+        del self.fleet.sites[copy]
 
     async def blackouts(self) -> None:
         """Kills all nodes at once, again while they recover, and at last brings back only n-f."""
@@ -219,6 +267,21 @@ class Faults:
         self.cut(set())
 
 
-CRASHES = [Faults.calm, Faults.kill, Faults.pause, Faults.churn, Faults.blackouts, Faults.upgrade]
-DISKS = [Faults.empty_disk, Faults.old_disk, Faults.flipped_bit, Faults.amnesia]
+CRASHES = [
+    Faults.calm,
+    Faults.kill,
+    Faults.pause,
+    Faults.churn,
+    Faults.blackouts,
+    Faults.upgrade,
+    Faults.full_disk,
+]
+DISKS = [
+    Faults.empty_disk,
+    Faults.old_disk,
+    Faults.flipped_bit,
+    Faults.lost_sector,
+    Faults.amnesia,
+    Faults.twin,
+]
 CUTS = [Faults.minority, Faults.split, Faults.partial]

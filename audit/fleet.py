@@ -173,6 +173,7 @@ class Fleet:
                 command,
                 stdout=output,
                 stderr=output,
+                restore_signals=False,  # So a write past the limit on a file's size fails, and does not kill.
                 preexec_fn=functools.partial(libc.prctl, PR_SET_PDEATHSIG, int(signal.SIGKILL)),
             )
 
