@@ -112,6 +112,8 @@ class Client:
                 status, body = await connection.request("GET", path, extra=accept)
             end = now()
             with self.parsing(body):
+                if 400 <= status < 500:
+                    raise ValueError(f"status {status} for a sound scan")
                 if status != 200:
                     return self.error(status, body)
                 answer = cbor(body)[0] if kind == "cbor" else json.loads(body)
@@ -171,6 +173,8 @@ class Client:
         with self.parsing(body):
             if kind in REFUSALS and status not in (REFUSALS[kind], 408, 503):
                 raise ValueError(f"status {status} for a {kind} update")
+            if kind in ("plain", "then-scan") and 400 <= status < 500 and status != 408:
+                raise ValueError(f"status {status} for a sound update with no fence")
             if status != 200:
                 self.out.event("outcome", number, end, status, 0, False)
                 self.error(status, body)
