@@ -9,6 +9,8 @@ its rows again when a library is upgraded.
 |---|---|---|
 | hyper's `max_buf_size` caps a request's head | It is checked only while a head is unfinished, so one read can pass it: a 40,000-byte header got 200. hyper-util's builder does not offer the exact `max_header_size` | Memory is still bounded. The manual and the comment now promise only that 32 KiB is read |
 | zstd takes the earlier value as plain bytes | One that begins `37 A4 30 EC` is parsed as a trained dictionary, and usually fails | Harmless, and left. The owner then sends the value whole, a receiver that cannot unpack fetches it, and the signature covers the result either way |
+| Syncing a new key or roster file saves it | fsync(2): its name lasts only once the folder is synced too. The store did that, but the code for text files did not, so a power cut could undo `keygen` or a signed change | Fixed in `text::sync_name` |
+| A torn write is the only way to lose a sector of the last group | Nothing promises that a synced sector stays readable | [A receipt](store.md#telling-a-torn-tail-from-damage) now tells the two apart |
 | porcupine-rs brings only what it needs | It depends on criterion, which its source never names | Patched with an empty crate, in `tests/unused-criterion` |
 
 ## Confirmed
@@ -21,10 +23,14 @@ its rows again when a library is upgraded.
 | | A connection may outlast AES-GCM's limit | rustls changes keys by itself before 2²⁴ records |
 | | `read_tls` fails while its plaintext buffer is full, and returns 0 after `close_notify` | The loop in `Stream::fill` drains after each read, and ends on 0 |
 | | A key that is not in the roster reaches its holder as `AccessDenied` | That is the alert for `ApplicationVerificationFailure` |
+| | A peer's key counts only after the whole handshake | `peer_certificates` does not promise that, so `Tls::peer` also waits until `is_handshaking` is false |
+| | One Ed25519 key can sign both handshakes and statements | rustls signs 64 spaces, a label and a hash. A statement is a 32-byte digest, so neither passes for the other |
 | blst 0.3.17 | Decoding does not check a point's subgroup | So every `verify` asks for the signature's check, and keys are validated with their proofs |
 | | Keys that add up to infinity verify nothing | `aggregate.c` returns `BLST_PK_IS_INFINITY`, even without `pk_validate` |
 | | `add` panics on an empty slice | It reads `self[0]`. Each caller rules that out first |
 | | `sub_aggregate` is right for equal and opposite points | It negates, then uses the add-or-double formula |
+| | `add` is right for any points that a liar sends: equal, opposite or infinite | `bulk_addition.c` has a case for each. `deserialize` refuses a point off the curve |
+| | A program built here runs on an older processor | Only with the `portable` feature, which is on. Without it `build.rs` uses what the building machine has |
 | | It starts no threads | The `no-threads` feature replaces its pool |
 | ed25519-zebra 5.0.1 | A batch and a single check always agree | It follows ZIP 215, with the cofactored equation |
 | | Keys of small order are accepted | So the roster refuses them itself |
@@ -36,10 +42,16 @@ its rows again when a library is upgraded.
 | | A false length cannot exhaust memory | One-shot decompression writes only into the buffer's capacity, which we cap at a value's limit |
 | hyper 1.13.1 | HTTP/2 heads are capped at 16 KiB | That is its default |
 | | It does not time out a slow head | Its 30 s default is ignored without a timer. [The ledger](stuck-clients.md) closes such connections at a cap |
+| | HTTP/2 requests reach the service in the order of their streams | `poll_server` calls it in its accept loop, before it spawns the task. Updates take their place in line in that call |
+| | A body that is cut short never looks whole | On HTTP/2 any reset before the end of the stream is an error, `NO_ERROR` too. A test pins this for both versions of HTTP |
+| | A client that leaves cancels its request | HTTP/2 polls for a reset while the handler waits. HTTP/1 does not allow half-closing by default, so a client that shuts its sending side early gets no answer |
+| | The client's error returns a request only if it was never sent | `try_send_request` says so, and only its queue puts one in the error. That is what lets `Unreachable` mean no effect |
 | TCP | A short read has emptied the socket, under edge-triggered epoll | epoll(7) says so for streams. The end of the stream is tracked apart, since it raises no second event |
 | | `TCP_USER_TIMEOUT` ends a connection whose data goes unacknowledged | tcp(7). It also ends one whose peer stops reading for as long, and is not promised to cover connecting, which has our own timer |
+| | A backlog of 4,096 is granted | listen(2): it is cut silently to `somaxconn`, which is 4,096 since Linux 5.4 and was 128. A peer that is left out dials again |
 | The file system | `O_DIRECT` does not make a write durable | open(2). Every group still ends in `fdatasync` |
 | | `fdatasync` covers a new length, and the first write into reserved room | fsync(2): it flushes the metadata that is needed to read the data back |
+| | A failed sync is not reported twice, so a second that succeeds proves nothing | fsync(2) promises the error only to descriptors that were open. The node stops at the first, and writes its last group again at the next start |
 | | A rename is durable only after its folder is synced | fsync(2). The store does that, and again at each start |
 | | Reserved room reads as zeros, and counts in the length | fallocate(2), mode 0 |
 

@@ -1,6 +1,8 @@
 use stillframe_client::{Client, Error};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
-use crate::fixture::{Served, ask};
+use crate::fixture::{Served, ask, send};
 use crate::snapshots::random;
 
 #[tokio::test]
@@ -63,6 +65,42 @@ async fn an_oversized_value_gets_413_however_it_is_sent() {
         assert!(matches!(refused, Err(Error::Refused { status: 413, .. })), "{refused:?}");
     }
     assert!(node.inbox.try_recv().is_none());
+}
+
+/// The HTTP/2 frames of a `PUT /v1/slot` that states no length.
+fn http2_update(stream: u8, value: &[u8], reset_code: Option<u8>) -> Vec<u8> {
+    let frame = |kind, flags, body: &[u8]| {
+        [&[0, 0, body.len() as u8, kind, flags, 0, 0, 0, stream], body].concat()
+    };
+    let (data, headers, reset, end_stream, end_headers) = (0, 1, 3, 1, 4);
+    let head = frame(headers, end_headers, b"\x02\x03PUT\x86\x04\x08/v1/slot\x01\x09localhost");
+    match reset_code {
+        Some(code) => [head, frame(data, 0, value), frame(reset, 0, &[0, 0, 0, code])].concat(),
+        None => [head, frame(data, end_stream, value)].concat(),
+    }
+}
+
+#[tokio::test]
+async fn a_value_that_is_cut_short_is_never_taken_for_a_whole_one() {
+    let mut node = Served::start(4).await;
+    for (head, part) in
+        [("Content-Length: 9", "half"), ("Transfer-Encoding: chunked", "4\r\nhalf\r\n")]
+    {
+        let mut stream =
+            send(node.address, &format!("PUT /v1/slot\n{head}"), part.as_bytes()).await;
+        stream.shutdown().await.unwrap();
+        stream.read_to_end(&mut Vec::new()).await.ok();
+    }
+    let (no_error, cancel) = (0, 8);
+    let frames = [
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec(),
+        http2_update(1, b"half", Some(no_error)),
+        http2_update(3, b"half", Some(cancel)),
+        http2_update(5, b"whole", None),
+    ];
+    let mut stream = TcpStream::connect(node.address).await.unwrap();
+    stream.write_all(&frames.concat()).await.unwrap();
+    assert_eq!(node.next_update().await.1, "whole");
 }
 
 #[test]
