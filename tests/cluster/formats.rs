@@ -1,7 +1,7 @@
 //! Data that an earlier build wrote stays readable, and data in an unknown format stays untouched.
 //!
-//! `tests/fixtures/disk-N` is a cluster that was killed while it used disk format N. Its keys are
-//! for this test only. If it no longer opens, the format has changed: raise [`VERSION`], and run
+//! Each folder in `tests/fixtures` is a cluster that was killed, with keys for this test only. Every
+//! one must go on opening. When what a node stores changes, add a name to [`FIXTURES`] and run
 //! `cargo test --test cluster -- --ignored write_the_fixture`.
 
 use std::collections::BTreeSet;
@@ -14,15 +14,19 @@ use stillframe_node::store::format::{VERSION, recover};
 use crate::common::{Cluster, Process};
 
 const NODES: usize = 4;
-const NODE_FILES: [&str; 2] = ["secret.key", "data/log"];
+const NODE_FILES: [&str; 3] = ["secret.key", "data/log", "data/receipt"];
+
+/// The oldest first.
+const FIXTURES: [&str; 2] = ["disk-2", "disk-2-receipt"];
+const NEWEST: &str = FIXTURES[FIXTURES.len() - 1];
 
 /// A record's first byte.
 const SHARD: u8 = 2;
 const CHECKPOINT: u8 = 3;
 const STATE: u8 = 4;
 
-fn fixture() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/disk-{VERSION}"))
+fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
 }
 
 fn value(node: usize, turn: usize) -> String {
@@ -36,14 +40,15 @@ fn addresses(cluster: &Cluster) -> impl Iterator<Item = (String, String)> {
 }
 
 /// The fixture, on free ports and not yet started.
-fn restore() -> Cluster {
+fn restore(name: &str) -> Cluster {
     let cluster = Cluster::init(NODES);
-    let roster = fs::read_to_string(fixture().join("roster.toml")).unwrap();
+    let roster = fs::read_to_string(fixture(name).join("roster.toml")).unwrap();
     let roster = addresses(&cluster).fold(roster, |text, (real, kept)| text.replace(&kept, &real));
     for node in 0..NODES {
-        let (from, to) = (fixture().join(format!("node-{node}")), cluster.folder(node));
+        let (from, to) = (fixture(name).join(format!("node-{node}")), cluster.folder(node));
         fs::write(to.join("roster.toml"), &roster).unwrap();
-        for file in NODE_FILES {
+        fs::remove_file(to.join("data/receipt")).unwrap();
+        for file in NODE_FILES.into_iter().filter(|file| from.join(file).exists()) {
             fs::copy(from.join(file), to.join(file)).unwrap();
             fs::set_permissions(to.join(file), Permissions::from_mode(0o600)).unwrap();
         }
@@ -53,8 +58,9 @@ fn restore() -> Cluster {
 
 #[tokio::test]
 async fn any_quorum_of_the_fixture_has_every_value() {
-    for absent in 0..NODES {
-        let mut cluster = restore();
+    for (name, absent) in FIXTURES.into_iter().flat_map(|name| (0..NODES).map(move |at| (name, at)))
+    {
+        let mut cluster = restore(name);
         let present = || (0..NODES).filter(move |node| *node != absent);
         let mut kinds = BTreeSet::new();
         for node in present() {
@@ -72,8 +78,17 @@ async fn any_quorum_of_the_fixture_has_every_value() {
 }
 
 #[tokio::test]
+async fn the_fixtures_receipt_shows_that_its_log_has_lost_its_end() {
+    let mut cluster = restore(NEWEST);
+    let log = fs::read(cluster.log_file(0)).unwrap();
+    fs::write(cluster.log_file(0), &log[..log.len() - 20]).unwrap();
+    cluster.start(0);
+    cluster.process(0).logs("is damaged").await;
+}
+
+#[tokio::test]
 async fn an_unknown_disk_format_is_refused_and_left_alone() {
-    let cluster = restore();
+    let cluster = restore(NEWEST);
     let mut log = fs::read(cluster.log_file(0)).unwrap();
     let header = recover(&log).unwrap().header.encode_as(VERSION + 1);
     log[..header.len()].copy_from_slice(&header);
@@ -93,7 +108,7 @@ fn the_manual_states_both_versions() {
 }
 
 #[tokio::test]
-#[ignore = "it replaces the fixture"]
+#[ignore = "it replaces the newest fixture"]
 async fn write_the_fixture() {
     let mut cluster = Cluster::init(NODES);
     for node in 0..NODES {
@@ -113,7 +128,7 @@ async fn write_the_fixture() {
         let mut log = fs::read(cluster.log_file(node)).unwrap();
         log.truncate(recover(&log).unwrap().end);
         fs::write(cluster.log_file(node), log).unwrap();
-        let to = fixture().join(format!("node-{node}"));
+        let to = fixture(NEWEST).join(format!("node-{node}"));
         fs::create_dir_all(to.join("data")).unwrap();
         for file in NODE_FILES {
             fs::copy(cluster.folder(node).join(file), to.join(file)).unwrap();
@@ -121,5 +136,5 @@ async fn write_the_fixture() {
     }
     let roster = fs::read_to_string(cluster.folder(0).join("roster.toml")).unwrap();
     let roster = addresses(&cluster).fold(roster, |text, (real, kept)| text.replace(&real, &kept));
-    fs::write(fixture().join("roster.toml"), roster).unwrap();
+    fs::write(fixture(NEWEST).join("roster.toml"), roster).unwrap();
 }
