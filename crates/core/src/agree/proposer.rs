@@ -98,8 +98,8 @@ impl Node {
         let is_stale = |b: &Ballot| (b.view, b.round, b.term, b.successor) != wanted;
 
         let newest = self.proposer.newest(false).map(|open| (open.ballot, open.tally.opened_at));
-        let scan_gap = Duration::from_micros(2000 + 30 * self.cx.roster.slots() as u64)
-            + self.peers.pings.stall() * 4;
+        // A ballot for scans costs every voter a signature, and one liar can ask without end.
+        let scan_gap = self.fetch_grace() + self.peers.pings.stall() * 4;
         let has_nonces = self.proposer.nonces.has_new() && self.proposer.open.len() < OPEN_MAX;
         let due_at = match newest {
             _ if has_new_seals => Some(self.cx.now),

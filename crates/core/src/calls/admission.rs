@@ -7,6 +7,7 @@ use std::time::Duration;
 use crate::message::{Body, Call, Notice, Route, SignedCall};
 use crate::node::doubled;
 use crate::recent::Recent;
+use crate::spread::PROOFS_PER_NOTICE_MAX;
 use crate::{Node, NodeId, Time};
 
 /// Calls larger than this wait in a few shared places, not in one for each peer.
@@ -17,6 +18,8 @@ const SERVE_AGAIN_AFTER_MAX: Duration = Duration::from_secs(60);
 const WAITING_FOR_MAX: Duration = Duration::from_secs(5);
 
 const ADMITTED_MAX: usize = 16;
+/// A head that relays a call after this many newer ones is replaying it.
+const STALE_AFTER: u32 = 16;
 
 struct Waiting {
     call: Arc<SignedCall>,
@@ -60,7 +63,9 @@ impl Node {
         let row = self.cx.row();
         let has_route = match route {
             Route::Direct | Route::ToHead { .. } => from == call.proposer,
-            Route::FromHead { .. } => self.cx.grid.row_of(from) == row,
+            Route::FromHead { .. } => {
+                call.heads.get(row) == Some(&from) && self.follower.calls_since(call) < STALE_AFTER
+            }
         };
         if !has_route
             || !self.cx.roster.voters().contains(call.proposer)
@@ -205,25 +210,25 @@ impl Node {
         if !is_relayed {
             self.relay_call(signed, &route, is_new);
         }
-        if self.is_followed(call) {
-            self.note_lead_call(call, from, &route, is_new);
+        let is_latest = self.is_followed(call) && self.follower.calls_since(call) == 0;
+        if is_new && self.is_followed(call) {
+            self.note_lead_alive(call);
+        }
+        if is_latest {
+            self.note_lead_call(call, from, &route);
         }
         match &call.body {
-            Body::Notice(notice) => self.on_notice(call, notice, is_new),
+            Body::Notice(notice) if is_new && is_latest => self.on_notice(call, notice),
+            Body::Notice(_) => {}
             _ if self.is_spurned(call) => {}
             _ => self.start_job(signed, from, &route),
         }
     }
 
-    fn on_notice(&mut self, call: &Call, notice: &Notice, is_new: bool) {
-        if is_new && self.is_followed(call) {
-            self.peers.note_report(&notice.heard, self.cx.now);
-            self.on_wave_announced(Duration::from_micros(notice.wave_in_micros.into()));
-            notice
-                .evidence
-                .iter()
-                .take(8)
-                .for_each(|proof| self.on_evidence(call.proposer, *proof));
-        }
+    fn on_notice(&mut self, call: &Call, notice: &Notice) {
+        self.peers.note_report(&notice.heard, self.cx.now);
+        self.on_wave_announced(Duration::from_micros(notice.wave_in_micros.into()));
+        let evidence = notice.evidence.iter().take(PROOFS_PER_NOTICE_MAX);
+        evidence.for_each(|proof| self.on_evidence(call.proposer, *proof));
     }
 }

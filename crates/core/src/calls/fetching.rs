@@ -1,94 +1,172 @@
 //! When a job fetches what it lacks, and from whom.
+//!
+//! Each neighbour hears of a wave through different relays, so what one lacks another has. Only what
+//! they all lack is fetched from the head, which fetches it from the proposer.
 
 use std::time::Duration;
 
 use super::jobs::{Job, Lack, Work};
-use crate::message::{Body, Wanted};
+use crate::lattice::BatchName;
+use crate::message::Body;
 use crate::node::doubled;
-use crate::{Message, Node, NodeId};
+use crate::{Message, Node, NodeId, Time};
 
 const FETCH_AGAIN_AFTER_MAX: Duration = Duration::from_secs(2);
+/// This many neighbours are tried before the head is.
+const NEIGHBOURS_FIRST: u32 = 2;
+/// So few entries are cheaper to fetch twice than to wait for.
+const FEW: usize = 8;
+/// After a wave has come with gaps, the next ones' gaps are not waited out for this long.
+const WARY_FOR: Duration = Duration::from_secs(5);
 
-impl Node {
-    /// Asks first near each entry's owner, then whoever passed the job on, then its author.
-    pub(super) fn fetch_for(&mut self, job: &mut Job) {
-        let grace = self.fetch_grace();
-        let wave = match &job.work {
-            Work::Call { call, .. } => match &call.call.body {
-                Body::Vouch { batch, wave, .. } => {
-                    Some((batch.id, *wave && self.is_followed(&call.call)))
-                }
-                _ => None,
-            },
-            Work::Refusal(_) => None,
-        };
-        let due_at = match (&job.lack, job.fetches) {
-            (Lack::Time | Lack::Hope, _) => return,
-            _ if job.supplier.is_some() => self.cx.now,
-            (_, 0) if job.is_urgent => self.cx.now,
-            (Lack::Batch(_), 0) if wave.is_some() => self.cx.now,
-            // A side batch holds entries that the grid did not bring.
-            (_, 0) if wave.is_some_and(|(_, is_wave)| !is_wave) => self.cx.now,
-            // While bundles still come, the rest of the wave is probably behind them.
-            (_, 0) => (job.started_at.max(self.jobs.fed_at) + grace)
-                .min(job.started_at + self.wave_patience() / 2),
-            (_, fetches) => job.fetched_at + doubled(grace, fetches / 3, FETCH_AGAIN_AFTER_MAX),
-        };
-        // A node that lags is fetching whole views, and more would only clog its link.
-        let behind_since = self.catch_up.behind_since();
-        let lags = self.sources.is_skipping()
-            || behind_since.is_some_and(|since| self.cx.now > since + self.patience() / 2);
-        let is_needed =
-            !lags || self.cx.now > job.started_at + self.patience() && !self.is_overtaken(job);
-        if !is_needed || !self.cx.is_due(due_at) {
-            return;
-        }
-        let supplier = job.supplier.take();
-        // A lead that calls many voters directly cannot supply them all.
-        let is_direct = job.via == job.author && job.author == self.lead();
-        let near = if is_direct { self.heads.head(self.cx.row()) } else { job.via };
-        let is_near = job.fetches.is_multiple_of(2)
-            && near != self.cx.me
-            && self.peers.is_usable(near, self.cx.now);
-        let holder = supplier.unwrap_or(if is_near { near } else { job.author });
-        match (&job.lack, wave) {
-            (Lack::Entries(wanted), Some((_, true))) if job.fetches == 0 => {
-                self.fetch_near_owners(wanted, near)
-            }
-            (Lack::Entries(wanted), _) => {
-                // Without digests, a peer can find only entries that its pool still holds.
-                if let Some((id, _)) =
-                    wave.filter(|_| job.fetches > 1 && wanted[0].digest.is_none())
-                {
-                    self.cx.send(holder, Message::WantBatch(id));
-                }
-                self.cx.send(holder, Message::WantEntries(wanted.clone()));
-            }
-            (Lack::Batch(id), _) => self.cx.send(holder, Message::WantBatch(*id)),
-            _ => {}
-        }
-        job.fetches += u32::from(supplier.is_none());
-        job.fetched_at = self.cx.now;
+/// How often a job has asked in one direction, and when last.
+#[derive(Clone, Copy, Default)]
+struct Asked {
+    times: u32,
+    at: Time,
+}
+
+impl Asked {
+    /// The wait doubles after every third try.
+    fn again_at(self, wait: Duration) -> Time {
+        self.at + doubled(wait, self.times / 3, FETCH_AGAIN_AFTER_MAX)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Fetching {
+    neighbours: Asked,
+    neighbour: Option<NodeId>,
+    /// Whoever passed the job on, or its author.
+    upward: Asked,
+    /// What the job lacks will not come by itself.
+    is_urgent: bool,
+    /// One of those two has just supplied a part.
+    supplier: Option<NodeId>,
+}
+
+impl Fetching {
+    /// The job has turned out to lack something else.
+    pub fn start_over(&mut self) {
+        *self = Self { is_urgent: true, ..Self::default() };
     }
 
-    fn fetch_near_owners(&mut self, wanted: &[Wanted], head: NodeId) {
-        let mut by_group = std::collections::BTreeMap::<_, Vec<Wanted>>::new();
-        for wanted in wanted {
-            by_group.entry(self.relay.locate(&self.cx, wanted.slot)).or_default().push(*wanted);
+    /// `peer` has answered, and the next need not be kept waiting for it.
+    pub fn note_answer(&mut self, peer: NodeId, is_upward: bool, is_useful: bool) {
+        if self.neighbour == Some(peer) && (is_useful || self.neighbours.times <= NEIGHBOURS_FIRST)
+        {
+            self.neighbours.at = Time::ZERO;
+        } else if is_upward && is_useful && self.upward.times > 0 {
+            self.supplier = Some(peer);
         }
-        // No third of the members can keep back so much: the fault lies with this node's own link.
-        if wanted.len() > 2 * self.cx.roster.faults() + 2 {
-            return;
+    }
+
+    fn has_begun(&self) -> bool {
+        self.neighbours.times + self.upward.times > 0
+    }
+}
+
+impl Node {
+    /// Says whether the job is after something.
+    pub(super) fn fetch_for(&mut self, job: &mut Job) -> bool {
+        let is_lacking = matches!(job.lack, Lack::Entries(_) | Lack::Batch(_));
+        let is_fetching = is_lacking && self.is_worth_fetching(job);
+        if is_fetching {
+            self.fetch_if_due(job);
         }
-        // The head is near, and can spare a little.
-        if wanted.len() <= 2 * self.cx.grid.rows()[self.cx.row()].len() && head != self.cx.me {
-            self.cx.send(head, Message::WantEntries(wanted.to_vec()));
-        }
-        for wanted in by_group.into_values() {
-            let slots: Vec<_> = wanted.iter().map(|wanted| wanted.slot).collect();
-            if let Some(source) = self.blame_source_of(&slots) {
-                self.cx.send(source, Message::WantEntries(wanted));
+        is_fetching
+    }
+
+    fn fetch_if_due(&mut self, job: &mut Job) {
+        let (is_followed, wave) = match &job.work {
+            Work::Call { call, .. } if self.is_followed(&call.call) => match &call.call.body {
+                Body::Vouch { batch, wave: true, .. } => (true, Some(batch)),
+                _ => (true, None),
+            },
+            _ => (false, None),
+        };
+        if !job.fetching.has_begun() && !job.fetching.is_urgent {
+            let is_coming = wave.is_some() && matches!(job.lack, Lack::Entries(_));
+            if (is_coming || !is_followed) && !self.cx.is_due(self.wave_over_at(job)) {
+                return;
             }
+            if let (Some(batch), Lack::Entries(wanted)) = (wave, &job.lack) {
+                self.note_gaps(batch, &wanted.iter().map(|it| it.slot).collect::<Vec<_>>());
+            }
+        }
+        let (now, grace) = (self.cx.now, self.fetch_grace());
+        let Fetching { neighbours, upward, .. } = job.fetching;
+        // Only a call that all voters work on makes the neighbours hold what it needs.
+        let mut asks_upward = !is_followed || neighbours.times > NEIGHBOURS_FIRST;
+        if is_followed && self.cx.is_due(neighbours.again_at(self.neighbour_wait(job))) {
+            job.fetching.neighbour = self.pick_neighbour(job.fetching.neighbour.as_slice());
+            job.fetching.neighbours = Asked { times: neighbours.times + 1, at: now };
+            job.fetching.neighbour.into_iter().for_each(|peer| self.ask_for(job, peer));
+            asks_upward |= neighbours.times == NEIGHBOURS_FIRST;
+        }
+        if let Some(supplier) = job.fetching.supplier.take() {
+            job.fetching.upward.at = now;
+            self.ask_for(job, supplier);
+        } else if asks_upward && self.cx.is_due(upward.again_at(grace)) {
+            job.fetching.upward = Asked { times: upward.times + 1, at: now };
+            // A lead cannot supply every voter, so it is asked only once the head has had its time.
+            let head = if is_followed { self.heads.head(self.cx.row()) } else { job.via };
+            let is_heads_turn = upward.times % 3 < 1 + u32::from(is_followed)
+                && head != self.cx.me
+                && self.peers.is_usable(head, now);
+            self.ask_for(job, if is_heads_turn { head } else { job.author });
+        }
+    }
+
+    fn is_worth_fetching(&self, job: &Job) -> bool {
+        let now = self.cx.now;
+        // A node that lags is fetching whole views, and more would only clog its link.
+        let lags = self.sources.is_skipping()
+            || self.catch_up.behind_since().is_some_and(|since| now > since + self.patience() / 2);
+        match self.is_overtaken(job) {
+            // A proposer that still needs the reply calls again.
+            true => !lags && now < job.called_at + self.patience(),
+            false => !lags || now > job.started_at + self.patience(),
+        }
+    }
+
+    /// While bundles still come, the rest of the wave is probably behind them.
+    fn wave_over_at(&self, job: &Job) -> Time {
+        let grace = match self.cx.now < self.jobs.wary_until {
+            true if matches!(&job.lack, Lack::Entries(wanted) if wanted.len() <= FEW) => {
+                return job.started_at;
+            }
+            true => self.linger() + self.peers.pings.near,
+            false => self.fetch_grace(),
+        };
+        (job.started_at.max(self.jobs.fed_at) + grace)
+            .min(job.started_at + self.wave_patience() / 2)
+    }
+
+    fn note_gaps(&mut self, batch: &BatchName, lacking: &[NodeId]) {
+        self.jobs.wary_until = self.cx.now + WARY_FOR;
+        let batched = batch.slots_by_seq.iter().flat_map(|(_, slots)| slots.iter()).collect();
+        self.blame_sources(lacking, &batched);
+    }
+
+    fn neighbour_wait(&self, job: &Job) -> Duration {
+        let share = |count: usize| self.chain.wave_bytes * count / self.cx.roster.slots();
+        let bytes = if let Lack::Entries(wanted) = &job.lack { share(wanted.len()) } else { 0 };
+        self.row_linger() + self.peers.pings.near * 2 + self.cx.time_for(bytes) / 4
+    }
+
+    fn ask_for(&mut self, job: &Job, peer: NodeId) {
+        match (&job.lack, job.batch()) {
+            (Lack::Entries(wanted), batch) => {
+                // Without digests, a peer can find only entries that its pool still holds.
+                let is_blind = job.fetching.upward.times > 1 && wanted[0].digest.is_none();
+                if let Some(id) = batch.filter(|_| is_blind) {
+                    self.cx.send(peer, Message::WantBatch(id));
+                }
+                self.cx.send(peer, Message::WantEntries(wanted.clone()));
+            }
+            (Lack::Batch(id), _) => self.cx.send(peer, Message::WantBatch(*id)),
+            _ => {}
         }
     }
 }

@@ -8,6 +8,7 @@ use rand_chacha::rand_core::Rng;
 
 use super::audit::Audit;
 use crate::crypto::Digest;
+use crate::lattice::Height;
 use crate::members::Members;
 use crate::message::{Body, Call, Route, SignedCall};
 use crate::node::{Context, doubled};
@@ -43,10 +44,15 @@ impl Row {
 
 pub(crate) struct Heads {
     rows: Vec<Row>,
+    /// When each voter was last found to need direct calls.
     direct: BTreeMap<NodeId, Time>,
     /// When each voter was last in its head's sum.
     delivered_at: Vec<Time>,
     pub called_at: Time,
+    /// That of the last call. It starts at random, so that no two calls are alike.
+    serial: u64,
+    /// The height of the certificate in it.
+    announced: Height,
 }
 
 impl Heads {
@@ -64,7 +70,15 @@ impl Heads {
         };
         let rows = (0..cx.grid.rows().len()).map(row).collect();
         let delivered_at = vec![Time::ZERO; cx.roster.slots()];
-        Self { rows, delivered_at, direct: BTreeMap::new(), called_at: Time::ZERO }
+        let (direct, serial) = (BTreeMap::new(), cx.rng.next_u64());
+        Self {
+            rows,
+            delivered_at,
+            direct,
+            called_at: Time::ZERO,
+            serial,
+            announced: Height::default(),
+        }
     }
 
     /// A successor starts with the heads that work now.
@@ -104,7 +118,7 @@ impl Heads {
     }
 
     pub fn call_directly(&mut self, voter: NodeId, now: Time) {
-        self.direct.insert(voter, now + DIRECT_FOR);
+        self.direct.insert(voter, now);
     }
 
     /// Says whether the row was strict already.
@@ -133,10 +147,11 @@ impl Node {
     /// Sends `body` to every voter.
     pub(crate) fn call(&mut self, term: u64, body: Body) -> Arc<SignedCall> {
         let now = self.cx.now;
+        self.heads.serial = self.heads.serial.wrapping_add(1);
         let call = Call {
             proposer: self.cx.me,
             term,
-            serial: self.cx.rng.next_u64(),
+            serial: self.heads.serial,
             heads: self.heads.rows.iter().map(|row| row.head).collect(),
             certificate: self.chain.snapshot.certificate.clone(),
             body,
@@ -152,17 +167,21 @@ impl Node {
             let to = heads.rows.iter().filter(|row| row.strict == strict).map(|row| row.head);
             self.cx.send_all(to.collect(), Message::Call(signed.clone(), Route::ToHead { strict }));
         }
-        heads.direct.retain(|_, until| now < *until);
+        heads.direct.retain(|_, at| now < *at + DIRECT_FOR);
         // A head that passes on a voter's shares relays its calls too, and can hide only outcomes.
-        let is_outcome =
-            matches!(&signed.call.body, Body::Notice(notice) if notice.outcome.is_some());
-        let is_needed = |id| is_outcome || !heads.is_delivered(id, lately);
-        let mut direct: Vec<_> = heads
-            .direct
-            .keys()
-            .copied()
-            .filter(|id| !heads.is_head(*id) && is_needed(*id))
-            .collect();
+        // Everyone needs one that brings a new view, but the others matter only to whoever asked.
+        let outcome = match &signed.call.body {
+            Body::Notice(notice) => notice.outcome.as_ref(),
+            _ => None,
+        };
+        let is_new_view =
+            outcome.is_some_and(|it| it.muster || it.certificate.height() > heads.announced);
+        heads.announced = signed.call.certificate.height();
+        let is_needed = |(id, at): &(&NodeId, &Time)| {
+            let has_asked = outcome.is_some() && **at >= lately;
+            !heads.is_head(**id) && (is_new_view || has_asked || !heads.is_delivered(**id, lately))
+        };
+        let mut direct: Vec<_> = heads.direct.iter().filter(is_needed).map(|(id, _)| *id).collect();
         if matches!(signed.call.body, Body::Propose { .. }) {
             let probes: Vec<_> =
                 (0..heads.rows.len()).flat_map(|row| self.pick_probe(row)).collect();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::fetching::Fetching;
 use crate::crypto::{Digest, MultiSignature};
 use crate::lattice::{BatchName, Entry, Seq};
 use crate::message::{Body, Refusal, Route, SignedCall, Wanted};
@@ -63,13 +64,25 @@ pub(super) struct Job {
     pub author: NodeId,
     pub via: NodeId,
     pub started_at: Time,
+    /// When its author last asked.
+    pub called_at: Time,
     pub lack: Lack,
-    /// What it lacks will not come by itself.
-    pub is_urgent: bool,
-    pub fetches: u32,
-    pub fetched_at: Time,
-    /// A peer that has just supplied part of what it lacks.
-    pub supplier: Option<NodeId>,
+    pub fetching: Fetching,
+}
+
+impl Job {
+    /// The batch that it is to vouch for.
+    pub fn batch(&self) -> Option<Digest> {
+        let Work::Call { call, .. } = &self.work else { return None };
+        if let Body::Vouch { batch, .. } = &call.call.body { Some(batch.id) } else { None }
+    }
+
+    /// Whether it is a ballot with a seal of one of `batches`.
+    fn rests_on(&self, batches: &[(NodeId, Digest)]) -> bool {
+        let Work::Call { call, .. } = &self.work else { return false };
+        let Body::Propose { seals, .. } = &call.call.body else { return false };
+        seals.iter().any(|seal| batches.contains(&(self.author, seal.batch.id)))
+    }
 }
 
 #[derive(Default)]
@@ -79,6 +92,8 @@ pub(crate) struct Jobs {
     is_stale: bool,
     /// When an entry that a job lacked last came.
     pub fed_at: Time,
+    /// Waves have lately come with gaps.
+    pub(super) wary_until: Time,
     /// Shares already given, for calls that are repeated.
     shares: Recent<(MultiSignature, After), 16>,
 }
@@ -102,13 +117,8 @@ impl Jobs {
     }
 
     pub fn is_waiting_for(&self, batch: Digest) -> bool {
-        self.jobs.iter().any(|job| match (&job.lack, &job.work) {
-            (Lack::Batch(id), _) => *id == batch,
-            (_, Work::Call { call, .. }) => {
-                matches!(&call.call.body, Body::Vouch { batch: name, .. } if name.id == batch)
-            }
-            _ => false,
-        })
+        let is_lacking = |job: &Job| matches!(job.lack, Lack::Batch(id) if id == batch);
+        self.jobs.iter().any(|job| is_lacking(job) || job.batch() == Some(batch))
     }
 
     pub fn wants(&self, entry: &Entry) -> bool {
@@ -127,9 +137,10 @@ impl Jobs {
         })
     }
 
-    pub fn note_supplied(&mut self, peer: NodeId) {
-        let is_asked = |job: &&mut Job| job.fetches > 1 && [job.author, job.via].contains(&peer);
-        self.jobs.iter_mut().filter(is_asked).for_each(|job| job.supplier = Some(peer));
+    pub fn note_answer(&mut self, peer: NodeId, is_useful: bool) {
+        for job in &mut self.jobs {
+            job.fetching.note_answer(peer, [job.author, job.via].contains(&peer), is_useful);
+        }
     }
 
     fn push(&mut self, work: Work, author: NodeId, via: NodeId, now: Time) {
@@ -141,18 +152,8 @@ impl Jobs {
         } else if self.jobs.len() >= JOBS_MAX {
             self.jobs.remove(0);
         }
-        let (lack, supplier) = (Lack::Time, None);
-        self.jobs.push(Job {
-            work,
-            author,
-            via,
-            started_at: now,
-            lack,
-            is_urgent: false,
-            fetches: 0,
-            fetched_at: now,
-            supplier,
-        });
+        let (lack, fetching) = (Lack::Time, Fetching::default());
+        self.jobs.push(Job { work, author, via, started_at: now, called_at: now, lack, fetching });
         self.retry();
     }
 }
@@ -164,11 +165,15 @@ impl Node {
         match &call.body {
             Body::Propose { ballot, .. } if !self.may_certify(call, ballot) => return,
             Body::Vouch { batch, wave: true, .. } | Body::Claim { batch, .. }
-                if self.is_followed(call) =>
+                if self.is_followed(call)
+                    && call.certificate.ballot.round >= self.chain.best.ballot.round =>
             {
                 self.on_wave_closed(batch)
             }
             _ => {}
+        }
+        if let Body::Claim { batch, parts } = &call.body {
+            self.voucher.parts.insert(batch.id, parts.clone());
         }
         let recipient = match route {
             Route::Direct => Recipient::Proposer(from),
@@ -188,6 +193,7 @@ impl Node {
                 recipients.insert(0, recipient);
                 recipients.truncate(3);
                 *may_refuse |= is_direct;
+                job.called_at = self.cx.now;
                 return;
             }
         }
@@ -204,6 +210,7 @@ impl Node {
     pub(crate) fn advance_jobs(&mut self) {
         let is_stale = std::mem::take(&mut self.jobs.is_stale);
         let mut jobs = std::mem::take(&mut self.jobs.jobs);
+        let mut fetched = Vec::new();
         jobs.retain_mut(|job| {
             if is_stale {
                 match self.attempt(job) {
@@ -211,13 +218,16 @@ impl Node {
                     Err(lack) => {
                         // The list shows which entries were wrong, and no others are on their way.
                         if let (Lack::Batch(_), Lack::Entries(_)) = (&job.lack, &lack) {
-                            (job.fetches, job.is_urgent) = (0, true);
+                            job.fetching.start_over();
                         }
                         job.lack = lack;
                     }
                 }
             }
-            self.fetch_for(job);
+            // Two jobs should not fetch the same entries.
+            if !job.rests_on(&fetched) && self.fetch_for(job) {
+                fetched.extend(job.batch().map(|batch| (job.author, batch)));
+            }
             self.cx.now < job.started_at + JOB_AGE_MAX
         });
         self.jobs.jobs = jobs;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::pace::Pace;
 use crate::agree::CERTIFY_EVERY;
 use crate::lattice::Ballot;
 use crate::message::{Call, Route};
@@ -34,18 +35,23 @@ pub(crate) struct Follower {
     /// The highest term in any certificate.
     pub term: u64,
     term_at: Time,
+    /// Whether the term has changed since this node started.
+    has_changed: bool,
     unrest: u32,
     /// When a new call last came from the lead.
     pub lead_heard_at: Time,
     /// The proposer last followed, the head that it gave this node, and when that head last relayed.
     pub(super) proposer: Option<NodeId>,
     pub(super) head: Option<(NodeId, Time)>,
+    /// The serial of that proposer's newest call.
+    serial: u64,
     /// How many of the lead's successors this node would serve, and when it adds another.
     impatience: Option<(u64, Time)>,
     /// Until then the node is impatient on another's behalf.
     pub(super) aggrieved_until: Time,
     /// When a successor whom it serves last called.
     successor_heard_at: Time,
+    pub(super) pace: Pace,
 }
 
 impl Follower {
@@ -53,18 +59,27 @@ impl Follower {
         Self {
             term,
             term_at: now,
+            has_changed: false,
             unrest: 0,
             lead_heard_at: now + Duration::from_millis(500),
             proposer: None,
             head: None,
+            serial: 0,
             impatience: None,
             aggrieved_until: Time::ZERO,
             successor_heard_at: Time::ZERO,
+            pace: Pace::default(),
         }
     }
 
     pub fn is_impatient(&self) -> bool {
         self.impatience.is_some()
+    }
+
+    /// How many newer calls its proposer is known to have made.
+    pub fn calls_since(&self, call: &Call) -> u32 {
+        let since = self.serial.wrapping_sub(call.serial).try_into().ok();
+        since.filter(|_| self.proposer == Some(call.proposer)).unwrap_or(0)
     }
 
     pub(super) fn term_at(&self) -> Time {
@@ -115,10 +130,12 @@ impl Node {
         let calm_at = self.follower.term_at + CALM_AFTER.max(self.patience() * 16);
         let (follower, now) = (&mut self.follower, self.cx.now);
         if term > follower.term {
-            follower.unrest = (follower.unrest + u32::from(now < calm_at)).min(UNREST_MAX);
+            let is_quick = std::mem::replace(&mut follower.has_changed, true) && now < calm_at;
+            follower.unrest = (follower.unrest + u32::from(is_quick)).min(UNREST_MAX);
             (follower.term, follower.term_at, follower.lead_heard_at) = (term, now, now);
             (follower.impatience, follower.aggrieved_until) = (None, now);
             follower.proposer = None;
+            follower.pace.start_over();
             self.asker.ask_again();
         }
     }
@@ -151,20 +168,18 @@ impl Node {
                 || call.proposer == self.cx.me)
     }
 
-    pub(crate) fn note_lead_call(
-        &mut self,
-        call: &Call,
-        from: NodeId,
-        route: &Route,
-        is_new: bool,
-    ) {
-        let (follower, now) = (&mut self.follower, self.cx.now);
-        if call.term == follower.term && is_new {
-            follower.lead_heard_at = now;
-        } else if is_new {
-            follower.successor_heard_at = now;
+    pub(crate) fn note_lead_alive(&mut self, call: &Call) {
+        match call.term == self.follower.term {
+            true => self.follower.lead_heard_at = self.cx.now,
+            false => self.follower.successor_heard_at = self.cx.now,
         }
-        let head = call.heads[self.cx.grid.row_of(self.cx.me)];
+    }
+
+    /// `call` is its proposer's newest, so its heads are the current ones.
+    pub(crate) fn note_lead_call(&mut self, call: &Call, from: NodeId, route: &Route) {
+        let (follower, now) = (&mut self.follower, self.cx.now);
+        follower.serial = call.serial;
+        let head = call.heads[self.cx.row()];
         let mut is_other = follower.proposer.replace(call.proposer) != Some(call.proposer);
         let is_via_head = match route {
             Route::Direct => false,
@@ -195,16 +210,18 @@ impl Node {
         {
             self.follower.unrest -= 1;
         }
+        self.judge_pace();
         let heard_at = self.chain.quorum_heard_at.unwrap_or_default().max(self.follower.term_at);
         let is_lead_down =
             self.peers.is_down(self.lead()) || self.peers.is_shunned(self.lead(), now);
-        let is_impatient =
-            self.is_lead_silent(if is_lead_down { self.heartbeat() } else { patience })
-                || now > heard_at + self.quorum_silence_max()
-                || now < self.follower.aggrieved_until
-                || self.overdue_since().is_some_and(|since| {
-                    self.cx.is_due(since.max(self.follower.term_at + patience) + patience)
-                });
+        let slack = if is_lead_down { Duration::ZERO } else { patience * 2 / 5 };
+        let is_impatient = self.is_lead_silent(self.heartbeat() + slack)
+            || now > heard_at + self.quorum_silence_max()
+            || now < self.follower.aggrieved_until
+            || self.follower.pace.is_complaining(now)
+            || self.overdue_since().is_some_and(|since| {
+                self.cx.is_due(since.max(self.follower.term_at + patience) + patience)
+            });
         let (steps, step_at) = self.follower.impatience.unwrap_or((0, now));
         if !is_impatient {
             self.follower.impatience = None;

@@ -6,6 +6,7 @@
 
 mod asker;
 mod follower;
+mod pace;
 mod pleas;
 
 pub(crate) use asker::Asker;

@@ -1,12 +1,14 @@
 //! Decides which entries go in which batch, and when a wave is over.
 
+use super::gleaning::Spread;
 use super::sealer::Track;
 use super::voucher::REMEMBERED_MAX;
 use crate::grid::Group;
-use crate::lattice::{Entry, Published, Seq, SignedEntry};
+use crate::lattice::{Entry, Seq, SignedEntry};
 use crate::lead::Role;
 use crate::members::Members;
-use crate::spread::{Check, ENTRY_OVERHEAD_BYTES};
+use crate::message::Wanted;
+use crate::spread::ENTRY_OVERHEAD_BYTES;
 use crate::{Node, NodeId, Time};
 
 impl Node {
@@ -14,7 +16,7 @@ impl Node {
     pub(super) fn cut_batches(&mut self, role: Role, is_settled: bool) {
         let (now, round) = (self.cx.now, self.chain.current_round());
         let mut tracks = [const { Vec::new() }; 4];
-        let (grace, mut look_at) = (self.fetch_grace() / 2, None);
+        let (mut look_at, mut unknown) = (None, Vec::new());
         for (id, slot) in (0..).zip(&self.sealer.slots) {
             let covered = slot.batched.max(self.lock.contents.view.seq(id));
             let newest = self.pool.newest(id, round).map(|held| held.signed.entry);
@@ -28,23 +30,20 @@ impl Node {
                 _ if self.restart.floor().is_some_and(|floor| entry.seq < floor) => Track::Slow,
                 _ if self.sealer.is_stuck && entry.seq < round => Track::Old,
                 _ if now < slot.apart_until => Track::Slow,
-                // The grid has not brought it here, so the voters may lack it too.
-                _ if self.pool.pushed(id) < entry.seq || slot.offered == entry.seq => {
-                    match self.sealer.offered.get(&id) {
-                        Some((_, at)) if now < *at + grace => {
-                            look_at.get_or_insert(*at + grace);
-                            continue;
-                        }
-                        _ => Track::Slow,
+                _ => match self.spread_of(&entry) {
+                    Spread::Wide => Track::Wave,
+                    Spread::Narrow => Track::Slow,
+                    Spread::Unknown(until) => {
+                        look_at.get_or_insert(until);
+                        unknown.push(Wanted::from(&entry));
+                        continue;
                     }
-                }
-                // So may any voter that restarted later than this node, and it does not say so.
-                _ if self.sealer.is_stuck && entry.seq < round => Track::Slow,
-                _ => Track::Wave,
+                },
             };
             tracks[track as usize].push(entry);
         }
         look_at.into_iter().for_each(|at| _ = self.look_at(at));
+        self.glean(unknown);
         let [wave, slow, old, proven] = tracks;
         let term = role.term(self.follower.term);
         if wave.is_empty() || !is_settled || self.sealer.is_busy(Track::Wave) {
@@ -71,7 +70,7 @@ impl Node {
     }
 
     /// Whether `at` has come. If not, the batches are looked at again then.
-    fn look_at(&mut self, at: Time) -> bool {
+    pub(super) fn look_at(&mut self, at: Time) -> bool {
         let is_due = self.cx.is_due(at);
         if !is_due {
             self.sealer.looked.1 = self.sealer.looked.1.min(at);
@@ -99,68 +98,57 @@ impl Node {
                 members.partition(|id| in_time.contains(**id));
             missing.len() * 3 <= here.len()
         };
-        let lingers = if self.cx.grid.rows().iter().all(is_heard) {
-            1
-        } else {
-            2 * self.relay.levels.len() as u32
-        };
+        let has_gaps = !self.cx.grid.rows().iter().all(is_heard);
+        let lingers = if has_gaps { 2 * self.relay.levels.len() as u32 } else { 1 };
         let reached_at =
             (started_at + self.peers.round_trip + self.peers.pings.near / 2).max(first_at);
         let quiet_at = reached_at.max(self.relay.arrived_at) + self.linger() * lingers;
+        if has_gaps && self.look_at(reached_at.max(self.relay.arrived_at) + self.linger()) {
+            let missing = self.sealer.awaited.iter().filter(|id| !in_time.contains(*id));
+            self.glean(missing.map(|slot| Wanted { slot, seq: round, digest: None }).collect());
+        }
         // Entries held up by lost packets can trickle in for longer than the next wave would take.
         let longest = self.fetch_grace() * 2
             + self.cx.time_for(self.pool.bytes())
             + self.peers.pings.stall() * 8;
-        self.look_at(quiet_at.min(first_at + longest.min(self.wave_patience() / 3)))
+        let mut latest = first_at + longest.min(self.wave_patience() / 3);
+        // Liars could trickle in theirs for ever, but do not set the pace of most.
+        if in_time.len() * 3 >= self.sealer.awaited.len() * 2 {
+            let most_at = reached_at.max(*self.sealer.most_here_at.get_or_insert(now));
+            latest = latest.min(most_at + (most_at - started_at) / 2 + self.linger() * 2);
+        } else {
+            self.sealer.most_here_at = None;
+        }
+        self.look_at(quiet_at.min(latest))
+    }
+
+    /// An owner that was late is slow, unless most of its row were too. Then the last wave was cut too
+    /// soon for them, and so would every later one be.
+    fn worth_awaiting(&self, wave: &[Entry]) -> Members {
+        let is_in_time = |entry: &Entry| entry.seq == self.chain.current_round();
+        let mut balance = vec![0; self.cx.grid.rows().len()];
+        for entry in wave {
+            balance[self.cx.grid.row_of(entry.slot)] += if is_in_time(entry) { 1 } else { -1 };
+        }
+        let is_awaited = |it: &&Entry| is_in_time(it) || balance[self.cx.grid.row_of(it.slot)] < 0;
+        wave.iter().filter(is_awaited).map(|entry| entry.slot).collect()
     }
 
     fn close_wave(&mut self, term: u64, wave: &[Entry], is_lead: bool) {
-        let (now, round) = (self.cx.now, self.chain.current_round());
+        let now = self.cx.now;
         let held = wave.iter().flat_map(|entry| self.pool.get(entry));
         let bytes = held.map(|held| held.value.len() + ENTRY_OVERHEAD_BYTES).sum();
         let period = self.cx.time_for(bytes).max(self.cx.wave_gap(wave.len()));
+        let awaited = self.worth_awaiting(wave);
         let sealer = &mut self.sealer;
         let announced_at = sealer.wave_at.max(self.chain.round_at);
         let first_at = sealer.first_entry_at.take().unwrap_or(now);
         sealer.wave_at =
             announced_at.max(first_at.saturating_sub(self.peers.round_trip * 2)) + period;
-        sealer.awaited = wave.iter().filter(|e| e.seq == round).map(|e| e.slot).collect();
-        sealer.closed_at = now;
+        sealer.awaited = awaited;
+        (sealer.closed_at, sealer.most_here_at) = (now, None);
         sealer.lacking.clear();
         self.cut(term, Track::Wave, wave, is_lead);
-        self.blame_for_offers();
-    }
-
-    /// An offered entry that the grid never brought shows a failed source, or a lying owner.
-    fn blame_for_offers(&mut self) {
-        let (now, grace) = (self.cx.now, self.fetch_grace());
-        let overdue: Vec<_> =
-            self.sealer.offered.extract_if(.., |_, (_, at)| now > *at + grace).collect();
-        for (id, _) in overdue {
-            self.blame_source(id);
-        }
-    }
-
-    pub(crate) fn on_offer(&mut self, from: NodeId, entry: Published) {
-        let seqs = self.lock.contents.view.seq(entry.slot) + 1..=self.chain.current_round();
-        let is_wanted = self.role().is_some() && seqs.contains(&entry.seq);
-        let Some(mut held) = is_wanted.then(|| self.unpack(entry)).flatten() else { return };
-        let signed = held.signed;
-        let is_known = self.pool.at(signed.entry.slot, signed.entry.seq).map(|held| held.signed);
-        if is_known == Some(signed)
-            || (is_known.is_some() && self.pool.is_proven_liar(signed.entry.slot))
-        {
-            return;
-        }
-        if !signed.is_valid(&self.cx.roster) {
-            return self.shun(from);
-        }
-        held.check = Check::Valid;
-        self.hold(held);
-        self.sealer.slots[usize::from(signed.entry.slot)].offered = signed.entry.seq;
-        if !self.pool.is_proven_liar(signed.entry.slot) {
-            self.sealer.offered.entry(signed.entry.slot).or_insert((signed, self.cx.now));
-        }
     }
 
     /// R4: a voter shows that the owner has signed something much newer than what was batched.

@@ -2,6 +2,7 @@
 
 mod claims;
 mod cutter;
+mod gleaning;
 mod sealer;
 mod voucher;
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::gleaning::Gleaning;
 use crate::calls::Tally;
 use crate::crypto::MultiSignature;
 use crate::lattice::{Batch, BatchName, Coding, Entry, Seal, Seq, SignedEntry};
@@ -17,6 +18,7 @@ use crate::{Node, NodeId, Time};
 /// Batches that have lost their track stay open, but only this many in all.
 const OPEN_MAX: usize = 6;
 
+const WARY_FOR: Duration = Duration::from_secs(60);
 const APART_FOR: Duration = Duration::from_secs(10);
 const APART_FOR_MAX: Duration = Duration::from_secs(600);
 
@@ -51,12 +53,8 @@ pub(super) struct Slot {
     /// No entry up to this seq is batched: it has been already, or is outdated.
     pub(super) batched: Seq,
     pub(super) apart_until: Time,
-    /// The seq of an entry that came by offer, and not intact by the grid.
-    pub(super) offered: Seq,
     /// How often it has been set apart.
     times_apart: u32,
-    /// A bad signature of its has spoilt a batch, so each is now checked before it is batched.
-    is_doubted: bool,
 }
 
 pub(crate) struct Sealer {
@@ -64,8 +62,9 @@ pub(crate) struct Sealer {
     pub(super) open: Vec<Open>,
     /// Seals of side tracks wait for the wave's, to share its ballot.
     sealed: Vec<(Seal, Vec<Held>, Option<Track>)>,
-    /// Entries that came by offer, and not yet by the grid.
-    pub(super) offered: BTreeMap<NodeId, (SignedEntry, Time)>,
+    pub(super) gleaning: Gleaning,
+    /// A bad signature has spoilt a batch, so until then all are checked before they are batched.
+    wary_until: Time,
     /// Which heads lacked each slot's entry in the wave's batch.
     pub(super) lacking: BTreeMap<NodeId, Members>,
     /// Owners that were in time for the last wave.
@@ -73,6 +72,8 @@ pub(crate) struct Sealer {
     /// When the next wave may start, and when its first entry was here.
     pub(super) wave_at: Time,
     pub(super) first_entry_at: Option<Time>,
+    /// When two thirds of the awaited entries were.
+    pub(super) most_here_at: Option<Time>,
     pub(super) closed_at: Time,
     /// The last wave could not be sealed. Its voters may need a new round first (R11).
     pub(super) is_stuck: bool,
@@ -87,11 +88,13 @@ impl Sealer {
             slots: vec![Slot::default(); slots],
             open: Vec::new(),
             sealed: Vec::new(),
-            offered: BTreeMap::new(),
+            gleaning: Gleaning::default(),
+            wary_until: Time::ZERO,
             lacking: BTreeMap::new(),
             awaited: Members::default(),
             wave_at: Time::ZERO,
             first_entry_at: None,
+            most_here_at: None,
             closed_at: Time::ZERO,
             is_stuck: false,
             side_cut_at: [Time::ZERO; 3],
@@ -132,10 +135,7 @@ impl Sealer {
     }
 
     pub fn note_relayed(&mut self, signed: &SignedEntry) {
-        if self.offered.get(&signed.entry.slot).is_some_and(|(offered, _)| offered == signed) {
-            self.offered.remove(&signed.entry.slot);
-            self.slots[usize::from(signed.entry.slot)].offered = 0;
-        }
+        self.gleaning.note_spread(signed);
     }
 
     /// An owner whose entry many heads lack is withholding it.
@@ -184,6 +184,7 @@ impl Node {
     /// Says whether it has added seals to the lock.
     pub(crate) fn advance_sealer(&mut self, role: Role) -> bool {
         self.count_vouchers();
+        self.blame_for_missed();
         let has_wave = self.sealer.sealed.iter().any(|(.., track)| *track == Some(Track::Wave));
         let is_settled = self.lock.seals.is_empty() && !has_wave;
         let (changes, look_at) = self.sealer.looked;
@@ -261,9 +262,9 @@ impl Node {
         // Only for many entries is a round trip and a pairing cheaper than checking each.
         let is_far = self.peers.pings.is_row_far();
         let is_claimed = wave && entries.len() >= self.cx.tuning.claims_from && !is_far;
-        let is_checked =
-            |entry: &&Entry| !is_claimed || self.sealer.slots[usize::from(entry.slot)].is_doubted;
-        self.check_signatures(&entries.iter().filter(is_checked).copied().collect::<Vec<_>>());
+        if !is_claimed || self.cx.now < self.sealer.wary_until {
+            self.check_signatures(entries);
+        }
         let held = entries.iter().flat_map(|entry| self.pool.get(entry));
         let held: Vec<_> = held.filter(|held| held.check != Check::Invalid).cloned().collect();
         let entries: Vec<_> = held.iter().map(|held| held.signed.entry).collect();
@@ -326,12 +327,9 @@ impl Node {
         let unclaimed: Vec<_> =
             open.batch.entries().iter().copied().filter(|entry| !is_claimed(entry)).collect();
         self.check_signatures(&unclaimed);
-        let is_bad =
-            |entry: &&Entry| self.pool.get(entry).is_none_or(|held| held.check != Check::Valid);
-        let bad: Vec<_> = unclaimed.iter().filter(is_bad).collect();
-        if !bad.is_empty() {
-            bad.iter()
-                .for_each(|entry| self.sealer.slots[usize::from(entry.slot)].is_doubted = true);
+        let is_bad = |entry| self.pool.get(entry).is_none_or(|held| held.check != Check::Valid);
+        if unclaimed.iter().any(is_bad) {
+            self.sealer.wary_until = self.cx.now + WARY_FOR;
             // The wave is cut again at once.
             self.sealer.wave_at = self.cx.now;
             return false;

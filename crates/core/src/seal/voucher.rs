@@ -43,6 +43,8 @@ pub(crate) struct Voucher {
     slots: Vec<Vouched>,
     /// Batches whose names have been resolved.
     pub batches: Recent<Arc<Batch>, 32>,
+    /// The parts' hashes of batches that owners were asked to claim.
+    pub parts: Recent<Vec<Digest>, 4>,
     /// Seals and claims known to be valid.
     checked: Recent<(), 32>,
 }
@@ -50,7 +52,12 @@ pub(crate) struct Voucher {
 impl Voucher {
     pub fn new(slots: usize) -> Self {
         let slots = vec![Vouched::default(); slots];
-        Self { slots, batches: Recent::default(), checked: Recent::default() }
+        Self {
+            slots,
+            batches: Recent::default(),
+            parts: Recent::default(),
+            checked: Recent::default(),
+        }
     }
 
     pub(super) fn note_valid(&mut self, topic: Digest, multi: &MultiSignature) {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::Check;
 use crate::calls::Lack;
+use crate::crypto::Digest;
 use crate::lattice::{Batch, BatchName, Entry, Published};
 use crate::message::Wanted;
 use crate::{Node, NodeId};
@@ -37,10 +39,27 @@ impl Node {
         if !lacking.is_empty() {
             return Err(if from_pool { Lack::Entries(lacking) } else { Lack::Batch(name.id) });
         }
-        let batch = Batch::new(entries).filter(|batch| batch.id() == name.id);
-        let batch = Arc::new(batch.ok_or(Lack::Batch(name.id))?);
+        let batch = Arc::new(Batch::new(entries).ok_or(Lack::Hope)?);
+        if batch.id() != name.id {
+            return match from_pool && self.find_forgery(name.id, &batch) {
+                true => self.resolve(name, from_pool),
+                false => Err(Lack::Batch(name.id)),
+            };
+        }
         self.voucher.batches.insert(name.id, batch.clone());
         Ok(batch)
+    }
+
+    /// Checks the entries by which `held` may differ from batch `id`, and says whether one was forged.
+    fn find_forgery(&mut self, id: Digest, held: &Batch) -> bool {
+        let (named, own) = (self.voucher.parts.get(id), held.parts());
+        let may_differ = |entry: &&Entry| {
+            let part = Batch::part_of(entry.slot);
+            named.is_none_or(|named| named.get(part) != own.get(part))
+        };
+        let suspects: Vec<_> = held.entries().iter().filter(may_differ).copied().collect();
+        self.check_signatures(&suspects);
+        suspects.iter().flat_map(|entry| self.pool.get(entry)).any(|it| it.check == Check::Invalid)
     }
 
     pub(crate) fn on_batch(&mut self, entries: Vec<Entry>) {
@@ -60,10 +79,12 @@ impl Node {
         let values: Vec<_> =
             held.iter().map(|held| (held.signed.entry, held.value.clone())).collect();
         self.on_view_values(from, &values);
+        self.on_gleaned(from, &held);
         let wanted: Vec<_> =
             held.into_iter().filter(|held| self.jobs.wants(&held.signed.entry)).collect();
-        if wanted.into_iter().filter(|held| self.hold(held.clone())).count() > 0 {
-            self.jobs.note_supplied(from);
+        let is_useful = wanted.into_iter().filter(|held| self.hold(held.clone())).count() > 0;
+        self.jobs.note_answer(from, is_useful);
+        if is_useful {
             self.unpark_wants();
         }
     }

@@ -5,13 +5,14 @@
 
 mod delta;
 mod fetch;
+mod gaps;
 mod pool;
 mod relay;
 mod sources;
 mod supply;
 
 pub use delta::Delta;
-pub(crate) use pool::{Check, Held, Pool};
+pub(crate) use pool::{Check, Held, PROOFS_PER_NOTICE_MAX, Pool};
 pub(crate) use relay::Relay;
 pub(crate) use sources::Sources;
 pub(crate) use supply::Supply;

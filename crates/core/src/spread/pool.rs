@@ -8,6 +8,7 @@ use crate::crypto::Statement;
 use crate::lattice::{Entry, Equivocation, Published, Seq, SignedEntry, View};
 use crate::{Node, NodeId, VALUE_BYTES_MAX};
 
+pub(crate) const PROOFS_PER_NOTICE_MAX: usize = 8;
 const HELD_PER_SLOT_MAX: usize = 4;
 /// A failed batch of signatures is checked again in parts of this many.
 const RECHECK_PART: usize = 24;
@@ -122,7 +123,7 @@ impl Pool {
 
     /// A few proofs that this node has not yet told everyone of.
     pub fn take_unannounced(&mut self) -> Vec<Equivocation> {
-        self.unannounced.split_off(self.unannounced.len().saturating_sub(8))
+        self.unannounced.split_off(self.unannounced.len().saturating_sub(PROOFS_PER_NOTICE_MAX))
     }
 
     /// Says whether the entry, or its signature, is new.

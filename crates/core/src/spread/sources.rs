@@ -97,10 +97,6 @@ impl Node {
         from == current || (from == previous && self.cx.now < changed_at + self.patience())
     }
 
-    pub(crate) fn blame_source(&mut self, slot: NodeId) {
-        self.blame_source_of(&[slot]);
-    }
-
     /// Entries of `slots`, which are of one group, have not come: hear of it from a member with a
     /// better record. Returns who is now the most likely to have them.
     pub(crate) fn blame_source_of(&mut self, slots: &[NodeId]) -> Option<NodeId> {

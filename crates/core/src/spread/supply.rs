@@ -14,6 +14,8 @@ use crate::{Message, Node, NodeId, Snapshot, Time};
 /// Fetches may take this many times the waves' rate, and run this far ahead of it.
 const RATE_FACTOR: u32 = 2;
 const BURST: Duration = Duration::from_millis(150);
+/// A peer that has had its even share of this much time is greedy.
+const DEBT_MAX: Duration = Duration::from_secs(10);
 /// Views held for slow peers.
 const PINNED_MAX: usize = 8;
 const PINNED_FOR: Duration = Duration::from_secs(10);
@@ -67,7 +69,8 @@ impl Node {
                 self.sealer.note_lacking(from, &wanted, self.cx.grid.rows().len(), self.cx.now);
             }
             let is_coming = |wanted: &Wanted| self.jobs.wants_place(wanted.slot, wanted.seq);
-            if self.cx.grid.row_of(from) == self.cx.row() && wanted.iter().any(is_coming) {
+            let is_head = self.heads.head(self.cx.grid.row_of(from)) == self.cx.me;
+            if is_head && wanted.iter().any(is_coming) {
                 let (later, now) = wanted.into_iter().partition(is_coming);
                 self.supply.parked.insert(from, later);
                 return self.supply.push(from, Want::Entries(now));
@@ -106,20 +109,23 @@ impl Node {
     pub(crate) fn advance_supply(&mut self) {
         let now = self.cx.now;
         self.supply.pinned.retain(|(_, used_at)| now < *used_at + PINNED_FOR);
-        while !self.supply.wants.is_empty()
-            && self.cx.is_due(self.supply.all_paid_at.saturating_sub(BURST))
-        {
+        loop {
             let supply = &mut self.supply;
-            let neediest = supply.wants.keys().min_by_key(|peer| supply.paid_at.get(peer)).copied();
-            let Some((peer, wants)) = neediest.and_then(|peer| supply.wants.remove_entry(&peer))
-            else {
+            let paid_at = |peer: &NodeId| supply.paid_at.get(peer).copied().unwrap_or_default();
+            let Some(peer) = supply.wants.keys().copied().min_by_key(paid_at) else { return };
+            // Peers deep in debt may not run ahead, which keeps the burst for those who are not.
+            let is_greedy = paid_at(&peer) > now + DEBT_MAX;
+            let burst = if is_greedy { Duration::ZERO } else { BURST };
+            if !self.cx.is_due(supply.all_paid_at.saturating_sub(burst)) {
                 return;
-            };
+            }
+            let wants = supply.wants.remove(&peer).unwrap_or_default();
             let mut bytes = 0;
             for want in wants {
                 let (reply, size) = self.answer_want(want);
                 bytes += size;
-                reply.into_iter().for_each(|reply| self.cx.send(peer, reply));
+                // Even an empty answer lets the peer turn to the next.
+                self.cx.send(peer, reply.unwrap_or(Message::Entries(Vec::new())));
             }
             let cost = self.cx.time_for(bytes) / RATE_FACTOR;
             let paid_at = self.supply.paid_at.entry(peer).or_default();
@@ -135,7 +141,8 @@ impl Node {
             Want::Batch(id) => {
                 let sealed = self.lock.seals.iter().map(|seal| &seal.batch).find(|b| b.id() == id);
                 let batch = sealed.or(self.voucher.batches.get(id));
-                (batch.map(|batch| Message::Batch(batch.entries().to_vec())), list_bytes)
+                let bytes = batch.map_or(0, |batch| size_of_val(batch.entries()));
+                (batch.map(|batch| Message::Batch(batch.entries().to_vec())), bytes)
             }
             Want::Shard(coding) => match self.shards.get(coding) {
                 Some(shard) => (Some(Message::Shard(Box::new(shard.clone()))), shard.bytes.len()),

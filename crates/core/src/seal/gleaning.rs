@@ -1,0 +1,133 @@
+//! The lead fills the gaps that its own relays leave in a wave.
+//!
+//! It asks its neighbours for the entries that it awaits, and for those that owners have offered it.
+//! The voters are likely to hold what a neighbour holds. An offered entry that none has, its owner
+//! has kept from them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::lattice::{Entry, Published, SignedEntry};
+use crate::members::Members;
+use crate::message::Wanted;
+use crate::spread::{Check, Held};
+use crate::{Message, Node, NodeId, Time};
+
+/// Answers are taken from this many of the last neighbours asked.
+const ASKED_MAX: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct Gleaning {
+    /// Each slot's last offer, until it turns out to have spread, and when it is taken not to have.
+    offered: BTreeMap<NodeId, (SignedEntry, Time)>,
+    /// Each slot's last entry that a neighbour had.
+    gleaned: BTreeMap<NodeId, Entry>,
+    asked: VecDeque<NodeId>,
+    ask_at: Time,
+    /// Owners whose entries spread, but did not come by the grid in time.
+    missed: Members,
+    blame_at: Option<Time>,
+}
+
+/// Whether the voters are likely to hold an entry.
+pub(super) enum Spread {
+    Wide,
+    /// The answer will be in by then.
+    Unknown(Time),
+    Narrow,
+}
+
+impl Gleaning {
+    /// Says whether `signed` had been offered.
+    pub fn note_spread(&mut self, signed: &SignedEntry) -> bool {
+        let slot = signed.entry.slot;
+        let is_offered = self.offered.get(&slot).is_some_and(|(offered, _)| offered == signed);
+        if is_offered {
+            self.offered.remove(&slot);
+            self.missed.insert(slot);
+        }
+        is_offered
+    }
+}
+
+impl Node {
+    pub(crate) fn on_offer(&mut self, from: NodeId, entry: Published) {
+        let seqs = self.lock.contents.view.seq(entry.slot) + 1..=self.chain.current_round();
+        let is_wanted = self.role().is_some() && seqs.contains(&entry.seq);
+        let Some(mut held) = is_wanted.then(|| self.unpack(entry)).flatten() else { return };
+        let (signed, Entry { slot, seq, .. }) = (held.signed, held.signed.entry);
+        let known = self.pool.at(slot, seq).map(|held| held.signed);
+        let (now, linger, grace) = (self.cx.now, self.linger(), self.fetch_grace());
+        let gleaning = &mut self.sealer.gleaning;
+        gleaning.blame_at.get_or_insert(now + grace);
+        if known == Some(signed) && from == slot && !gleaning.offered.contains_key(&slot) {
+            gleaning.missed.insert(slot);
+        }
+        if known == Some(signed) || (known.is_some() && self.pool.is_proven_liar(slot)) {
+            return;
+        }
+        if !signed.is_valid(&self.cx.roster) {
+            return self.shun(from);
+        }
+        held.check = Check::Valid;
+        self.hold(held);
+        if !self.pool.is_proven_liar(slot) {
+            self.sealer.gleaning.offered.insert(slot, (signed, now + grace / 2 + linger));
+        }
+    }
+
+    /// Asks the next neighbour for `wanted`, unless the last has only just been asked.
+    pub(super) fn glean(&mut self, wanted: Vec<Wanted>) {
+        if wanted.is_empty() || !self.look_at(self.sealer.gleaning.ask_at) {
+            return;
+        }
+        let asked = Vec::from(self.sealer.gleaning.asked.clone());
+        let Some(neighbour) = self.pick_neighbour(&asked) else { return };
+        self.cx.send(neighbour, Message::WantEntries(wanted));
+        let ask_at = self.cx.now + self.linger() + self.peers.pings.near;
+        self.look_at(ask_at);
+        let gleaning = &mut self.sealer.gleaning;
+        gleaning.asked.truncate(ASKED_MAX - 1);
+        gleaning.asked.push_front(neighbour);
+        gleaning.ask_at = ask_at;
+    }
+
+    pub(crate) fn on_gleaned(&mut self, from: NodeId, entries: &[Held]) {
+        if !self.sealer.gleaning.asked.contains(&from) {
+            return;
+        }
+        let (round, blame_at) = (self.chain.current_round(), self.cx.now + self.fetch_grace());
+        for held in entries.iter().filter(|held| held.check != Check::Invalid) {
+            let entry @ Entry { slot, seq, .. } = held.signed.entry;
+            let is_awaited = self.sealer.awaited.contains(slot)
+                && seq == round
+                && self.pool.at(slot, seq).is_none();
+            let gleaning = &mut self.sealer.gleaning;
+            if gleaning.note_spread(&held.signed) || is_awaited {
+                gleaning.gleaned.insert(slot, entry);
+                gleaning.missed.insert(slot);
+                gleaning.blame_at.get_or_insert(blame_at);
+                self.hold(held.clone());
+                self.pool.note_change();
+            }
+        }
+    }
+
+    pub(super) fn blame_for_missed(&mut self) {
+        if self.sealer.gleaning.blame_at.take_if(|at| self.cx.is_due(*at)).is_some() {
+            let missed: Vec<_> = std::mem::take(&mut self.sealer.gleaning.missed).iter().collect();
+            let expected = self.sealer.awaited.iter().chain(missed.iter().copied()).collect();
+            self.blame_sources(&missed, &expected);
+        }
+    }
+
+    pub(super) fn spread_of(&self, entry: &Entry) -> Spread {
+        let gleaning = &self.sealer.gleaning;
+        match gleaning.offered.get(&entry.slot).filter(|(offered, _)| offered.entry == *entry) {
+            Some((_, until)) if self.cx.now < *until => Spread::Unknown(*until),
+            Some(_) => Spread::Narrow,
+            None if gleaning.gleaned.get(&entry.slot) == Some(entry) => Spread::Wide,
+            None if self.pool.pushed(entry.slot) < entry.seq => Spread::Narrow,
+            None => Spread::Wide,
+        }
+    }
+}
