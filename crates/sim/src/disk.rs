@@ -3,9 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use stillframe_core::Time;
+use stillframe_core::crypto::encode;
 use stillframe_core::io::Write;
+use stillframe_core::lattice::{Ballot, Certificate};
 
 /// What a store holds: its last checkpoint and all that follows.
 pub type Image = Vec<Bytes>;
@@ -57,8 +60,12 @@ impl Disk {
         self.durable.iter().rev().any(|record| memchr::memmem::find(record, bytes).is_some())
     }
 
-    pub fn checkpoint_holds(&self, bytes: &[u8]) -> bool {
-        self.durable.first().is_some_and(|record| memchr::memmem::find(record, bytes).is_some())
+    /// The certificate of the checkpoint's snapshot, if its best one is for `best`. A record has
+    /// the two side by side.
+    pub fn checkpoint_snapshot(&self, best: &Ballot) -> Option<Certificate> {
+        let record = self.durable.first()?;
+        let mut rest = &record[memchr::memmem::find(record, &encode(best))?..];
+        <(Certificate, Certificate)>::deserialize(&mut rest).ok().map(|(_, snapshot)| snapshot)
     }
 
     pub(crate) fn has_synced_up_to(&self, time: Time) -> bool {

@@ -79,7 +79,7 @@ fn every_lie_told_for_long_breaks_no_promise() {
         (plan.lies, plan.aftermath) = (Some(Choice::from(*kind)), ms(5000));
         plan.load = Load { updates_per_second: 5.0, scans_per_second: 5.0, ..Load::default() };
         (plan.setup.tuning, plan.faults) = (Tuning::default(), Vec::new());
-        passes(&plan);
+        assert!(passes(&plan).world.told.count() > 0, "{kind:?} was never told");
     });
 }
 

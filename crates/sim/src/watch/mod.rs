@@ -166,9 +166,9 @@ impl Watch {
         if let Some(coding) = reply.and_then(|(topic, _)| self.codings.get(&topic))
             && !sender.disk.holds(&coding.root.0)
             && (sender.status(self.now).is_some_and(|status| status.round <= coding.round)
-                || !self.ballots.values().any(|ballot| {
-                    ballot.round > coding.round && sender.disk.checkpoint_holds(&encode(ballot))
-                }))
+                || !(self.ballots.values().filter(|best| best.round > coding.round))
+                    .flat_map(|best| sender.disk.checkpoint_snapshot(best))
+                    .any(|snapshot| snapshot.ballot.round > coding.round))
         {
             self.report(id, "unsynced", "vouched before its shard was synced".into());
         }
