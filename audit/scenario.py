@@ -7,7 +7,7 @@ import random
 import re
 import subprocess
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from . import checker, planted, record
@@ -18,6 +18,7 @@ from .recorder import Load, Recorder
 
 # Turns on, at small sizes, the paths that large fleets use.
 FLEET_PATHS = ["tuning.claims_from=1", "tuning.code_from_bytes=0", "tuning.checkpoint_after_bytes=200000"]
+RELAYS_FROM = 13  # Some lies need the roles that only a cluster of this size has.
 
 
 @dataclass(frozen=True)
@@ -75,6 +76,8 @@ async def drive(scenario: Scenario, faults: Changes) -> str:
         try:
             faults.fleet.start(faults.all)
             await faults.served()
+            if scenario.liars:
+                await asyncio.sleep(3)  # The first fault may cost a lying lead its place.
             while len(done) < max(1, len(scenario.only)) or time.monotonic() < deadline:
                 if len(done) % len(kinds) == 0:
                     faults.rng.shuffle(kinds)
@@ -126,6 +129,13 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     report = f"liars {sorted(liars)} told {told} lies, {verified} proofs, faults: {done}\n{report}"
     if "beyond_f" in scenario.only:
         return "VIOLATION lost" in report, f"this run must lose updates: {report.splitlines()[-1]}"
+    if passed and liars and not told:
+        if scenario.nodes >= RELAYS_FROM:
+            return False, f"{report}\nbut no lie was told"
+        larger = replace(scenario, nodes=RELAYS_FROM, liars=(RELAYS_FROM - 1) // 3)
+        (folder / "larger").mkdir()
+        passed, more = run(larger, program, folder / "larger")
+        return passed, f"{report}\nno lie was told, so also {larger}:\n{more}"
     if passed and scenario.plant:
         passed, planting = planted.verdict(history)
         report += f"\n{planting}"
