@@ -36,6 +36,7 @@ pub mod roster;
 mod scan;
 mod seal;
 mod spread;
+mod waiting;
 
 pub use handover::Site;
 pub use io::{Machine, Output, RequestId, Status, Time, Tuning};

@@ -1,6 +1,5 @@
 //! Signs this node's updates (R1) and acknowledges them (R2).
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +7,7 @@ use bytes::Bytes;
 use crate::io::Halt;
 use crate::lattice::{BatchName, Entry, Published, Round, Seq, Version};
 use crate::node::doubled;
+use crate::waiting::Waiting;
 use crate::{Message, Node, Output, RequestId, Time};
 
 /// How many entries may be uncovered before the owner waits between signings.
@@ -27,10 +27,8 @@ struct Signed {
 
 #[derive(Default)]
 pub(crate) struct Owner {
-    /// Updates are numbered from 1 in order of arrival. These have a client waiting.
-    waiting: BTreeMap<u64, RequestId>,
-    numbers: BTreeMap<RequestId, u64>,
-    newest: (u64, Bytes),
+    pub waiting: Waiting,
+    newest: Bytes,
     /// What this process signed above its highest certified entry, oldest first.
     uncovered: Vec<Signed>,
     last_signed: Option<Published>,
@@ -52,18 +50,11 @@ pub(crate) struct Owner {
 
 impl Owner {
     pub fn push(&mut self, request: RequestId, value: Bytes, now: Time) {
-        if self.newest.0 == self.last_signed_update {
+        if self.waiting.last() == self.last_signed_update {
             self.unsigned_since = now;
         }
-        self.newest = (self.newest.0 + 1, value);
-        self.waiting.insert(self.newest.0, request);
-        self.numbers.insert(request, self.newest.0);
-    }
-
-    pub fn cancel(&mut self, request: RequestId) {
-        if let Some(number) = self.numbers.remove(&request) {
-            self.waiting.remove(&number);
-        }
+        self.newest = value;
+        self.waiting.push(request);
     }
 
     pub fn has_signed(&self, entry: &Entry) -> bool {
@@ -74,8 +65,8 @@ impl Owner {
 
     /// Takes on the updates that wait under an earlier roster, and signs the newest again (R1).
     pub fn take_updates(&mut self, old: &mut Self) {
-        let Self { waiting, numbers, newest, .. } = std::mem::take(old);
-        (self.waiting, self.numbers, self.newest) = (waiting, numbers, newest);
+        let Self { waiting, newest, .. } = std::mem::take(old);
+        (self.waiting, self.newest) = (waiting, newest);
     }
 
     pub fn wanted_round(&self) -> Round {
@@ -98,7 +89,7 @@ impl Node {
             return;
         }
         let owner = &self.owner;
-        let is_new = owner.newest.0 > owner.last_signed_update;
+        let is_new = owner.waiting.last() > owner.last_signed_update;
         if let Some(last) = owner.uncovered.last()
             && !(is_new && owner.uncovered.len() < IN_FLIGHT_MAX)
         {
@@ -141,7 +132,7 @@ impl Node {
 
     /// R1: one entry a seq, for the newest update.
     fn sign_newest(&mut self, seq: Seq) {
-        let (update, value) = self.owner.newest.clone();
+        let (update, value) = (self.owner.waiting.last(), self.owner.newest.clone());
         let entry = Published::sign(&self.cx.roster, &self.cx.keys, self.cx.me, seq, value);
         self.owner.rested_at = self.cx.now + self.rest_after(entry.value.len());
         let version = Version { seq, digest: entry.signed_entry().entry.digest };
@@ -183,9 +174,7 @@ impl Node {
         let Some(signed) = owner.uncovered.iter().find(|signed| signed.version == shown) else {
             return self.halt_if_twin(shown.seq);
         };
-        let later = owner.waiting.split_off(&(signed.update + 1));
-        for (update, request) in std::mem::replace(&mut owner.waiting, later) {
-            owner.numbers.remove(&request);
+        for (update, request) in owner.waiting.take_up_to(signed.update) {
             let (superseded, snapshot) = (update < signed.update, snapshot.clone());
             let seq = shown.seq;
             self.cx.outputs.push_back(Output::Updated { request, seq, superseded, snapshot });

@@ -232,8 +232,8 @@ impl Machine for Node {
     }
 
     fn handle_cancel(&mut self, request: RequestId) {
-        self.owner.cancel(request);
-        self.scans.cancel(request);
+        self.owner.waiting.cancel(request);
+        self.scans.waiting.cancel(request);
     }
 
     fn handle_synced(&mut self, now: Time, number: u64) {

@@ -8,6 +8,7 @@ use crate::io::Standing;
 use crate::lattice::{Certificate, Height, Round};
 use crate::members::Members;
 use crate::message::{Outcome, Route};
+use crate::waiting::Waiting;
 use crate::{Message, Node, NodeId, Output, RequestId, Time};
 
 /// With this many nonces unanswered, new scans wait to share the next.
@@ -38,10 +39,7 @@ impl Nonce {
 
 #[derive(Default)]
 pub(crate) struct Scans {
-    /// Scans are numbered from 1 in order of arrival. These have a client waiting.
-    waiting: BTreeMap<u64, RequestId>,
-    numbers: BTreeMap<RequestId, u64>,
-    begun: u64,
+    pub waiting: Waiting,
     /// The last scan that has a nonce.
     drawn: u64,
     nonces: VecDeque<Nonce>,
@@ -54,19 +52,11 @@ pub(crate) struct Scans {
 
 impl Scans {
     pub fn push(&mut self, request: RequestId) {
-        self.begun += 1;
-        self.waiting.insert(self.begun, request);
-        self.numbers.insert(request, self.begun);
-    }
-
-    pub fn cancel(&mut self, request: RequestId) {
-        if let Some(number) = self.numbers.remove(&request) {
-            self.waiting.remove(&number);
-        }
+        self.waiting.push(request);
     }
 
     pub fn requests(&self) -> impl Iterator<Item = RequestId> {
-        self.waiting.values().copied()
+        self.waiting.requests()
     }
 
     pub fn newest_nonce(&self) -> Option<Digest> {
@@ -131,19 +121,17 @@ impl Node {
         let snapshot = &self.chain.snapshot;
         let is_held = |(_, height): &mut (u64, Height)| *height <= snapshot.certificate.height();
         while let Some((last, _)) = scans.fresh.pop_front_if(is_held) {
-            let later = scans.waiting.split_off(&(last + 1));
-            for request in std::mem::replace(&mut scans.waiting, later).into_values() {
-                scans.numbers.remove(&request);
+            for request in scans.waiting.take_up_to(last).into_values() {
                 self.cx.outputs.push_back(Output::Scanned { request, snapshot: snapshot.clone() });
             }
         }
-        let is_needed =
-            scans.begun > scans.drawn || (scans.nonces.is_empty() && self.restart.needs_nonce());
+        let is_needed = scans.waiting.last() > scans.drawn
+            || (scans.nonces.is_empty() && self.restart.needs_nonce());
         if is_needed && scans.nonces.len() < NONCES_MAX {
-            scans.drawn = scans.begun;
+            scans.drawn = scans.waiting.last();
             scans.nonces.push_back(Nonce {
                 nonce: self.cx.nonce(),
-                scans: scans.begun,
+                scans: scans.waiting.last(),
                 drawn_at: self.cx.now,
                 answered: Members::default(),
                 answers: BTreeMap::new(),
@@ -158,7 +146,7 @@ impl Node {
         let Some(at) = scans.nonces.iter().position(|own| own.nonce == nonce) else { return };
         let last = scans.nonces[at].scans;
         scans.nonces.drain(..=at);
-        scans.fresh.retain(|(earlier, _)| scans.waiting.range(..=earlier).next().is_some());
+        scans.fresh.retain(|(earlier, _)| scans.waiting.has_up_to(*earlier));
         scans.fresh.push_back((last, height));
         scans.inquiry.take_if(|inquiry| scans.nonces.iter().all(|own| own.nonce != *inquiry));
         self.restart.learn_horizon(height.round);
