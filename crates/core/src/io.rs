@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::lattice::{Equivocation, Round, Seq};
-use crate::{Message, NodeId, Roster, Snapshot};
+use crate::{Chore, Message, NodeId, Roster, Snapshot};
 
 /// Time since any fixed moment, on a clock that never steps. No answer depends on it.
 pub type Time = Duration;
@@ -57,6 +57,8 @@ pub enum Output {
     /// Store the record, sync it, then call [`Machine::handle_synced`].
     /// Writes must become durable in the order in which they were given out.
     Write(Write),
+    /// Run it on the spare thread, then call [`Machine::advance`]. It may be late, or dropped.
+    Chore(Chore),
     /// The update is saved (R2). `snapshot` shows it, and is a valid scan for the same request.
     Updated {
         request: RequestId,
@@ -153,6 +155,8 @@ pub struct Tuning {
     /// Every node proposes for itself at once and serves everyone, as if there were no lead.
     /// Slow, but it shows that progress rests on no lead.
     pub leaderless: bool,
+    /// Whether the driver takes [`Output::Chore`]s.
+    pub has_spare_thread: bool,
 }
 
 impl Default for Tuning {
@@ -167,6 +171,7 @@ impl Default for Tuning {
             patience_min: Duration::from_millis(150),
             checkpoint_after_bytes: 8 << 20,
             leaderless: false,
+            has_spare_thread: false,
         }
     }
 }

@@ -17,6 +17,7 @@
 
 mod agree;
 mod calls;
+mod chores;
 pub mod crypto;
 mod disk;
 pub mod grid;
@@ -38,6 +39,7 @@ mod seal;
 mod spread;
 mod waiting;
 
+pub use chores::Chore;
 pub use handover::Site;
 pub use io::{Machine, Output, RequestId, Status, Time, Tuning};
 pub use lattice::{Snapshot, VALUE_BYTES_MAX};

@@ -219,6 +219,12 @@ impl Body {
         }
     }
 
+    /// The certificate that it announces.
+    pub(crate) fn certificate(&self) -> Option<&Certificate> {
+        let Self::Notice(Notice { outcome: Some(outcome), .. }) = self else { return None };
+        (!outcome.muster).then_some(&outcome.certificate)
+    }
+
     /// What voters sign in reply, if anything.
     pub fn topic(&self, roster: &Roster) -> Option<Digest> {
         let statement = match self {

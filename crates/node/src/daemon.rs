@@ -12,7 +12,7 @@ use socket2::{Domain, Socket, Type};
 use stillframe_api::{Handle, TlsFiles};
 use stillframe_config::keys::random;
 use stillframe_config::{ApiSettings, Config};
-use stillframe_core::{Machine, Site, Time};
+use stillframe_core::{Machine, Site, Time, Tuning};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
@@ -20,6 +20,7 @@ use crate::driver::Driver;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
 use crate::rosters::RosterFile;
+use crate::spare;
 use crate::store::format::Identity;
 use crate::store::{Found, Locked, Log, Store};
 use crate::transport::Transport;
@@ -76,10 +77,12 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
     let server = std::thread::Builder::new()
         .name("clients".into())
         .spawn(move || serve_clients(api_listener, handle, protection, stopped))?;
+    let tuning = Tuning { has_spare_thread: true, ..tuning };
     let core = wrap(Site::new(roster, me, keys, tuning, records, random(), Time::ZERO));
     let driver = Driver {
         core,
         epoch: Instant::now(),
+        spare: spare::spawn(transport.waker())?,
         transport,
         store,
         inbox,

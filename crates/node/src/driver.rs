@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
@@ -11,7 +12,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use stillframe_api::{Command, Inbox};
 use stillframe_config::Config;
 use stillframe_core::handover::Note;
-use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Roster, Time};
+use stillframe_core::{Chore, Machine, Message, NodeId, Output, RequestId, Roster, Time};
 
 use crate::metrics::RequestMetrics;
 use crate::report::Reporter;
@@ -28,6 +29,7 @@ pub struct Driver<P> {
     pub epoch: Instant,
     pub transport: Transport,
     pub store: Store,
+    pub spare: SyncSender<Chore>,
     pub inbox: Inbox,
     pub reporter: Reporter,
     pub metrics: RequestMetrics,
@@ -119,6 +121,7 @@ impl<P: Machine> Driver<P> {
                     self.transport.send(&to, message.lane(), message.kind(), message.encode());
                 }
                 Output::Write(write) => self.store.push(write),
+                Output::Chore(chore) => _ = self.spare.try_send(chore),
                 Output::Updated { request, seq, superseded, snapshot } => {
                     time(self.asked.remove(&request), &self.metrics.update_seconds);
                     self.inbox.updated(request, seq, superseded, snapshot);

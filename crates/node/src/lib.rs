@@ -9,6 +9,7 @@ mod metrics;
 pub mod provision;
 mod report;
 mod rosters;
+mod spare;
 pub mod store;
 mod transport;
 

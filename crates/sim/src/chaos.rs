@@ -69,6 +69,7 @@ impl Plan {
         };
         let mut tuning =
             Tuning { leaderless: rng.u8(..8) == 0 && members <= 16, ..Tuning::default() };
+        tuning.has_spare_thread = seed % 2 == 1;
         if rng.bool() {
             tuning.wave_gap_min = spread_ms(rng, if is_large { 50.0 } else { 5.0 }, 200.0);
             tuning.patience_min = spread_ms(rng, if is_large { 100.0 } else { 10.0 }, 500.0);

@@ -318,6 +318,9 @@ impl World {
         self.watch.roster = self.processes[pid].roster.clone();
         match output {
             Output::Send { to, message } => self.send(pid, &to, message),
+            // The node finds the result at its next turn. Some never come, as on a busy machine.
+            Output::Chore(_) if self.now.subsec_micros().is_multiple_of(61) => {}
+            Output::Chore(chore) => chore.run(),
             Output::Write(write) => {
                 let (number, bytes) = (write.number, write.record.len());
                 let kind = if write.checkpoint { "checkpoint" } else { "record" };

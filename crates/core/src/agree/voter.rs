@@ -87,7 +87,7 @@ impl Node {
                 seals.push(self.check_hand_over(shower, name, ballot)?);
                 continue;
             }
-            if !self.check_seal(name) {
+            if !self.check_seal(name)? {
                 self.shun(shower);
                 return Err(Lack::Hope);
             }

@@ -75,12 +75,9 @@ impl Node {
         {
             return;
         }
-        let outcome = match &call.body {
-            Body::Notice(notice) => notice.outcome.as_ref().filter(|outcome| !outcome.muster),
-            _ => None,
-        };
+
         let has_news = self.is_news(&call.certificate)
-            || outcome.is_some_and(|outcome| self.is_news(&outcome.certificate));
+            || call.body.certificate().is_some_and(|won| self.is_news(won));
         let is_own = call.proposer == self.cx.me;
         if has_news || is_own || self.is_followed(call) || self.cx.tuning.leaderless {
             return self.serve_call(from, &signed, route, false);
@@ -170,11 +167,11 @@ impl Node {
         let admitted =
             Admitted { from, signed: signed.clone(), route, has_waited, is_new, is_relayed };
         // The row should not wait while its head checks certificates.
-        let queue = &mut self.admission.admitted;
-        if (self.cx.outputs.len() > outputs || !queue.is_empty()) && queue.len() < ADMITTED_MAX {
-            queue.push(admitted);
-        } else {
+        let is_next = self.cx.outputs.len() == outputs && !self.admission.has_admitted();
+        if (is_next && self.is_ready_for(call)) || self.admission.admitted.len() >= ADMITTED_MAX {
             self.take_call(admitted);
+        } else {
+            self.admission.admitted.push(admitted);
         }
     }
 
@@ -186,9 +183,18 @@ impl Node {
     }
 
     pub(crate) fn take_admitted_calls(&mut self) {
-        std::mem::take(&mut self.admission.admitted)
-            .into_iter()
-            .for_each(|call| self.take_call(call));
+        while let Some(signed) = self.admission.admitted.first().map(|first| first.signed.clone())
+            && self.is_ready_for(&signed.call)
+        {
+            let first = self.admission.admitted.remove(0);
+            self.take_call(first);
+        }
+    }
+
+    /// Whether the call's certificates have been checked, if they are being checked as chores.
+    fn is_ready_for(&mut self, call: &Call) -> bool {
+        self.is_ready_to_learn(&call.certificate)
+            && call.body.certificate().is_none_or(|won| self.is_ready_to_learn(won))
     }
 
     fn take_call(&mut self, admitted: Admitted) {

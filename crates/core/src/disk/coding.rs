@@ -1,5 +1,7 @@
 //! The Reed-Solomon coding of a batch's values (R15).
 
+use std::cell::Cell;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use reed_solomon_simd::ReedSolomonEncoder;
@@ -11,6 +13,8 @@ use crate::{NodeId, Roster};
 const SHARDS_MAX: usize = 160;
 /// Shards' hashes are hashed in groups of this many, to keep a shard's proof short.
 const GROUP: usize = 16;
+/// Scratch space larger than a few ordinary waves is given back.
+const SCRATCH_KEPT_BYTES_MAX: usize = 6 << 20;
 
 /// One piece of a batch's values, with what ties it to the root that the batch's seal signs.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,7 +67,16 @@ impl Code {
     }
 
     /// Codes `values`, and keeps one shard.
-    pub fn encode(&self, values: &[Bytes], index: usize, scratch: &mut Scratch) -> Shard {
+    pub fn encode(&self, values: &[Bytes], index: usize) -> Shard {
+        let mut scratch = SCRATCH.take();
+        let shard = self.encode_in(&mut scratch, values, index);
+        if scratch.buffer.len() <= SCRATCH_KEPT_BYTES_MAX {
+            SCRATCH.set(scratch);
+        }
+        shard
+    }
+
+    fn encode_in(&self, scratch: &mut Scratch, values: &[Bytes], index: usize) -> Shard {
         let Scratch { encoder, buffer } = scratch;
         buffer.clear();
         values.serialize(buffer).expect("writing to memory cannot fail");
@@ -111,15 +124,19 @@ impl Code {
 /// The library builds megabytes of tables on first use, which should not delay a first wave.
 pub(crate) fn prepare_coding(roster: &Roster) {
     if let Some(code) = Code::new(roster) {
-        code.encode(&[], 0, &mut Scratch::default());
+        code.encode(&[], 0);
     }
 }
 
 /// Megabytes that would otherwise be mapped and zeroed afresh for every wave.
 #[derive(Default)]
-pub(super) struct Scratch {
+struct Scratch {
     encoder: Option<ReedSolomonEncoder>,
     buffer: Vec<u8>,
+}
+
+thread_local! {
+    static SCRATCH: Cell<Scratch> = Cell::default();
 }
 
 #[cfg(all(test, feature = "stand-in"))]
@@ -131,7 +148,7 @@ mod tests {
         let values: Vec<Bytes> = (0..40_u8).map(|i| vec![i; usize::from(i) * 37].into()).collect();
         for voters in [4, 7, 100, 161, 600] {
             let (roster, _) = Roster::stand_in(voters, 1);
-            let (code, mut scratch) = (Code::new(&roster).unwrap(), Scratch::default());
+            let code = Code::new(&roster).unwrap();
             // The worst case: holders crowd onto as few shards as they can, and onto parity only.
             let mut holders: Vec<_> =
                 roster.voters().iter().map(|id| code.index(&roster, id)).collect();
@@ -143,8 +160,7 @@ mod tests {
             });
             holders.truncate(roster.quorum() - roster.faults());
             holders.dedup();
-            let shards: Vec<_> =
-                holders.iter().map(|at| code.encode(&values, *at, &mut scratch)).collect();
+            let shards: Vec<_> = holders.iter().map(|at| code.encode(&values, *at)).collect();
             assert!(
                 shards
                     .iter()

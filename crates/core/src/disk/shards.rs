@@ -2,32 +2,27 @@
 
 use bytes::Bytes;
 
-use super::coding::{Code, Scratch, Shard};
+use super::coding::{Code, Shard};
 use super::record::Record;
 use crate::calls::Lack;
 use crate::crypto::Digest;
 use crate::lattice::{Coding, Round};
-use crate::recent::Recent;
+
 use crate::{Node, NodeId};
 
 /// A proposer that has used up its share can still open a new round, which frees it.
 const HELD_PER_PROPOSER_MAX: usize = 8;
 const HELD_BYTES_MAX: usize = 24 << 20;
-/// Scratch space larger than a few ordinary waves is given back.
-const SCRATCH_KEPT_BYTES_MAX: usize = 6 << 20;
 
 #[derive(Default)]
 pub(crate) struct Shards {
     /// With who proposed each. They are dropped once the snapshot is of a later round.
     held: Vec<(Coding, NodeId, Shard)>,
-    /// By batch id, so that a proposer codes once for itself and as a voter.
-    coded: Recent<Shard, 2>,
-    scratch: Scratch,
 }
 
 impl Shards {
     pub(super) fn new(held: Vec<(Coding, NodeId, Shard)>) -> Self {
-        Self { held, ..Self::default() }
+        Self { held }
     }
 
     pub fn get(&self, coding: Coding) -> Option<&Shard> {
@@ -48,23 +43,22 @@ impl Node {
     /// How this node would have a batch with these values stored, if not whole.
     pub(crate) fn choose_coding(&mut self, batch: Digest, values: &[Bytes]) -> Option<Coding> {
         let bytes: usize = values.iter().map(Bytes::len).sum();
-        let shard =
-            (bytes >= self.cx.tuning.code_from_bytes).then(|| self.own_shard(batch, values))??;
+        let shard = (bytes >= self.cx.tuning.code_from_bytes)
+            .then(|| self.own_shard(batch, values, true))?
+            .ok()?;
         Some(Coding { round: self.chain.current_round(), root: shard.claimed_root() })
     }
 
-    fn own_shard(&mut self, batch: Digest, values: &[Bytes]) -> Option<Shard> {
-        if let Some(shard) = self.shards.coded.get(batch) {
-            return Some(shard.clone());
-        }
-        let code = Code::new(&self.cx.roster)?;
-        let shard =
-            code.encode(values, code.index(&self.cx.roster, self.cx.me), &mut self.shards.scratch);
-        if shard.bytes.len() * code.needed > SCRATCH_KEPT_BYTES_MAX {
-            self.shards.scratch = Scratch::default();
-        }
-        self.shards.coded.insert(batch, shard.clone());
-        Some(shard)
+    fn own_shard(
+        &mut self,
+        batch: Digest,
+        values: &[Bytes],
+        is_urgent: bool,
+    ) -> Result<Shard, Lack> {
+        let code = Code::new(&self.cx.roster).ok_or(Lack::Hope)?;
+        let (index, values) = (code.index(&self.cx.roster, self.cx.me), values.to_vec());
+        let encode = move || code.encode(&values, index);
+        self.chore(|chores| &mut chores.shards, batch, is_urgent, encode).ok_or(Lack::Time)
     }
 
     /// R15: checks the whole coding, and writes this node's shard of it.
@@ -81,8 +75,7 @@ impl Node {
         let held = &self.shards.held;
         if held.iter().any(|(held, ..)| *held == coding) {
             // The root is known to be that of some batch's values, but perhaps not this one's.
-            let is_same =
-                self.own_shard(batch, values).is_some_and(|own| own.claimed_root() == coding.root);
+            let is_same = self.own_shard(batch, values, false)?.claimed_root() == coding.root;
             return if is_same { Ok(()) } else { Err(Lack::Hope) };
         }
         let is_full = held.iter().filter(|(_, by, _)| *by == proposer).count()
@@ -91,11 +84,11 @@ impl Node {
         if is_full || self.disk.is_backlogged() {
             return Err(Lack::Time);
         }
-        let shard = self.own_shard(batch, values).filter(|own| own.claimed_root() == coding.root);
-        let Some(shard) = shard else {
+        let shard = self.own_shard(batch, values, false)?;
+        if shard.claimed_root() != coding.root {
             self.shun(proposer);
             return Err(Lack::Hope);
-        };
+        }
         self.append(&Record::Shard(coding, proposer, shard.clone()));
         self.shards.held.push((coding, proposer, shard));
         Ok(())

@@ -12,6 +12,7 @@ pub(crate) use context::{Context, doubled};
 
 use crate::agree::{CatchUp, Chain, Lock, Proposer};
 use crate::calls::{Admission, Head, Heads, Jobs};
+use crate::chores::Chores;
 use crate::crypto::SecretKeys;
 use crate::disk::{self, Disk, Rebuild, Shards};
 use crate::grid::Grid;
@@ -31,6 +32,7 @@ use crate::{Message, NodeId, Output, RequestId, Roster, Status, Time, Tuning};
 pub struct Node {
     pub(crate) cx: Context,
     pub(crate) peers: Peers,
+    pub(crate) chores: Chores,
     pub(crate) disk: Disk,
     pub(crate) shards: Shards,
     pub(crate) rebuild: Option<Rebuild>,
@@ -99,6 +101,7 @@ impl Node {
         crate::disk::prepare_coding(&cx.roster);
         Self {
             peers: Peers::new(&cx),
+            chores: Chores::default(),
             disk: Disk::default(),
             shards: stored.shards,
             rebuild: stored.rebuild,
@@ -185,6 +188,7 @@ impl Node {
 
     /// One pass over every step. Steps that answer clients come first.
     fn run_steps(&mut self) {
+        self.advance_chores();
         self.advance_restart();
         self.advance_catch_up();
         self.advance_scans();

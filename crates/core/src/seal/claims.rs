@@ -26,7 +26,12 @@ impl Node {
         Ok(if is_own && is_in_batch { Reply::Sign(After::Nothing) } else { Reply::Nothing })
     }
 
-    pub(super) fn check_claims(&mut self, batch: Digest, claims: &MultiSignature) -> bool {
-        self.check_once(Statement::Claim(batch).topic(&self.cx.roster), claims, 1)
+    pub(super) fn check_claims(
+        &mut self,
+        batch: Digest,
+        claims: &MultiSignature,
+    ) -> Result<bool, Lack> {
+        let topic = Statement::Claim(batch).topic(&self.cx.roster);
+        self.check_later(topic, claims, 1, false).ok_or(Lack::Time)
     }
 }

@@ -231,7 +231,7 @@ impl Node {
                 }
             }
             if let Some(vouchers) = self.advance_tally(&mut open.tally) {
-                self.voucher.note_valid(open.tally.topic, &vouchers);
+                self.chores.note_valid(open.tally.topic, &vouchers);
                 self.sealer.is_stuck &= open.track != Some(Track::Wave);
                 self.sealer.sealed.push((
                     Seal { batch: open.batch, coding: open.coding, vouchers, origin: None },
@@ -334,7 +334,7 @@ impl Node {
             self.sealer.wave_at = self.cx.now;
             return false;
         }
-        claims.iter().for_each(|claims| self.voucher.note_valid(open.tally.topic, claims));
+        claims.iter().for_each(|claims| self.chores.note_valid(open.tally.topic, claims));
         open.coding = self.code(&open.batch, &open.held);
         let body = Body::Vouch {
             batch: BatchName { coding: open.coding, ..open.batch.name() },

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::calls::{After, Lack, Reply};
-use crate::crypto::{Digest, MultiSignature, hash_of};
+use crate::crypto::{Digest, MultiSignature};
 use crate::lattice::{Batch, BatchName, Entry, SealName, Seq, Version};
 use crate::message::Wanted;
 use crate::recent::Recent;
@@ -45,44 +45,19 @@ pub(crate) struct Voucher {
     pub batches: Recent<Arc<Batch>, 32>,
     /// The parts' hashes of batches that owners were asked to claim.
     pub parts: Recent<Vec<Digest>, 4>,
-    /// Seals and claims known to be valid.
-    checked: Recent<(), 32>,
 }
 
 impl Voucher {
     pub fn new(slots: usize) -> Self {
         let slots = vec![Vouched::default(); slots];
-        Self {
-            slots,
-            batches: Recent::default(),
-            parts: Recent::default(),
-            checked: Recent::default(),
-        }
-    }
-
-    pub(super) fn note_valid(&mut self, topic: Digest, multi: &MultiSignature) {
-        self.checked.insert(hash_of("checked", &(topic, multi)), ());
+        Self { slots, batches: Recent::default(), parts: Recent::default() }
     }
 }
 
 impl Node {
-    pub(crate) fn check_seal(&mut self, seal: &SealName) -> bool {
-        let roster = &self.cx.roster;
-        self.check_once(seal.batch.topic(roster), &seal.vouchers, roster.quorum())
-    }
-
-    pub(super) fn check_once(
-        &mut self,
-        topic: Digest,
-        multi: &MultiSignature,
-        needed: usize,
-    ) -> bool {
-        let is_valid = self.voucher.checked.contains(hash_of("checked", &(topic, multi)))
-            || self.cx.roster.is_multi_signed(topic, multi, needed);
-        if is_valid {
-            self.voucher.note_valid(topic, multi);
-        }
-        is_valid
+    pub(crate) fn check_seal(&mut self, seal: &SealName) -> Result<bool, Lack> {
+        let (topic, quorum) = (seal.batch.topic(&self.cx.roster), self.cx.roster.quorum());
+        self.check_later(topic, &seal.vouchers, quorum, false).ok_or(Lack::Time)
     }
 
     pub(crate) fn consider_batch(
@@ -104,7 +79,9 @@ impl Node {
             return Ok(Reply::Nothing);
         }
         // R3, R14: each owner has claimed the batch or signed its entry.
-        if claims.is_some_and(|claims| !self.check_claims(name.id, claims)) {
+        if let Some(claims) = claims
+            && !self.check_claims(name.id, claims)?
+        {
             self.shun(proposer);
             return Err(Lack::Hope);
         }

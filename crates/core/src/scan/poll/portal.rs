@@ -57,6 +57,11 @@ impl Node {
         }
     }
 
+    /// Whether any scan, this node's or one that it is the portal for, may be waiting for it.
+    pub(crate) fn is_scanning(&self) -> bool {
+        !self.scans.waiting.is_empty() || !self.polls.portal.open.is_empty()
+    }
+
     pub(super) fn advance_portal(&mut self) {
         let (now, gap) = (self.cx.now, self.poll_gap());
         let portal = &mut self.polls.portal;

@@ -139,7 +139,8 @@ impl Node {
         }
         let (answered, parts) = (Members::default(), vec![Vec::new(); questions.len()]);
         row.asked.push_back(Asked { number, questions, answered, parts, is_first_sent: false });
-        row.asked_at = now;
+        // Some slack, or the questions of a lone portal with the same gap would wait twice.
+        row.asked_at = (row.asked_at + gap).max(now.saturating_sub(gap / 2));
     }
 }
 
