@@ -16,7 +16,7 @@ pub use crate::spread::Delta;
 use crate::{NodeId, Roster, handover};
 
 /// The version of the wire format. Peers must agree on it before they exchange messages.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -141,7 +141,7 @@ pub struct Call {
     pub proposer: NodeId,
     /// The term that it leads or stands for. For anyone else, the term that it follows.
     pub term: u64,
-    /// Random, so that no two calls are alike.
+    /// Counts up from a random start, so that no two calls are alike.
     pub serial: u64,
     /// The head of each row.
     pub heads: Vec<NodeId>,
