@@ -140,18 +140,27 @@ impl Cluster {
         self.runtime.block_on(async { Ok(request(client()?).await) })
     }
 
-    /// Has each of `ids` save an update and scan, all at once.
-    pub fn serve(&self, ids: &[NodeId]) -> Result<()> {
+    /// Puts a request to each of `ids`, all at once.
+    pub fn ask_all<F>(&self, ids: &[NodeId], request: impl Fn(NodeId, Client) -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
         self.runtime.block_on(async {
             let mut requests = tokio::task::JoinSet::new();
             for &id in ids {
-                let client = Client::new(&self.url(id))?.with_timeout(PATIENCE);
+                let asked = request(id, Client::new(&self.url(id))?.with_timeout(PATIENCE));
                 requests.spawn(async move {
-                    let served = async { client.update("last").await.and(client.scan().await) };
-                    served.await.map(drop).with_context(|| format!("node {id} does not serve"))
+                    asked.await.with_context(|| format!("node {id} does not serve"))
                 });
             }
             requests.join_all().await.into_iter().collect()
+        })
+    }
+
+    /// Has each of `ids` save an update and scan.
+    pub fn serve(&self, ids: &[NodeId]) -> Result<()> {
+        self.ask_all(ids, async |_, client: Client| {
+            Ok(client.update("last").await.and(client.scan().await).map(drop)?)
         })
     }
 

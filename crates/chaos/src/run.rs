@@ -12,6 +12,7 @@ use stillframe_liars::{Choice, Plot, Role};
 
 use crate::cluster::{Cluster, PATIENCE, part};
 use crate::fault::Nemesis;
+use crate::largest;
 use crate::member::{TOLD, list};
 use crate::scenario::Scenario;
 use crate::table::{Figures, Row, render};
@@ -126,7 +127,11 @@ fn run(
     });
     // Its own verdict is ignored, since it was not told of the faults.
     load.wait()?;
-    let survived = inflicted.and_then(|()| examine(&mut cluster, &plot));
+    let mut survived = inflicted.and_then(|()| examine(&mut cluster, &plot));
+    if scenario.ends_with_largest && survived.is_ok() {
+        let story = largest::survive(&mut cluster, &plot.dupes());
+        survived = story.map(|story| println!("  largest values: {story}"));
+    }
     let told = plot.cast.keys().map(|id| lies_told(&cluster, *id)).sum::<Result<u64>>()?;
     drop(cluster);
 
@@ -158,11 +163,12 @@ fn cast(options: &Options, scenario: &Scenario, cluster: &mut Cluster) -> Result
     let (seed, most) = (options.seed, cluster.roster.faults());
     let mut count = 0;
     if let Some(choice) = &scenario.lies {
-        count = options.liars.unwrap_or(if scenario.faults.is_empty() {
-            most
-        } else {
-            most.div_ceil(2)
-        });
+        count =
+            options.liars.unwrap_or(if scenario.faults.is_empty() && !scenario.ends_with_largest {
+                most
+            } else {
+                most.div_ceil(2)
+            });
         ensure!(count <= most, "{} nodes tolerate only {most} liars", options.nodes);
         let honest_for = WARM_UP.as_millis();
         let flags =

@@ -6,12 +6,16 @@ use stillframe_liars::{Choice, Kind};
 
 use crate::fault::Fault;
 
+const LARGEST: &str = "largest-values";
+
 #[derive(Clone)]
 pub(crate) struct Scenario {
     pub name: String,
     pub lies: Option<Choice>,
     /// One after another, each in its own share of the run.
     pub faults: Vec<Fault>,
+    /// Whether the load is followed by [`crate::largest::survive`].
+    pub ends_with_largest: bool,
 }
 
 impl Scenario {
@@ -19,7 +23,7 @@ impl Scenario {
     pub fn parse(text: &str) -> Result<Vec<Self>> {
         let names: Vec<String> = match text {
             "each-lie" => Kind::ALL.iter().map(|kind| kind.name.into()).collect(),
-            "each-fault" => Fault::value_variants().iter().map(Fault::to_string).collect(),
+            "each-fault" => fault_names(),
             _ => vec![text.into()],
         };
         names.into_iter().map(Self::one).collect()
@@ -27,17 +31,22 @@ impl Scenario {
 
     fn one(name: String) -> Result<Self> {
         let (mut lies, mut faults) = (Vec::new(), Vec::new());
-        for part in name.split('+').filter(|part| *part != "none") {
+        for part in name.split('+').filter(|part| !["none", LARGEST].contains(part)) {
             match Fault::from_str(part, true) {
                 Ok(fault) => faults.push(fault),
                 Err(_) => lies.extend(part.parse::<Choice>().map_err(unknown)?.0),
             }
         }
-        Ok(Self { name, lies: (!lies.is_empty()).then_some(Choice(lies)), faults })
+        let ends_with_largest = name.split('+').any(|part| part == LARGEST);
+        let lies = (!lies.is_empty()).then_some(Choice(lies));
+        Ok(Self { name, lies, faults, ends_with_largest })
     }
 }
 
+fn fault_names() -> Vec<String> {
+    Fault::value_variants().iter().map(Fault::to_string).chain([LARGEST.into()]).collect()
+}
+
 fn unknown(lies: String) -> Error {
-    let faults: Vec<_> = Fault::value_variants().iter().map(Fault::to_string).collect();
-    anyhow::anyhow!("{lies}, or one of the faults [{}]", faults.join(", "))
+    anyhow::anyhow!("{lies}, or one of the faults [{}]", fault_names().join(", "))
 }
