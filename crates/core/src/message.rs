@@ -18,6 +18,9 @@ use crate::{NodeId, Roster, handover};
 /// The version of the wire format. Peers must agree on it before they exchange messages.
 pub const WIRE_VERSION: u16 = 2;
 
+/// The kind of [`Message::Skipping`], on which a transport acts too.
+pub const SKIPPING: &str = "skipping";
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// A message of the roster with this number. Those of the first roster travel bare.
@@ -119,6 +122,10 @@ pub enum Message {
 
     /// Between sites that are not under the same roster, or are about to leave theirs.
     Handover(Box<handover::Note>),
+
+    /// The sender's link cannot carry the waves. It takes and relays no bundles until it subscribes
+    /// again, and has no use for the bulk that is on its way.
+    Skipping,
 }
 
 /// An entry to fetch. The digest is absent when only a batch's name is known.
@@ -313,6 +320,7 @@ impl Message {
             Self::Ping { .. } | Self::Pong { .. } => "ping",
             Self::Bundle { .. } => "bundle",
             Self::Subscribe { .. } => "subscribe",
+            Self::Skipping => SKIPPING,
             Self::Offer(_) => "offer",
             Self::WantShard(_) | Self::Shard(_) => "shard",
             Self::Evidence(_) => "evidence",

@@ -1,6 +1,7 @@
 //! Fetches a whole certified view that this node did not vote for.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,13 @@ use crate::{Message, Node, NodeId, Snapshot, Time};
 const WAIT_MAX: Duration = Duration::from_secs(4);
 /// A slow link still carries this many values at a time.
 const WINDOW_MIN: usize = 8;
+/// The window grows and shrinks so that an answer takes about this long.
+const WINDOW_TAKES: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(1200);
 const LOST_AFTER_FAILURES: u32 = 3;
+/// What a slow link holds takes about this long to drain, once its senders have been stopped.
+const DRAIN_TIME: Duration = Duration::from_millis(300);
+/// A node that sees new rounds this often has no reason to think that the fleet is stuck.
+const MOVING_WITHIN: Duration = Duration::from_secs(2);
 
 struct Partial {
     certificate: Certificate,
@@ -37,6 +44,8 @@ pub(crate) struct CatchUp {
     /// answer would come too late to be used, and hold up the next.
     narrowed: u32,
     asked_at: Time,
+    /// How long the last answer with values took.
+    took: Duration,
     /// Values fetched so far, one a slot. They outlive a peer that fails half way.
     values: BTreeMap<NodeId, (Entry, Bytes)>,
 }
@@ -72,7 +81,9 @@ impl Node {
             Some((peer, _)) => {
                 self.catch_up.failures += 1;
                 self.catch_up.failed.insert(peer);
-                self.narrow_window(self.catch_up.partial.is_some() && self.catch_up.failures > 1);
+                if self.catch_up.partial.is_some() && self.catch_up.failures > 1 {
+                    self.narrow_window(true);
+                }
             }
             // The proposal for this view may be waiting only for the last of the wave.
             None if self.jobs.has_ballot_for(self.chain.best.ballot.view)
@@ -89,6 +100,25 @@ impl Node {
             self.catch_up.partial = None;
             self.ask_for_view(peer, Message::WantView(self.chain.snapshot.certificate.height()), 0);
         }
+    }
+
+    /// Whether the fleet goes on and this node does not keep up. Its own link is then the likely
+    /// cause, and whatever it sends to get around others only fills that link.
+    pub(crate) fn is_left_behind(&self) -> bool {
+        let now = self.cx.now;
+        let lags = self.catch_up.behind_since.is_some_and(|at| now > at + self.patience() / 2);
+        (lags || self.sources.is_skipping()) && now < self.chain.round_at + MOVING_WITHIN
+    }
+
+    /// Gives up the fetch under way, for one that a slow link can carry. Returns who was asked.
+    pub(crate) fn fetch_gently(&mut self) -> Members {
+        let catch_up = &mut self.catch_up;
+        let mut asked = std::mem::take(&mut catch_up.failed);
+        asked.extend(catch_up.asked.map(|(peer, _)| peer));
+        (catch_up.asked, catch_up.partial, catch_up.failures) = (None, None, 0);
+        catch_up.narrowed = (self.cx.roster.slots() / WINDOW_MIN).max(1).ilog2();
+        catch_up.took = DRAIN_TIME;
+        asked
     }
 
     /// A near signer spares the one who showed the certificate, who is often a busy head.
@@ -120,9 +150,12 @@ impl Node {
     /// a third of the peers may be dead or lying, so it takes a few.
     fn ask_for_view(&mut self, peer: NodeId, want: Message, bytes: usize) {
         let base = self.fetch_grace() * 2 + self.cx.time_for(bytes) * 4;
-        // A view that comes late is still used, but values that do may not be.
-        let slowness = if bytes > 0 { self.sources.slowness() } else { 0 };
-        let wait = doubled(base, self.catch_up.failures / 2 + slowness, WAIT_MAX);
+        let base = match self.sources.is_skipping() {
+            // The window may have doubled since.
+            true => (base + self.catch_up.took * if bytes > 0 { 4 } else { 1 }).min(WAIT_MAX),
+            false => base,
+        };
+        let wait = doubled(base, self.catch_up.failures / 2, WAIT_MAX);
         (self.catch_up.asked, self.catch_up.asked_at) =
             (Some((peer, self.cx.after(wait))), self.cx.now);
         self.cx.send(peer, want);
@@ -154,7 +187,10 @@ impl Node {
             is_useful |= old.is_none_or(|(old, _)| old != *entry);
         }
         if is_useful && self.catch_up.is_asking(from) {
-            self.narrow_window(self.cx.now > self.catch_up.asked_at + self.wave_patience());
+            self.catch_up.took = self.cx.now.saturating_sub(self.catch_up.asked_at);
+            if !WINDOW_TAKES.contains(&self.catch_up.took) {
+                self.narrow_window(self.catch_up.took > WINDOW_TAKES.end);
+            }
             self.continue_view(from);
         }
     }
@@ -180,8 +216,8 @@ impl Node {
         };
         match view.values(|entry| fetched(entry).or_else(|| self.find_value(entry))) {
             Ok(values) => {
-                let CatchUp { behind_since, narrowed, .. } = self.catch_up;
-                self.catch_up = CatchUp { behind_since, narrowed, ..CatchUp::default() };
+                let CatchUp { behind_since, narrowed, took, .. } = self.catch_up;
+                self.catch_up = CatchUp { behind_since, narrowed, took, ..CatchUp::default() };
                 self.adopt(Snapshot { certificate, view, values });
             }
             Err(missing) => {

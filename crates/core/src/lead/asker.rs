@@ -9,6 +9,8 @@ use crate::scan::Gathering;
 use crate::{Message, Node, NodeId, Time};
 
 const AROUND_FOR: Duration = Duration::from_secs(2);
+/// How much longer a node waits for anything while the fleet is leaving it behind.
+pub(super) const BEHIND_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Asker {
@@ -81,7 +83,8 @@ impl Node {
         // A node that is behind cannot tell whether its entry is covered.
         let entry = self.owner.uncovered().filter(|_| self.chain.is_caught_up());
         let entry = entry.map(|(_, at)| at + self.wave_patience() * 2 / 3);
-        [nonce, round, entry].into_iter().flatten().min()
+        let excused = if self.is_left_behind() { BEHIND_PATIENCE } else { Duration::ZERO };
+        [nonce, round, entry].into_iter().flatten().min().map(|at| at + excused)
     }
 
     pub(crate) fn advance_asker(&mut self) {
@@ -98,12 +101,15 @@ impl Node {
         let lead = self.follower.proposer.unwrap_or(self.lead());
         let is_overdue = self.overdue_since().is_some_and(|since| self.cx.is_due(since));
         // When the lead is alive and only the head is silent, this puts it right.
-        let is_cut_off = self.is_lead_silent(patience * 3 / 4);
+        let is_cut_off = self.is_lead_silent(patience * 3 / 4) && !self.is_left_behind();
         let has_head = self
             .follower
             .head
             .filter(|(head, at)| now < *at + patience && self.peers.is_usable(*head, now));
         let was_around = self.asker.is_going_around(now);
+        if self.is_left_behind() {
+            self.asker.around_until = now;
+        }
         if is_overdue || is_cut_off {
             self.asker.around_until = now + AROUND_FOR;
         }
@@ -121,6 +127,7 @@ impl Node {
             }
         }
         if is_overdue
+            && !self.is_left_behind()
             && let Some((entry, _)) = self.owner.uncovered()
             && (self.asker.offered.1 < self.follower.term
                 || self.cx.is_due(self.asker.offered.0 + patience))

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::asker::BEHIND_PATIENCE;
 use crate::lattice::{Round, Seq};
 use crate::message::Plea;
 use crate::node::doubled;
@@ -81,13 +82,19 @@ impl Node {
         let spread = Duration::from_millis(voters.into()) * crowd;
         let cap = PLEAD_AGAIN_AFTER_MAX.min(patience * 4 + spread);
         let wait = doubled(patience, self.pleas.pleas, cap) + spread.mul_f64(luck);
-        if !self.cx.is_due(pleaded_at.max(self.follower.term_at()) + wait) {
+        let is_behind = self.is_left_behind();
+        self.pleas.is_alone &= !is_behind;
+        let wait = if is_behind { wait.max(BEHIND_PATIENCE) } else { wait };
+        // A node that has only just found itself behind may be about to catch up, or to lag.
+        let judged_at = self.catch_up.behind_since().map_or(now, |since| since + patience);
+        if !self.cx.is_due(judged_at.max(pleaded_at.max(self.follower.term_at()) + wait)) {
             return;
         }
         self.pleas.episode = Some((new_luck, now));
         self.pleas.pleas += 1;
-        self.pleas.is_alone = self.pleas.pleas > 2;
-        let entry = self.owner.uncovered().map(|(entry, _)| entry.clone());
+        self.pleas.is_alone = self.pleas.pleas > 2 && !is_behind;
+        // A node that is behind cannot tell whether its entry is covered.
+        let entry = self.owner.uncovered().filter(|_| !is_behind).map(|(entry, _)| entry.clone());
         let plea = Plea { nonce: self.scans.inquire(), round: self.needed_round(), entry };
         self.cx.send_all(self.cx.roster.voters().iter().collect(), Message::Plea(Box::new(plea)));
     }

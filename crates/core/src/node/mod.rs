@@ -143,6 +143,7 @@ impl Node {
                 self.note_subscription(from, on);
                 self.on_subscribe(from, on);
             }
+            Message::Skipping => self.on_skipping(from),
             Message::Offer(entry) => self.on_offer(from, *entry),
             Message::Evidence(proof) => self.on_evidence(from, *proof),
             Message::WantEntries(wanted) => self.on_want_entries(from, wanted),

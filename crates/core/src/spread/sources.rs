@@ -15,6 +15,8 @@ const RETURN_AFTER: Duration = Duration::from_secs(5);
 const RETURN_AFTER_MAX: Duration = Duration::from_secs(1800);
 const SKIP_FOR: Duration = Duration::from_millis(500);
 const SKIP_FOR_MAX: Duration = Duration::from_secs(30);
+/// Each time costs both ends a connection, and the last word may still be on its way.
+const TELL_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
@@ -35,7 +37,10 @@ pub(crate) struct Sources {
     blamed: BTreeMap<NodeId, (Time, u32)>,
     /// Peers that push although this node does not listen to them.
     unwanted: BTreeSet<NodeId>,
-    skipping_neighbours: BTreeSet<NodeId>,
+    /// Peers that have said that they skip.
+    skippers: BTreeSet<NodeId>,
+    /// When this node last told peers that it skips.
+    told_at: Time,
     /// Until then this node takes no bundles, and only fetches whole views.
     skipping_until: Option<Time>,
     skips: u32,
@@ -64,7 +69,8 @@ impl Sources {
             sources: cx.grid.levels(cx.me, cx.tuning.grid_levels).iter().map(sources).collect(),
             blamed: BTreeMap::new(),
             unwanted: BTreeSet::new(),
-            skipping_neighbours: BTreeSet::new(),
+            skippers: BTreeSet::new(),
+            told_at: cx.now,
             skipping_until: None,
             skips: 0,
             patience: Duration::ZERO,
@@ -78,11 +84,6 @@ impl Sources {
         self.skipping_until.is_some()
     }
 
-    /// How many times in a row this node has failed to keep up.
-    pub fn slowness(&self) -> u32 {
-        self.skips
-    }
-
     pub fn current(&self) -> Vec<NodeId> {
         self.sources.iter().flatten().map(|source| source.current).collect()
     }
@@ -93,6 +94,10 @@ impl Node {
         let Source { current, previous, changed_at, .. } = self.sources.sources[level][sibling];
         if self.sources.is_skipping() || from != current {
             self.sources.unwanted.insert(from);
+        }
+        // Relaying them would fill the link in the other direction too.
+        if self.sources.is_skipping() {
+            return false;
         }
         from == current || (from == previous && self.cx.now < changed_at + self.patience())
     }
@@ -132,7 +137,11 @@ impl Node {
         let current = self.sources.sources[level][sibling].current;
         let mut members =
             self.cx.grid.members(&self.relay.levels[level].siblings[sibling]).to_vec();
-        members.retain(|id| *id != current && self.peers.is_usable(*id, self.cx.now));
+        members.retain(|id| {
+            *id != current
+                && self.peers.is_usable(*id, self.cx.now)
+                && !self.is_skipping_neighbour(*id)
+        });
         self.pick_peer(&members).unwrap_or(current)
     }
 
@@ -149,27 +158,37 @@ impl Node {
         }
     }
 
-    /// A neighbour is this node's only source of its own entries, so one that has stopped taking
-    /// them takes none.
+    /// Whether `peer` has said that its link cannot carry the waves.
     pub(crate) fn is_skipping_neighbour(&self, peer: NodeId) -> bool {
-        self.sources.skipping_neighbours.contains(&peer)
+        self.sources.skippers.contains(&peer)
     }
 
     pub(crate) fn note_subscription(&mut self, peer: NodeId, on: bool) {
-        if !on && self.relay.locate(&self.cx, peer).is_some_and(|(level, _)| level == 0) {
-            self.sources.skipping_neighbours.insert(peer);
-        } else {
-            self.sources.skipping_neighbours.remove(&peer);
+        if on {
+            self.sources.skippers.remove(&peer);
         }
     }
 
+    pub(crate) fn on_skipping(&mut self, peer: NodeId) {
+        self.sources.skippers.insert(peer);
+        self.on_subscribe(peer, false);
+        self.leave_source(peer);
+    }
+
     pub(crate) fn on_source_link(&mut self, peer: NodeId, up: bool) {
-        let Some((level, sibling)) = self.relay.locate(&self.cx, peer) else { return };
-        let source = &self.sources.sources[level][sibling];
-        if up {
+        if !up {
+            // It may be restarting, and says so again if it still skips.
+            self.sources.skippers.remove(&peer);
+            self.leave_source(peer);
+        } else if !self.is_skipping_neighbour(peer) {
             self.restore_subscriber(peer);
-            self.note_subscription(peer, true);
-        } else if source.current == peer && level > 0 {
+        }
+    }
+
+    fn leave_source(&mut self, peer: NodeId) {
+        if let Some((level @ 1.., sibling)) = self.relay.locate(&self.cx, peer)
+            && self.sources.sources[level][sibling].current == peer
+        {
             let next = self.other_source(level, sibling);
             self.switch_source(level, sibling, next);
         }
@@ -182,7 +201,11 @@ impl Node {
         self.sources.review_at = self.cx.after(REVIEW_EVERY);
         self.review_skipping();
         let unwanted = std::mem::take(&mut self.sources.unwanted);
-        self.cx.send_all(unwanted.into_iter().collect(), Message::Subscribe { on: false });
+        if !self.sources.is_skipping() {
+            self.cx.send_all(unwanted.into_iter().collect(), Message::Subscribe { on: false });
+        } else if !unwanted.is_empty() && self.cx.now > self.sources.told_at + TELL_AGAIN_AFTER {
+            self.say_skipping(unwanted);
+        }
         // Defaults spread the load evenly, so go back to one that seems well again.
         for level in 0..self.sources.sources.len() {
             for sibling in 0..self.sources.sources[level].len() {
@@ -193,12 +216,18 @@ impl Node {
                     doubled(RETURN_AFTER, 2 * departures.saturating_sub(1), RETURN_AFTER_MAX);
                 let is_well = self.peers.is_usable(default, now)
                     && self.peers.is_heard_of(default, now)
+                    && !self.is_skipping_neighbour(default)
                     && self.peers.strikes(default, now) <= self.peers.strikes(current, now);
                 if current != default && is_well && now >= changed_at + wait {
                     self.switch_source(level, sibling, default);
                 }
             }
         }
+    }
+
+    fn say_skipping(&mut self, to: BTreeSet<NodeId>) {
+        self.sources.told_at = self.cx.now;
+        self.cx.send_all(to.into_iter().collect(), Message::Skipping);
     }
 
     /// A node whose link cannot carry the waves would never finish fetching a view beside them.
@@ -228,7 +257,10 @@ impl Node {
             {
                 sources.skipping_until = Some(now + doubled(SKIP_FOR, sources.skips, SKIP_FOR_MAX));
                 sources.skips += 1;
-                sources.unwanted.extend(sources.current());
+                let mut senders = std::mem::take(&mut sources.unwanted);
+                senders.extend(sources.current());
+                senders.extend(self.fetch_gently().iter());
+                self.say_skipping(senders);
             }
             None if now > sources.resumed_at + 10 * patience => sources.skips = 0,
             _ => {}

@@ -227,7 +227,8 @@ impl Transport {
         let is_proven = |other: &usize| self.connections[*other].stage != Stage::Handshake;
         link.writer = link.writer.or(link.accepted).or(link.dialled.filter(is_proven));
         link.make_due(id, &mut self.due);
-        if !matches!((&fault, stage), (Fault::Parted, Stage::Open(_))) {
+        let is_agreed = link.discarded_at.take().is_some() || matches!(fault, Fault::Parted);
+        if !(is_agreed && matches!(stage, Stage::Open(_))) {
             self.fail(id, &fault);
         }
     }

@@ -35,6 +35,8 @@ pub struct Link {
     pub is_resolving: bool,
     /// Whether the next flush will visit it.
     pub is_due: bool,
+    /// When this node asked the peer to reset the connection. Meanwhile nothing more is put into it.
+    pub discarded_at: Option<Instant>,
     pub failures: u32,
     pub redial_at: Option<Instant>,
 }

@@ -4,6 +4,7 @@
 //! [`Transport::send`]s, and [`Transport::flush`].
 
 mod connect;
+mod discard;
 mod hello;
 mod link;
 mod queue;
@@ -29,7 +30,7 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 use stillframe_config::{Address, Config};
-use stillframe_core::message::Lane;
+use stillframe_core::message::{Lane, SKIPPING};
 use stillframe_core::{Message, NodeId, Roster};
 
 use self::link::{Link, LinkId};
@@ -266,6 +267,9 @@ impl Transport {
         }
         self.metrics.count_sent(kind, recipients, frame.bytes());
         self.metrics.dropped.inc_by(dropped);
+        if kind == SKIPPING {
+            self.ask_to_discard(to);
+        }
     }
 
     /// Writes what [`Transport::send`] has queued: control before bulk, and otherwise in order.
@@ -278,6 +282,7 @@ impl Transport {
                 let link = &mut self.links[id.index()];
                 link.is_due = false;
                 match link.writer {
+                    Some(_) if link.discarded_at.is_some() => {}
                     Some(key) => self.write(key, Some(id)),
                     None => self.dial(id),
                 }

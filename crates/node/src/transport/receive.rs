@@ -113,13 +113,23 @@ impl Transport {
         let Stage::Open(id) = connection.stage else { return Ok(bytes) };
         self.hints.drain(..).for_each(|(peer, up)| sink.handle_link(peer, up));
         let malformed = |error| Fault::Refused(format!("it sent a malformed message: {error}"));
+        let mut is_discarding = false;
         for _ in 0..MESSAGES_MAX {
-            let deliver = |frame: &[u8]| sink.handle_frame(id.peer, frame).map_err(malformed);
+            let deliver = |frame: &[u8]| {
+                if frame.is_empty() && id.lane == Lane::Control {
+                    is_discarding = true;
+                    return Ok(());
+                }
+                sink.handle_frame(id.peer, frame).map_err(malformed)
+            };
             if connection.stream.take_frame(self.directory.frame_bytes_max, now, deliver)?.is_none()
             {
                 break;
             }
             self.metrics.messages_received.inc();
+        }
+        if is_discarding {
+            self.discard_bulk(id.peer);
         }
         Ok(bytes)
     }

@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 use stillframe_config::{ApiSettings, Config};
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::message::Lane::{self, Bulk, Control};
+use stillframe_core::message::SKIPPING;
 use stillframe_core::roster::{Listing, Member};
 use stillframe_core::{NodeId, Roster, Tuning};
 
@@ -171,6 +172,25 @@ fn crossed_dials_lose_nothing_and_a_restart_is_noticed() {
     ends[0].send(1, Control, b"again");
     ends.push(restarted);
     run_until(&mut ends, |ends| ends[1].has(0, b"again"));
+}
+
+#[test]
+fn a_node_that_skips_gets_none_of_the_old_bulk_and_loses_no_later_message() {
+    let mut ends = connected(2, Bulk);
+    ends[0].send(1, Control, b"hi");
+    run_until(&mut ends, |ends| ends[1].has(0, b"hi"));
+    (0..64).for_each(|_| ends[1].send(0, Bulk, &[0; 128 << 10]));
+    ends[1].turn();
+    ends[0].transport.send(&[1], Control, SKIPPING, b"stop".to_vec());
+    ends[0].send(1, Bulk, b"want");
+    ends[0].transport.flush();
+    run_until(&mut ends[1..], |ends| ends[0].transport.queued.bytes() == 0);
+    run_until(&mut ends, |ends| ends[1].has(0, b"want"));
+    ends[1].send(0, Bulk, b"view");
+    run_until(&mut ends, |ends| ends[0].has(1, b"view"));
+    assert!(ends[0].heard.frames.len() < 64, "only what had already arrived is handed on");
+    assert!(ends[1].heard.frames.iter().all(|(_, frame)| !frame.is_empty()));
+    assert!(ends.iter().flat_map(|end| &end.heard.links).all(|(_, up)| *up));
 }
 
 #[test]

@@ -43,6 +43,7 @@ impl Transport {
             .filter_map(|(key, connection)| Some((key, connection.overdue(now)?)))
             .collect();
         overdue.into_iter().for_each(|(key, fault)| self.close(key, fault));
+        self.stop_awaiting_resets();
         for link in &mut self.links {
             let dropped = link.queue.shed(|_, frame| now - frame.made > UNSENT_TIME_MAX);
             if dropped > 0 {
