@@ -8,6 +8,7 @@ mod fetch;
 mod gaps;
 mod pool;
 mod relay;
+mod skipping;
 mod sources;
 mod supply;
 

@@ -1,10 +1,10 @@
-//! Chooses whom this node hears each group's entries from, and skips waves when it is too slow.
+//! Chooses whom this node hears each group's entries from.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::skipping::Skipping;
 use crate::grid::Level;
-use crate::lattice::Round;
 use crate::node::{Context, doubled};
 use crate::{Message, Node, NodeId, Time};
 
@@ -13,10 +13,6 @@ const BLAME_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const BLAME_AGAIN_AFTER_MAX: Duration = Duration::from_secs(600);
 const RETURN_AFTER: Duration = Duration::from_secs(5);
 const RETURN_AFTER_MAX: Duration = Duration::from_secs(1800);
-const SKIP_FOR: Duration = Duration::from_millis(500);
-const SKIP_FOR_MAX: Duration = Duration::from_secs(30);
-/// Each time costs both ends a connection, and the last word may still be on its way.
-const TELL_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
@@ -37,18 +33,7 @@ pub(crate) struct Sources {
     blamed: BTreeMap<NodeId, (Time, u32)>,
     /// Peers that push although this node does not listen to them.
     unwanted: BTreeSet<NodeId>,
-    /// Peers that have said that they skip.
-    skippers: BTreeSet<NodeId>,
-    /// When this node last told peers that it skips.
-    told_at: Time,
-    /// Until then this node takes no bundles, and only fetches whole views.
-    skipping_until: Option<Time>,
-    skips: u32,
-    /// How long this node may be behind before it skips, as judged when it last was not.
-    patience: Duration,
-    /// The snapshot's round at the last review, and the last two times that it was seen to rise.
-    advanced: (Round, [Time; 2]),
-    resumed_at: Time,
+    pub(super) skipping: Skipping,
     review_at: Time,
 }
 
@@ -69,19 +54,13 @@ impl Sources {
             sources: cx.grid.levels(cx.me, cx.tuning.grid_levels).iter().map(sources).collect(),
             blamed: BTreeMap::new(),
             unwanted: BTreeSet::new(),
-            skippers: BTreeSet::new(),
-            told_at: cx.now,
-            skipping_until: None,
-            skips: 0,
-            patience: Duration::ZERO,
-            advanced: (0, [cx.now; 2]),
-            resumed_at: cx.now,
+            skipping: Skipping::default(),
             review_at: cx.now,
         }
     }
 
     pub fn is_skipping(&self) -> bool {
-        self.skipping_until.is_some()
+        self.skipping.is_on()
     }
 
     pub fn current(&self) -> Vec<NodeId> {
@@ -158,34 +137,17 @@ impl Node {
         }
     }
 
-    /// Whether `peer` has said that its link cannot carry the waves.
-    pub(crate) fn is_skipping_neighbour(&self, peer: NodeId) -> bool {
-        self.sources.skippers.contains(&peer)
-    }
-
-    pub(crate) fn note_subscription(&mut self, peer: NodeId, on: bool) {
-        if on {
-            self.sources.skippers.remove(&peer);
-        }
-    }
-
-    pub(crate) fn on_skipping(&mut self, peer: NodeId) {
-        self.sources.skippers.insert(peer);
-        self.on_subscribe(peer, false);
-        self.leave_source(peer);
-    }
-
     pub(crate) fn on_source_link(&mut self, peer: NodeId, up: bool) {
         if !up {
             // It may be restarting, and says so again if it still skips.
-            self.sources.skippers.remove(&peer);
+            self.sources.skipping.peers.remove(&peer);
             self.leave_source(peer);
         } else if !self.is_skipping_neighbour(peer) {
             self.restore_subscriber(peer);
         }
     }
 
-    fn leave_source(&mut self, peer: NodeId) {
+    pub(super) fn leave_source(&mut self, peer: NodeId) {
         if let Some((level @ 1.., sibling)) = self.relay.locate(&self.cx, peer)
             && self.sources.sources[level][sibling].current == peer
         {
@@ -199,13 +161,8 @@ impl Node {
             return;
         }
         self.sources.review_at = self.cx.after(REVIEW_EVERY);
-        self.review_skipping();
         let unwanted = std::mem::take(&mut self.sources.unwanted);
-        if !self.sources.is_skipping() {
-            self.cx.send_all(unwanted.into_iter().collect(), Message::Subscribe { on: false });
-        } else if !unwanted.is_empty() && self.cx.now > self.sources.told_at + TELL_AGAIN_AFTER {
-            self.say_skipping(unwanted);
-        }
+        self.review_skipping(unwanted);
         // Defaults spread the load evenly, so go back to one that seems well again.
         for level in 0..self.sources.sources.len() {
             for sibling in 0..self.sources.sources[level].len() {
@@ -222,48 +179,6 @@ impl Node {
                     self.switch_source(level, sibling, default);
                 }
             }
-        }
-    }
-
-    fn say_skipping(&mut self, to: BTreeSet<NodeId>) {
-        self.sources.told_at = self.cx.now;
-        self.cx.send_all(to.into_iter().collect(), Message::Skipping);
-    }
-
-    /// A node whose link cannot carry the waves would never finish fetching a view beside them.
-    fn review_skipping(&mut self) {
-        let now = self.cx.now;
-        let behind_since = self.catch_up.behind_since();
-        // A clogged link delays pings too, and would stretch the wait as fast as it passes.
-        if behind_since.is_none() || self.sources.patience.is_zero() {
-            self.sources.patience = self.wave_patience() * 2;
-        }
-        let patience = self.sources.patience.min(self.wave_patience() * 2);
-        let sources = &mut self.sources;
-        let (round, [_, last_at]) = sources.advanced;
-        if self.chain.snapshot.round() > round {
-            sources.advanced = (self.chain.snapshot.round(), [last_at, now]);
-        }
-        // Trying the waves again clogs a slow link for long, so first it must fetch views briskly.
-        let is_brisk = behind_since.is_none() || now < sources.advanced.1[0] + patience;
-        match sources.skipping_until {
-            Some(until) if now >= until && (is_brisk || now >= until + SKIP_FOR_MAX * 10) => {
-                (sources.skipping_until, sources.resumed_at) = (None, now);
-                sources.unwanted.clear();
-                self.cx.send_all(sources.current(), Message::Subscribe { on: true });
-            }
-            None if behind_since
-                .is_some_and(|since| now > since.max(sources.resumed_at) + patience) =>
-            {
-                sources.skipping_until = Some(now + doubled(SKIP_FOR, sources.skips, SKIP_FOR_MAX));
-                sources.skips += 1;
-                let mut senders = std::mem::take(&mut sources.unwanted);
-                senders.extend(sources.current());
-                senders.extend(self.fetch_gently().iter());
-                self.say_skipping(senders);
-            }
-            None if now > sources.resumed_at + 10 * patience => sources.skips = 0,
-            _ => {}
         }
     }
 }
