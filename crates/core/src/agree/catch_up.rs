@@ -107,7 +107,9 @@ impl Node {
     pub(crate) fn is_left_behind(&self) -> bool {
         let now = self.cx.now;
         let lags = self.catch_up.behind_since.is_some_and(|at| now > at + self.patience() / 2);
-        (lags || self.sources.is_skipping()) && now < self.chain.round_at + MOVING_WITHIN
+        let is_moving = now < self.chain.round_at + MOVING_WITHIN;
+        // A clogged link may bring no news of rounds either.
+        if self.sources.is_skipping() { lags || is_moving } else { lags && is_moving }
     }
 
     /// Gives up the fetch under way, for one that a slow link can carry. Returns who was asked.

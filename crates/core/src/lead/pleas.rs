@@ -11,6 +11,7 @@ use crate::spread::Check;
 use crate::{Message, Node, NodeId, Time};
 
 const PASSED_OVER_ROUNDS: Round = 3;
+const ALONE_AFTER_PLEAS: u32 = 3;
 const PLEAD_AGAIN_AFTER_MAX: Duration = Duration::from_secs(20);
 /// After a peer has made this node impatient, it cannot again for this long, doubling each time.
 /// Otherwise one entry that cannot be sealed would unseat every lead.
@@ -83,7 +84,8 @@ impl Node {
         let cap = PLEAD_AGAIN_AFTER_MAX.min(patience * 4 + spread);
         let wait = doubled(patience, self.pleas.pleas, cap) + spread.mul_f64(luck);
         let is_behind = self.is_left_behind();
-        self.pleas.is_alone &= !is_behind;
+        let alone_after = if is_behind { ALONE_AFTER_PLEAS * 3 } else { ALONE_AFTER_PLEAS };
+        self.pleas.is_alone &= self.pleas.pleas >= alone_after;
         let wait = if is_behind { wait.max(BEHIND_PATIENCE) } else { wait };
         // A node that has only just found itself behind may be about to catch up, or to lag.
         let judged_at = self.catch_up.behind_since().map_or(now, |since| since + patience);
@@ -92,7 +94,7 @@ impl Node {
         }
         self.pleas.episode = Some((new_luck, now));
         self.pleas.pleas += 1;
-        self.pleas.is_alone = self.pleas.pleas > 2 && !is_behind;
+        self.pleas.is_alone = self.pleas.pleas >= alone_after;
         // A node that is behind cannot tell whether its entry is covered.
         let entry = self.owner.uncovered().filter(|_| !is_behind).map(|(entry, _)| entry.clone());
         let plea = Plea { nonce: self.scans.inquire(), round: self.needed_round(), entry };

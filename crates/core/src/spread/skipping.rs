@@ -10,7 +10,7 @@ use crate::{Message, Node, NodeId, Time};
 const SKIP_FOR: Duration = Duration::from_millis(500);
 const SKIP_FOR_MAX: Duration = Duration::from_secs(30);
 /// Each time costs both ends a connection, and the last word may still be on its way.
-const TELL_AGAIN_AFTER: Duration = Duration::from_secs(2);
+const TELL_AGAIN_AFTER: Duration = Duration::from_millis(1200);
 /// A node that is this many rounds behind cannot put that down to a slow fleet.
 const FAR_BEHIND_ROUNDS: Round = 4;
 const FAR_BEHIND_PATIENCE: Duration = Duration::from_millis(750);

@@ -139,8 +139,6 @@ impl Node {
 
     pub(crate) fn on_source_link(&mut self, peer: NodeId, up: bool) {
         if !up {
-            // It may be restarting, and says so again if it still skips.
-            self.sources.skipping.peers.remove(&peer);
             self.leave_source(peer);
         } else if !self.is_skipping_neighbour(peer) {
             self.restore_subscriber(peer);

@@ -229,6 +229,10 @@ impl Transport {
         link.make_due(id, &mut self.due);
         let is_agreed = link.discarded_at.take().is_some() || matches!(fault, Fault::Parted);
         if !(is_agreed && matches!(stage, Stage::Open(_))) {
+            // Bulk that waited behind a lost connection is stale, and would clog the next.
+            if id.lane == Lane::Bulk && link.writer.is_none() && matches!(stage, Stage::Open(_)) {
+                self.metrics.dropped.inc_by(link.queue.shed(|_, frame| frame.made < self.now));
+            }
             self.fail(id, &fault);
         }
     }

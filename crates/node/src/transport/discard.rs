@@ -8,23 +8,45 @@ use std::time::Duration;
 
 use socket2::SockRef;
 use stillframe_core::NodeId;
-use stillframe_core::message::Lane;
+use stillframe_core::message::{Lane, SKIPPING};
 
-use super::link::LinkId;
-use super::{Fault, Transport};
+use super::link::{Link, LinkId};
+use super::{Fault, LANES, Transport};
 
 /// A connection that the peer has not reset by then is used again.
 const RESET_WITHIN: Duration = Duration::from_secs(2);
+/// This node's uplink is clogged if this many peers have been waiting this long for its bytes.
+const CLOGGED_LINKS_MIN: usize = 3;
+const CLOGGED_AFTER: Duration = Duration::from_millis(500);
 
 impl Transport {
-    pub(super) fn ask_to_discard(&mut self, peers: &[NodeId]) {
-        self.send(peers, Lane::Control, "discard", Vec::new());
-        for &peer in peers {
-            if let Some(link) = self.links.get_mut(LinkId { peer, lane: Lane::Bulk }.index()) {
+    /// Sends `message`, which says that this node skips, and has `peers` reset their bulk.
+    pub(super) fn skip(&mut self, peers: &[NodeId], message: Vec<u8>) {
+        let mut peers = peers.to_vec();
+        let bulk = |peer| LinkId { peer, lane: Lane::Bulk };
+        // Nothing new would get out before all that the uplink holds.
+        if self.links.iter().filter(|link| self.is_clogged(link)).count() >= CLOGGED_LINKS_MIN {
+            for peer in 0..self.directory.addresses.len() as NodeId {
+                if self.links[bulk(peer).index()].discarded_at.is_some() && !peers.contains(&peer) {
+                    peers.push(peer);
+                }
+                LANES.into_iter().for_each(|lane| self.reset(LinkId { peer, lane }));
+            }
+        }
+        self.queue(&peers, Lane::Control, SKIPPING, message);
+        self.queue(&peers, Lane::Control, SKIPPING, Vec::new());
+        for peer in peers {
+            if let Some(link) = self.links.get_mut(bulk(peer).index()) {
                 self.metrics.dropped.inc_by(link.queue.shed(|_, _| true));
                 link.discarded_at = link.writer.map(|_| self.now);
             }
         }
+    }
+
+    fn is_clogged(&self, link: &Link) -> bool {
+        let is_full = link.writer.is_some_and(|key| !self.connections[key].stream.writable);
+        let since = link.discarded_at.or(link.queue.oldest_at().filter(|_| is_full));
+        since.is_some_and(|since| self.now > since + CLOGGED_AFTER)
     }
 
     pub(super) fn stop_awaiting_resets(&mut self) {
@@ -38,7 +60,11 @@ impl Transport {
     }
 
     pub(super) fn discard_bulk(&mut self, peer: NodeId) {
-        let link = &mut self.links[LinkId { peer, lane: Lane::Bulk }.index()];
+        self.reset(LinkId { peer, lane: Lane::Bulk });
+    }
+
+    fn reset(&mut self, id: LinkId) {
+        let link = &mut self.links[id.index()];
         self.metrics.dropped.inc_by(link.queue.shed(|_, _| true));
         for key in [link.dialled, link.accepted].into_iter().flatten() {
             let socket = SockRef::from(&self.connections[key].stream.socket);

@@ -247,6 +247,10 @@ impl Transport {
 
     /// Queues a message, dropping older ones where there is no room. `kind` labels its metrics.
     pub fn send(&mut self, to: &[NodeId], lane: Lane, kind: &'static str, message: Vec<u8>) {
+        if kind == SKIPPING { self.skip(to, message) } else { self.queue(to, lane, kind, message) }
+    }
+
+    fn queue(&mut self, to: &[NodeId], lane: Lane, kind: &'static str, message: Vec<u8>) {
         let frame = Frame::new(message, &self.queued, self.now);
         let frame_bytes_max = self.directory.frame_bytes_max;
         if frame.body.len() > frame_bytes_max {
@@ -267,9 +271,6 @@ impl Transport {
         }
         self.metrics.count_sent(kind, recipients, frame.bytes());
         self.metrics.dropped.inc_by(dropped);
-        if kind == SKIPPING {
-            self.ask_to_discard(to);
-        }
     }
 
     /// Writes what [`Transport::send`] has queued: control before bulk, and otherwise in order.

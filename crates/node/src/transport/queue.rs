@@ -71,6 +71,10 @@ impl Queue {
         dropped
     }
 
+    pub fn oldest_at(&self) -> Option<Instant> {
+        self.frames.front().map(|oldest| oldest.made)
+    }
+
     pub fn len(&self) -> usize {
         self.frames.len()
     }
