@@ -49,6 +49,8 @@ pub(crate) struct Heads {
     /// When each voter was last in its head's sum.
     delivered_at: Vec<Time>,
     pub called_at: Time,
+    /// When the last two calls for signatures were made. In a quiet fleet they are far apart.
+    asked_at: [Time; 2],
     /// That of the last call. It starts at random, so that no two calls are alike.
     serial: u64,
     /// The height of the certificate in it.
@@ -69,14 +71,13 @@ impl Heads {
             }
         };
         let rows = (0..cx.grid.rows().len()).map(row).collect();
-        let delivered_at = vec![Time::ZERO; cx.roster.slots()];
-        let (direct, serial) = (BTreeMap::new(), cx.rng.next_u64());
         Self {
             rows,
-            delivered_at,
-            direct,
+            direct: BTreeMap::new(),
+            delivered_at: vec![Time::ZERO; cx.roster.slots()],
             called_at: Time::ZERO,
-            serial,
+            asked_at: [Time::ZERO; 2],
+            serial: cx.rng.next_u64(),
             announced: Height::default(),
         }
     }
@@ -95,8 +96,8 @@ impl Heads {
         self.rows[row].head
     }
 
-    pub(super) fn audit(&self, row: usize) -> &Audit {
-        &self.rows[row].audit
+    pub(super) fn audit(&mut self, row: usize) -> &mut Audit {
+        &mut self.rows[row].audit
     }
 
     pub fn serves_polls(&self, peer: NodeId, now: Time) -> bool {
@@ -108,9 +109,9 @@ impl Heads {
         self.rows.iter().any(|row| row.head == peer)
     }
 
-    /// Whether `voter`'s head has passed on a share of its since then.
+    /// Whether `voter`'s head has passed on a share of its since then, or for the last but one call.
     pub(super) fn is_delivered(&self, voter: NodeId, since: Time) -> bool {
-        self.delivered_at[usize::from(voter)] >= since
+        self.delivered_at[usize::from(voter)] >= since.min(self.asked_at[0])
     }
 
     pub(super) fn is_direct(&self, voter: NodeId) -> bool {
@@ -134,10 +135,11 @@ impl Heads {
 impl Node {
     pub(crate) fn note_sum(&mut self, from: NodeId, topic: Digest, signers: &Members) {
         let (now, slack) = (self.cx.now, self.row_linger() * 2 + self.peers.round_trip / 4);
+        let usual = self.peers.round_trip + slack + self.disk.sync_time;
         let row = &mut self.heads.rows[self.cx.grid.row_of(from)];
         if row.head == from {
-            row.silent_since = None;
-            row.audit.note_sum(topic, signers);
+            let is_late = row.silent_since.take().is_some_and(|since| now > since + usual);
+            row.audit.note_sum(topic, signers, is_late);
             signers.iter().for_each(|id| self.heads.delivered_at[usize::from(id)] = now);
         } else if signers.len() == 1 {
             row.audit.note_direct(now + slack, topic, from);
@@ -161,6 +163,7 @@ impl Node {
         let heads = &mut self.heads;
         heads.called_at = now;
         if !matches!(signed.call.body, Body::Notice(_)) {
+            heads.asked_at = [heads.asked_at[1], now];
             heads.rows.iter_mut().for_each(|row| _ = row.silent_since.get_or_insert(now));
         }
         for strict in [false, true] {
@@ -182,10 +185,13 @@ impl Node {
             !heads.is_head(**id) && (is_new_view || has_asked || !heads.is_delivered(**id, lately))
         };
         let mut direct: Vec<_> = heads.direct.iter().filter(is_needed).map(|(id, _)| *id).collect();
-        if matches!(signed.call.body, Body::Propose { .. }) {
+        if matches!(signed.call.body, Body::Propose { .. } | Body::Vouch { .. }) {
+            let is_ballot = matches!(signed.call.body, Body::Propose { .. });
             let probes: Vec<_> =
-                (0..heads.rows.len()).flat_map(|row| self.pick_probe(row)).collect();
-            direct.extend(probes.into_iter().filter(|id| !self.heads.is_direct(*id)));
+                (0..heads.rows.len()).flat_map(|row| self.pick_probes(row, is_ballot)).collect();
+            direct.extend(probes);
+            direct.sort_unstable();
+            direct.dedup();
         }
         // The others can complete a muster without its proposer, whose own head may be dead.
         if signed.call.body.is_muster() && !self.heads.is_head(self.cx.me) {

@@ -1,4 +1,4 @@
-//! Notices a lead that is slow with every certificate, though never slow enough to time out.
+//! Notices a lead that is often slow with its certificates, though never slow enough to time out.
 //!
 //! Scans wait from the moment that the voters have voted until they see the certificate. That takes
 //! one round trip, whatever the size of the wave, so each voter can judge it by its own pings.
@@ -10,8 +10,9 @@ use crate::{Node, Time};
 
 /// What checking and adding up signatures may take.
 const WORK_TIME: Duration = Duration::from_millis(35);
-/// The lead is judged by this many ballots, of which all but one must have been slow.
-const JUDGED: u32 = 4;
+/// The lead is judged by this many ballots, of which a few may be slow.
+const JUDGED: u32 = 16;
+const SLOW_MAX: u32 = 2;
 /// One complaint is forgotten in this time.
 const COMPLAINT_FOR: Duration = Duration::from_secs(120);
 const COMPLAINTS_MAX: u32 = 10;
@@ -58,7 +59,7 @@ impl Node {
         // The fleet itself may be slow, so complaints grow rare. They fall in rounds that are
         // multiples of a power of two, so that voters with different counts still complain together.
         let is_due = best.round.is_multiple_of(1 << pace.complaints << 1);
-        if is_due && pace.slow.count_ones() >= JUDGED - 1 {
+        if is_due && pace.slow.count_ones() > SLOW_MAX {
             (pace.complaints, pace.complained_at) = (COMPLAINTS_MAX.min(pace.complaints + 1), now);
             pace.complains_until = now + patience * 2;
         }

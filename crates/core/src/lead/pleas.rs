@@ -102,15 +102,18 @@ impl Node {
     }
 
     pub(crate) fn on_plea(&mut self, from: NodeId, plea: Plea) {
+        // An answer costs no more than a pong.
+        plea.nonce.into_iter().for_each(|nonce| self.answer_inquiry(from, nonce));
         let (now, round, patience) = (self.cx.now, self.chain.current_round(), self.patience());
         let pleader = self.pleas.pleaders.entry(from).or_default();
         if now < pleader.heard_at + self.cx.tuning.patience_min / 2 && !pleader.heard_at.is_zero() {
             return;
         }
-        pleader.heard_at = now;
+        if plea.entry.is_some() {
+            pleader.heard_at = now;
+        }
         let is_watched = pleader.watched.is_some();
         self.pleas.others += u32::from(from != self.cx.me);
-        plea.nonce.into_iter().for_each(|nonce| self.answer_inquiry(from, nonce));
         if plea.round <= round && now > self.chain.round_at + patience {
             self.pleas.wanted_round = self.pleas.wanted_round.max(plea.round);
         }

@@ -94,18 +94,22 @@ impl Scans {
     }
 
     /// Each voter's first answer to a nonce stands.
-    pub(super) fn note_answers(
-        &mut self,
-        nonce: Digest,
-        voted: Height,
-        voters: impl Iterator<Item = NodeId>,
-    ) {
+    pub(super) fn note_answers(&mut self, nonce: Digest, voted: Height, voters: &[NodeId]) {
         let Some(own) = self.nonces.iter_mut().find(|own| own.nonce == nonce) else { return };
-        let new: Vec<_> = voters.filter(|voter| !own.answered.contains(*voter)).collect();
+        let new: Vec<_> =
+            voters.iter().copied().filter(|voter| !own.answered.contains(*voter)).collect();
         if !new.is_empty() {
             *own.answers.entry(voted).or_default() += new.len();
             own.answered.extend(new);
         }
+    }
+
+    pub(super) fn answer_count(&self, nonce: Digest) -> usize {
+        self.nonces.iter().find(|own| own.nonce == nonce).map_or(0, |own| own.answered.len())
+    }
+
+    pub(super) fn has_any_answer(&self) -> bool {
+        self.nonces.iter().any(|own| !own.answered.is_empty())
     }
 
     /// The newest of this node's nonces among `nonces`.
@@ -195,7 +199,7 @@ impl Node {
         best: &Certificate,
     ) {
         if self.learn(from, best) {
-            self.scans.note_answers(nonce, voted, [from].into_iter());
+            self.scans.note_answers(nonce, voted, &[from]);
         }
     }
 

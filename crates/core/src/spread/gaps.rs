@@ -22,7 +22,7 @@ impl Node {
             if lost.len() * LOST_ONE_IN
                 >= members.iter().filter(|id| expected.contains(**id)).count()
             {
-                self.blame_source_of(&lost);
+                self.blame_source(level, sibling, &lost);
             }
         }
     }

@@ -10,8 +10,8 @@ use crate::lattice::{Published, Seq};
 use crate::node::Context;
 use crate::{Message, Node, NodeId, Time, VALUE_BYTES_MAX};
 
-/// A relay serves at most this many times its fair number of subscribers.
-const SUBSCRIBERS_FACTOR_MAX: usize = 3;
+/// A relay with this many times its fair number of subscribers takes only those that it is owed to.
+const SUBSCRIBERS_FACTOR_MAX: usize = 2;
 /// Entries may arrive this many rounds before the certificates that allow their seqs.
 const SEQ_AHEAD_MAX: Seq = 4;
 
@@ -160,8 +160,9 @@ impl Node {
     }
 
     pub(crate) fn on_subscribe(&mut self, from: NodeId, on: bool) {
-        let Some((at, _)) = self.relay.locate(&self.cx, from) else { return };
+        let Some((at, sibling)) = self.relay.locate(&self.cx, from) else { return };
         let Level { own, siblings } = &self.relay.levels[at];
+        let is_owed = self.owed_sources(from, &siblings[sibling], own).contains(&self.cx.me);
         let subscribers = &mut self.relay.outlets[at].subscribers;
         if !on {
             subscribers.remove(&from);
@@ -169,10 +170,7 @@ impl Node {
         }
         subscribers.retain(|id| self.peers.is_usable(*id, self.cx.now));
         let is_full = subscribers.len() >= SUBSCRIBERS_FACTOR_MAX * siblings.len();
-        let sibling = siblings.iter().find(|group| self.cx.grid.contains(group, from));
-        let is_default =
-            sibling.is_some_and(|group| self.cx.grid.source(from, group, own) == self.cx.me);
-        if !is_full || is_default || from == self.cx.grid.lead(self.follower.term) {
+        if !is_full || is_owed || from == self.cx.grid.lead(self.follower.term) {
             subscribers.insert(from);
         }
     }

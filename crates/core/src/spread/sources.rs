@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::skipping::Skipping;
-use crate::grid::Level;
+use crate::grid::{Group, Level};
 use crate::node::{Context, doubled};
 use crate::{Message, Node, NodeId, Time};
 
@@ -13,6 +13,7 @@ const BLAME_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const BLAME_AGAIN_AFTER_MAX: Duration = Duration::from_secs(600);
 const RETURN_AFTER: Duration = Duration::from_secs(5);
 const RETURN_AFTER_MAX: Duration = Duration::from_secs(1800);
+const OWED_SOURCES: usize = 5;
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
@@ -81,15 +82,14 @@ impl Node {
         from == current || (from == previous && self.cx.now < changed_at + self.patience())
     }
 
-    /// Entries of `slots`, which are of one group, have not come: hear of it from a member with a
-    /// better record. Returns who is now the most likely to have them.
-    pub(crate) fn blame_source_of(&mut self, slots: &[NodeId]) -> Option<NodeId> {
-        let (level, sibling) = self.relay.locate(&self.cx, *slots.first()?)?;
+    /// Entries of `slots`, which are of this group, have not come: hear of it from a member with a
+    /// better record.
+    pub(super) fn blame_source(&mut self, level: usize, sibling: usize, slots: &[NodeId]) {
         let Source { current, changed_at, departures, .. } = self.sources.sources[level][sibling];
         let now = self.cx.now;
         // A new source needs a wave to prove itself.
         if departures > 0 && now < changed_at + self.patience() {
-            return Some(current);
+            return;
         }
         let is_believed = |slot: &&NodeId| {
             let (at, times) = self.sources.blamed.entry(**slot).or_default();
@@ -101,14 +101,13 @@ impl Node {
             is_due
         };
         if slots.iter().filter(is_believed).count() == 0 {
-            return Some(self.other_source(level, sibling));
+            return;
         }
         self.peers.strike(current, now);
         let other = self.other_source(level, sibling);
         let is_better = self.peers.strikes(other, now) < self.peers.strikes(current, now);
         // Subscribing again also mends a subscription that the source has lost.
         self.switch_source(level, sibling, if is_better { other } else { current });
-        Some(other)
     }
 
     /// The best member of the group besides its source, or the source if no other is usable.
@@ -121,7 +120,22 @@ impl Node {
                 && self.peers.is_usable(*id, self.cx.now)
                 && !self.is_skipping_neighbour(*id)
         });
-        self.pick_peer(&members).unwrap_or(current)
+        // Liars may have taken all the places that the others keep for strangers.
+        let Level { own, siblings } = &self.relay.levels[level];
+        let mut owed = self.owed_sources(self.cx.me, own, &siblings[sibling]);
+        owed.retain(|id| members.contains(id));
+        let picks = [self.pick_peer(&owed), self.pick_peer(&members)].into_iter().flatten();
+        let rank = |id: &NodeId| {
+            (!self.peers.is_heard_of(*id, self.cx.now), self.peers.strikes(*id, self.cx.now) / 2)
+        };
+        picks.min_by_key(rank).unwrap_or(current)
+    }
+
+    /// The members of `group` that always serve `id`, of the sibling group `own`.
+    pub(super) fn owed_sources(&self, id: NodeId, own: &Group, group: &Group) -> Vec<NodeId> {
+        let (members, default) = (self.cx.grid.members(group), self.cx.grid.source(id, own, group));
+        let onward = members.iter().cycle().skip_while(|id| **id != default);
+        onward.take(OWED_SOURCES.min(members.len())).copied().collect()
     }
 
     fn switch_source(&mut self, level: usize, sibling: usize, next: NodeId) {

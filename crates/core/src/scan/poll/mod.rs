@@ -5,6 +5,7 @@
 //! add these tags up. They can spoil a tag, but not forge one, and a scan that a poll fails falls
 //! back on R9.
 
+mod deputies;
 mod portal;
 mod row;
 mod scanner;
@@ -21,6 +22,7 @@ pub(crate) struct Polls {
     keys: tags::Keys,
     scanner: scanner::Scanner,
     portal: portal::Portal,
+    deputies: deputies::Deputies,
     row: row::Row,
 }
 
@@ -30,6 +32,7 @@ impl Polls {
             keys: tags::Keys::new(cx),
             scanner: Default::default(),
             portal: Default::default(),
+            deputies: deputies::Deputies::new(cx.grid.rows().len()),
             row: Default::default(),
         }
     }
@@ -47,6 +50,7 @@ impl Node {
 
     pub(crate) fn advance_polls(&mut self) {
         self.advance_scanner();
+        self.advance_deputies();
         self.advance_portal();
         self.advance_row_polls();
     }

@@ -36,7 +36,7 @@ pub(super) struct Portal {
 
 impl Node {
     pub(crate) fn on_poll(&mut self, from: NodeId, nonce: Digest, singly: bool) {
-        if self.heads.serves_polls(self.cx.me, self.cx.now) {
+        if self.is_portal(self.cx.me) {
             self.polls.portal.waiting.insert(from, nonce);
             self.polls.portal.singly |= singly;
         }
@@ -44,12 +44,16 @@ impl Node {
 
     pub(crate) fn on_row_tags(&mut self, from: NodeId, answers: Vec<(Digest, Tags)>) {
         let row = &self.cx.grid.rows()[self.cx.grid.row_of(from)];
+        let fits =
+            |(_, part): &(_, Tags)| part.voters.iter().all(|id| self.cx.grid.contains(row, id));
+        if !self.asks_its_row(from) || !answers.iter().all(fits) {
+            return;
+        }
         for (root, part) in answers {
+            self.count_sampled(from, root, &part);
             let open = self.polls.portal.open.iter_mut().find(|open| open.question.root == root);
             if let Some(open) = open.filter(|open| part.fits(&open.question))
-                && self.heads.serves_polls(from, self.cx.now)
                 && part.voters.is_disjoint(&open.answered)
-                && part.voters.iter().all(|voter| self.cx.grid.contains(row, voter))
             {
                 open.answered.extend(part.voters.iter());
                 open.parts.push(part);
@@ -70,13 +74,14 @@ impl Node {
                 std::mem::take(&mut portal.waiting).into_iter().unzip();
             nonces.push(self.cx.nonce());
             portal.ask_at = now + gap.max(TIME_PER_SCANNER * scanners.len() as u32);
-            let question = Question {
+            let mut question = Question {
                 root: root(&nonces),
                 scanners,
                 singly: std::mem::take(&mut portal.singly),
             };
-            let heads = (0..self.cx.grid.rows().len()).map(|row| self.heads.head(row)).collect();
-            self.cx.send_all(heads, Message::PollRow(question.clone()));
+            self.sample(&mut question);
+            self.cx.send_all(self.row_askers(), Message::PollRow(question.clone()));
+            let portal = &mut self.polls.portal;
             if portal.open.len() == OPEN_MAX {
                 portal.open.remove(0);
             }

@@ -11,9 +11,25 @@ use crate::lattice::Height;
 use crate::members::Members;
 use crate::{Message, Node, NodeId, Time};
 
-/// How far a portal may run ahead of its rate.
+/// How far a peer may run ahead of its rate.
 const BURST: Duration = Duration::from_millis(200);
 const ASKED_MAX: usize = 64;
+
+/// When each peer will have paid for what it has asked.
+#[derive(Default)]
+struct Accounts(BTreeMap<NodeId, Time>);
+
+impl Accounts {
+    /// False if `peer` is too far ahead of its rate.
+    fn charge(&mut self, peer: NodeId, cost: Duration, now: Time) -> bool {
+        let paid_at = self.0.entry(peer).or_default();
+        let is_allowed = *paid_at < now + BURST;
+        if is_allowed {
+            *paid_at = now.max(*paid_at) + cost;
+        }
+        is_allowed
+    }
+}
 
 /// Questions that went to the row together, each with its portal.
 struct Asked {
@@ -28,7 +44,9 @@ struct Asked {
 #[derive(Default)]
 pub(super) struct Row {
     waiting: Vec<(NodeId, Question)>,
-    paid_at: BTreeMap<NodeId, Time>,
+    /// What portals have asked of this head, and heads of this voter.
+    portals: Accounts,
+    askers: Accounts,
     asked: VecDeque<Asked>,
     asked_at: Time,
     send_at: Option<Time>,
@@ -38,16 +56,12 @@ pub(super) struct Row {
 
 impl Node {
     pub(crate) fn on_poll_row(&mut self, from: NodeId, question: Question) {
-        let (now, row) = (self.cx.now, &mut self.polls.row);
-        if !self.heads.serves_polls(from, self.cx.now)
-            || !is_sane(&question, self.cx.roster.voters())
-        {
+        if !self.is_portal(from) || !is_sane(&question, self.cx.roster.voters()) {
             return;
         }
-        let paid_at = row.paid_at.entry(from).or_default();
-        if *paid_at < now + BURST {
-            *paid_at =
-                now.max(*paid_at) + TIME_PER_SCANNER * question.scanners.len() as u32 * 3 / 4;
+        let cost = TIME_PER_SCANNER * question.scanners.len() as u32 * 3 / 4;
+        let row = &mut self.polls.row;
+        if row.portals.charge(from, cost, self.cx.now) {
             row.waiting.push((from, question));
         }
     }
@@ -56,8 +70,13 @@ impl Node {
     pub(crate) fn on_questions(&mut self, from: NodeId, number: u64, questions: &[Question]) {
         let are_sane = questions.iter().all(|question| is_sane(question, self.cx.roster.voters()));
         let is_head = self.cx.grid.row_of(from) == self.cx.row()
-            && (self.heads.serves_polls(from, self.cx.now) || from == self.cx.me);
+            && (self.asks_its_row(from) || from == self.cx.me);
         if !self.may_answer() || !are_sane || !is_head {
+            return;
+        }
+        let count: usize = questions.iter().map(|question| question.scanners.len()).sum();
+        let cost = TIME_PER_SCANNER * count as u32 / self.cx.grid.rows().len() as u32 / 2;
+        if !self.polls.row.askers.charge(from, cost, self.cx.now) {
             return;
         }
         let (voted, mut tags) = (self.lock.stated, Vec::new());

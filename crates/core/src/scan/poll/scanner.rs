@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Tags;
 use crate::crypto::Digest;
+use crate::message::Plea;
 use crate::node::doubled;
 use crate::scan::gathering::root;
 use crate::{Message, Node, NodeId, Time};
@@ -11,6 +12,13 @@ use crate::{Message, Node, NodeId, Time};
 /// How long a node keeps its guard up after a poll has failed it.
 const WARY_FOR: Duration = Duration::from_secs(2);
 const WARY_FOR_MAX: Duration = Duration::from_secs(60);
+/// A node tries its own portal again after this time, and four times as long for each departure.
+const RETURN_AFTER: Duration = Duration::from_secs(2);
+const RETURN_AFTER_MAX: Duration = Duration::from_secs(300);
+/// A late poll goes to this many more portals at a time.
+const HEDGES: usize = 2;
+/// After so many have given nothing, it goes to every voter.
+const HEDGES_MAX: usize = 4;
 const SINGLY_FOR: Duration = Duration::from_secs(60);
 
 /// Stays up for longer each time that it is needed again soon after it was let down.
@@ -30,16 +38,50 @@ impl Guard {
     }
 }
 
+/// Where a node sends its nonces.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Route {
+    #[default]
+    Own,
+    /// It answered a poll that the last portal had not.
+    Detour(NodeId),
+    /// No portal answers, so each scan asks every voter (R10).
+    Everyone,
+}
+
 #[derive(Default)]
 pub(super) struct Scanner {
-    polled: Option<(Digest, Time)>,
-    /// How many portals have failed this node in a row. It tries its own again after `detouring`.
-    detours: usize,
-    detouring: Guard,
-    /// Whether the last nonce has been sent by a second route.
-    is_hedged: bool,
+    polled: Option<Digest>,
+    route: Route,
+    /// The portals that have been tried as well since a poll was late, newest first, and when.
+    hedges: Vec<NodeId>,
+    hedged_at: Time,
+    /// How far the search for another portal has come.
+    cursor: usize,
+    /// How often the node has left its own portal, and when it tries that again.
+    departures: u32,
+    return_at: Time,
+    /// The nonce with which it is being tried, the answers that it has brought, and when the trial ends.
+    trial: Option<(Digest, usize, Time)>,
     wary: Guard,
     singly_until: Time,
+}
+
+impl Scanner {
+    /// Tags are spoilt only on purpose.
+    fn knows_of_liars(&self, now: Time) -> bool {
+        now < self.singly_until
+    }
+
+    fn take(&mut self, route: Route, now: Time) {
+        if now > self.return_at + RETURN_AFTER_MAX {
+            self.departures = 0;
+        }
+        self.departures += u32::from(self.route == Route::Own);
+        self.route = route;
+        let times = 2 * (self.departures.saturating_sub(1) + u32::from(self.knows_of_liars(now)));
+        self.return_at = now + doubled(RETURN_AFTER, times, RETURN_AFTER_MAX);
+    }
 }
 
 impl Node {
@@ -63,73 +105,129 @@ impl Node {
 
     pub(super) fn advance_scanner(&mut self) {
         let (now, wait) = (self.cx.now, self.poll_wait());
-        let Some((nonce, oldest_at)) = self.scans.newest_nonce().zip(self.scans.oldest_nonce_at())
-        else {
-            return;
+        let waiting = self.scans.newest_nonce().zip(self.scans.oldest_nonce_at());
+        let Some((nonce, oldest_at)) = waiting.filter(|_| self.uses_polls()) else {
+            return self.polls.scanner.hedges.clear();
         };
-        if !self.uses_polls() {
-            return;
-        }
         // While a ballot is open, answers wait for its certificate whichever way they travel.
         let is_voting = self.lock.voted > self.chain.best.height() || !self.lock.seals.is_empty();
         let excused_until = if is_voting { now } else { self.chain.round_at };
         let excused_at = oldest_at.max(excused_until.min(oldest_at + self.patience()));
         let is_strained = !self.peers.pings.stall().is_zero();
+        let late_at = match self.polls.scanner.knows_of_liars(now) {
+            _ if is_strained => excused_at + wait,
+            true if !is_voting => oldest_at + wait * 3 / 5,
+            _ => oldest_at + wait,
+        };
+        let is_late = self.cx.is_due(late_at);
+        // Other portals hide a lost packet or a bad portal. Only if that fails too, or if it is the
+        // answers that are short, is the lead troubled, since that costs every voter a signature.
+        let is_short = self.scans.has_any_answer() && !is_strained;
+        if self.cx.is_due(excused_at + wait * if is_short { 1 } else { 2 }) {
+            self.polls.scanner.wary.raise(now);
+        }
         let scanner = &mut self.polls.scanner;
-        if now > scanner.detouring.until {
-            scanner.detours = 0;
+        let is_new = scanner.polled != Some(nonce);
+        if !is_late {
+            scanner.hedges.clear();
+        } else if self.cx.is_due(scanner.hedged_at + wait) {
+            self.hedge(oldest_at);
+            return self.poll(nonce);
         }
-        let is_late = self.cx.is_due(if is_strained { excused_at } else { oldest_at } + wait);
-        // A second portal hides a lost packet or a dead portal. Only if that fails too is the
-        // lead troubled, since that costs every voter a signature.
-        if self.cx.is_due(excused_at + wait * if scanner.detours > 1 { 1 } else { 2 }) {
-            scanner.wary.raise(now);
+        if is_new {
+            self.poll(nonce);
         }
-        scanner.is_hedged &= is_late;
-        let is_new = scanner.polled.is_none_or(|(polled, _)| polled != nonce);
-        let again_at = scanner.polled.map_or(now, |(_, at)| at + wait);
-        if is_late && (!scanner.is_hedged || self.cx.is_due(again_at)) {
-            scanner.is_hedged = true;
-            scanner.detours += 1;
-            scanner.detouring.raise(now);
-        } else if !is_new {
-            return;
+    }
+
+    fn hedge(&mut self, oldest_at: Time) {
+        let (now, scanner) = (self.cx.now, &self.polls.scanner);
+        let is_calm = self.peers.pings.stall().is_zero();
+        // A fleet that is stuck or busy, or a link that is slow, would only be made worse.
+        let is_singled_out = is_calm
+            && scanner.hedges.len() >= HEDGES_MAX
+            && !self.scans.has_any_answer()
+            && self.chain.is_caught_up()
+            && self.chain.quorum_heard_at > Some(oldest_at + self.poll_wait());
+        let others: Vec<_> = self.portals().skip(1).collect();
+        let next = others.iter().cycle().skip(scanner.cursor % others.len().max(1));
+        let count = if is_calm { HEDGES } else { 1 };
+        let scanner = &mut self.polls.scanner;
+        scanner.hedges.splice(..0, next.take(count).copied());
+        scanner.hedges.truncate(HEDGES_MAX);
+        (scanner.hedged_at, scanner.cursor) = (now, scanner.cursor + count);
+        if is_singled_out {
+            scanner.take(Route::Everyone, now);
         }
-        scanner.polled = Some((nonce, now));
-        let singly = now < scanner.singly_until;
-        let (first, rows) = (self.cx.grid.portal_row(self.cx.row()), self.cx.grid.rows().len());
-        let heads = (0..rows).map(|step| self.heads.head((first + scanner.detours + step) % rows));
+    }
+
+    fn poll(&mut self, nonce: Digest) {
+        let (now, wait, scanner) = (self.cx.now, self.poll_wait(), &self.polls.scanner);
         // On a slow link a lost packet costs so much that a second route is worth it from the start.
         let routes = if self.peers.pings.is_row_far() { 2 } else { 1 };
-        let portals = heads.filter(|head| self.peers.is_usable(*head, now)).take(routes).collect();
-        self.cx.send_all(portals, Message::Poll { nonce, singly });
+        let own = || self.portals().take(routes);
+        let is_trial = scanner.route != Route::Own && now >= scanner.return_at;
+        let mut to: Vec<_> = scanner.hedges.iter().take(HEDGES).copied().collect();
+        match scanner.route {
+            Route::Detour(portal)
+                if self.is_portal(portal) && self.peers.is_usable(portal, now) =>
+            {
+                to.extend(own().take(usize::from(is_trial || routes > 1)).chain([portal]));
+            }
+            _ => to.extend(own()),
+        }
+        to.sort_unstable();
+        to.dedup();
+        let scanner = &mut self.polls.scanner;
+        scanner.polled = Some(nonce);
+        if is_trial {
+            scanner.trial = Some((nonce, 0, now + wait));
+            scanner.return_at = now + RETURN_AFTER;
+        }
+        self.cx.send_all(to, Message::Poll { nonce, singly: scanner.knows_of_liars(now) });
+        if scanner.route == Route::Everyone {
+            let plea = Plea { nonce: Some(nonce), round: 0, entry: None };
+            self.cx
+                .send_all(self.cx.roster.voters().iter().collect(), Message::Plea(Box::new(plea)));
+        }
     }
 
     /// R13: a tag that checks is the voter's answer to each of this node's nonces under the root.
     pub(crate) fn on_poll_result(&mut self, from: NodeId, nonces: &[Digest], parts: Vec<Tags>) {
-        let Some(nonce) = self.scans.find(nonces) else { return };
+        let (now, nonce) = (self.cx.now, self.scans.find(nonces));
+        let is_own = self.portals().next() == Some(from);
+        let is_tried =
+            |(tried, _, until): &(Digest, _, Time)| now < *until && nonces.contains(tried);
+        let is_trial = is_own && self.polls.scanner.trial.as_ref().is_some_and(is_tried);
+        if nonce.is_none() && !is_trial {
+            return;
+        }
         let claimed: usize = parts.iter().map(|part| part.voters.len()).sum();
-        let voters = self.cx.roster.voters();
+        let (voters, quorum) = (self.cx.roster.voters(), self.cx.roster.quorum());
         if claimed > voters.len() || !parts.iter().all(|part| part.voters.is_subset(voters)) {
             return self.shun(from);
         }
-        let root = root(nonces);
-        for Tags { voted, voters, tags } in parts {
-            let topic = self.poll_topic(root, voted);
-            let expected: Vec<_> = voters.iter().map(|id| (id, self.tag(id, id, topic))).collect();
-            let is_summed = tags.len() != expected.len();
-            let sum = expected.iter().fold(0, |sum, (_, tag)| sum ^ tag);
-            let is_right =
-                |at: usize| if is_summed { tags == [sum] } else { tags[at] == expected[at].1 };
-            let right: Vec<_> = (0..expected.len()).filter(|at| is_right(*at)).collect();
-            if right.len() < expected.len() {
-                let scanner = &mut self.polls.scanner;
-                if self.cx.now >= scanner.singly_until {
-                    scanner.polled = None;
-                }
-                scanner.singly_until = self.cx.now + SINGLY_FOR;
+        let (root, mut right) = (root(nonces), 0);
+        let was_short = nonce.is_some_and(|nonce| self.scans.answer_count(nonce) < quorum);
+        for part in parts {
+            let voters = self.check_tags(root, &part);
+            right += voters.len();
+            nonce.iter().for_each(|nonce| self.scans.note_answers(*nonce, part.voted, &voters));
+        }
+        let scanner = &mut self.polls.scanner;
+        if right < claimed {
+            if !scanner.knows_of_liars(now) {
+                scanner.polled = None;
             }
-            self.scans.note_answers(nonce, voted, right.into_iter().map(|at| expected[at].0));
+            scanner.singly_until = now + SINGLY_FOR;
+        }
+        let has_won = was_short && nonce.is_some_and(|it| self.scans.answer_count(it) >= quorum);
+        if let Some((_, answers, _)) = scanner.trial.as_mut().filter(|_| is_trial) {
+            *answers += right;
+            if *answers >= quorum {
+                scanner.route = Route::Own;
+            }
+        } else if has_won && !is_own && scanner.hedges.contains(&from) {
+            scanner.take(Route::Detour(from), now);
         }
     }
 }

@@ -82,6 +82,18 @@ impl Node {
         Statement::Poll(root, voted).topic(&self.cx.roster)
     }
 
+    /// The voters whose tags for this node are right. A sum is right for all of them or for none.
+    pub(super) fn check_tags(&self, root: Digest, part: &Tags) -> Vec<NodeId> {
+        let topic = self.poll_topic(root, part.voted);
+        let expected = part.voters.iter().map(|id| (id, self.tag(id, id, topic)));
+        if part.tags.len() == part.voters.len() {
+            let pairs = expected.zip(&part.tags);
+            return pairs.filter(|((_, own), tag)| own == *tag).map(|((id, _), _)| id).collect();
+        }
+        let sum = expected.fold(0, |sum, (_, tag)| sum ^ tag);
+        part.voters.iter().filter(|_| part.tags == [sum]).collect()
+    }
+
     /// `voter`'s tag on `topic`, under the key that this node shares with `peer`. Naming the voter
     /// keeps a node's own tag from being handed back to it as the peer's.
     pub(super) fn tag(&self, peer: NodeId, voter: NodeId, topic: Digest) -> u64 {
