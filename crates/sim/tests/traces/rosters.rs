@@ -87,6 +87,7 @@ fn a_larger_hand_over_that_surfaces_late_is_joined() {
     script.block(Verdict::Hold, move |from, to, message| {
         from == b
             || to == b
+            || (wire::proposal(message).is_some() && wire::seals(message).is_empty())
             || hand_over_in(message).is_some()
             || matches!(message, Message::Under(..))
     });
