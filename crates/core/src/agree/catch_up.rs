@@ -10,6 +10,7 @@ use crate::lattice::{Certificate, Entry, View};
 use crate::members::Members;
 use crate::message::Wanted;
 use crate::node::doubled;
+use crate::spread::{CHUNK_BYTES, ENTRY_OVERHEAD_BYTES};
 use crate::{Message, Node, NodeId, Snapshot, Time};
 
 const WAIT_MAX: Duration = Duration::from_secs(4);
@@ -44,6 +45,8 @@ pub(crate) struct CatchUp {
     /// answer would come too late to be used, and hold up the next.
     narrowed: u32,
     asked_at: Time,
+    /// How many values were asked for then.
+    asked_for: usize,
     /// How long the last answer with values took.
     took: Duration,
     /// Values fetched so far, one a slot. They outlive a peer that fails half way.
@@ -81,6 +84,9 @@ impl Node {
             Some((peer, _)) => {
                 self.catch_up.failures += 1;
                 self.catch_up.failed.insert(peer);
+                if !self.sources.is_skipping() {
+                    self.peers.strike(peer, self.cx.now);
+                }
                 if self.catch_up.partial.is_some() && self.catch_up.failures > 1 {
                     self.narrow_window(true);
                 }
@@ -151,7 +157,8 @@ impl Node {
     /// A slow link needs longer for `bytes` than a ping shows, so failures lengthen the wait. But
     /// a third of the peers may be dead or lying, so it takes a few.
     fn ask_for_view(&mut self, peer: NodeId, want: Message, bytes: usize) {
-        let base = self.fetch_grace() * 2 + self.cx.time_for(bytes) * 4;
+        let is_prompt = self.catch_up.failures < 2 && !self.sources.is_skipping();
+        let base = self.fetch_grace() * if is_prompt { 1 } else { 2 } + self.cx.time_for(bytes) * 4;
         let base = match self.sources.is_skipping() {
             // The window may have doubled since.
             true => (base + self.catch_up.took * if bytes > 0 { 4 } else { 1 }).min(WAIT_MAX),
@@ -183,12 +190,16 @@ impl Node {
     /// Keeps the fetched values that the view under way needs.
     pub(crate) fn on_view_values(&mut self, from: NodeId, fetched: &[(Entry, Bytes)]) {
         let CatchUp { partial: Some(partial), values, .. } = &mut self.catch_up else { return };
-        let mut is_useful = false;
+        let (mut count, mut bytes) = (0, 0);
         for (entry, value) in fetched.iter().filter(|(entry, _)| partial.view.holds(entry)) {
             let old = values.insert(entry.slot, (*entry, value.clone()));
-            is_useful |= old.is_none_or(|(old, _)| old != *entry);
+            if old.is_none_or(|(old, _)| old != *entry) {
+                (count, bytes) = (count + 1, bytes + value.len() + ENTRY_OVERHEAD_BYTES);
+            }
         }
-        if is_useful && self.catch_up.is_asking(from) {
+        // A peer that doles values out must not have its time renewed for each.
+        let is_in_full = 2 * count >= self.catch_up.asked_for || 2 * bytes >= CHUNK_BYTES;
+        if count > 0 && is_in_full && self.catch_up.is_asking(from) {
             self.catch_up.took = self.cx.now.saturating_sub(self.catch_up.asked_at);
             if !WINDOW_TAKES.contains(&self.catch_up.took) {
                 self.narrow_window(self.catch_up.took > WINDOW_TAKES.end);
@@ -224,8 +235,13 @@ impl Node {
             }
             Err(missing) => {
                 self.catch_up.partial = Some(Partial { certificate, view });
-                let wanted = missing.iter().take(self.window()).map(Wanted::from).collect();
-                self.ask_for_view(peer, Message::WantEntries(wanted), crate::spread::CHUNK_BYTES);
+                let wanted: Vec<_> = missing.iter().take(self.window()).map(Wanted::from).collect();
+                self.catch_up.asked_for = wanted.len();
+                let bytes = match self.sources.is_skipping() || self.catch_up.failures > 2 {
+                    true => CHUNK_BYTES,
+                    false => CHUNK_BYTES.min(self.likely_bytes(wanted.len())),
+                };
+                self.ask_for_view(peer, Message::WantEntries(wanted), bytes);
             }
         }
     }

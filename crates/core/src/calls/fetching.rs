@@ -66,6 +66,16 @@ impl Fetching {
     }
 }
 
+impl Job {
+    /// Whether it lacks more of its batch than a third of the relays could keep back. The fault then
+    /// lies with this node's own link.
+    fn is_starved(&self) -> bool {
+        let (Some(batch), Lack::Entries(wanted)) = (self.batch(), &self.lack) else { return false };
+        let batched: usize = batch.slots_by_seq.iter().map(|(_, slots)| slots.len()).sum();
+        wanted.len() > FEW && wanted.len() * 8 > batched * 7
+    }
+}
+
 impl Node {
     /// Says whether the job is after something.
     pub(super) fn fetch_for(&mut self, job: &mut Job) -> bool {
@@ -90,7 +100,9 @@ impl Node {
             if (is_coming || !is_followed) && !self.cx.is_due(self.wave_over_at(job)) {
                 return;
             }
-            if let (Some(batch), Lack::Entries(wanted)) = (wave, &job.lack) {
+            if let (Some(batch), Lack::Entries(wanted)) = (wave, &job.lack)
+                && !job.is_starved()
+            {
                 self.note_gaps(batch, &wanted.iter().map(|it| it.slot).collect::<Vec<_>>());
             }
         }
@@ -110,7 +122,10 @@ impl Node {
         } else if asks_upward && self.cx.is_due(upward.again_at(grace)) {
             job.fetching.upward = Asked { times: upward.times + 1, at: now };
             // A lead cannot supply every voter, so it is asked only once the head has had its time.
-            let head = if is_followed { self.heads.head(self.cx.row()) } else { job.via };
+            let head = match &job.work {
+                Work::Call { call, .. } if is_followed => call.call.heads[self.cx.row()],
+                _ => job.via,
+            };
             let is_heads_turn = upward.times % 3 < 1 + u32::from(is_followed)
                 && head != self.cx.me
                 && self.peers.is_usable(head, now);
@@ -120,9 +135,12 @@ impl Node {
 
     fn is_worth_fetching(&self, job: &Job) -> bool {
         let now = self.cx.now;
-        // A node that lags is fetching whole views, and more would only clog its link.
+        let is_behind =
+            self.catch_up.behind_since().is_some_and(|since| now > since + self.patience() / 2);
+        // A node that lags is fetching whole views, and more would only clog its link. But one that
+        // is behind for want of good relays stays so until it has found others.
         let lags = self.sources.is_skipping()
-            || self.catch_up.behind_since().is_some_and(|since| now > since + self.patience() / 2);
+            || (is_behind && (job.is_starved() || job.batch().is_none()));
         match self.is_overtaken(job) {
             // A proposer that still needs the reply calls again.
             true => !lags && now < job.called_at + self.patience(),
@@ -133,6 +151,7 @@ impl Node {
     /// While bundles still come, the rest of the wave is probably behind them.
     fn wave_over_at(&self, job: &Job) -> Time {
         let grace = match self.cx.now < self.jobs.wary_until {
+            _ if job.is_starved() => self.fetch_grace(),
             true if matches!(&job.lack, Lack::Entries(wanted) if wanted.len() <= FEW) => {
                 return job.started_at;
             }
@@ -150,8 +169,7 @@ impl Node {
     }
 
     fn neighbour_wait(&self, job: &Job) -> Duration {
-        let share = |count: usize| self.chain.wave_bytes * count / self.cx.roster.slots();
-        let bytes = if let Lack::Entries(wanted) = &job.lack { share(wanted.len()) } else { 0 };
+        let bytes = if let Lack::Entries(it) = &job.lack { self.likely_bytes(it.len()) } else { 0 };
         self.row_linger() + self.peers.pings.near * 2 + self.cx.time_for(bytes) / 4
     }
 
@@ -160,8 +178,8 @@ impl Node {
             (Lack::Entries(wanted), batch) => {
                 // Without digests, a peer can find only entries that its pool still holds.
                 let is_blind = job.fetching.upward.times > 1 && wanted[0].digest.is_none();
-                if let Some(id) = batch.filter(|_| is_blind) {
-                    self.cx.send(peer, Message::WantBatch(id));
+                if let Some(batch) = batch.filter(|_| is_blind) {
+                    self.cx.send(peer, Message::WantBatch(batch.id));
                 }
                 self.cx.send(peer, Message::WantEntries(wanted.clone()));
             }

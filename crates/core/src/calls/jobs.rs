@@ -72,9 +72,9 @@ pub(super) struct Job {
 
 impl Job {
     /// The batch that it is to vouch for.
-    pub fn batch(&self) -> Option<Digest> {
+    pub fn batch(&self) -> Option<&BatchName> {
         let Work::Call { call, .. } = &self.work else { return None };
-        if let Body::Vouch { batch, .. } = &call.call.body { Some(batch.id) } else { None }
+        if let Body::Vouch { batch, .. } = &call.call.body { Some(batch) } else { None }
     }
 
     /// Whether it is a ballot with a seal of one of `batches`.
@@ -118,7 +118,7 @@ impl Jobs {
 
     pub fn is_waiting_for(&self, batch: Digest) -> bool {
         let is_lacking = |job: &Job| matches!(job.lack, Lack::Batch(id) if id == batch);
-        self.jobs.iter().any(|job| is_lacking(job) || job.batch() == Some(batch))
+        self.jobs.iter().any(|job| is_lacking(job) || job.batch().is_some_and(|it| it.id == batch))
     }
 
     pub fn wants(&self, entry: &Entry) -> bool {
@@ -226,7 +226,7 @@ impl Node {
             }
             // Two jobs should not fetch the same entries.
             if !job.rests_on(&fetched) && self.fetch_for(job) {
-                fetched.extend(job.batch().map(|batch| (job.author, batch)));
+                fetched.extend(job.batch().map(|batch| (job.author, batch.id)));
             }
             self.cx.now < job.started_at + JOB_AGE_MAX
         });

@@ -192,7 +192,8 @@ impl Node {
         if is_other {
             self.asker.ask_again();
         }
-        if call.proposer != self.cx.me {
+        // Polls go through the heads, so all must agree on them, and a successor's may never serve.
+        if call.proposer != self.cx.me && call.term == follower.term {
             self.heads.inherit(&self.cx, &call.heads);
         }
     }

@@ -104,10 +104,6 @@ impl Scans {
         }
     }
 
-    pub(super) fn answer_count(&self, nonce: Digest) -> usize {
-        self.nonces.iter().find(|own| own.nonce == nonce).map_or(0, |own| own.answered.len())
-    }
-
     pub(super) fn has_any_answer(&self) -> bool {
         self.nonces.iter().any(|own| !own.answered.is_empty())
     }

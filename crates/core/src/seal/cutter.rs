@@ -4,12 +4,14 @@ use super::gleaning::Spread;
 use super::sealer::Track;
 use super::voucher::REMEMBERED_MAX;
 use crate::grid::Group;
-use crate::lattice::{Entry, Seq, SignedEntry};
+use crate::lattice::{Entry, Round, Seq, SignedEntry};
 use crate::lead::Role;
 use crate::members::Members;
 use crate::message::Wanted;
 use crate::spread::ENTRY_OVERHEAD_BYTES;
 use crate::{Node, NodeId, Time};
+
+const BUSY_WITHIN_ROUNDS: Round = 16;
 
 impl Node {
     /// `is_settled`: all that has been sealed is certified, so the next wave can be under way.
@@ -51,7 +53,7 @@ impl Node {
         } else if role == Role::Alone || self.is_wave_here(&wave) {
             self.close_wave(term, &wave, role != Role::Alone);
         }
-        let sides = [(Track::Slow, slow, 2), (Track::Old, old, 10), (Track::Proven, proven, 40)];
+        let sides = [(Track::Slow, slow, 4), (Track::Old, old, 10), (Track::Proven, proven, 40)];
         for (side, (track, entries, gaps)) in sides.iter().enumerate() {
             let gap = self.cx.tuning.wave_gap_min * *gaps;
             if !entries.is_empty()
@@ -134,11 +136,21 @@ impl Node {
         wave.iter().filter(is_awaited).map(|entry| entry.slot).collect()
     }
 
+    /// How many entries the wave would have if no owner were dead or set apart. With fewer, waves
+    /// would come sooner, be smaller still, and end up costing every node twice the processor.
+    fn as_if_full(&mut self, wave: &[Entry]) -> usize {
+        let (round, slots) = (self.chain.current_round(), &mut self.sealer.slots);
+        wave.iter().for_each(|entry| slots[usize::from(entry.slot)].waved = round);
+        let busy = slots.iter().filter(|slot| slot.waved + BUSY_WITHIN_ROUNDS > round).count();
+        wave.len() * self.cx.roster.voters().len() / busy.max(self.cx.roster.correct())
+    }
+
     fn close_wave(&mut self, term: u64, wave: &[Entry], is_lead: bool) {
         let now = self.cx.now;
         let held = wave.iter().flat_map(|entry| self.pool.get(entry));
         let bytes = held.map(|held| held.value.len() + ENTRY_OVERHEAD_BYTES).sum();
-        let period = self.cx.time_for(bytes).max(self.cx.wave_gap(wave.len()));
+        let entries = self.as_if_full(wave);
+        let period = self.cx.time_for(bytes).max(self.cx.wave_gap(entries));
         let awaited = self.worth_awaiting(wave);
         let sealer = &mut self.sealer;
         let announced_at = sealer.wave_at.max(self.chain.round_at);

@@ -21,7 +21,7 @@ pub(crate) struct Gleaning {
     offered: BTreeMap<NodeId, (SignedEntry, Time)>,
     /// Each slot's last entry that a neighbour had.
     gleaned: BTreeMap<NodeId, Entry>,
-    asked: VecDeque<NodeId>,
+    pub(super) asked: VecDeque<NodeId>,
     ask_at: Time,
     /// Owners whose entries spread, but did not come by the grid in time.
     missed: Members,
@@ -52,7 +52,9 @@ impl Gleaning {
 impl Node {
     pub(crate) fn on_offer(&mut self, from: NodeId, entry: Published) {
         let seqs = self.lock.contents.view.seq(entry.slot) + 1..=self.chain.current_round();
-        let is_wanted = self.role().is_some() && seqs.contains(&entry.seq);
+        let is_rival =
+            self.pool.is_proven_liar(entry.slot) && self.pool.at(entry.slot, entry.seq).is_some();
+        let is_wanted = self.role().is_some() && seqs.contains(&entry.seq) && !is_rival;
         let Some(mut held) = is_wanted.then(|| self.unpack(entry)).flatten() else { return };
         let (signed, Entry { slot, seq, .. }) = (held.signed, held.signed.entry);
         let known = self.pool.at(slot, seq).map(|held| held.signed);
@@ -62,7 +64,7 @@ impl Node {
         if known == Some(signed) && from == slot && !gleaning.offered.contains_key(&slot) {
             gleaning.missed.insert(slot);
         }
-        if known == Some(signed) || (known.is_some() && self.pool.is_proven_liar(slot)) {
+        if known == Some(signed) {
             return;
         }
         if !signed.is_valid(&self.cx.roster) {
@@ -92,7 +94,7 @@ impl Node {
     }
 
     pub(crate) fn on_gleaned(&mut self, from: NodeId, entries: &[Held]) {
-        if !self.sealer.gleaning.asked.contains(&from) {
+        if !self.sealer.has_asked(from) {
             return;
         }
         let (round, blame_at) = (self.chain.current_round(), self.cx.now + self.fetch_grace());

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::gleaning::Gleaning;
 use crate::calls::Tally;
 use crate::crypto::MultiSignature;
-use crate::lattice::{Batch, BatchName, Coding, Entry, Seal, Seq, SignedEntry};
+use crate::lattice::{Batch, BatchName, Coding, Entry, Round, Seal, Seq, SignedEntry};
 use crate::lead::Role;
 use crate::members::Members;
 use crate::message::{Body, Wanted};
@@ -52,6 +52,8 @@ pub(super) struct Open {
 pub(super) struct Slot {
     /// No entry up to this seq is batched: it has been already, or is outdated.
     pub(super) batched: Seq,
+    /// The round in which it was last in a wave.
+    pub(super) waved: Round,
     pub(super) apart_until: Time,
     /// How often it has been set apart.
     times_apart: u32,
@@ -132,6 +134,10 @@ impl Sealer {
 
     pub fn wave_in(&self, now: Time) -> Duration {
         self.wave_at.saturating_sub(now)
+    }
+
+    pub fn has_asked(&self, neighbour: NodeId) -> bool {
+        self.gleaning.asked.contains(&neighbour)
     }
 
     pub fn note_relayed(&mut self, signed: &SignedEntry) {

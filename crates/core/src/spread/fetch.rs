@@ -18,6 +18,11 @@ impl Node {
         Duration::from_millis(15) + self.peers.round_trip * 3 / 2
     }
 
+    /// What `count` entries come to, going by the last wave.
+    pub(crate) fn likely_bytes(&self, count: usize) -> usize {
+        self.chain.wave_bytes * count / self.cx.roster.slots()
+    }
+
     /// With `from_pool`, entries that are not in the pool are taken to be on their way. Otherwise
     /// they may be superseded and gone, and the batch is fetched as a list.
     pub(crate) fn resolve(
@@ -75,7 +80,15 @@ impl Node {
 
     pub(crate) fn on_entries(&mut self, from: NodeId, entries: Vec<Published>) {
         let slots = self.cx.roster.slots();
-        let held: Vec<_> = entries.into_iter().take(slots).flat_map(|e| self.unpack(e)).collect();
+        // Hashing is most of what an entry costs, and anyone can send entries unasked.
+        let may_be_wanted = |entry: &Published| {
+            self.catch_up.behind_since().is_some()
+                || self.rebuild.is_some()
+                || self.sealer.has_asked(from)
+                || self.jobs.wants_place(entry.slot, entry.seq)
+        };
+        let entries = entries.into_iter().take(slots).filter(may_be_wanted);
+        let held: Vec<_> = entries.flat_map(|entry| self.unpack(entry)).collect();
         let values: Vec<_> =
             held.iter().map(|held| (held.signed.entry, held.value.clone())).collect();
         self.on_view_values(from, &values);

@@ -1,44 +1,54 @@
 //! A portal goes around heads that fail its polls, which the lead may not know or may have meant.
 //!
-//! Each row has a few deputies, which no lead picks. A portal samples its own questions, and turns
-//! to a row's next deputy when the row keeps failing them. A portal's deputies can stand in for it.
+//! Each row has a few deputies, which no lead picks. A portal counts the answers to some of its
+//! questions. When they run short it puts a trial question to a deputy, and turns to one that brings
+//! more. A portal's own deputies can stand in for it.
 
 use std::time::Duration;
 
 use super::{Question, Tags};
 use crate::crypto::Digest;
 use crate::node::doubled;
-use crate::{Node, NodeId, Time};
+use crate::{Message, Node, NodeId, Time};
 
 const DEPUTIES: usize = 3;
 /// After this many rounds a row's oldest deputy makes way for a new one.
 const SHIFT_ROUNDS: u64 = 256;
-/// A row's failure counts as much as this many of its successes.
-const FAILURE: u32 = 4;
-const FAILURES_MAX: u32 = 2;
-/// Portals that share a head share its messages too, so each goes back to it after this time.
-const RETURN_AFTER: Duration = Duration::from_secs(10);
-/// A row that fails under every deputy is itself at fault, and is left with its head for a while.
-const REST_FOR: Duration = Duration::from_secs(1);
-const WAIT_MAX: Duration = Duration::from_secs(300);
+/// Portals that share a head share its messages too, so each tries it again after this time.
+const RETURN_AFTER: Duration = Duration::from_secs(5);
+const RETURN_AFTER_MAX: Duration = Duration::from_secs(300);
+/// A row for which no deputy does better is itself short of voters, and is tried ever more rarely.
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const TRY_AGAIN_AFTER_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Default)]
 struct Row {
     /// The head that this is about, and the deputy in its place.
     head: NodeId,
-    deputy: Option<usize>,
-    failures: u32,
-    /// How often the head has been left.
+    deputy: Option<NodeId>,
+    /// How often the head has been left, and when it is tried again.
     departures: u32,
-    /// When to go back to the head, or until when to stay with it.
-    until: Time,
+    return_at: Time,
+    /// Trials of deputies since the row last got worse, and when the next may be.
+    trials: u32,
+    try_at: Time,
+    /// The row's answers when the last was decided on.
+    answers: usize,
+    /// Who is to be tried.
+    rival: Option<NodeId>,
 }
 
-/// A question whose answers are being counted.
-struct Sample {
+/// A question whose answers are being counted, by row.
+struct Counted {
     question: Question,
-    ends_at: Time,
     answers: Vec<usize>,
+}
+
+struct Sample {
+    real: Counted,
+    /// Rivals get a question of their own, since sums that overlap cannot be used.
+    trial: Counted,
+    ends_at: Time,
 }
 
 pub(super) struct Deputies {
@@ -87,9 +97,10 @@ impl Node {
 
     /// Whom this portal asks in each row.
     pub(super) fn row_askers(&self) -> Vec<NodeId> {
-        let asker = |(at, row): (usize, &Row)| match row.deputy {
-            Some(rank) if row.head == self.heads.head(at) => self.deputy(at, rank),
-            _ => self.heads.head(at),
+        let asker = |(at, row): (usize, &Row)| {
+            let is_current =
+                |id: &NodeId| row.head == self.heads.head(at) && self.asks_its_row(*id);
+            row.deputy.filter(is_current).unwrap_or(self.heads.head(at))
         };
         self.polls.deputies.rows.iter().enumerate().map(asker).collect()
     }
@@ -104,73 +115,88 @@ impl Node {
         if question.singly && !question.scanners.contains(&self.cx.me) {
             question.scanners.push(self.cx.me);
         }
-        let ends_at = self.cx.after(self.poll_wait() * 3 / 4);
-        let sample = Sample { question: question.clone(), ends_at, answers: vec![0; rows] };
-        self.polls.deputies.sample = Some(sample);
+        let trial = Question { root: self.cx.nonce(), scanners: vec![self.cx.me], singly: true };
+        let rivals = self.polls.deputies.rows.iter().flat_map(|row| row.rival).collect();
+        self.cx.send_all(rivals, Message::PollRow(trial.clone()));
+        let [real, trial] =
+            [question.clone(), trial].map(|question| Counted { question, answers: vec![0; rows] });
+        let ends_at = self.cx.after(self.poll_wait() * 3 / 5);
+        self.polls.deputies.sample = Some(Sample { real, trial, ends_at });
     }
 
     pub(super) fn count_sampled(&mut self, from: NodeId, root: Digest, part: &Tags) {
-        let sample = self.polls.deputies.sample.as_ref();
-        let Some(Sample { question, .. }) = sample.filter(|it| it.question.root == root) else {
-            return;
-        };
-        let own = question.scanners.iter().position(|id| *id == self.cx.me);
-        let count = match own.filter(|_| question.singly) {
-            _ if !part.fits(question) => 0,
-            Some(own) => {
-                self.check_tags(root, &part.for_scanner(own, question.scanners.len())).len()
+        let Some(mut sample) = self.polls.deputies.sample.take() else { return };
+        for Counted { question, answers } in [&mut sample.real, &mut sample.trial] {
+            if question.root != root || !part.fits(question) {
+                continue;
             }
-            None => part.voters.len(),
-        };
-        if let Some(sample) = &mut self.polls.deputies.sample {
-            sample.answers[self.cx.grid.row_of(from)] += count;
+            let (own, width) = (
+                question.scanners.iter().position(|id| *id == self.cx.me),
+                question.scanners.len(),
+            );
+            answers[self.cx.grid.row_of(from)] += match own.filter(|_| question.singly) {
+                Some(own) => self.check_tags(root, &part.for_scanner(own, width)).len(),
+                None => part.voters.len(),
+            };
         }
+        self.polls.deputies.sample = Some(sample);
     }
 
     pub(super) fn advance_deputies(&mut self) {
-        let (now, roster) = (self.cx.now, self.cx.roster.clone());
-        let deputies = &mut self.polls.deputies;
-        let Some(Sample { answers, .. }) = deputies.sample.take_if(|it| self.cx.is_due(it.ends_at))
-        else {
-            return;
-        };
-        let total: usize = answers.iter().sum();
+        let ended = self.polls.deputies.sample.take_if(|sample| self.cx.is_due(sample.ends_at));
+        let Some(Sample { real, trial, .. }) = ended else { return };
+        let (now, roster) = (self.cx.now, &self.cx.roster);
+        let total: usize = real.answers.iter().sum();
         // Deputies cost messages, so they are no cure for a fleet that is short of processor.
         let is_strained = !self.peers.pings.stall().is_zero() && total < roster.faults();
-        let is_short = total < roster.quorum() + roster.faults() / 3 && !is_strained;
-        for (at, row) in deputies.rows.iter_mut().enumerate() {
-            let head = self.heads.head(at);
-            if row.head != head {
+        let is_short = total < roster.quorum() + roster.faults() / 2 && !is_strained;
+        let mut rows = std::mem::take(&mut self.polls.deputies.rows);
+        for (at, row) in rows.iter_mut().enumerate() {
+            let (head, size) = (self.heads.head(at), self.cx.grid.rows()[at].len());
+            if row.head != head || row.deputy.is_some_and(|deputy| !self.asks_its_row(deputy)) {
                 *row = Row { head, ..Row::default() };
             }
-            if row.deputy.is_some() && now >= row.until {
-                (row.deputy, row.failures) = (None, 0);
-            }
-            let has_failed = is_short && 2 * answers[at] < self.cx.grid.rows()[at].len();
-            row.failures =
-                if has_failed { row.failures + FAILURE } else { row.failures.saturating_sub(1) };
-            if row.failures > FAILURE * (FAILURES_MAX - 1) {
-                row.turn_to_next(now);
+            let answers = row.settle(real.answers[at], trial.answers[at], now);
+            if row.deputy.is_some() && now >= row.return_at {
+                row.return_at = now + doubled(RETURN_AFTER, row.departures, RETURN_AFTER_MAX);
+                row.rival = Some(head);
+            } else if is_short && 4 * answers < 3 * size && row.is_worth_a_trial(answers, now) {
+                let next = self.deputy(at, row.trials as usize % DEPUTIES);
+                row.rival = Some(next).filter(|next| *next != row.deputy.unwrap_or(head));
             }
         }
+        self.polls.deputies.rows = rows;
     }
 }
 
 impl Row {
-    fn turn_to_next(&mut self, now: Time) {
-        self.failures = 0;
-        match self.deputy {
-            None if now < self.until => {}
-            None => {
-                self.deputy = Some(0);
-                self.until = now + doubled(RETURN_AFTER, self.departures, WAIT_MAX);
-                self.departures += 1;
+    /// Ends a trial, and returns the answers of whoever is asked from now on.
+    fn settle(&mut self, answers: usize, rivals: usize, now: Time) -> usize {
+        match self.rival.take() {
+            Some(rival) if rival == self.head && rivals >= answers => self.deputy = None,
+            Some(rival) if rival != self.head && rivals > answers + answers / 8 + 1 => {
+                if self.deputy.replace(rival).is_none() {
+                    self.return_at = now + doubled(RETURN_AFTER, self.departures, RETURN_AFTER_MAX);
+                    self.departures += 1;
+                }
             }
-            Some(rank) if rank + 1 < DEPUTIES => self.deputy = Some(rank + 1),
-            Some(_) => {
-                self.deputy = None;
-                self.until = now + doubled(REST_FOR, self.departures - 1, WAIT_MAX);
+            _ => return answers,
+        }
+        rivals
+    }
+
+    fn is_worth_a_trial(&mut self, answers: usize, now: Time) -> bool {
+        if 2 * answers < self.answers {
+            (self.trials, self.try_at) = (0, now);
+        }
+        let is_due = now >= self.try_at;
+        if is_due {
+            (self.trials, self.answers) = (self.trials + 1, answers);
+            let passes = self.trials / DEPUTIES as u32;
+            if self.trials.is_multiple_of(DEPUTIES as u32) {
+                self.try_at = now + doubled(TRY_AGAIN_AFTER, 2 * (passes - 1), TRY_AGAIN_AFTER_MAX);
             }
         }
+        is_due
     }
 }

@@ -1,5 +1,6 @@
 //! Sends this node's nonces to a portal, and checks the tags that come back.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Tags;
@@ -43,10 +44,23 @@ impl Guard {
 enum Route {
     #[default]
     Own,
-    /// It answered a poll that the last portal had not.
+    /// It was prompt with a poll that the last portal was late with.
     Detour(NodeId),
     /// No portal answers, so each scan asks every voter (R10).
     Everyone,
+}
+
+/// The first of some portals to bring a quorum's answers to `nonce` in time becomes the route.
+struct Trial {
+    nonce: Digest,
+    answers: BTreeMap<NodeId, usize>,
+    until: Time,
+}
+
+impl Trial {
+    fn of(portals: impl Iterator<Item = NodeId>, nonce: Digest, until: Time) -> Self {
+        Self { nonce, answers: portals.map(|portal| (portal, 0)).collect(), until }
+    }
 }
 
 #[derive(Default)]
@@ -61,8 +75,7 @@ pub(super) struct Scanner {
     /// How often the node has left its own portal, and when it tries that again.
     departures: u32,
     return_at: Time,
-    /// The nonce with which it is being tried, the answers that it has brought, and when the trial ends.
-    trial: Option<(Digest, usize, Time)>,
+    trial: Option<Trial>,
     wary: Guard,
     singly_until: Time,
 }
@@ -132,6 +145,9 @@ impl Node {
             scanner.hedges.clear();
         } else if self.cx.is_due(scanner.hedged_at + wait) {
             self.hedge(oldest_at);
+            let scanner = &mut self.polls.scanner;
+            let hedges = scanner.hedges.iter().take(HEDGES).copied();
+            scanner.trial = (!is_voting).then(|| Trial::of(hedges, nonce, now + wait * 3 / 5));
             return self.poll(nonce);
         }
         if is_new {
@@ -150,9 +166,12 @@ impl Node {
             && self.chain.quorum_heard_at > Some(oldest_at + self.poll_wait());
         let others: Vec<_> = self.portals().skip(1).collect();
         let next = others.iter().cycle().skip(scanner.cursor % others.len().max(1));
+        let is_first = scanner.hedges.is_empty() && scanner.route != Route::Own;
+        let next = self.portals().take(is_first.into()).chain(next.copied());
         let count = if is_calm { HEDGES } else { 1 };
+        let next: Vec<_> = next.take(count).collect();
         let scanner = &mut self.polls.scanner;
-        scanner.hedges.splice(..0, next.take(count).copied());
+        scanner.hedges.splice(..0, next);
         scanner.hedges.truncate(HEDGES_MAX);
         (scanner.hedged_at, scanner.cursor) = (now, scanner.cursor + count);
         if is_singled_out {
@@ -165,7 +184,9 @@ impl Node {
         // On a slow link a lost packet costs so much that a second route is worth it from the start.
         let routes = if self.peers.pings.is_row_far() { 2 } else { 1 };
         let own = || self.portals().take(routes);
-        let is_trial = scanner.route != Route::Own && now >= scanner.return_at;
+        let is_trial =
+            scanner.route != Route::Own && now >= scanner.return_at && scanner.hedges.is_empty();
+        let trial = is_trial.then(|| Trial::of(own().take(1), nonce, now + wait * 3 / 5));
         let mut to: Vec<_> = scanner.hedges.iter().take(HEDGES).copied().collect();
         match scanner.route {
             Route::Detour(portal)
@@ -180,7 +201,7 @@ impl Node {
         let scanner = &mut self.polls.scanner;
         scanner.polled = Some(nonce);
         if is_trial {
-            scanner.trial = Some((nonce, 0, now + wait));
+            scanner.trial = trial;
             scanner.return_at = now + RETURN_AFTER;
         }
         self.cx.send_all(to, Message::Poll { nonce, singly: scanner.knows_of_liars(now) });
@@ -194,10 +215,9 @@ impl Node {
     /// R13: a tag that checks is the voter's answer to each of this node's nonces under the root.
     pub(crate) fn on_poll_result(&mut self, from: NodeId, nonces: &[Digest], parts: Vec<Tags>) {
         let (now, nonce) = (self.cx.now, self.scans.find(nonces));
-        let is_own = self.portals().next() == Some(from);
-        let is_tried =
-            |(tried, _, until): &(Digest, _, Time)| now < *until && nonces.contains(tried);
-        let is_trial = is_own && self.polls.scanner.trial.as_ref().is_some_and(is_tried);
+        let is_trial = self.polls.scanner.trial.as_ref().is_some_and(|trial| {
+            now < trial.until && trial.answers.contains_key(&from) && nonces.contains(&trial.nonce)
+        });
         if nonce.is_none() && !is_trial {
             return;
         }
@@ -207,12 +227,12 @@ impl Node {
             return self.shun(from);
         }
         let (root, mut right) = (root(nonces), 0);
-        let was_short = nonce.is_some_and(|nonce| self.scans.answer_count(nonce) < quorum);
         for part in parts {
             let voters = self.check_tags(root, &part);
             right += voters.len();
             nonce.iter().for_each(|nonce| self.scans.note_answers(*nonce, part.voted, &voters));
         }
+        let is_own = self.portals().next() == Some(from);
         let scanner = &mut self.polls.scanner;
         if right < claimed {
             if !scanner.knows_of_liars(now) {
@@ -220,14 +240,14 @@ impl Node {
             }
             scanner.singly_until = now + SINGLY_FOR;
         }
-        let has_won = was_short && nonce.is_some_and(|it| self.scans.answer_count(it) >= quorum);
-        if let Some((_, answers, _)) = scanner.trial.as_mut().filter(|_| is_trial) {
-            *answers += right;
-            if *answers >= quorum {
-                scanner.route = Route::Own;
-            }
-        } else if has_won && !is_own && scanner.hedges.contains(&from) {
-            scanner.take(Route::Detour(from), now);
+        let is_won = |trial: &mut Trial| {
+            *trial.answers.entry(from).and_modify(|answers| *answers += right).or_default()
+                >= quorum
+        };
+        match scanner.trial.take_if(|trial| is_trial && is_won(trial)) {
+            Some(_) if is_own => scanner.route = Route::Own,
+            Some(_) => scanner.take(Route::Detour(from), now),
+            None => {}
         }
     }
 }
