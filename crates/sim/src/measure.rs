@@ -41,6 +41,10 @@ pub struct Options {
     /// Member 1's link, each way, from the start of the warm-up
     #[arg(long)]
     slow_link_mbit: Option<f64>,
+    /// Members, picked at random, whose own link adds 80 ms to a round trip, loses 0.5% of packets
+    /// and carries 20 Mbit/s. Their waits are given apart from the others'
+    #[arg(long, default_value_t = 0)]
+    cellular: usize,
     /// The mean time that a sync takes
     #[arg(long, default_value = "3ms", value_parser = parse_duration)]
     sync: Duration,
@@ -102,6 +106,12 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     world.trace = trace;
     let mut live: Vec<_> = (0..options.n).collect();
     world.rng.shuffle(&mut live);
+    let cellular: Vec<_> = live.iter().copied().take(options.cellular).collect();
+    for &pid in &cellular {
+        world.network.lag[pid] = ms(40);
+        world.network.packet_loss[pid] = 0.005;
+        world.set_link_rate(pid, Some(20_000_000));
+    }
     live.truncate(options.n.saturating_sub(options.dead));
     live.sort_unstable();
     live.iter().for_each(|pid| world.start(*pid));
@@ -150,6 +160,19 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
         let lead = if lead.is_some_and(|lead| liars.contains(lead)) { "a liar" } else { "correct" };
         let liars = Vec::from_iter(liars.iter());
         report += &format!("{count} lies were told by {liars:?}, and the last lead was {lead}\n");
+    }
+    let (slow, operations): (Vec<_>, Vec<_>) =
+        operations.into_iter().partition(|op| cellular.contains(&op.pid));
+    if !cellular.is_empty() {
+        let lead = world.status(live[0]).map(|status| usize::from(status.lead));
+        let is_head = |pid: &&usize| meter.traffic["Questions"][**pid].messages_out > 0;
+        let _ = writeln!(
+            report,
+            "cellular members: {} heads, and {} the last lead\n{}\n",
+            cellular.iter().filter(is_head).count(),
+            if lead.is_some_and(|lead| cellular.contains(&lead)) { "also" } else { "not" },
+            latencies(&slow, &[], options.n),
+        );
     }
     let seconds = options.span.as_secs_f64();
     let messages: u64 = meter.traffic.values().flatten().map(|node| node.messages_out).sum();

@@ -10,6 +10,7 @@ use stillframe_core::{NodeId, Time};
 
 /// A link drops what would have to queue for longer than this.
 const BACKLOG_MAX: Duration = Duration::from_secs(5);
+const RESEND_TIMEOUT: Duration = Duration::from_millis(200);
 const PACKET_BYTES: usize = 1460;
 
 /// The network when nothing is wrong with it.
@@ -86,8 +87,10 @@ pub struct Network {
     pub healed: Members,
     /// Added to all that a member sends or receives.
     pub lag: Vec<Duration>,
-    /// Connections that wait for a packet to be sent again, and until when.
-    stalled: BTreeMap<(NodeId, NodeId, Lane), Time>,
+    /// Added to the noise's, for all that a member sends or receives.
+    pub packet_loss: Vec<f64>,
+    /// When each lossy connection's last message left, and when it arrives.
+    last: BTreeMap<(NodeId, NodeId, Lane), (Time, Time)>,
     rng: Rng,
 }
 
@@ -99,7 +102,8 @@ impl Network {
             cuts: Vec::new(),
             healed: Members::default(),
             lag: vec![Duration::ZERO; members],
-            stalled: BTreeMap::new(),
+            packet_loss: vec![0.0; members],
+            last: BTreeMap::new(),
             rng,
         }
     }
@@ -133,11 +137,13 @@ impl Network {
             return [None, None];
         }
         let mut at = left + one_way + noise.jitter.mul_f64(self.rng.f64());
-        if noise.packet_loss > 0.0 {
-            at += self.resend_wait(bytes, 2 * one_way);
-            let in_order = self.stalled.entry(connection).or_default();
-            at = at.max(*in_order);
-            *in_order = at;
+        let own_loss = |id: NodeId| self.packet_loss[usize::from(id)];
+        let packet_loss = noise.packet_loss + own_loss(from) + own_loss(to);
+        if packet_loss > 0.0 {
+            let (last_left, last_at) = self.last.get(&connection).copied().unwrap_or_default();
+            let gap = left.saturating_sub(last_left);
+            at = last_at.max(at + self.resend_wait(packet_loss, bytes, 2 * one_way, gap));
+            self.last.insert(connection, (left, at));
         }
         let mut late = |chance| {
             (self.rng.f64() < chance)
@@ -146,11 +152,18 @@ impl Network {
         [late(noise.straggling).or(Some(at)), late(noise.duplication)]
     }
 
-    /// TCP notices a loss within a round trip if more packets follow, and otherwise by timeout.
-    fn resend_wait(&mut self, bytes: usize, round_trip: Duration) -> Duration {
-        let arrives = 1.0 - self.noise.packet_loss;
+    /// TCP notices a loss a round trip after the next packet leaves, or else by timeout. The next
+    /// message is taken to follow after the same `gap` as this one did.
+    fn resend_wait(
+        &mut self,
+        loss: f64,
+        bytes: usize,
+        round_trip: Duration,
+        gap: Duration,
+    ) -> Duration {
+        let arrives = 1.0 - loss;
         if self.rng.f64() > arrives {
-            round_trip + Duration::from_millis(200)
+            round_trip + gap.min(RESEND_TIMEOUT)
         } else if self.rng.f64() > arrives.powf((bytes / PACKET_BYTES) as f64) {
             round_trip
         } else {
