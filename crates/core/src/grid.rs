@@ -10,7 +10,7 @@ const FLAT_VOTERS_MAX: usize = 12;
 /// Beyond this many, a third level saves more in messages than it costs in time.
 const TWO_LEVEL_VOTERS_MAX: usize = 400;
 
-const ROWS_PER_PORTAL_MAX: usize = 8;
+const ROWS_PER_PORTAL_MAX: usize = 10;
 
 /// Some voters that stand next to each other, as positions in the grid's order.
 pub type Group = Range<usize>;
