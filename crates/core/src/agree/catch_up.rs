@@ -1,6 +1,6 @@
 //! Fetches a whole certified view that this node did not vote for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ const WAIT_MAX: Duration = Duration::from_secs(4);
 const WINDOW_MIN: usize = 8;
 /// The window grows and shrinks so that an answer takes about this long.
 const WINDOW_TAKES: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(1200);
+const PASSED_MAX: usize = 4;
 const LOST_AFTER_FAILURES: u32 = 3;
 /// What a slow link holds takes about this long to drain, once its senders have been stopped.
 const DRAIN_TIME: Duration = Duration::from_millis(300);
@@ -29,6 +30,13 @@ struct Partial {
     view: View,
 }
 
+/// What has come since the last request, from whichever peer was first.
+#[derive(Default)]
+struct Gained {
+    values: usize,
+    bytes: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct CatchUp {
     /// When the snapshot fell behind the best certificate, if it has not caught up since.
@@ -38,6 +46,8 @@ pub(crate) struct CatchUp {
     /// Whom this node is fetching from, and when it gives up on them.
     asked: Option<(NodeId, Time)>,
     failures: u32,
+    /// The last few certificates that were the best while this node was behind.
+    passed: VecDeque<Certificate>,
     /// Who has been asked in vain. No one is asked twice while others have not been.
     failed: Members,
     partial: Option<Partial>,
@@ -51,6 +61,7 @@ pub(crate) struct CatchUp {
     took: Duration,
     /// Values fetched so far, one a slot. They outlive a peer that fails half way.
     values: BTreeMap<NodeId, (Entry, Bytes)>,
+    gained: Gained,
 }
 
 impl CatchUp {
@@ -71,6 +82,7 @@ impl Node {
     pub(crate) fn advance_catch_up(&mut self) {
         if !self.chain.is_caught_up() {
             self.adopt_if_held();
+            self.adopt_passed();
         }
         if self.chain.is_caught_up() {
             if self.catch_up.behind_since.is_some() {
@@ -105,6 +117,29 @@ impl Node {
             }
             self.catch_up.partial = None;
             self.ask_for_view(peer, Message::WantView(self.chain.snapshot.certificate.height()), 0);
+        }
+    }
+
+    /// Where a fetch takes longer than a round, no fetched view is the newest. The ballots that
+    /// have come since lead there, one after another.
+    fn adopt_passed(&mut self) {
+        let (best, passed) = (&self.chain.best, &mut self.catch_up.passed);
+        passed.retain(|passed| passed.height() > self.chain.snapshot.certificate.height());
+        if passed.back().is_none_or(|last| last.height() < best.height())
+            && !self.chain.is_caught_up()
+        {
+            passed.push_back(best.clone());
+        }
+        if passed.len() > PASSED_MAX {
+            passed.pop_front();
+        }
+        let held = |certificate: &Certificate| {
+            let contents = self.lock.with_hash(certificate.ballot.view)?;
+            let (view, values) = (contents.view.clone(), contents.values.clone());
+            Some(Snapshot { certificate: certificate.clone(), view, values })
+        };
+        if let Some(snapshot) = passed.iter().rev().find_map(held) {
+            self.adopt(snapshot);
         }
     }
 
@@ -167,6 +202,7 @@ impl Node {
         let wait = doubled(base, self.catch_up.failures / 2, WAIT_MAX);
         (self.catch_up.asked, self.catch_up.asked_at) =
             (Some((peer, self.cx.after(wait))), self.cx.now);
+        self.catch_up.gained = Gained::default();
         self.cx.send(peer, want);
     }
 
@@ -189,17 +225,20 @@ impl Node {
 
     /// Keeps the fetched values that the view under way needs.
     pub(crate) fn on_view_values(&mut self, from: NodeId, fetched: &[(Entry, Bytes)]) {
-        let CatchUp { partial: Some(partial), values, .. } = &mut self.catch_up else { return };
-        let (mut count, mut bytes) = (0, 0);
+        let CatchUp { partial: Some(partial), values, gained, asked_for, .. } = &mut self.catch_up
+        else {
+            return;
+        };
         for (entry, value) in fetched.iter().filter(|(entry, _)| partial.view.holds(entry)) {
             let old = values.insert(entry.slot, (*entry, value.clone()));
             if old.is_none_or(|(old, _)| old != *entry) {
-                (count, bytes) = (count + 1, bytes + value.len() + ENTRY_OVERHEAD_BYTES);
+                gained.values += 1;
+                gained.bytes += value.len() + ENTRY_OVERHEAD_BYTES;
             }
         }
         // A peer that doles values out must not have its time renewed for each.
-        let is_in_full = 2 * count >= self.catch_up.asked_for || 2 * bytes >= CHUNK_BYTES;
-        if count > 0 && is_in_full && self.catch_up.is_asking(from) {
+        let is_in_full = 2 * gained.values >= *asked_for || 2 * gained.bytes >= CHUNK_BYTES;
+        if gained.values > 0 && is_in_full && self.catch_up.is_asking(from) {
             self.catch_up.took = self.cx.now.saturating_sub(self.catch_up.asked_at);
             if !WINDOW_TAKES.contains(&self.catch_up.took) {
                 self.narrow_window(self.catch_up.took > WINDOW_TAKES.end);
@@ -230,7 +269,9 @@ impl Node {
         match view.values(|entry| fetched(entry).or_else(|| self.find_value(entry))) {
             Ok(values) => {
                 let CatchUp { behind_since, narrowed, took, .. } = self.catch_up;
-                self.catch_up = CatchUp { behind_since, narrowed, took, ..CatchUp::default() };
+                let passed = std::mem::take(&mut self.catch_up.passed);
+                self.catch_up =
+                    CatchUp { behind_since, narrowed, took, passed, ..CatchUp::default() };
                 self.adopt(Snapshot { certificate, view, values });
             }
             Err(missing) => {
