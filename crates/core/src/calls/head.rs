@@ -71,7 +71,9 @@ impl Node {
     }
 
     pub(crate) fn on_share(&mut self, from: NodeId, topic: Digest, share: MultiSignature) {
-        let (now, linger) = (self.cx.now, self.row_linger());
+        // A head's own share is a round trip ahead of its row's.
+        let ahead = if from == self.cx.me { self.peers.pings.near } else { Duration::ZERO };
+        let (now, linger) = (self.cx.now, self.row_linger() + ahead);
         let row = self.cx.grid.row_members(self.cx.row());
         let is_own = share.signers.iter().eq([from]) && row.contains(&from);
         let Some(gathered) = self.head.topics.get_mut(topic).filter(|_| is_own) else { return };
@@ -79,8 +81,11 @@ impl Node {
             let is_in =
                 |id: &NodeId| gathered.shares.contains_key(id) || !self.peers.is_usable(*id, now);
             let is_complete = row.iter().all(is_in);
-            gathered.send_at =
-                Some(if is_complete { now } else { gathered.send_at.unwrap_or(now + linger) });
+            gathered.send_at = Some(if is_complete {
+                now
+            } else {
+                gathered.send_at.map_or(now + linger, |at| at.min(now + linger))
+            });
         }
     }
 
