@@ -23,6 +23,7 @@ mod disk;
 pub mod grid;
 pub mod handover;
 pub mod io;
+mod laggards;
 pub mod lattice;
 mod lead;
 pub mod members;

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use crate::laggards::Laggards;
 use crate::members::Members;
 use crate::node::Context;
 use crate::pings::Pings;
@@ -14,6 +15,7 @@ const HEARD_WITHIN: Duration = Duration::from_secs(5);
 /// One strike is forgiven in this time.
 const STRIKE_FOR: Duration = Duration::from_secs(300);
 const STRIKES_MAX: u32 = 12;
+const LAGGING_STRIKES: u64 = 3;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -31,6 +33,7 @@ struct Peer {
 pub(crate) struct Peers {
     peers: Vec<Peer>,
     pub pings: Pings,
+    pub laggards: Laggards,
     /// It passes through the peers' event loops, so it grows with load.
     pub round_trip: Duration,
 }
@@ -38,7 +41,8 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(cx: &Context) -> Self {
         let peers = vec![Peer::default(); cx.roster.slots()];
-        Self { peers, pings: Pings::default(), round_trip: Duration::ZERO }
+        let laggards = Laggards::new(peers.len());
+        Self { peers, laggards, pings: Pings::default(), round_trip: Duration::ZERO }
     }
 
     /// Notes a message from `peer`, and says whether to read it.
@@ -102,6 +106,11 @@ impl Peers {
         left.as_secs().div_ceil(STRIKE_FOR.as_secs())
     }
 
+    /// What speaks against relying on `peer`. Lagging counts for more than a few strikes.
+    pub fn demerits(&self, peer: NodeId, now: Time) -> u64 {
+        self.strikes(peer, now) + LAGGING_STRIKES * u64::from(self.laggards.contains(peer))
+    }
+
     pub fn is_down(&self, peer: NodeId) -> bool {
         self.peers[usize::from(peer)].down_at.is_some()
     }
@@ -121,13 +130,13 @@ impl Node {
     }
 
     /// One of `among` other than this node, at random, and if possible one that seems alive
-    /// and has the fewest strikes.
+    /// and quick, and has the fewest strikes.
     pub(crate) fn pick_peer(&mut self, among: &[NodeId]) -> Option<NodeId> {
         let now = self.cx.now;
         let mut best: Vec<_> = among.iter().copied().filter(|id| *id != self.cx.me).collect();
         let peers = &self.peers;
         let rank = |&id: &NodeId| {
-            (peers.is_usable(id, now), peers.is_heard_of(id, now), Reverse(peers.strikes(id, now)))
+            (peers.is_usable(id, now), peers.is_heard_of(id, now), Reverse(peers.demerits(id, now)))
         };
         let top = best.iter().map(rank).max()?;
         best.retain(|id| rank(id) == top);

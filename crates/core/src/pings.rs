@@ -71,6 +71,7 @@ impl Pings {
 
 impl Node {
     pub(crate) fn advance_pings(&mut self) {
+        self.peers.laggards.note(&self.cx.grid, &self.chain.best);
         if !self.cx.is_due(self.peers.pings.ping_at) {
             return;
         }
@@ -85,6 +86,14 @@ impl Node {
         let is_in_doubt = starved || self.peers.round_trip > self.cx.tuning.patience_min;
         let pinged = &mut self.peers.pings.pinged;
         pinged.retain(|pinged| pinged.sent.is_none_or(|(_, at)| now <= at + ROUND_TRIP_MAX));
+        // A few slow neighbours would otherwise pass for a slow link of this node's own.
+        let laggards = &self.peers.laggards;
+        let row = self.cx.grid.row_members(self.cx.row());
+        if row.iter().any(|id| {
+            !laggards.contains(*id) && *id != self.cx.me && pinged.iter().all(|it| it.peer != *id)
+        }) {
+            pinged.retain(|pinged| !(pinged.is_in_row && laggards.contains(pinged.peer)));
+        }
         if is_in_doubt && pinged.len() >= PINGED_PEERS && self.cx.below(4) == 0 {
             pinged.swap_remove(self.cx.below(PINGED_PEERS));
         }

@@ -129,11 +129,12 @@ impl Node {
     fn worth_awaiting(&self, wave: &[Entry]) -> Members {
         let is_in_time = |entry: &Entry| entry.seq == self.chain.current_round();
         let mut balance = vec![0; self.cx.grid.rows().len()];
-        for entry in wave {
+        for entry in wave.iter().filter(|entry| !self.peers.laggards.contains(entry.slot)) {
             balance[self.cx.grid.row_of(entry.slot)] += if is_in_time(entry) { 1 } else { -1 };
         }
         let is_awaited = |it: &&Entry| is_in_time(it) || balance[self.cx.grid.row_of(it.slot)] < 0;
-        wave.iter().filter(is_awaited).map(|entry| entry.slot).collect()
+        let awaited = wave.iter().filter(is_awaited).map(|entry| entry.slot);
+        awaited.filter(|id| !self.peers.laggards.contains(*id)).collect()
     }
 
     /// How many entries the wave would have if no owner were dead or set apart. With fewer, waves

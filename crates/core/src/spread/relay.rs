@@ -148,14 +148,17 @@ impl Node {
                 self.relay.arrived_at = self.cx.now;
                 self.relay.wave = self.relay.wave.max(seq.min(self.chain.current_round()));
             }
-            let entry = match parcel {
-                Parcel::Whole(entry) => Some(entry),
-                Parcel::Packed(delta) => self.unpack_delta(&delta),
-            };
-            if let Some(held) = entry.and_then(|entry| self.unpack(entry)) {
-                self.sealer.note_relayed(&held.signed);
-                self.hold(held);
+            match parcel {
+                Parcel::Whole(entry) => self.hold_pushed(entry),
+                Parcel::Packed(delta) => self.hold_delta(delta),
             }
+        }
+    }
+
+    pub(super) fn hold_pushed(&mut self, entry: Published) {
+        if let Some(held) = self.unpack(entry) {
+            self.sealer.note_relayed(&held.signed);
+            self.hold(held);
         }
     }
 
@@ -190,6 +193,7 @@ impl Node {
     }
 
     pub(crate) fn advance_relay(&mut self) {
+        self.retry_deltas();
         for level in 0..self.relay.outlets.len() {
             let outlet = &mut self.relay.outlets[level];
             if outlet.waiting.is_empty() {
@@ -213,12 +217,13 @@ impl Node {
         }
     }
 
-    /// Whether every member of the group that took part in the last wave is in this one.
+    /// Whether every member of the group that took part in the last wave is in this one, or lags.
     fn is_wave_complete(&self, level: usize) -> bool {
         let seqs = self.relay.outlets[level].waiting.values().map(|parcel| parcel.place().1);
         let wave = seqs.min().unwrap_or(0).max(self.chain.current_round());
         let members = self.cx.grid.members(&self.relay.levels[level].own);
-        members.iter().map(|id| self.pool.pushed(*id)).all(|seq| seq == 0 || seq + 1 != wave)
+        let awaited = members.iter().filter(|id| !self.peers.laggards.contains(**id));
+        awaited.map(|id| self.pool.pushed(*id)).all(|seq| seq == 0 || seq + 1 != wave)
     }
 
     fn send_bundle(&mut self, level: usize) {

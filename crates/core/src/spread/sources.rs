@@ -105,7 +105,7 @@ impl Node {
         }
         self.peers.strike(current, now);
         let other = self.other_source(level, sibling);
-        let is_better = self.peers.strikes(other, now) < self.peers.strikes(current, now);
+        let is_better = self.peers.demerits(other, now) < self.peers.demerits(current, now);
         // Subscribing again also mends a subscription that the source has lost.
         self.switch_source(level, sibling, if is_better { other } else { current });
     }
@@ -186,9 +186,14 @@ impl Node {
                 let is_well = self.peers.is_usable(default, now)
                     && self.peers.is_heard_of(default, now)
                     && !self.is_skipping_neighbour(default)
-                    && self.peers.strikes(default, now) <= self.peers.strikes(current, now);
+                    && self.peers.demerits(default, now) <= self.peers.demerits(current, now);
                 if current != default && is_well && now >= changed_at + wait {
                     self.switch_source(level, sibling, default);
+                } else if self.peers.laggards.contains(current) {
+                    let other = self.other_source(level, sibling);
+                    if self.peers.demerits(other, now) < self.peers.demerits(current, now) {
+                        self.switch_source(level, sibling, other);
+                    }
                 }
             }
         }
