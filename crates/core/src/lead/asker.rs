@@ -82,7 +82,9 @@ impl Node {
         let round = self.asker.round_since.map(|(_, at)| at + self.wave_patience() / 2);
         // A node that is behind cannot tell whether its entry is covered.
         let entry = self.owner.uncovered().filter(|_| self.chain.is_caught_up());
-        let entry = entry.map(|(_, at)| at + self.wave_patience() * 2 / 3);
+        // On a slow link it often misses a wave, and offers and pleas would only add to the delay.
+        let thirds = if self.peers.pings.is_row_far() { 3 } else { 2 };
+        let entry = entry.map(|(_, at)| at + self.wave_patience() * thirds / 3);
         let excused = if self.is_left_behind() { BEHIND_PATIENCE } else { Duration::ZERO };
         [nonce, round, entry].into_iter().flatten().min().map(|at| at + excused)
     }
