@@ -208,7 +208,9 @@ impl Node {
                 self.peers.round_trip
             };
             let linger = (self.linger() + skew) * level as u32;
-            let is_rested = self.cx.now >= sent_at + linger;
+            let is_most = self.relay.outlets[level].waiting.len() * 2 > own.len();
+            let is_rested =
+                self.cx.now >= sent_at + linger || (is_most && self.peers.pings.is_row_far());
             if (has_news && is_rested && self.is_wave_complete(level))
                 || self.cx.is_due(since + linger)
             {
@@ -223,7 +225,11 @@ impl Node {
         let wave = seqs.min().unwrap_or(0).max(self.chain.current_round());
         let members = self.cx.grid.members(&self.relay.levels[level].own);
         let awaited = members.iter().filter(|id| !self.peers.laggards.contains(**id));
-        awaited.map(|id| self.pool.pushed(*id)).all(|seq| seq == 0 || seq + 1 != wave)
+        let missing = awaited
+            .map(|id| self.pool.pushed(*id))
+            .filter(|seq| *seq != 0 && seq + 1 == wave)
+            .count();
+        missing <= if self.peers.pings.is_row_far() { members.len() / 16 } else { 0 }
     }
 
     fn send_bundle(&mut self, level: usize) {
