@@ -208,9 +208,7 @@ impl Node {
                 self.peers.round_trip
             };
             let linger = (self.linger() + skew) * level as u32;
-            let is_most = self.relay.outlets[level].waiting.len() * 2 > own.len();
-            let is_rested =
-                self.cx.now >= sent_at + linger || (is_most && self.peers.pings.is_row_far());
+            let is_rested = self.cx.now >= sent_at + linger;
             if (has_news && is_rested && self.is_wave_complete(level))
                 || self.cx.is_due(since + linger)
             {
@@ -225,11 +223,7 @@ impl Node {
         let wave = seqs.min().unwrap_or(0).max(self.chain.current_round());
         let members = self.cx.grid.members(&self.relay.levels[level].own);
         let awaited = members.iter().filter(|id| !self.peers.laggards.contains(**id));
-        let missing = awaited
-            .map(|id| self.pool.pushed(*id))
-            .filter(|seq| *seq != 0 && seq + 1 == wave)
-            .count();
-        missing <= if self.peers.pings.is_row_far() { members.len() / 16 } else { 0 }
+        awaited.map(|id| self.pool.pushed(*id)).all(|seq| seq == 0 || seq + 1 != wave)
     }
 
     fn send_bundle(&mut self, level: usize) {
