@@ -1,6 +1,6 @@
 //! Sends a value as its difference from the slot's last certified one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,9 +14,9 @@ use crate::{Node, NodeId, Snapshot, VALUE_BYTES_MAX};
 /// The owner packs once and everyone carries the result, so effort here pays many times over.
 const ZSTD_LEVEL: i32 = 12;
 
-/// How many differences a slot may have waiting for their earlier values, and how large each may be.
-const EARLY_MAX: usize = 4;
-const EARLY_BYTES_MAX: usize = 4 << 10;
+/// The most that a slot's differences may hold while they wait for their earlier values: enough for
+/// the waves that pass while a slow link fetches a view.
+const EARLY_BYTES_MAX: usize = 16 << 10;
 
 /// A signed entry whose value is compressed with an earlier value of the slot as the dictionary.
 /// Relays pass it on as it is.
@@ -38,9 +38,9 @@ pub(crate) struct Packer {
     rest: u32,
     /// Each difference rests on the last. Were those dropped that come before their earlier value, a
     /// node that missed one wave could read no later one, and would fetch whole views for ever.
-    early: BTreeMap<(NodeId, Seq), Delta>,
-    /// The pool's count of changes when they were last tried.
-    tried: u64,
+    early: BTreeMap<NodeId, VecDeque<Delta>>,
+    /// Slots that have gained a value since their differences were last tried.
+    gained: BTreeSet<NodeId>,
     /// The snapshot and the one before, on which the differences of owners that lag may still rest.
     snapshots: [Option<Arc<Snapshot>>; 2],
 }
@@ -77,13 +77,11 @@ impl Node {
     /// Takes in a pushed entry, now or once this node has the earlier value.
     pub(super) fn hold_delta(&mut self, delta: Delta) {
         let Some(base) = self.base_of(&delta) else {
-            let (slot, early) = (delta.slot, &mut self.relay.packer.early);
-            if delta.packed.len() <= EARLY_BYTES_MAX {
-                early.insert((slot, delta.seq), delta);
-            }
-            let surplus = early.range((slot, 0)..=(slot, Seq::MAX)).nth_back(EARLY_MAX);
-            if let Some((&oldest, _)) = surplus {
-                early.remove(&oldest);
+            let early = self.relay.packer.early.entry(delta.slot).or_default();
+            early.push_back(delta);
+            let bytes = |delta: &Delta| size_of::<Delta>() + delta.packed.len();
+            while early.iter().map(bytes).sum::<usize>() > EARLY_BYTES_MAX {
+                early.pop_front();
             }
             return;
         };
@@ -93,25 +91,17 @@ impl Node {
     }
 
     pub(super) fn retry_deltas(&mut self) {
-        let packer = &mut self.relay.packer;
-        if std::mem::replace(&mut packer.tried, self.pool.changes) == self.pool.changes {
-            return;
-        }
-        let snapshot = &self.chain.snapshot;
+        let (packer, snapshot) = (&mut self.relay.packer, &self.chain.snapshot);
         let is_new = packer.snapshots[0].as_ref().is_none_or(|last| !Arc::ptr_eq(last, snapshot));
-        if is_new && packer.unpacking.is_some() {
+        if is_new && (packer.unpacking.is_some() || !packer.early.is_empty()) {
             packer.snapshots = [Some(snapshot.clone()), packer.snapshots[0].take()];
+            packer.gained.extend(packer.early.keys());
         }
-        let mut early = std::mem::take(&mut packer.early);
-        early.retain(|&(slot, seq), delta| {
-            let is_needed = seq > self.chain.snapshot.view.seq(slot);
-            let is_early = self.base_of(delta).is_none();
-            if is_needed && !is_early {
-                self.hold_delta(delta.clone());
-            }
-            is_needed && is_early
-        });
-        self.relay.packer.early = early;
+        for slot in std::mem::take(&mut packer.gained) {
+            let early = self.relay.packer.early.remove(&slot).unwrap_or_default();
+            let certified = self.chain.snapshot.view.seq(slot);
+            early.into_iter().filter(|it| it.seq > certified).for_each(|it| self.hold_delta(it));
+        }
     }
 
     fn base_of(&self, delta: &Delta) -> Option<Bytes> {
@@ -126,6 +116,12 @@ impl Node {
 }
 
 impl Packer {
+    pub(super) fn note_value(&mut self, slot: NodeId) {
+        if self.early.contains_key(&slot) {
+            self.gained.insert(slot);
+        }
+    }
+
     fn unpack(&mut self, delta: &Delta, base: &[u8]) -> Option<Published> {
         let Delta { slot, seq, signature, ref packed, .. } = *delta;
         let length = zstd_safe::get_frame_content_size(packed).ok()??;

@@ -177,6 +177,7 @@ impl Node {
             return false;
         }
         self.pool.note_change();
+        self.relay.packer.note_value(entry.slot);
         self.jobs.retry();
         if self.jobs.wants(&entry) {
             self.jobs.fed_at = self.cx.now;

@@ -54,7 +54,8 @@ impl Node {
     pub(super) fn review_skipping(&mut self, mut senders: BTreeSet<NodeId>) {
         let (now, round) = (self.cx.now, self.chain.snapshot.round());
         let (behind_since, patience) = (self.catch_up.behind_since(), self.skip_patience());
-        let is_far_behind = self.chain.best.ballot.round >= round + FAR_BEHIND_ROUNDS;
+        let is_far_behind =
+            self.chain.best.ballot.round >= round + FAR_BEHIND_ROUNDS && !self.do_waves_arrive();
         let wait = if is_far_behind { patience.min(FAR_BEHIND_PATIENCE) } else { patience };
         let skipping = &mut self.sources.skipping;
         if round > std::mem::replace(&mut skipping.round, round) {
@@ -83,6 +84,15 @@ impl Node {
                 self.cx.send_all(senders.into_iter().collect(), Message::Subscribe { on: false });
             }
         }
+    }
+
+    /// Whether the link keeps up with the waves, even if this node cannot read them yet.
+    fn do_waves_arrive(&self) -> bool {
+        let (snapshot, round) = (&self.chain.snapshot, self.chain.best.ballot.round);
+        let busy = snapshot.slots().filter(|(_, seq, _)| seq + 1 >= snapshot.round());
+        let (here, late): (Vec<_>, Vec<_>) =
+            busy.map(|(slot, ..)| self.pool.pushed(slot)).partition(|seq| seq + 1 >= round);
+        here.len() > late.len()
     }
 
     /// A clogged link delays pings too, and would stretch the wait as fast as it passes.
