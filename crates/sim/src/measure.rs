@@ -165,7 +165,9 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
         operations.into_iter().partition(|op| cellular.contains(&op.pid));
     if !cellular.is_empty() {
         let lead = world.status(live[0]).map(|status| usize::from(status.lead));
-        let is_head = |pid: &&usize| meter.traffic["Questions"][**pid].messages_out > 0;
+        let is_head = |pid: &&usize| {
+            meter.traffic.get("Share").is_some_and(|nodes| nodes[**pid].messages_in > 0)
+        };
         let _ = writeln!(
             report,
             "cellular members: {} heads, and {} the last lead\n{}\n",
