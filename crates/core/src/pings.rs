@@ -142,6 +142,9 @@ impl Node {
     }
 
     pub(crate) fn on_pong(&mut self, from: NodeId, number: u64, newer: Option<Box<Certificate>>) {
+        if let Some(certificate) = newer {
+            self.learn(from, &certificate);
+        }
         let pings = &mut self.peers.pings;
         let Some(pinged) = pings.pinged.iter_mut().find(|pinged| pinged.peer == from) else {
             return;
@@ -167,8 +170,5 @@ impl Node {
         pings.far = far.get(far.len() / 4).copied().unwrap_or(pings.far);
         pings.near = near.unwrap_or_default().min(pings.far);
         self.peers.round_trip = pings.round_trip();
-        if let Some(certificate) = newer {
-            self.learn(from, &certificate);
-        }
     }
 }

@@ -94,7 +94,7 @@ impl Node {
 
     /// The lead calls at least this often.
     pub(crate) fn heartbeat(&self) -> Duration {
-        self.cx.tuning.patience_min / 2
+        self.cx.tuning.patience_min / 3
     }
 
     /// How long a small thing may take. It follows pings and this node's own disk, never the

@@ -124,6 +124,13 @@ impl Node {
         self.look_at(quiet_at.min(latest))
     }
 
+    /// The owners in the last wave that any lead has sealed, for a successor to await.
+    pub(super) fn last_wave(&self) -> Members {
+        let view = &self.lock.contents.view;
+        let is_recent = |entry: &Entry| entry.seq + 1 >= self.chain.current_round();
+        view.entries().filter(is_recent).map(|entry| entry.slot).collect()
+    }
+
     /// An owner that was late is slow, unless most of its row were too. Then the last wave was cut too
     /// soon for them, and so would every later one be.
     fn worth_awaiting(&self, wave: &[Entry]) -> Members {
@@ -156,6 +163,8 @@ impl Node {
         let sealer = &mut self.sealer;
         let announced_at = sealer.wave_at.max(self.chain.round_at);
         let first_at = sealer.first_entry_at.take().unwrap_or(now);
+        // A successor's first wave has long been spread, so the next need not wait for it.
+        let first_at = if term > self.follower.term { announced_at } else { first_at };
         sealer.wave_at =
             announced_at.max(first_at.saturating_sub(self.peers.round_trip * 2)) + period;
         sealer.awaited = awaited;

@@ -19,7 +19,8 @@ use crate::{Node, NodeId, Time};
 const OPEN_MAX: usize = 6;
 
 const WARY_FOR: Duration = Duration::from_secs(60);
-const APART_FOR: Duration = Duration::from_secs(10);
+/// The first time is short, since a lying relay can make correct owners seem to withhold.
+const APART_FOR: Duration = Duration::from_millis(600);
 const APART_FOR_MAX: Duration = Duration::from_secs(600);
 
 /// R5: owners that could hold a batch up are batched apart from the rest.
@@ -189,6 +190,9 @@ impl Sealer {
 impl Node {
     /// Says whether it has added seals to the lock.
     pub(crate) fn advance_sealer(&mut self, role: Role) -> bool {
+        if self.sealer.looked.0 == 0 {
+            self.sealer.awaited = self.last_wave();
+        }
         self.count_vouchers();
         self.blame_for_missed();
         let has_wave = self.sealer.sealed.iter().any(|(.., track)| *track == Some(Track::Wave));
@@ -267,7 +271,9 @@ impl Node {
     pub(super) fn cut(&mut self, term: u64, track: Track, entries: &[Entry], wave: bool) {
         // Only for many entries is a round trip and a pairing cheaper than checking each.
         let is_far = self.peers.pings.is_row_far();
-        let is_claimed = wave && entries.len() >= self.cx.tuning.claims_from && !is_far;
+        // Updates have waited long enough for a successor.
+        let is_pressed = is_far || term > self.follower.term;
+        let is_claimed = wave && entries.len() >= self.cx.tuning.claims_from && !is_pressed;
         if !is_claimed || self.cx.now < self.sealer.wary_until {
             self.check_signatures(entries);
         }

@@ -11,7 +11,7 @@ use crate::node::Context;
 use crate::{Message, Node, NodeId, Time, VALUE_BYTES_MAX};
 
 /// A relay with this many times its fair number of subscribers takes only those that it is owed to.
-const SUBSCRIBERS_FACTOR_MAX: usize = 2;
+const SUBSCRIBERS_FACTOR_MAX: usize = 3;
 /// Entries may arrive this many rounds before the certificates that allow their seqs.
 const SEQ_AHEAD_MAX: Seq = 4;
 
@@ -144,6 +144,7 @@ impl Node {
             // One a seq, so that an owner cannot have its neighbours flood theirs.
             if seq > self.pool.pushed(slot) {
                 self.pool.note_pushed(slot, seq);
+                self.note_seq(from, seq);
                 self.relay.enqueue(at + 1, &parcel, self.cx.now);
                 self.relay.arrived_at = self.cx.now;
                 self.relay.wave = self.relay.wave.max(seq.min(self.chain.current_round()));

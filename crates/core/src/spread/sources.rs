@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::gaps::Ahead;
 use super::skipping::Skipping;
 use crate::grid::{Group, Level};
 use crate::node::{Context, doubled};
@@ -35,6 +36,7 @@ pub(crate) struct Sources {
     /// Peers that push although this node does not listen to them.
     unwanted: BTreeSet<NodeId>,
     pub(super) skipping: Skipping,
+    pub(super) ahead: Ahead,
     review_at: Time,
 }
 
@@ -56,6 +58,7 @@ impl Sources {
             blamed: BTreeMap::new(),
             unwanted: BTreeSet::new(),
             skipping: Skipping::default(),
+            ahead: Ahead::default(),
             review_at: cx.now,
         }
     }
@@ -112,7 +115,7 @@ impl Node {
 
     /// The best member of the group besides its source, or the source if no other is usable.
     fn other_source(&mut self, level: usize, sibling: usize) -> NodeId {
-        let current = self.sources.sources[level][sibling].current;
+        let Source { current, default, .. } = self.sources.sources[level][sibling];
         let mut members =
             self.cx.grid.members(&self.relay.levels[level].siblings[sibling]).to_vec();
         members.retain(|id| {
@@ -120,10 +123,11 @@ impl Node {
                 && self.peers.is_usable(*id, self.cx.now)
                 && !self.is_skipping_neighbour(*id)
         });
-        // Liars may have taken all the places that the others keep for strangers.
+        // A stand-in that has failed too may have given all its places for strangers to liars.
         let Level { own, siblings } = &self.relay.levels[level];
         let mut owed = self.owed_sources(self.cx.me, own, &siblings[sibling]);
-        owed.retain(|id| members.contains(id));
+        let is_let_down = current != default && self.peers.strikes(current, self.cx.now) > 0;
+        owed.retain(|id| is_let_down && members.contains(id));
         let picks = [self.pick_peer(&owed), self.pick_peer(&members)].into_iter().flatten();
         let rank = |id: &NodeId| {
             (!self.peers.is_heard_of(*id, self.cx.now), self.peers.strikes(*id, self.cx.now) / 2)
@@ -169,6 +173,7 @@ impl Node {
     }
 
     pub(crate) fn advance_sources(&mut self) {
+        self.ask_for_missed_certificate();
         if !self.cx.is_due(self.sources.review_at) {
             return;
         }

@@ -50,7 +50,8 @@ enum Route {
     Everyone,
 }
 
-/// The first of some portals to bring a quorum's answers to `nonce` in time becomes the route.
+/// The first of some portals to bring a quorum's answers to `nonce` becomes the route, if that is
+/// before `until` or the scan is still waiting.
 struct Trial {
     nonce: Digest,
     answers: BTreeMap<NodeId, usize>,
@@ -147,7 +148,9 @@ impl Node {
             self.hedge(oldest_at);
             let scanner = &mut self.polls.scanner;
             let hedges = scanner.hedges.iter().take(HEDGES).copied();
-            scanner.trial = (!is_voting).then(|| Trial::of(hedges, nonce, now + wait * 3 / 5));
+            // During a ballot, any portal would have been late.
+            let until = if is_voting { now } else { now + wait * 3 / 5 };
+            scanner.trial = Some(Trial::of(hedges, nonce, until));
             return self.poll(nonce);
         }
         if is_new {
@@ -216,7 +219,8 @@ impl Node {
     pub(crate) fn on_poll_result(&mut self, from: NodeId, nonces: &[Digest], parts: Vec<Tags>) {
         let (now, nonce) = (self.cx.now, self.scans.find(nonces));
         let is_trial = self.polls.scanner.trial.as_ref().is_some_and(|trial| {
-            now < trial.until && trial.answers.contains_key(&from) && nonces.contains(&trial.nonce)
+            let is_in_time = now < trial.until || nonce.is_some();
+            is_in_time && trial.answers.contains_key(&from) && nonces.contains(&trial.nonce)
         });
         if nonce.is_none() && !is_trial {
             return;
