@@ -14,10 +14,6 @@ use crate::{Message, Node, Output, RequestId, Time};
 const IN_FLIGHT_MAX: usize = 2;
 const SIGN_AGAIN_AFTER_MAX: Duration = Duration::from_secs(60);
 
-const LARGE_BYTES_MIN: usize = 16 << 10;
-const LARGE_SHARE_INVERSE: usize = 3;
-const BUSY_WITHIN_ROUNDS: Round = 64;
-
 struct Signed {
     version: Version,
     /// The number of the update that it was signed for.
@@ -41,8 +37,6 @@ pub(crate) struct Owner {
     /// The round and time since which the owner has had something to sign.
     ready: Option<(Round, Time)>,
     wave_at: Time,
-    /// When it may sign again after a large value.
-    rested_at: Time,
     /// The round whose certificate the owner needs before it can sign.
     wanted_round: Round,
     offered: Seq,
@@ -107,7 +101,7 @@ impl Node {
             }
             return;
         }
-        if !self.cx.is_due(self.owner.rested_at) {
+        if !self.is_own_turn(self.owner.newest.len()) {
             return;
         }
         // Waves save messages, but a lead that keeps closing them early must not starve the owner.
@@ -134,32 +128,11 @@ impl Node {
     fn sign_newest(&mut self, seq: Seq) {
         let (update, value) = (self.owner.waiting.last(), self.owner.newest.clone());
         let entry = Published::sign(&self.cx.roster, &self.cx.keys, self.cx.me, seq, value);
-        self.owner.rested_at = self.cx.now + self.rest_after(entry.value.len());
         let version = Version { seq, digest: entry.signed_entry().entry.digest };
         self.owner.uncovered.push(Signed { version, update, at: self.cx.now });
         self.owner.last_signed = Some(entry.clone());
         self.owner.last_signed_update = update;
         self.publish(entry);
-    }
-
-    /// Owners of unusually large values share a part of the waves' budget between them, so that they
-    /// slow each other and not the rest.
-    fn rest_after(&mut self, bytes: usize) -> Duration {
-        if bytes <= LARGE_BYTES_MIN {
-            return Duration::ZERO;
-        }
-        let snapshot = &self.chain.snapshot;
-        let busy =
-            snapshot.slots().filter(|(_, seq, _)| seq + BUSY_WITHIN_ROUNDS > snapshot.round());
-        let sizes: Vec<_> = busy.flat_map(|(.., value)| value).map(Bytes::len).collect();
-        let large: Vec<_> = sizes.iter().copied().filter(|size| *size > LARGE_BYTES_MIN).collect();
-        if 2 * large.len() > sizes.len() {
-            return Duration::ZERO;
-        }
-        // The random part spreads them over different waves.
-        self.cx.time_for(large.iter().sum::<usize>() * LARGE_SHARE_INVERSE)
-            * (50 + self.cx.below(100) as u32)
-            / 100
     }
 
     /// R2, for a new snapshot.

@@ -133,6 +133,10 @@ impl Node {
         }
     }
 
+    pub(crate) fn expects_gaps(&self) -> bool {
+        self.cx.now < self.jobs.wary_until
+    }
+
     fn is_worth_fetching(&self, job: &Job) -> bool {
         let now = self.cx.now;
         let is_behind =
@@ -150,7 +154,7 @@ impl Node {
 
     /// While bundles still come, the rest of the wave is probably behind them.
     fn wave_over_at(&self, job: &Job) -> Time {
-        let grace = match self.cx.now < self.jobs.wary_until {
+        let grace = match self.expects_gaps() {
             _ if job.is_starved() => self.fetch_grace(),
             true if matches!(&job.lack, Lack::Entries(wanted) if wanted.len() <= FEW) => {
                 return job.started_at;

@@ -49,6 +49,8 @@ pub(crate) struct Heads {
     /// When each voter was last in its head's sum.
     delivered_at: Vec<Time>,
     pub called_at: Time,
+    /// How long most owners last took to claim a wave.
+    pub(super) claims_took: Duration,
     /// When the last two calls for signatures were made. In a quiet fleet they are far apart.
     asked_at: [Time; 2],
     /// That of the last call. It starts at random, so that no two calls are alike.
@@ -76,6 +78,7 @@ impl Heads {
             direct: BTreeMap::new(),
             delivered_at: vec![Time::ZERO; cx.roster.slots()],
             called_at: Time::ZERO,
+            claims_took: Duration::from_secs(1),
             asked_at: [Time::ZERO; 2],
             serial: cx.rng.next_u64(),
             announced: Height::default(),

@@ -100,8 +100,13 @@ impl Node {
     /// The claims that came in time, once the rest are not worth waiting for (R14).
     pub(crate) fn advance_claims(&mut self, tally: &mut Tally) -> Option<Option<MultiSignature>> {
         let longest = self.fetch_grace() * 2 + self.peers.pings.stall() * 4;
-        let wait =
-            tally.most_took.map_or(longest, |took| (took * 5 / 4 + self.row_linger()).min(longest));
+        // If most never come, as when each part holds an entry that was withheld, go by the last wave.
+        self.heads.claims_took = tally.most_took.unwrap_or(self.heads.claims_took);
+        let wait = match tally.most_took {
+            Some(took) => took * 5 / 4 + self.row_linger(),
+            None => (self.heads.claims_took * 3 / 2).max(longest / 2),
+        };
+        let wait = wait.min(longest);
         let is_over = self.cx.is_due(tally.opened_at + wait);
         if is_over {
             (tally.needed, tally.has_news) = (1, true);

@@ -3,6 +3,7 @@
 use crate::calls::{After, Lack, Reply};
 use crate::crypto::{Digest, MultiSignature, Statement};
 use crate::lattice::{Batch, BatchName};
+use crate::message::Wanted;
 use crate::{Node, NodeId};
 
 impl Node {
@@ -20,7 +21,15 @@ impl Node {
         }
         let held =
             |&(slot, seq): &(NodeId, _)| self.pool.at(slot, seq).map(|held| held.signed.entry);
-        let entries: Vec<_> = places.iter().map(held).collect::<Option<_>>().ok_or(Lack::Time)?;
+        let Some(entries) = places.iter().map(held).collect::<Option<Vec<_>>>() else {
+            let lacking = places.iter().filter(|place| held(place).is_none());
+            let wanted = lacking.map(|&(slot, seq)| Wanted { slot, seq, digest: None });
+            return Err(if self.expects_gaps() {
+                Lack::Entries(wanted.collect())
+            } else {
+                Lack::Time
+            });
+        };
         let is_own = entries.iter().any(|entry| entry.slot == me && self.owner.has_signed(entry));
         let is_in_batch = parts.get(part) == Some(&Batch::hash_part(&entries));
         Ok(if is_own && is_in_batch { Reply::Sign(After::Nothing) } else { Reply::Nothing })

@@ -1,5 +1,7 @@
 //! Decides which entries go in which batch, and when a wave is over.
 
+use std::time::Duration;
+
 use super::gleaning::Spread;
 use super::sealer::Track;
 use super::voucher::REMEMBERED_MAX;
@@ -11,7 +13,9 @@ use crate::message::Wanted;
 use crate::spread::ENTRY_OVERHEAD_BYTES;
 use crate::{Node, NodeId, Time};
 
-const BUSY_WITHIN_ROUNDS: Round = 16;
+/// How much of the waves' budget a side batch may cost this node's link.
+const SCARCE_TIME_MAX: Duration = Duration::from_millis(60);
+const BUSY_WITHIN_ROUNDS: Round = 4;
 
 impl Node {
     /// `is_settled`: all that has been sealed is certified, so the next wave can be under way.
@@ -31,10 +35,9 @@ impl Node {
                 // Voters that have just restarted would refuse the whole batch (R11).
                 _ if self.restart.floor().is_some_and(|floor| entry.seq < floor) => Track::Slow,
                 _ if self.sealer.is_stuck && entry.seq < round => Track::Old,
-                _ if now < slot.apart_until => Track::Slow,
                 _ => match self.spread_of(&entry) {
-                    Spread::Wide => Track::Wave,
-                    Spread::Narrow => Track::Slow,
+                    Spread::Wide if now >= slot.apart_until => Track::Wave,
+                    Spread::Wide | Spread::Narrow => Track::Slow,
                     Spread::Unknown(until) => {
                         look_at.get_or_insert(until);
                         unknown.push(Wanted::from(&entry));
@@ -54,21 +57,36 @@ impl Node {
             self.close_wave(term, &wave, role != Role::Alone);
         }
         let sides = [(Track::Slow, slow, 4), (Track::Old, old, 10), (Track::Proven, proven, 40)];
-        for (side, (track, entries, gaps)) in sides.iter().enumerate() {
-            let gap = self.cx.tuning.wave_gap_min * *gaps;
+        for (side, (track, entries, gaps)) in sides.into_iter().enumerate() {
             if !entries.is_empty()
-                && !self.sealer.is_busy(*track)
+                && !self.sealer.is_busy(track)
                 && self.look_at(self.sealer.side_cut_at[side])
             {
-                // Every head may have to fetch these values from here.
-                let held = entries.iter().flat_map(|entry| self.pool.get(entry));
-                let bytes =
-                    held.map(|held| held.value.len()).sum::<usize>() * self.cx.grid.rows().len();
-                let cost = (self.cx.time_for(bytes) * 2).min(self.wave_patience() / 2);
-                self.sealer.side_cut_at[side] = now + gap.max(cost);
-                self.cut(term, *track, entries, false);
+                self.sealer.side_cut_at[side] = now + self.cx.tuning.wave_gap_min * gaps;
+                let entries = self.ration(entries);
+                self.cut(term, track, &entries, false);
             }
         }
+    }
+
+    /// Every head has to fetch from here the values that have not spread, and a voter that lacks them
+    /// once they are sealed falls behind. So a batch has only a few, and their owners take turns.
+    fn ration(&mut self, mut entries: Vec<Entry>) -> Vec<Entry> {
+        entries.sort_by_key(|entry| self.sealer.slots[usize::from(entry.slot)].rationed_at);
+        let mut bytes = 0;
+        entries.retain(|entry| {
+            if !self.is_scarce(entry) {
+                return true;
+            }
+            let fits = self.cx.time_for(bytes * self.cx.grid.rows().len()) < SCARCE_TIME_MAX;
+            if fits {
+                bytes += self.pool.get(entry).map_or(0, |held| held.value.len());
+                self.sealer.slots[usize::from(entry.slot)].rationed_at = self.cx.now;
+            }
+            fits
+        });
+        entries.sort_unstable();
+        entries
     }
 
     /// Whether `at` has come. If not, the batches are looked at again then.

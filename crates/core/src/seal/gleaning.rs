@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::lattice::{Entry, Published, SignedEntry};
+use crate::lattice::{Entry, Published, Seq, SignedEntry};
 use crate::members::Members;
 use crate::message::Wanted;
 use crate::spread::{Check, Held};
@@ -21,6 +21,8 @@ pub(crate) struct Gleaning {
     offered: BTreeMap<NodeId, (SignedEntry, Time)>,
     /// Each slot's last entry that a neighbour had.
     gleaned: BTreeMap<NodeId, Entry>,
+    /// Each slot's last seq that another voter offered, and will hold the lead to.
+    seconded: BTreeMap<NodeId, Seq>,
     pub(super) asked: VecDeque<NodeId>,
     ask_at: Time,
     /// Owners whose entries spread, but did not come by the grid in time.
@@ -61,19 +63,26 @@ impl Node {
         let (now, linger, grace) = (self.cx.now, self.linger(), self.fetch_grace());
         let gleaning = &mut self.sealer.gleaning;
         gleaning.blame_at.get_or_insert(now + grace);
-        if known == Some(signed) && from == slot && !gleaning.offered.contains_key(&slot) {
-            gleaning.missed.insert(slot);
-        }
         if known == Some(signed) {
-            return;
+            if from == slot && !gleaning.offered.contains_key(&slot) {
+                gleaning.missed.insert(slot);
+            }
+            return self.note_seconded(from, signed.entry);
         }
         if !signed.is_valid(&self.cx.roster) {
             return self.shun(from);
         }
         held.check = Check::Valid;
         self.hold(held);
+        self.note_seconded(from, signed.entry);
         if !self.pool.is_proven_liar(slot) {
             self.sealer.gleaning.offered.insert(slot, (signed, now + grace / 2 + linger));
+        }
+    }
+
+    fn note_seconded(&mut self, by: NodeId, entry: Entry) {
+        if by != entry.slot && !self.pool.is_proven_liar(entry.slot) {
+            self.sealer.gleaning.seconded.insert(entry.slot, entry.seq);
         }
     }
 
@@ -120,6 +129,17 @@ impl Node {
             let expected = self.sealer.awaited.iter().chain(missed.iter().copied()).collect();
             self.blame_sources(&missed, &expected);
         }
+    }
+
+    /// Whether few voters hold the entry, and none waits to see its slot rise.
+    pub(super) fn is_scarce(&self, entry: &Entry) -> bool {
+        let is_apart = self.cx.now < self.sealer.slots[usize::from(entry.slot)].apart_until;
+        let Gleaning { gleaned, seconded, .. } = &self.sealer.gleaning;
+        gleaned.get(&entry.slot) != Some(entry)
+            && seconded
+                .get(&entry.slot)
+                .is_none_or(|seq| *seq <= self.lock.contents.view.seq(entry.slot))
+            && (is_apart || !matches!(self.spread_of(entry), Spread::Wide))
     }
 
     pub(super) fn spread_of(&self, entry: &Entry) -> Spread {

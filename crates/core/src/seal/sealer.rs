@@ -56,6 +56,8 @@ pub(super) struct Slot {
     /// The round in which it was last in a wave.
     pub(super) waved: Round,
     pub(super) apart_until: Time,
+    /// When a side batch last had room for a value of its that had not spread.
+    pub(super) rationed_at: Time,
     /// How often it has been set apart.
     times_apart: u32,
 }

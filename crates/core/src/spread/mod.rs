@@ -11,6 +11,7 @@ mod relay;
 mod skipping;
 mod sources;
 mod supply;
+mod turns;
 
 pub use delta::Delta;
 pub(crate) use pool::{Check, Held, PROOFS_PER_NOTICE_MAX, Pool};

@@ -136,6 +136,7 @@ impl Node {
             if !self.cx.grid.contains(&group, slot)
                 || !seqs.contains(&seq)
                 || parcel.len() > VALUE_BYTES_MAX
+                || !self.may_spread(slot, seq, parcel.len())
                 // Its rivals would crowd out the one that the lead batches, which it must offer (R5).
                 || self.pool.is_proven_liar(slot)
             {
@@ -157,7 +158,10 @@ impl Node {
     }
 
     pub(super) fn hold_pushed(&mut self, entry: Published) {
-        if let Some(held) = self.unpack(entry) {
+        // A difference may have been far smaller than its value.
+        if self.may_spread(entry.slot, entry.seq, entry.value.len())
+            && let Some(held) = self.unpack(entry)
+        {
             self.sealer.note_relayed(&held.signed);
             self.hold(held);
         }
