@@ -14,6 +14,7 @@ use crate::{Node, NodeId, Time};
 
 /// Votes are counted for this many ballots at once.
 const OPEN_MAX: usize = 4;
+const SCAN_GAP_PER_VOTER: Duration = Duration::from_micros(100);
 /// An idle lead shows this often that it still has a quorum.
 pub(crate) const CERTIFY_EVERY: Duration = Duration::from_secs(1);
 
@@ -99,7 +100,9 @@ impl Node {
 
         let newest = self.proposer.newest(false).map(|open| (open.ballot, open.tally.opened_at));
         // A ballot for scans costs every voter a signature, and one liar can ask without end.
-        let scan_gap = self.fetch_grace() + self.peers.pings.stall() * 4;
+        let scan_gap = self.fetch_grace()
+            + SCAN_GAP_PER_VOTER * self.cx.roster.voters().len() as u32
+            + self.peers.pings.stall() * 4;
         let has_nonces = self.proposer.nonces.has_new() && self.proposer.open.len() < OPEN_MAX;
         let due_at = match newest {
             _ if has_new_seals => Some(self.cx.now),

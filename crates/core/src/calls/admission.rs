@@ -193,6 +193,12 @@ impl Node {
 
     /// Whether the call's certificates have been checked, if they are being checked as chores.
     fn is_ready_for(&mut self, call: &Call) -> bool {
+        // The next wave is due already, and owners cannot sign until they have the certificate.
+        if matches!(call.body, Body::Notice(Notice { wave_in_micros: 0, .. }))
+            && !self.owner.waiting.is_empty()
+        {
+            return true;
+        }
         self.is_ready_to_learn(&call.certificate)
             && call.body.certificate().is_none_or(|won| self.is_ready_to_learn(won))
     }

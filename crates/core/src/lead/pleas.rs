@@ -82,7 +82,9 @@ impl Node {
         };
         let spread = Duration::from_millis(voters.into()) * crowd;
         let cap = PLEAD_AGAIN_AFTER_MAX.min(patience * 4 + spread);
-        let wait = doubled(patience, self.pleas.pleas, cap) + spread.mul_f64(luck);
+        let least =
+            if self.pleas.pleas == 0 { self.cx.time_to_reach_all() } else { Duration::ZERO };
+        let wait = doubled(patience, self.pleas.pleas, cap).max(least) + spread.mul_f64(luck);
         let is_behind = self.is_left_behind();
         let alone_after = if is_behind { ALONE_AFTER_PLEAS * 3 } else { ALONE_AFTER_PLEAS };
         self.pleas.is_alone &= self.pleas.pleas >= alone_after;

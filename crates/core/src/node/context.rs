@@ -79,6 +79,12 @@ impl Context {
         self.tuning.wave_gap_min * entries.clamp(30, 90) as u32 / 30
     }
 
+    /// Roughly what it costs a node to connect to every voter. A detour that needs that is not worth
+    /// taking sooner, and would turn a short delay into a long one.
+    pub fn time_to_reach_all(&self) -> Duration {
+        Duration::from_millis(2) * self.roster.voters().len() as u32
+    }
+
     pub fn row(&self) -> usize {
         self.grid.row_of(self.me)
     }
