@@ -159,6 +159,9 @@ impl Node {
             return self.shun(from);
         }
         self.admission.seen.insert(identity, ());
+        if let Some(certificate) = call.body.certificate().filter(|_| self.is_followed(call)) {
+            self.note_shown(certificate.height());
+        }
         let is_relayed = self.is_served(call, has_waited);
         let outputs = self.cx.outputs.len();
         if is_relayed {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::jobs::{Job, Lack, Work};
 use crate::lattice::BatchName;
-use crate::message::Body;
+use crate::message::{Body, Wanted};
 use crate::node::doubled;
 use crate::{Message, Node, NodeId, Time};
 
@@ -16,8 +16,6 @@ const FETCH_AGAIN_AFTER_MAX: Duration = Duration::from_secs(2);
 const NEIGHBOURS_FIRST: u32 = 2;
 /// So few entries are cheaper to fetch twice than to wait for.
 const FEW: usize = 8;
-/// After a wave has come with gaps, the next ones' gaps are not waited out for this long.
-const WARY_FOR: Duration = Duration::from_secs(5);
 
 /// How often a job has asked in one direction, and when last.
 #[derive(Clone, Copy, Default)]
@@ -103,7 +101,7 @@ impl Node {
             if let (Some(batch), Lack::Entries(wanted)) = (wave, &job.lack)
                 && !job.is_starved()
             {
-                self.note_gaps(batch, &wanted.iter().map(|it| it.slot).collect::<Vec<_>>());
+                self.note_gaps(batch, wanted);
             }
         }
         let (now, grace) = (self.cx.now, self.fetch_grace());
@@ -134,7 +132,7 @@ impl Node {
     }
 
     pub(crate) fn expects_gaps(&self) -> bool {
-        self.cx.now < self.jobs.wary_until
+        self.cx.now < self.sources.gaps.few_until
     }
 
     fn is_worth_fetching(&self, job: &Job) -> bool {
@@ -154,11 +152,11 @@ impl Node {
 
     /// While bundles still come, the rest of the wave is probably behind them.
     fn wave_over_at(&self, job: &Job) -> Time {
-        let grace = match self.expects_gaps() {
-            _ if job.is_starved() => self.fetch_grace(),
-            true if matches!(&job.lack, Lack::Entries(wanted) if wanted.len() <= FEW) => {
-                return job.started_at;
-            }
+        let is_few = matches!(&job.lack, Lack::Entries(wanted) if wanted.len() <= FEW);
+        if is_few && self.expects_gaps() {
+            return job.started_at;
+        }
+        let grace = match self.cx.now < self.sources.gaps.many_until && !job.is_starved() {
             true => self.linger() + self.peers.pings.near,
             false => self.fetch_grace(),
         };
@@ -166,15 +164,22 @@ impl Node {
             .min(job.started_at + self.wave_patience() / 2)
     }
 
-    fn note_gaps(&mut self, batch: &BatchName, lacking: &[NodeId]) {
-        self.jobs.wary_until = self.cx.now + WARY_FOR;
+    fn note_gaps(&mut self, batch: &BatchName, lacking: &[Wanted]) {
+        let places: Vec<_> = lacking.iter().map(|wanted| (wanted.slot, wanted.seq)).collect();
         let batched = batch.slots_by_seq.iter().flat_map(|(_, slots)| slots.iter()).collect();
-        self.blame_sources(lacking, &batched);
+        self.doubt_sources(&places, batched);
     }
 
+    /// Asking the next too soon for many entries would have them all sent twice.
     fn neighbour_wait(&self, job: &Job) -> Duration {
-        let bytes = if let Lack::Entries(it) = &job.lack { self.likely_bytes(it.len()) } else { 0 };
-        self.row_linger() + self.peers.pings.near * 2 + self.cx.time_for(bytes) / 4
+        let transfer = match &job.lack {
+            Lack::Entries(wanted) if wanted.len() <= FEW => Duration::ZERO,
+            Lack::Entries(wanted) => {
+                self.linger() + self.cx.time_for(self.likely_bytes(wanted.len())) / 2
+            }
+            _ => self.linger(),
+        };
+        self.row_linger() + (self.peers.pings.near + self.peers.pings.stall()) * 2 + transfer
     }
 
     fn ask_for(&mut self, job: &Job, peer: NodeId) {

@@ -92,8 +92,6 @@ pub(crate) struct Jobs {
     is_stale: bool,
     /// When an entry that a job lacked last came.
     pub fed_at: Time,
-    /// Waves have lately come with gaps.
-    pub(super) wary_until: Time,
     /// Shares already given, for calls that are repeated.
     shares: Recent<(MultiSignature, After), 16>,
 }

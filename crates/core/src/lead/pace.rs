@@ -1,7 +1,8 @@
 //! Notices a lead that is often slow with its certificates, though never slow enough to time out.
 //!
 //! Scans wait from the moment that the voters have voted until they see the certificate. That takes
-//! one round trip, whatever the size of the wave, so each voter can judge it by its own pings.
+//! one round trip, whatever the size of the wave. A poll makes the same trip without the lead, so a
+//! voter can tell a slow lead from a slow fleet by its own scans.
 
 use std::time::Duration;
 
@@ -9,10 +10,10 @@ use crate::lattice::Height;
 use crate::{Node, Time};
 
 /// What checking and adding up signatures may take.
-const WORK_TIME: Duration = Duration::from_millis(35);
+const WORK_TIME: Duration = Duration::from_millis(30);
 /// The lead is judged by this many ballots, of which a few may be slow.
 const JUDGED: u32 = 16;
-const SLOW_MAX: u32 = 2;
+const SLOW_MAX: u32 = 3;
 /// One complaint is forgotten in this time.
 const COMPLAINT_FOR: Duration = Duration::from_secs(120);
 const COMPLAINTS_MAX: u32 = 10;
@@ -21,6 +22,13 @@ const COMPLAINTS_MAX: u32 = 10;
 pub(super) struct Pace {
     /// A vote that no certificate has covered yet, and when it was stated.
     open: Option<(Height, Time)>,
+    /// When its certificate came, which may be well before this node has checked it.
+    shown_at: Option<Time>,
+    /// When there was last such a vote.
+    open_at: Time,
+    /// When the oldest waiting scan began, and how long the last few took that met no ballot.
+    scan_at: Option<Time>,
+    polls: [Duration; 8],
     /// A bit for each of the last ballots that was slow.
     slow: u32,
     complaints: u32,
@@ -30,7 +38,19 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn start_over(&mut self) {
-        (self.open, self.slow, self.complains_until) = (None, 0, Time::ZERO);
+        (self.open, self.shown_at, self.slow, self.complains_until) = (None, None, 0, Time::ZERO);
+    }
+
+    fn time_polls(&mut self, oldest_at: Option<Time>, now: Time) {
+        if self.open.is_some() {
+            self.open_at = now;
+        }
+        let ended =
+            std::mem::replace(&mut self.scan_at, oldest_at).filter(|at| Some(*at) != oldest_at);
+        if let Some(began_at) = ended.filter(|at| *at > self.open_at) {
+            self.polls.rotate_right(1);
+            self.polls[0] = now - began_at;
+        }
     }
 
     pub fn is_complaining(&self, now: Time) -> bool {
@@ -39,20 +59,32 @@ impl Pace {
 }
 
 impl Node {
+    /// A lead whose certificate turns out to be forged is shunned.
+    pub(crate) fn note_shown(&mut self, height: Height) {
+        let pace = &mut self.follower.pace;
+        if pace.open.is_some_and(|(voted, _)| voted <= height) {
+            pace.shown_at.get_or_insert(self.cx.now);
+        }
+    }
+
     pub(super) fn judge_pace(&mut self) {
         let (now, best, patience) = (self.cx.now, self.chain.best.height(), self.patience());
-        let limit = WORK_TIME
-            + self.peers.round_trip * 3 / 2
-            + self.disk.sync_time
-            + self.peers.pings.stall() * 8;
         let pace = &mut self.follower.pace;
         if self.lock.stated > best {
             pace.open.get_or_insert((self.lock.stated, now));
         }
+        pace.time_polls(self.scans.oldest_nonce_at(), now);
         let Some((_, voted_at)) = pace.open.take_if(|(voted, _)| *voted <= best) else {
             return;
         };
-        pace.slow = (pace.slow << 1 | u32::from(now > voted_at + limit)) % (1 << JUDGED);
+        let by_pings = WORK_TIME + self.peers.round_trip * 3 / 2 + self.disk.sync_time;
+        let mut polls = pace.polls;
+        polls.sort_unstable();
+        let by_polls = polls[polls.len() - 2] * 3 / 2;
+        let limit = by_pings.max(by_polls);
+        let shown_at = pace.shown_at.take().unwrap_or(now);
+        let is_slow = shown_at > voted_at + limit && self.peers.pings.stall().is_zero();
+        pace.slow = (pace.slow << 1 | u32::from(is_slow)) % (1 << JUDGED);
         if pace.complaints > 0 && now > pace.complained_at + COMPLAINT_FOR {
             (pace.complaints, pace.complained_at) = (pace.complaints - 1, now);
         }

@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::lattice::{Entry, Published, Seq, SignedEntry};
-use crate::members::Members;
 use crate::message::Wanted;
 use crate::spread::{Check, Held};
 use crate::{Message, Node, NodeId, Time};
@@ -26,7 +25,7 @@ pub(crate) struct Gleaning {
     pub(super) asked: VecDeque<NodeId>,
     ask_at: Time,
     /// Owners whose entries spread, but did not come by the grid in time.
-    missed: Members,
+    missed: BTreeMap<NodeId, Seq>,
     blame_at: Option<Time>,
 }
 
@@ -45,7 +44,7 @@ impl Gleaning {
         let is_offered = self.offered.get(&slot).is_some_and(|(offered, _)| offered == signed);
         if is_offered {
             self.offered.remove(&slot);
-            self.missed.insert(slot);
+            self.missed.insert(slot, signed.entry.seq);
         }
         is_offered
     }
@@ -65,7 +64,7 @@ impl Node {
         gleaning.blame_at.get_or_insert(now + grace);
         if known == Some(signed) {
             if from == slot && !gleaning.offered.contains_key(&slot) {
-                gleaning.missed.insert(slot);
+                gleaning.missed.insert(slot, seq);
             }
             return self.note_seconded(from, signed.entry);
         }
@@ -115,7 +114,7 @@ impl Node {
             let gleaning = &mut self.sealer.gleaning;
             if gleaning.note_spread(&held.signed) || is_awaited {
                 gleaning.gleaned.insert(slot, entry);
-                gleaning.missed.insert(slot);
+                gleaning.missed.insert(slot, seq);
                 gleaning.blame_at.get_or_insert(blame_at);
                 self.hold(held.clone());
                 self.pool.note_change();
@@ -125,9 +124,9 @@ impl Node {
 
     pub(super) fn blame_for_missed(&mut self) {
         if self.sealer.gleaning.blame_at.take_if(|at| self.cx.is_due(*at)).is_some() {
-            let missed: Vec<_> = std::mem::take(&mut self.sealer.gleaning.missed).iter().collect();
-            let expected = self.sealer.awaited.iter().chain(missed.iter().copied()).collect();
-            self.blame_sources(&missed, &expected);
+            let missed = std::mem::take(&mut self.sealer.gleaning.missed);
+            let expected = self.sealer.awaited.iter().chain(missed.keys().copied()).collect();
+            self.doubt_sources(&Vec::from_iter(missed), expected);
         }
     }
 

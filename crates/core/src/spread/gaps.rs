@@ -1,37 +1,79 @@
 //! What a node does when a wave reaches it with entries missing, or without its certificate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
+use super::{Check, Held};
 use crate::lattice::Seq;
 use crate::members::Members;
 use crate::{Message, Node, NodeId, Time};
 
-/// A source is blamed once it has lost one in this many of its group's entries. Fewer are more
-/// likely the fault of their owners, or of a relay further up.
-const LOST_ONE_IN: usize = 5;
+/// A source has failed a wave if one in this many of its group's entries were not there in time.
+/// Fewer are more likely the fault of their owners, or of a relay further up.
+const FAILED_ONE_IN: usize = 5;
+/// A busy relay is late now and then, and leaving it costs a connection. So a source is left only
+/// once its failures add up to this, where a lost wave counts double and a forged one in full.
+const FAILURES_MAX: u32 = 4;
+const FAILURES_WITHIN: Duration = Duration::from_secs(1);
+/// After entries have been lost, the next waves' gaps are not waited out for this long.
+const WARY_FOR: Duration = Duration::from_secs(3);
+const DOUBTS_MAX: usize = 4;
+
+/// What became of an entry that was not there when it was needed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Gap {
+    /// It may still come, with this seq.
+    Open(Seq),
+    Late,
+    Forged,
+}
+
+/// One wave's gaps, to be judged once the late entries have had time to come.
+struct Doubt {
+    gaps: BTreeMap<NodeId, Gap>,
+    expected: Members,
+    judge_at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Gaps {
+    doubts: VecDeque<Doubt>,
+    /// By level and group: the source's failures, and when it last failed.
+    failures: BTreeMap<(usize, usize), (u32, Time)>,
+    /// Until when single entries are expected to be lost, and until when large parts of a group.
+    pub few_until: Time,
+    pub many_until: Time,
+    ahead: Ahead,
+}
 
 /// A sign that a round has begun without this node.
 #[derive(Default)]
-pub(super) struct Ahead {
+struct Ahead {
     /// The newest such seq, who sent it, and when to ask.
     sign: Option<(Seq, NodeId, Time)>,
     asked_at: Time,
 }
 
 impl Node {
-    pub(super) fn note_seq(&mut self, from: NodeId, seq: Seq) {
+    /// `from` has pushed an entry, which may be of no use any more.
+    pub(super) fn note_arrival(&mut self, from: NodeId, slot: NodeId, seq: Seq) {
+        for doubt in &mut self.sources.gaps.doubts {
+            if let Some(gap) = doubt.gaps.get_mut(&slot).filter(|gap| **gap == Gap::Open(seq)) {
+                *gap = Gap::Late;
+            }
+        }
         // Liars can sign any seq, and should not keep the node from asking those who do not.
-        if seq == self.chain.current_round() + 1 {
-            let (at, ahead) = (self.cx.now + self.linger(), &mut self.sources.ahead);
+        if seq == self.chain.current_round() + 1 && seq > self.pool.pushed(slot) {
+            let (at, ahead) = (self.cx.now + self.linger(), &mut self.sources.gaps.ahead);
             let at = ahead.sign.filter(|sign| sign.0 == seq).map_or(at, |sign| sign.2);
             ahead.sign = Some((seq, from, at));
         }
     }
 
     /// A node whose head has kept a certificate from it can still be in time for the wave.
-    pub(super) fn ask_for_missed_certificate(&mut self) {
+    fn ask_for_missed_certificate(&mut self) {
         let (round, linger, ahead) =
-            (self.chain.current_round(), self.linger(), &mut self.sources.ahead);
+            (self.chain.current_round(), self.linger(), &mut self.sources.gaps.ahead);
         ahead.sign.take_if(|(seq, ..)| *seq <= round);
         let again_at = ahead.asked_at + linger;
         if let Some((_, peer, _)) = ahead.sign.take_if(|(.., at)| self.cx.is_due(again_at.max(*at)))
@@ -41,19 +83,67 @@ impl Node {
         }
     }
 
-    /// Leaves the sources that failed to bring too many of the `expected` slots' entries.
-    pub(crate) fn blame_sources(&mut self, lost: &[NodeId], expected: &Members) {
+    /// Of the `expected` slots' entries, these were not there in time.
+    pub(crate) fn doubt_sources(&mut self, places: &[(NodeId, Seq)], expected: Members) {
+        let gap = |&(slot, seq): &(NodeId, Seq)| {
+            let is_forged =
+                |held: &Held| held.signed.entry.seq == seq && held.check == Check::Invalid;
+            match self.pool.pushed(slot) >= seq {
+                true if self.pool.held(slot).iter().any(is_forged) => (slot, Gap::Forged),
+                true => (slot, Gap::Late),
+                false => (slot, Gap::Open(seq)),
+            }
+        };
+        let gaps: BTreeMap<_, _> = places.iter().map(gap).collect();
+        let judge_at = self.cx.after(self.patience() * 2 / 3);
+        let doubts = &mut self.sources.gaps.doubts;
+        if doubts.len() < DOUBTS_MAX && !gaps.is_empty() {
+            doubts.push_back(Doubt { gaps, expected, judge_at });
+        }
+    }
+
+    pub(super) fn advance_gaps(&mut self) {
+        self.ask_for_missed_certificate();
+        if let Some(doubt) = self.sources.gaps.doubts.pop_front_if(|it| self.cx.is_due(it.judge_at))
+        {
+            self.judge(&doubt);
+        }
+    }
+
+    fn judge(&mut self, Doubt { gaps, expected, .. }: &Doubt) {
+        let now = self.cx.now;
+        if gaps.values().any(|gap| *gap != Gap::Late) {
+            self.sources.gaps.few_until = now + WARY_FOR;
+        }
         let mut by_group = BTreeMap::<_, Vec<NodeId>>::new();
-        for slot in lost {
+        for slot in gaps.keys() {
             by_group.entry(self.relay.locate(&self.cx, *slot)).or_default().push(*slot);
         }
-        for (place, lost) in by_group {
+        for (place, slots) in by_group {
             let Some((level @ 1.., sibling)) = place else { continue };
             let members = self.cx.grid.members(&self.relay.levels[level].siblings[sibling]);
-            if lost.len() * LOST_ONE_IN
-                >= members.iter().filter(|id| expected.contains(**id)).count()
-            {
-                self.blame_source(level, sibling, &lost);
+            let due = members.iter().filter(|id| expected.contains(**id)).count();
+            let is_many = |picks: fn(Gap) -> bool| {
+                slots.iter().filter(|slot| picks(gaps[slot])).count() * FAILED_ONE_IN >= due.max(1)
+            };
+            let is_lost = is_many(|gap| gap != Gap::Late);
+            let weight = match is_lost {
+                true if is_many(|gap| gap == Gap::Forged) => FAILURES_MAX,
+                true => 2,
+                // To a node that is short of processor, everyone is late.
+                false if is_many(|_| true) && self.peers.pings.stall().is_zero() => 1,
+                false => continue,
+            };
+            let state = &mut self.sources.gaps;
+            let (failures, at) = state.failures.entry((level, sibling)).or_default();
+            let earlier = if now < *at + FAILURES_WITHIN { *failures } else { 0 };
+            (*failures, *at) = (earlier + weight, now);
+            if *failures >= FAILURES_MAX {
+                *failures = 0;
+                if is_lost {
+                    state.many_until = now + WARY_FOR;
+                }
+                self.blame_source(level, sibling, &slots);
             }
         }
     }

@@ -132,9 +132,12 @@ impl Node {
             entries.into_iter().map(Parcel::Whole).chain(deltas.into_iter().map(Parcel::Packed));
         for parcel in parcels.take(2 * group.len()) {
             let (slot, seq) = parcel.place();
+            if !self.cx.grid.contains(&group, slot) {
+                continue;
+            }
+            self.note_arrival(from, slot, seq);
             let seqs = self.chain.snapshot.view.seq(slot) + 1..=seq_max;
-            if !self.cx.grid.contains(&group, slot)
-                || !seqs.contains(&seq)
+            if !seqs.contains(&seq)
                 || parcel.len() > VALUE_BYTES_MAX
                 || !self.may_spread(slot, seq, parcel.len())
                 // Its rivals would crowd out the one that the lead batches, which it must offer (R5).
@@ -145,7 +148,6 @@ impl Node {
             // One a seq, so that an owner cannot have its neighbours flood theirs.
             if seq > self.pool.pushed(slot) {
                 self.pool.note_pushed(slot, seq);
-                self.note_seq(from, seq);
                 self.relay.enqueue(at + 1, &parcel, self.cx.now);
                 self.relay.arrived_at = self.cx.now;
                 self.relay.wave = self.relay.wave.max(seq.min(self.chain.current_round()));

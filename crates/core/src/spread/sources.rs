@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::gaps::Ahead;
+use super::gaps::Gaps;
 use super::skipping::Skipping;
 use crate::grid::{Group, Level};
 use crate::node::{Context, doubled};
@@ -36,7 +36,7 @@ pub(crate) struct Sources {
     /// Peers that push although this node does not listen to them.
     unwanted: BTreeSet<NodeId>,
     pub(super) skipping: Skipping,
-    pub(super) ahead: Ahead,
+    pub gaps: Gaps,
     review_at: Time,
 }
 
@@ -58,7 +58,7 @@ impl Sources {
             blamed: BTreeMap::new(),
             unwanted: BTreeSet::new(),
             skipping: Skipping::default(),
-            ahead: Ahead::default(),
+            gaps: Gaps::default(),
             review_at: cx.now,
         }
     }
@@ -173,7 +173,7 @@ impl Node {
     }
 
     pub(crate) fn advance_sources(&mut self) {
-        self.ask_for_missed_certificate();
+        self.advance_gaps();
         if !self.cx.is_due(self.sources.review_at) {
             return;
         }
