@@ -66,7 +66,8 @@ impl Node {
     fn deputy(&self, row: usize, rank: usize) -> NodeId {
         let members = self.cx.grid.row_members(row);
         let shift = (self.chain.current_round() / SHIFT_ROUNDS % members.len() as u64) as usize;
-        members[(shift + rank) % members.len()]
+        // Neighbours in the roster often share a machine.
+        members[(shift + rank * members.len().div_ceil(DEPUTIES + 1)) % members.len()]
     }
 
     /// Whether `peer` may put questions to its row.

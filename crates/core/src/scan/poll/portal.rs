@@ -30,6 +30,7 @@ struct Open {
 pub(super) struct Portal {
     waiting: BTreeMap<NodeId, Digest>,
     singly: bool,
+    asked_at: Time,
     ask_at: Time,
     open: Vec<Open>,
 }
@@ -66,6 +67,26 @@ impl Node {
         !self.scans.waiting.is_empty() || !self.polls.portal.open.is_empty()
     }
 
+    pub(super) fn is_in_other_region(&self, peer: NodeId) -> bool {
+        let members = &self.cx.roster.listing().members;
+        members[usize::from(peer)].region != members[usize::from(self.cx.me)].region
+    }
+
+    /// Portals ask at the same moments as the first row's, so that their questions reach a head
+    /// together and need not wait there too. That portal can move the next by a quarter of a gap.
+    pub(super) fn keep_step_with(&mut self, portal: NodeId) {
+        if portal != self.heads.head(0) || portal == self.cx.me {
+            return;
+        }
+        let (gap, asked_at) = (self.poll_gap(), self.polls.portal.asked_at);
+        let on_its_way = self.peers.round_trip / 2 * u32::from(self.is_in_other_region(portal));
+        let mut beat = self.cx.now.saturating_sub(on_its_way);
+        while beat < asked_at + gap / 2 && !gap.is_zero() {
+            beat += gap;
+        }
+        self.polls.portal.ask_at = beat.clamp(asked_at + gap * 3 / 4, asked_at + gap * 5 / 4);
+    }
+
     pub(super) fn advance_portal(&mut self) {
         let (now, gap) = (self.cx.now, self.poll_gap());
         let portal = &mut self.polls.portal;
@@ -73,6 +94,7 @@ impl Node {
             let (scanners, mut nonces): (Vec<_>, Vec<_>) =
                 std::mem::take(&mut portal.waiting).into_iter().unzip();
             nonces.push(self.cx.nonce());
+            portal.asked_at = now;
             portal.ask_at = now + gap.max(TIME_PER_SCANNER * scanners.len() as u32);
             let mut question = Question {
                 root: root(&nonces),

@@ -63,6 +63,7 @@ impl Node {
         let row = &mut self.polls.row;
         if row.portals.charge(from, cost, self.cx.now) {
             row.waiting.push((from, question));
+            self.keep_step_with(from);
         }
     }
 
@@ -138,7 +139,12 @@ impl Node {
                 .into_iter()
                 .for_each(|(portal, answers)| self.cx.send(portal, Message::RowTags(answers)));
         }
-        if row.waiting.is_empty() || !self.cx.is_due(row.asked_at + gap) {
+        if row.waiting.is_empty() {
+            return;
+        }
+        let quarters = if self.are_questions_in() { 3 } else { 5 };
+        let row = &mut self.polls.row;
+        if !self.cx.is_due(row.asked_at + gap * quarters / 4) {
             return;
         }
         let last = row.asked.back();
@@ -158,8 +164,19 @@ impl Node {
         }
         let (answered, parts) = (Members::default(), vec![Vec::new(); questions.len()]);
         row.asked.push_back(Asked { number, questions, answered, parts, is_first_sent: false });
-        // Some slack, or the questions of a lone portal with the same gap would wait twice.
-        row.asked_at = (row.asked_at + gap).max(now.saturating_sub(gap / 2));
+        row.asked_at = now;
+    }
+
+    /// Whether the portals that asked last time have asked again. Those in this region do not count
+    /// if there are others, since their scans wait for other regions anyway.
+    fn are_questions_in(&self) -> bool {
+        let (row, grid) = (&self.polls.row, &self.cx.grid);
+        let Some(last) = row.asked.back() else { return true };
+        let is_regular = |id: &NodeId| self.heads.head(grid.portal_row(grid.row_of(*id))) == *id;
+        let portals = last.questions.iter().map(|(portal, _)| *portal).filter(is_regular);
+        let (far, near): (Vec<_>, Vec<_>) = portals.partition(|id| self.is_in_other_region(*id));
+        let is_in = |id: &NodeId| row.waiting.iter().any(|(portal, _)| portal == id);
+        if far.is_empty() { near } else { far }.iter().all(is_in)
     }
 }
 
