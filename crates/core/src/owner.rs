@@ -169,7 +169,8 @@ impl Node {
         let Some((entry, _)) = self.owner.uncovered() else { return };
         let mut groups = batch.slots_by_seq.iter();
         let is_in = groups.any(|(seq, slots)| *seq == entry.seq && slots.contains(entry.slot));
-        if !is_in && self.owner.offered < entry.seq {
+        // From a slow link it is more likely late than lost, and offers would swamp the lead.
+        if !is_in && self.owner.offered < entry.seq && !self.peers.pings.is_row_far() {
             let offer = Box::new(entry.clone());
             self.owner.offered = offer.seq;
             self.cx.send(self.lead(), Message::Offer(offer));
