@@ -54,6 +54,7 @@ pub(crate) struct CatchUp {
     /// How often the number of values asked for at once has been halved. On a slow link a large
     /// answer would come too late to be used, and hold up the next.
     narrowed: u32,
+    ask_at: Time,
     asked_at: Time,
     /// How many values were asked for then.
     asked_for: usize,
@@ -71,6 +72,11 @@ impl CatchUp {
 
     pub fn behind_since(&self) -> Option<Time> {
         self.behind_since
+    }
+
+    /// Gives up the fetch under way, and begins no other before `at`.
+    pub fn start_over(&mut self, at: Time) {
+        (self.asked, self.partial, self.failures, self.ask_at) = (None, None, 0, at);
     }
 
     fn is_asking(&self, peer: NodeId) -> bool {
@@ -103,6 +109,7 @@ impl Node {
                     self.narrow_window(true);
                 }
             }
+            None if !self.cx.is_due(self.catch_up.ask_at) => return,
             // The proposal for this view may be waiting only for the last of the wave.
             None if self.jobs.has_ballot_for(self.chain.best.ballot.view)
                 && !self.cx.is_due(since + self.fetch_grace()) =>
@@ -158,7 +165,7 @@ impl Node {
         let catch_up = &mut self.catch_up;
         let mut asked = std::mem::take(&mut catch_up.failed);
         asked.extend(catch_up.asked.map(|(peer, _)| peer));
-        (catch_up.asked, catch_up.partial, catch_up.failures) = (None, None, 0);
+        catch_up.start_over(self.cx.now);
         catch_up.narrowed = (self.cx.roster.slots() / WINDOW_MIN).max(1).ilog2();
         catch_up.took = DRAIN_TIME;
         asked
@@ -210,6 +217,7 @@ impl Node {
         // An answer that comes late is still good, unless another peer's is under way.
         if (self.chain.is_caught_up() && self.rebuild.is_none())
             || self.catch_up.partial.is_some()
+            || self.cx.now < self.catch_up.ask_at
             || certificate.height() <= self.chain.snapshot.certificate.height()
         {
             return;

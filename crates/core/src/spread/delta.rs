@@ -36,6 +36,8 @@ pub(crate) struct Packer {
     unpacking: Option<DCtx<'static>>,
     /// How many entries to send whole before trying again, after packing saved nothing.
     rest: u32,
+    /// Whether any value has been seen to travel as a difference.
+    pub is_in_use: bool,
     /// Each difference rests on the last. Were those dropped that come before their earlier value, a
     /// node that missed one wave could read no later one, and would fetch whole views for ever.
     early: BTreeMap<NodeId, VecDeque<Delta>>,
@@ -65,6 +67,7 @@ impl Node {
             return None;
         };
         packed.truncate(length);
+        packer.is_in_use = true;
         Some(Delta {
             slot: entry.slot,
             seq: entry.seq,
@@ -76,6 +79,7 @@ impl Node {
 
     /// Takes in a pushed entry, now or once this node has the earlier value.
     pub(super) fn hold_delta(&mut self, delta: Delta) {
+        self.relay.packer.is_in_use = true;
         let Some(base) = self.base_of(&delta) else {
             let early = self.relay.packer.early.entry(delta.slot).or_default();
             early.push_back(delta);
@@ -93,7 +97,7 @@ impl Node {
     pub(super) fn retry_deltas(&mut self) {
         let (packer, snapshot) = (&mut self.relay.packer, &self.chain.snapshot);
         let is_new = packer.snapshots[0].as_ref().is_none_or(|last| !Arc::ptr_eq(last, snapshot));
-        if is_new && (packer.unpacking.is_some() || !packer.early.is_empty()) {
+        if is_new && packer.is_in_use {
             packer.snapshots = [Some(snapshot.clone()), packer.snapshots[0].take()];
             packer.gained.extend(packer.early.keys());
         }

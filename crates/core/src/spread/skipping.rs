@@ -14,6 +14,8 @@ const TELL_AGAIN_AFTER: Duration = Duration::from_millis(1200);
 /// A node that is this many rounds behind cannot put that down to a slow fleet.
 const FAR_BEHIND_ROUNDS: Round = 4;
 const FAR_BEHIND_PATIENCE: Duration = Duration::from_millis(750);
+/// What fetching a view beside the waves may take, on a link that has little to spare.
+const REJOIN_TIME: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Skipping {
@@ -54,19 +56,36 @@ impl Node {
     pub(super) fn review_skipping(&mut self, mut senders: BTreeSet<NodeId>) {
         let (now, round) = (self.cx.now, self.chain.snapshot.round());
         let (behind_since, patience) = (self.catch_up.behind_since(), self.skip_patience());
-        let is_far_behind =
-            self.chain.best.ballot.round >= round + FAR_BEHIND_ROUNDS && !self.do_waves_arrive();
-        let wait = if is_far_behind { patience.min(FAR_BEHIND_PATIENCE) } else { patience };
+        let wait = match behind_since {
+            Some(_) if self.do_waves_arrive() => patience.max(REJOIN_TIME),
+            _ if self.chain.best.ballot.round >= round + FAR_BEHIND_ROUNDS => {
+                patience.min(FAR_BEHIND_PATIENCE)
+            }
+            _ => patience,
+        };
         let skipping = &mut self.sources.skipping;
-        if round > std::mem::replace(&mut skipping.round, round) {
+        let has_advanced = round > std::mem::replace(&mut skipping.round, round);
+        if has_advanced {
             skipping.advanced_before_at = std::mem::replace(&mut skipping.advanced_at, now);
         }
         // Trying the waves again clogs a slow link, so first it must fetch views briskly.
-        let is_brisk = behind_since.is_none() || now < skipping.advanced_before_at + patience;
+        // But a link that is slow for whole values may well carry their differences.
+        let has_deltas = self.relay.packer.is_in_use;
+        let is_brisk = behind_since.is_none()
+            || now < skipping.advanced_before_at + patience
+            || (has_deltas
+                && has_advanced
+                && skipping.until.is_some_and(|until| {
+                    now > until + doubled(SKIP_FOR, skipping.times, SKIP_FOR_MAX)
+                }));
         match skipping.until {
             Some(until) if now >= until && (is_brisk || now >= until + SKIP_FOR_MAX * 10) => {
                 (skipping.until, skipping.resumed_at) = (None, now);
                 self.cx.send_all(self.sources.current(), Message::Subscribe { on: true });
+                // Only a view from after the first of them lets the differences be read.
+                if has_deltas {
+                    self.catch_up.start_over(now + self.peers.round_trip + self.heartbeat());
+                }
             }
             Some(_) if senders.is_empty() || now < skipping.told_at + TELL_AGAIN_AFTER => {}
             Some(_) => self.say_skipping(senders),
