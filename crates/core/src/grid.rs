@@ -124,8 +124,9 @@ impl Grid {
     /// The member of `group` from whom `id`, of the sibling group `own`, hears by default.
     pub fn source(&self, id: NodeId, own: &Group, group: &Group) -> NodeId {
         let column = self.positions[usize::from(id)] - own.start;
-        // Members beyond a shorter group's end would otherwise all lean on its first member.
-        let shift = if column < group.len() { 0 } else { own.start / own.len() };
+        // Members beyond a shorter group's end would otherwise all lean on its first few.
+        let shift =
+            if column < group.len() { 0 } else { own.start / group.len() * group.len().isqrt() };
         self.members(group)[(column + shift) % group.len()]
     }
 
@@ -180,6 +181,20 @@ mod tests {
                 assert!(heard.into_iter().eq(0..members as NodeId), "member {id} of {members}");
             }
         }
+    }
+
+    #[test]
+    fn uneven_groups_give_no_relay_much_more_than_its_share() {
+        let (grid, edges) = (grid(600, 1), [0, 75, 150, 227, 305, 375, 445, 522, 600]);
+        let groups: Vec<Group> = edges.windows(2).map(|edges| edges[0]..edges[1]).collect();
+        let mut subscribers = [0; 600];
+        for own in &groups {
+            for group in groups.iter().filter(|group| *group != own) {
+                let sources = grid.members(own).iter().map(|id| grid.source(*id, own, group));
+                sources.for_each(|source| subscribers[usize::from(source)] += 1);
+            }
+        }
+        assert_eq!(subscribers.into_iter().max(), Some(8));
     }
 
     #[test]

@@ -126,6 +126,8 @@ pub enum Message {
     /// The sender's link cannot carry the waves. It takes and relays no bundles until it subscribes
     /// again, and has no use for the bulk that is on its way.
     Skipping,
+    /// From a relay with more than its share of subscribers: move to another, if there is a good one.
+    Crowded,
 }
 
 /// An entry to fetch. The digest is absent when only a batch's name is known.
@@ -304,6 +306,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Bundle { .. } | Self::Subscribe { .. } | Self::Offer(_) => Lane::Bulk,
+            Self::Crowded => Lane::Bulk,
             Self::WantEntries(_) | Self::Entries(_) | Self::WantView(_) | Self::View(..) => {
                 Lane::Bulk
             }
@@ -319,7 +322,7 @@ impl Message {
         match self {
             Self::Ping { .. } | Self::Pong { .. } => "ping",
             Self::Bundle { .. } => "bundle",
-            Self::Subscribe { .. } => "subscribe",
+            Self::Subscribe { .. } | Self::Crowded => "subscribe",
             Self::Skipping => SKIPPING,
             Self::Offer(_) => "offer",
             Self::WantShard(_) | Self::Shard(_) => "shard",

@@ -143,6 +143,7 @@ impl Node {
                 self.note_subscription(from, on);
                 self.on_subscribe(from, on);
             }
+            Message::Crowded => self.on_crowded(from),
             Message::Skipping => self.on_skipping(from),
             Message::Offer(entry) => self.on_offer(from, *entry),
             Message::Evidence(proof) => self.on_evidence(from, *proof),

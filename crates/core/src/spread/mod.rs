@@ -3,6 +3,7 @@
 //! Values are pushed along the grid. Every relay is an untrusted shortcut: a node that is left
 //! waiting picks another source, and fetches what it lacks from whoever named it.
 
+mod crowding;
 mod delta;
 mod fetch;
 mod gaps;

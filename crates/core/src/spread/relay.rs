@@ -183,6 +183,8 @@ impl Node {
         if !is_full || is_owed || from == self.cx.grid.lead(self.follower.term) {
             subscribers.insert(from);
         }
+        let subscribers = Vec::from_iter(self.relay.outlets[at].subscribers.iter().copied());
+        self.thin_crowd(at, &subscribers);
     }
 
     /// A member that restarts expects its default sources, and has forgotten any others.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::crowding::Crowding;
 use super::gaps::Gaps;
 use super::skipping::Skipping;
 use crate::grid::{Group, Level};
@@ -37,6 +38,7 @@ pub(crate) struct Sources {
     unwanted: BTreeSet<NodeId>,
     pub(super) skipping: Skipping,
     pub gaps: Gaps,
+    pub(super) crowding: Crowding,
     review_at: Time,
 }
 
@@ -59,6 +61,7 @@ impl Sources {
             unwanted: BTreeSet::new(),
             skipping: Skipping::default(),
             gaps: Gaps::default(),
+            crowding: Crowding::default(),
             review_at: cx.now,
         }
     }
@@ -138,8 +141,12 @@ impl Node {
     /// The members of `group` that always serve `id`, of the sibling group `own`.
     pub(super) fn owed_sources(&self, id: NodeId, own: &Group, group: &Group) -> Vec<NodeId> {
         let (members, default) = (self.cx.grid.members(group), self.cx.grid.source(id, own, group));
-        let onward = members.iter().cycle().skip_while(|id| **id != default);
-        onward.take(OWED_SOURCES.min(members.len())).copied().collect()
+        // Each sibling has its own stretch, so that a failed member's subscribers do not move as one.
+        let others =
+            members.iter().cycle().skip_while(|id| **id != default).filter(|id| **id != default);
+        let count = OWED_SOURCES.min(members.len()) - 1;
+        let stretch = others.skip(own.start / group.len() * count).take(count);
+        [default].into_iter().chain(stretch.copied()).collect()
     }
 
     fn switch_source(&mut self, level: usize, sibling: usize, next: NodeId) {
@@ -199,6 +206,10 @@ impl Node {
                     if self.peers.demerits(other, now) < self.peers.demerits(current, now) {
                         self.switch_source(level, sibling, other);
                     }
+                } else if current != default
+                    && let Some(next) = self.roomier_source(current, level, sibling)
+                {
+                    self.switch_source(level, sibling, next);
                 }
             }
         }
