@@ -1,15 +1,14 @@
 //! Sends a value as its difference from the slot's last certified one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use zstd_safe::{CCtx, DCtx};
 
 use crate::crypto::Signature;
-use crate::lattice::{Published, Seq};
-use crate::{Node, NodeId, Snapshot, VALUE_BYTES_MAX};
+use crate::lattice::{Height, Published, Seq};
+use crate::{Node, NodeId, VALUE_BYTES_MAX};
 
 /// The owner packs once and everyone carries the result, so effort here pays many times over.
 const ZSTD_LEVEL: i32 = 12;
@@ -17,6 +16,8 @@ const ZSTD_LEVEL: i32 = 12;
 /// The most that a slot's differences may hold while they wait for their earlier values: enough for
 /// the waves that pass while a slow link fetches a view.
 const EARLY_BYTES_MAX: usize = 16 << 10;
+const RECENT_MAX: usize = 4;
+const RECENT_BYTES_MAX: usize = 8 << 10;
 
 /// A signed entry whose value is compressed with an earlier value of the slot as the dictionary.
 /// Relays pass it on as it is.
@@ -43,8 +44,10 @@ pub(crate) struct Packer {
     early: BTreeMap<NodeId, VecDeque<Delta>>,
     /// Slots that have gained a value since their differences were last tried.
     gained: BTreeSet<NodeId>,
-    /// The snapshot and the one before, on which the differences of owners that lag may still rest.
-    snapshots: [Option<Arc<Snapshot>>; 2],
+    /// Each slot's last few values. An owner that lags packs against one that the pool has forgotten.
+    recent: BTreeMap<NodeId, BTreeMap<Seq, Bytes>>,
+    /// That of the last snapshot whose values were noted.
+    height: Height,
 }
 
 impl Node {
@@ -96,10 +99,11 @@ impl Node {
 
     pub(super) fn retry_deltas(&mut self) {
         let (packer, snapshot) = (&mut self.relay.packer, &self.chain.snapshot);
-        let is_new = packer.snapshots[0].as_ref().is_none_or(|last| !Arc::ptr_eq(last, snapshot));
-        if is_new && packer.is_in_use {
-            packer.snapshots = [Some(snapshot.clone()), packer.snapshots[0].take()];
-            packer.gained.extend(packer.early.keys());
+        let height = snapshot.certificate.height();
+        if packer.is_in_use && std::mem::replace(&mut packer.height, height) < height {
+            for (slot, seq, value) in snapshot.slots() {
+                value.into_iter().for_each(|value| packer.note_value(slot, seq, value));
+            }
         }
         for slot in std::mem::take(&mut packer.gained) {
             let early = self.relay.packer.early.remove(&slot).unwrap_or_default();
@@ -110,17 +114,24 @@ impl Node {
 
     fn base_of(&self, delta: &Delta) -> Option<Bytes> {
         let (slot, base) = (delta.slot, delta.seq.checked_sub(delta.back.into())?);
-        let earlier = self.relay.packer.snapshots.iter().flatten();
-        match [&self.chain.snapshot].into_iter().chain(earlier).find(|it| it.view.seq(slot) == base)
-        {
-            Some(snapshot) => snapshot.values.get(usize::from(slot)).cloned(),
-            None => self.pool.at(slot, base).map(|held| held.value.clone()),
+        let snapshot = &self.chain.snapshot;
+        if snapshot.view.seq(slot) == base {
+            return snapshot.values.get(usize::from(slot)).cloned();
         }
+        let pooled = self.pool.at(slot, base).map(|held| &held.value);
+        pooled.or_else(|| self.relay.packer.recent.get(&slot)?.get(&base)).cloned()
     }
 }
 
 impl Packer {
-    pub(super) fn note_value(&mut self, slot: NodeId) {
+    pub(super) fn note_value(&mut self, slot: NodeId, seq: Seq, value: &Bytes) {
+        if self.is_in_use && value.len() <= RECENT_BYTES_MAX {
+            let recent = self.recent.entry(slot).or_default();
+            recent.insert(seq, value.clone());
+            if recent.len() > RECENT_MAX {
+                recent.pop_first();
+            }
+        }
         if self.early.contains_key(&slot) {
             self.gained.insert(slot);
         }

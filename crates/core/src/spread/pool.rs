@@ -172,12 +172,12 @@ impl Node {
 
     /// Says whether the entry is new. Its signature is checked only when something rests on it.
     pub(crate) fn hold(&mut self, held: Held) -> bool {
-        let entry = held.signed.entry;
+        let (entry, value) = (held.signed.entry, held.value.clone());
         if !self.pool.insert(held) {
             return false;
         }
         self.pool.note_change();
-        self.relay.packer.note_value(entry.slot);
+        self.relay.packer.note_value(entry.slot, entry.seq, &value);
         self.jobs.retry();
         if self.jobs.wants(&entry) {
             self.jobs.fed_at = self.cx.now;
