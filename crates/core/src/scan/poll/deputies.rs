@@ -92,7 +92,14 @@ impl Node {
             let rank = step.checked_sub(1).filter(|rank| *rank < DEPUTIES)?;
             Some(self.deputy(first, rank)).filter(|id| *id != head(0))
         };
-        let portals = (0..rows).flat_map(move |step| [Some(head(step)), deputy(step)]).flatten();
+        // Another block's portal is asking every row already, so it costs the heads nothing more.
+        let is_regular = move |step: &usize| {
+            self.cx.grid.portal_row((first + step) % rows) == (first + step) % rows
+        };
+        let heads =
+            (0..rows).filter(is_regular).chain((0..rows).filter(move |step| !is_regular(step)));
+        let portals =
+            heads.enumerate().flat_map(move |(at, step)| [Some(head(step)), deputy(at)]).flatten();
         portals.filter(|id| self.peers.is_usable(*id, self.cx.now))
     }
 

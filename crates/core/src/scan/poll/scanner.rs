@@ -168,16 +168,19 @@ impl Node {
             && !self.scans.has_any_answer()
             && self.chain.is_caught_up()
             && self.chain.quorum_heard_at > Some(oldest_at + self.poll_wait());
+        // With no sign of liars, the cause is most likely a busy moment, which more work would prolong.
+        let is_mild = scanner.hedges.is_empty() && !scanner.knows_of_liars(now);
+        let cursor = if is_mild { 0 } else { scanner.cursor };
         let others: Vec<_> = self.portals().skip(1).collect();
-        let next = others.iter().cycle().skip(scanner.cursor % others.len().max(1));
+        let next = others.iter().cycle().skip(cursor % others.len().max(1));
         let is_first = scanner.hedges.is_empty() && scanner.route != Route::Own;
         let next = self.portals().take(is_first.into()).chain(next.copied());
-        let count = if is_calm { HEDGES } else { 1 };
+        let count = if is_calm && !is_mild { HEDGES } else { 1 };
         let next: Vec<_> = next.take(count).collect();
         let scanner = &mut self.polls.scanner;
         scanner.hedges.splice(..0, next);
         scanner.hedges.truncate(HEDGES_MAX);
-        (scanner.hedged_at, scanner.cursor) = (now, scanner.cursor + count);
+        (scanner.hedged_at, scanner.cursor) = (now, cursor + count);
         if is_singled_out {
             scanner.take(Route::Everyone, now);
         }
@@ -244,6 +247,11 @@ impl Node {
                 scanner.polled = None;
             }
             scanner.singly_until = now + SINGLY_FOR;
+        }
+        // A portal that was late once, and still came first, is not worth leaving.
+        if is_own && right >= quorum && scanner.route == Route::Own && !scanner.knows_of_liars(now)
+        {
+            scanner.trial = None;
         }
         let is_won = |trial: &mut Trial| {
             *trial.answers.entry(from).and_modify(|answers| *answers += right).or_default()
