@@ -97,6 +97,9 @@ impl Node {
             return;
         }
         let since = *self.catch_up.behind_since.get_or_insert(self.cx.now);
+        // On a slow link among fast ones, several rounds would pass in the usual wait.
+        let is_outrun = self.peers.pings.is_row_far()
+            && self.chain.best.ballot.round > self.chain.snapshot.round() + 1;
         match self.catch_up.asked {
             Some((_, until)) if !self.cx.is_due(until) => return,
             Some((peer, _)) => {
@@ -112,6 +115,7 @@ impl Node {
             None if !self.cx.is_due(self.catch_up.ask_at) => return,
             // The proposal for this view may be waiting only for the last of the wave.
             None if self.jobs.has_ballot_for(self.chain.best.ballot.view)
+                && !is_outrun
                 && !self.cx.is_due(since + self.fetch_grace()) =>
             {
                 return;

@@ -153,7 +153,7 @@ impl Node {
     /// While bundles still come, the rest of the wave is probably behind them.
     fn wave_over_at(&self, job: &Job) -> Time {
         let is_few = matches!(&job.lack, Lack::Entries(wanted) if wanted.len() <= FEW);
-        if is_few && self.expects_gaps() {
+        if is_few && (self.expects_gaps() || self.peers.laggards.contains(self.cx.me)) {
             return job.started_at;
         }
         let grace = match self.cx.now < self.sources.gaps.many_until && !job.is_starved() {
