@@ -108,6 +108,8 @@ impl Node {
     /// Whether the link keeps up with the waves, even if this node cannot read them yet.
     fn do_waves_arrive(&self) -> bool {
         let (snapshot, round) = (&self.chain.snapshot, self.chain.best.ballot.round);
+        // On a clogged link the certificates are late too, so keeping up with those shows nothing.
+        let round = round.max(snapshot.round() + FAR_BEHIND_ROUNDS);
         let busy = snapshot.slots().filter(|(_, seq, _)| seq + 1 >= snapshot.round());
         let (here, late): (Vec<_>, Vec<_>) =
             busy.map(|(slot, ..)| self.pool.pushed(slot)).partition(|seq| seq + 1 >= round);
