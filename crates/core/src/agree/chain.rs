@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::CERTIFY_EVERY;
 use crate::crypto::{Digest, hash_of};
 use crate::lattice::{Certificate, Round};
 use crate::recent::Recent;
@@ -15,6 +16,8 @@ pub(crate) struct Chain {
     pub snapshot: Arc<Snapshot>,
     checked: Recent<(), 16>,
     pub quorum_heard_at: Option<Time>,
+    /// When a certificate last ended a long silence.
+    resumed_at: Time,
     /// When the current round began here.
     pub round_at: Time,
     /// The bytes by which the snapshot last changed.
@@ -28,6 +31,7 @@ impl Chain {
             snapshot: Arc::new(snapshot),
             checked: Recent::default(),
             quorum_heard_at: None,
+            resumed_at: Time::ZERO,
             round_at: Duration::ZERO,
             wave_bytes: 0,
         }
@@ -48,6 +52,12 @@ fn identity(certificate: &Certificate) -> Digest {
 }
 
 impl Node {
+    /// When a quorum returns, everyone's needs are long overdue. Until this time, which `luck` of 0 to
+    /// 1 spreads out, the node does not take that for a reason to turn to every voter.
+    pub(crate) fn calm_until(&self, luck: f64) -> Time {
+        self.chain.resumed_at + self.cx.time_to_reach_all().mul_f64(1.0 + luck)
+    }
+
     /// Takes in a certificate that `from` stands behind, if it is news. False if it is forged.
     pub(crate) fn learn(&mut self, from: NodeId, certificate: &Certificate) -> bool {
         !self.is_news(certificate) || self.check_certificate(from, certificate)
@@ -93,7 +103,16 @@ impl Node {
         if ballot.height() < best.height() {
             return;
         }
-        self.chain.quorum_heard_at = Some(self.cx.now);
+        // Longer than the calm that follows, so that no lead can keep a node calm for ever.
+        let silence = self.cx.time_to_reach_all() * 2 + CERTIFY_EVERY * 3 / 2;
+        if self
+            .chain
+            .quorum_heard_at
+            .replace(self.cx.now)
+            .is_none_or(|at| self.cx.now > at + silence)
+        {
+            self.chain.resumed_at = self.cx.now;
+        }
         if ballot.round > best.round {
             self.chain.round_at = self.cx.now;
             self.pool.note_change();

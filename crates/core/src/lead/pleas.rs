@@ -91,6 +91,7 @@ impl Node {
         let wait = if is_behind { wait.max(BEHIND_PATIENCE) } else { wait };
         // A node that has only just found itself behind may be about to catch up, or to lag.
         let judged_at = self.catch_up.behind_since().map_or(now, |since| since + patience);
+        let judged_at = judged_at.max(self.calm_until(luck));
         if !self.cx.is_due(judged_at.max(pleaded_at.max(self.follower.term_at()) + wait)) {
             return;
         }

@@ -163,7 +163,8 @@ impl Node {
         let is_calm = self.peers.pings.stall().is_zero();
         // A fleet that is stuck or busy, or a link that is slow, would only be made worse.
         let is_singled_out = is_calm
-            && now > oldest_at + self.cx.time_to_reach_all()
+            && now > self.calm_until(1.0).max(oldest_at + self.cx.time_to_reach_all())
+            && self.chain.quorum_heard_at > Some(now.saturating_sub(self.patience() * 2))
             && scanner.hedges.len() >= HEDGES_MAX
             && !self.scans.has_any_answer()
             && self.chain.is_caught_up()
