@@ -305,7 +305,7 @@ pub enum Lane {
 impl Message {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Bundle { .. } | Self::Subscribe { .. } | Self::Offer(_) => Lane::Bulk,
+            Self::Bundle { .. } | Self::Subscribe { .. } => Lane::Bulk,
             Self::Crowded => Lane::Bulk,
             Self::WantEntries(_) | Self::Entries(_) | Self::WantView(_) | Self::View(..) => {
                 Lane::Bulk

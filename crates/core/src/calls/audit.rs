@@ -1,7 +1,7 @@
 //! Finds heads that are slow or lose calls, by now and then asking one of their voters directly.
 //!
 //! A voter can frame its head by answering only the proposer, so a head has failed only once it
-//! has let down most of its row.
+//! has let down half of its row, and often enough that no busy machine would explain it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +18,8 @@ const PROBE_EVERY: u32 = 4;
 const RECORD_FOR: Duration = Duration::from_secs(10);
 /// A head has failed once it has missed shares for this many calls.
 const MISSED_CALLS_MAX: usize = 4;
+/// A head is cleared if it has missed fewer than one probe in this many.
+const MISSED_ONE_IN: usize = 4;
 const DIRECT_MAX: usize = 64;
 
 /// What one row's head has done lately.
@@ -27,6 +29,8 @@ pub(super) struct Audit {
     /// Shares that came directly, and when the head should have passed each on.
     direct: VecDeque<(Time, Digest, NodeId)>,
     missed: Members,
+    /// Probes of voters that had not been missed before.
+    probes: usize,
     /// One pause of the head's makes it miss many shares, so calls count and not shares.
     missed_topics: Recent<(), 16>,
     since: Time,
@@ -47,11 +51,12 @@ impl Audit {
     }
 
     pub fn has_failed(&mut self, now: Time, members: usize) -> bool {
-        if now > self.since + RECORD_FOR {
-            (self.missed, self.missed_topics, self.since) =
-                (Members::default(), Recent::default(), now);
+        if now > self.since + RECORD_FOR || self.probes > MISSED_ONE_IN * (self.missed.len() + 1) {
+            (self.missed, self.missed_topics) = Default::default();
+            (self.probes, self.since) = (0, now);
         }
         while let Some((_, topic, voter)) = self.direct.pop_front_if(|(at, ..)| *at < now) {
+            self.probes += usize::from(!self.missed.is_empty() && !self.missed.contains(voter));
             if !self.sums.get(topic).is_some_and(|signers| signers.contains(voter)) {
                 self.is_suspect = true;
                 self.missed.insert(voter);

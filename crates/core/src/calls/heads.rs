@@ -18,9 +18,10 @@ use crate::{Message, Node, NodeId, Time};
 const DIRECT_FOR: Duration = Duration::from_secs(4);
 
 const FORMER_FOR: Duration = Duration::from_millis(500);
-/// A head that fails its audit keeps its place this long, doubled for each strike, since in a row
-/// that is half liars every correct head fails.
-const TENURE_MIN: Duration = Duration::from_millis(250);
+/// A head that fails its audit keeps its place this long, doubled for each that has failed
+/// before it, since in a row that is half liars every correct head fails.
+const TENURE_MIN: Duration = Duration::from_millis(125);
+const TENURE_MAX: Duration = Duration::from_secs(60);
 
 struct Row {
     head: NodeId,
@@ -32,6 +33,7 @@ struct Row {
     /// A sum from this row has been bad, so its head checks each before sending it.
     strict: bool,
     audit: Audit,
+    failed_audits: u32,
 }
 
 impl Row {
@@ -70,6 +72,7 @@ impl Heads {
                 silent_since: None,
                 strict: false,
                 audit: Audit::default(),
+                failed_audits: 0,
             }
         };
         let rows = (0..cx.grid.rows().len()).map(row).collect();
@@ -137,7 +140,8 @@ impl Heads {
 
 impl Node {
     pub(crate) fn note_sum(&mut self, from: NodeId, topic: Digest, signers: &Members) {
-        let (now, slack) = (self.cx.now, self.row_linger() * 2 + self.peers.round_trip / 4);
+        let now = self.cx.now;
+        let slack = (self.row_linger() + self.peers.pings.stall()) * 2 + self.peers.round_trip / 4;
         let usual = self.peers.round_trip + slack + self.disk.sync_time;
         let row = &mut self.heads.rows[self.cx.grid.row_of(from)];
         if row.head == from {
@@ -212,8 +216,7 @@ impl Node {
             let members = self.cx.grid.row_members(at);
             let fails_audit = self.heads.rows[at].audit.has_failed(now, members.len());
             let row = &self.heads.rows[at];
-            let strikes = self.peers.strikes(row.head, now) as u32;
-            let tenure = doubled(TENURE_MIN, 2 * strikes, Duration::from_secs(60));
+            let tenure = doubled(TENURE_MIN, row.failed_audits, TENURE_MAX);
             let is_settled = now > row.appointed_at + patience;
             let leaves_most_out = || {
                 let is_delivered = |id: &&NodeId| {
@@ -242,6 +245,8 @@ impl Node {
             let next = picks
                 .min_by_key(|id| (!self.peers.is_heard_of(*id, now), self.peers.strikes(*id, now)));
             let row = &mut self.heads.rows[at];
+            let is_run = now < row.appointed_at + 2 * TENURE_MAX;
+            row.failed_audits = if is_run { row.failed_audits + u32::from(fails_audit) } else { 0 };
             row.appoint(next.unwrap_or(row.head), now);
         }
     }

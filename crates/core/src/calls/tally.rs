@@ -12,6 +12,8 @@ use crate::node::doubled;
 use crate::{Message, Node, NodeId, Time};
 
 const REPEAT_AFTER_MAX: Duration = Duration::from_secs(1);
+const CUT_OFF_PER_REPEAT: usize = 100;
+const SERVED_PER_REPEAT: usize = 40;
 
 struct Part {
     sum: MultiSignature,
@@ -204,10 +206,31 @@ impl Node {
             _ => tally.parts.get(&(*id, true)).is_none_or(|part| !part.sum.signers.contains(*id)),
         };
         let missing = self.cx.roster.voters().iter().filter(is_missing).collect();
-        self.cx.send_all(missing, Message::Call(tally.call.clone(), Route::Direct));
+        let direct = self.worth_calling(missing, &counted, tally.repeats);
+        self.cx.send_all(direct, Message::Call(tally.call.clone(), Route::Direct));
         if tally.repeats > 1 {
             tally.parts.retain(|(_, is_single), _| *is_single || tally.repeats % 4 != 3);
             tally.has_news = true;
         }
+    }
+
+    /// Each voter that is called directly may cost a new connection, when the proposer is slow already.
+    /// So those whose heads fail them go first, from the worst rows, and only a few others.
+    fn worth_calling(
+        &mut self,
+        missing: Vec<NodeId>,
+        counted: &Members,
+        repeats: u32,
+    ) -> Vec<NodeId> {
+        let (grid, lately) = (&self.cx.grid, self.cx.now.saturating_sub(self.wave_patience()));
+        let (mut served, mut cut_off): (Vec<_>, Vec<_>) =
+            missing.into_iter().partition(|id| self.heads.is_delivered(*id, lately));
+        let mut counts = vec![0; grid.rows().len()];
+        counted.iter().for_each(|id| counts[grid.row_of(id)] += 1);
+        cut_off.sort_by_key(|id| counts[grid.row_of(*id)]);
+        cut_off.truncate(CUT_OFF_PER_REPEAT * repeats as usize);
+        let count = served.len().min(SERVED_PER_REPEAT);
+        cut_off.extend((0..count).map(|_| served.swap_remove(self.cx.below(served.len()))));
+        cut_off
     }
 }

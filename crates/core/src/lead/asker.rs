@@ -101,9 +101,14 @@ impl Node {
             return;
         }
         let lead = self.follower.proposer.unwrap_or(self.lead());
-        let is_overdue = self.overdue_since().is_some_and(|since| self.cx.is_due(since));
+        // If the whole fleet is waiting, it would only bury the lead in new connections.
+        let stagger = self.cx.time_to_reach_all() * (8 + u32::from(self.cx.me % 8)) / 8;
+        let round_at = self.chain.round_at;
+        let delay = |since: Time| if round_at > since { Duration::ZERO } else { stagger };
+        let is_overdue = self.overdue_since().is_some_and(|at| self.cx.is_due(at + delay(at)));
         // When the lead is alive and only the head is silent, this puts it right.
-        let is_cut_off = self.is_lead_silent(patience * 3 / 4) && !self.is_left_behind();
+        let silence = patience * 3 / 4 + delay(self.follower.lead_heard_at + self.linger() * 4);
+        let is_cut_off = self.is_lead_silent(silence) && !self.is_left_behind();
         let has_head = self
             .follower
             .head

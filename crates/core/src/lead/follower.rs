@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::greeting::Greeting;
 use super::pace::Pace;
 use crate::agree::CERTIFY_EVERY;
 use crate::lattice::Ballot;
@@ -52,6 +53,7 @@ pub(crate) struct Follower {
     /// When a successor whom it serves last called.
     successor_heard_at: Time,
     pub(super) pace: Pace,
+    pub(super) greeting: Greeting,
 }
 
 impl Follower {
@@ -69,6 +71,7 @@ impl Follower {
             aggrieved_until: Time::ZERO,
             successor_heard_at: Time::ZERO,
             pace: Pace::default(),
+            greeting: Greeting::default(),
         }
     }
 
@@ -212,17 +215,24 @@ impl Node {
             self.follower.unrest -= 1;
         }
         self.judge_pace();
+        self.advance_greeting();
         let heard_at = self.chain.quorum_heard_at.unwrap_or_default().max(self.follower.term_at);
         let is_lead_down =
             self.peers.is_down(self.lead()) || self.peers.is_shunned(self.lead(), now);
-        let slack = if is_lead_down { Duration::ZERO } else { patience * 2 / 5 };
+        // A new lead has connections to open and liars to find, which its successor would have too.
+        let settled_at = self.follower.term_at + self.cx.time_to_reach_all() + patience;
+        let slack = match is_lead_down {
+            true => Duration::ZERO,
+            false if now < settled_at => patience,
+            false => patience * 2 / 5,
+        };
         let is_impatient = self.is_lead_silent(self.heartbeat() + slack)
             || now > heard_at + self.quorum_silence_max()
             || now < self.follower.aggrieved_until
             || self.follower.pace.is_complaining(now)
-            || self.overdue_since().is_some_and(|since| {
-                self.cx.is_due(since.max(self.follower.term_at + patience) + patience)
-            });
+            || self
+                .overdue_since()
+                .is_some_and(|since| self.cx.is_due(since.max(settled_at) + patience));
         let (steps, step_at) = self.follower.impatience.unwrap_or((0, now));
         if !is_impatient {
             self.follower.impatience = None;

@@ -6,6 +6,7 @@
 
 mod asker;
 mod follower;
+mod greeting;
 mod pace;
 mod pleas;
 

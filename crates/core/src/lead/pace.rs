@@ -4,6 +4,7 @@
 //! one round trip, whatever the size of the wave. A poll makes the same trip without the lead, so a
 //! voter can tell a slow lead from a slow fleet by its own scans.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::lattice::Height;
@@ -14,6 +15,8 @@ const WORK_TIME: Duration = Duration::from_millis(30);
 /// The lead is judged by this many ballots, of which a few may be slow.
 const JUDGED: u32 = 16;
 const SLOW_MAX: u32 = 3;
+/// A fleet that has turned slow shows in this node's polls by the time that so many more have passed.
+const VERDICT_AFTER: usize = 3;
 /// One complaint is forgotten in this time.
 const COMPLAINT_FOR: Duration = Duration::from_secs(120);
 const COMPLAINTS_MAX: u32 = 10;
@@ -26,9 +29,12 @@ pub(super) struct Pace {
     shown_at: Option<Time>,
     /// When there was last such a vote.
     open_at: Time,
-    /// When the oldest waiting scan began, and how long the last few took that met no ballot.
+    /// When the oldest waiting scan began. How long the last few took, and those that met no ballot.
     scan_at: Option<Time>,
+    scans: [Duration; 3],
     polls: [Duration; 8],
+    /// How long each of the last ballots took, if it seemed slow.
+    pending: VecDeque<Duration>,
     /// A bit for each of the last ballots that was slow.
     slow: u32,
     complaints: u32,
@@ -39,6 +45,7 @@ pub(super) struct Pace {
 impl Pace {
     pub fn start_over(&mut self) {
         (self.open, self.shown_at, self.slow, self.complains_until) = (None, None, 0, Time::ZERO);
+        self.pending.clear();
     }
 
     fn time_polls(&mut self, oldest_at: Option<Time>, now: Time) {
@@ -47,10 +54,22 @@ impl Pace {
         }
         let ended =
             std::mem::replace(&mut self.scan_at, oldest_at).filter(|at| Some(*at) != oldest_at);
-        if let Some(began_at) = ended.filter(|at| *at > self.open_at) {
+        let Some(began_at) = ended else { return };
+        self.scans.rotate_right(1);
+        self.scans[0] = now - began_at;
+        if began_at > self.open_at {
             self.polls.rotate_right(1);
             self.polls[0] = now - began_at;
         }
+    }
+
+    /// How long a ballot may take in a fleet that is as slow as the polls show.
+    fn limit_by_polls(&self) -> Duration {
+        let mut polls = self.polls;
+        polls.sort_unstable();
+        // In a slow fleet nearly every scan meets a ballot.
+        let quickest = self.scans.into_iter().min().unwrap_or_default();
+        quickest.max(polls[polls.len() - 2]) * 3 / 2
     }
 
     pub fn is_complaining(&self, now: Time) -> bool {
@@ -78,12 +97,12 @@ impl Node {
             return;
         };
         let by_pings = WORK_TIME + self.peers.round_trip * 3 / 2 + self.disk.sync_time;
-        let mut polls = pace.polls;
-        polls.sort_unstable();
-        let by_polls = polls[polls.len() - 2] * 3 / 2;
-        let limit = by_pings.max(by_polls);
-        let shown_at = pace.shown_at.take().unwrap_or(now);
-        let is_slow = shown_at > voted_at + limit && self.peers.pings.stall().is_zero();
+        let limit = by_pings.max(pace.limit_by_polls());
+        let took = pace.shown_at.take().unwrap_or(now).saturating_sub(voted_at);
+        let is_calm = self.peers.pings.stall().is_zero();
+        pace.pending.push_front(if took > limit && is_calm { took } else { Duration::ZERO });
+        pace.pending.truncate(VERDICT_AFTER + 1);
+        let is_slow = is_calm && pace.pending.get(VERDICT_AFTER).is_some_and(|took| *took > limit);
         pace.slow = (pace.slow << 1 | u32::from(is_slow)) % (1 << JUDGED);
         if pace.complaints > 0 && now > pace.complained_at + COMPLAINT_FOR {
             (pace.complaints, pace.complained_at) = (pace.complaints - 1, now);

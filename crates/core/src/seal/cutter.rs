@@ -56,6 +56,9 @@ impl Node {
         } else if role == Role::Alone || self.is_wave_here(&wave) {
             self.close_wave(term, &wave, role != Role::Alone);
         }
+        if matches!(role, Role::Candidate(_)) {
+            return;
+        }
         let sides = [(Track::Slow, slow, 4), (Track::Old, old, 10), (Track::Proven, proven, 40)];
         for (side, (track, entries, gaps)) in sides.into_iter().enumerate() {
             if !entries.is_empty()
@@ -135,7 +138,7 @@ impl Node {
         // Liars could trickle in theirs for ever, but do not set the pace of most.
         if in_time.len() * 3 >= self.sealer.awaited.len() * 2 {
             let most_at = reached_at.max(*self.sealer.most_here_at.get_or_insert(now));
-            latest = latest.min(most_at + (most_at - started_at) / 2 + self.linger() * 2);
+            latest = latest.min(most_at + (most_at - started_at) / 3 + self.linger());
         } else {
             self.sealer.most_here_at = None;
         }

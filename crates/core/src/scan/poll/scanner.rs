@@ -158,6 +158,14 @@ impl Node {
         }
     }
 
+    /// The other portals, beginning `cursor` places on.
+    fn other_portals(&self, cursor: usize) -> Vec<NodeId> {
+        let mut others: Vec<_> = self.portals().skip(1).collect();
+        let start = cursor % others.len().max(1);
+        others.rotate_left(start);
+        others
+    }
+
     fn hedge(&mut self, oldest_at: Time) {
         let (now, scanner) = (self.cx.now, &self.polls.scanner);
         let is_calm = self.peers.pings.stall().is_zero();
@@ -172,10 +180,8 @@ impl Node {
         // With no sign of liars, the cause is most likely a busy moment, which more work would prolong.
         let is_mild = scanner.hedges.is_empty() && !scanner.knows_of_liars(now);
         let cursor = if is_mild { 0 } else { scanner.cursor };
-        let others: Vec<_> = self.portals().skip(1).collect();
-        let next = others.iter().cycle().skip(cursor % others.len().max(1));
         let is_first = scanner.hedges.is_empty() && scanner.route != Route::Own;
-        let next = self.portals().take(is_first.into()).chain(next.copied());
+        let next = self.portals().take(is_first.into()).chain(self.other_portals(cursor));
         let count = if is_calm && !is_mild { HEDGES } else { 1 };
         let next: Vec<_> = next.take(count).collect();
         let scanner = &mut self.polls.scanner;
@@ -194,22 +200,27 @@ impl Node {
         let own = || self.portals().take(routes);
         let is_trial =
             scanner.route != Route::Own && now >= scanner.return_at && scanner.hedges.is_empty();
-        let trial = is_trial.then(|| Trial::of(own().take(1), nonce, now + wait * 3 / 5));
+        // Any portal is better than asking everyone.
+        let others = if scanner.route == Route::Everyone { HEDGES } else { 0 };
+        let tried =
+            || own().take(1).chain(self.other_portals(scanner.cursor).into_iter().take(others));
+        let trial = is_trial.then(|| Trial::of(tried(), nonce, now + wait * 3 / 5));
         let mut to: Vec<_> = scanner.hedges.iter().take(HEDGES).copied().collect();
         match scanner.route {
             Route::Detour(portal)
                 if self.is_portal(portal) && self.peers.is_usable(portal, now) =>
             {
-                to.extend(own().take(usize::from(is_trial || routes > 1)).chain([portal]));
+                to.extend(own().take(routes - 1).chain([portal]));
             }
             _ => to.extend(own()),
         }
+        to.extend(trial.iter().flat_map(|trial| trial.answers.keys()));
         to.sort_unstable();
         to.dedup();
         let scanner = &mut self.polls.scanner;
         scanner.polled = Some(nonce);
         if is_trial {
-            scanner.trial = trial;
+            (scanner.trial, scanner.cursor) = (trial, scanner.cursor + others);
             scanner.return_at = now + RETURN_AFTER;
         }
         self.cx.send_all(to, Message::Poll { nonce, singly: scanner.knows_of_liars(now) });

@@ -1,0 +1,37 @@
+//! The lead and its first successors keep a connection open to every member.
+//!
+//! When something goes wrong, hundreds of members turn to the lead at once. If each had to connect
+//! first, the lead would stall for as long as it takes to lose its place, and so would the next.
+
+use std::time::Duration;
+
+use crate::lattice::Height;
+use crate::{Message, Node, NodeId, Time};
+
+const SUCCESSORS: u64 = 3;
+const GREET_EVERY: Duration = Duration::from_millis(8);
+/// Well within the time after which an idle connection is closed.
+const GREET_AGAIN_AFTER: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(super) struct Greeting {
+    next: NodeId,
+    at: Time,
+}
+
+impl Node {
+    pub(super) fn advance_greeting(&mut self) {
+        let (term, greeting) = (self.follower.term, &mut self.follower.greeting);
+        let may_lead = (term..=term.saturating_add(SUCCESSORS))
+            .any(|term| self.cx.grid.lead(term) == self.cx.me);
+        if !may_lead || !self.cx.is_due(greeting.at) {
+            return;
+        }
+        let peer = self.cx.roster.voters().iter().find(|id| *id >= greeting.next);
+        greeting.next = peer.map_or(0, |peer| peer + 1);
+        greeting.at = self.cx.after(if peer.is_some() { GREET_EVERY } else { GREET_AGAIN_AFTER });
+        let above = Height { round: u64::MAX, weight: u64::MAX };
+        let to = peer.into_iter().filter(|peer| *peer != self.cx.me).collect();
+        self.cx.send_all(to, Message::Ping { number: 0, above });
+    }
+}
