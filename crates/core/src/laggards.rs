@@ -55,3 +55,31 @@ impl Laggards {
         }
     }
 }
+
+#[cfg(all(test, feature = "stand-in"))]
+mod tests {
+    use super::*;
+    use crate::Roster;
+
+    #[test]
+    fn only_a_member_that_keeps_missing_its_rows_certificates_lags() {
+        let roster = Roster::stand_in(100, 1).0;
+        let (grid, mut certificate) = (Grid::new(&roster), Certificate::genesis(&roster));
+        let mut laggards = Laggards::new(100);
+        let mut lagging_after = |is_absent: fn(NodeId, Round) -> bool| {
+            for _ in 0..16 {
+                certificate.ballot.round += 1;
+                let round = certificate.ballot.round;
+                certificate.votes.signers = (0..100).filter(|id| !is_absent(*id, round)).collect();
+                laggards.note(&grid, &certificate);
+            }
+            Vec::from_iter((0..100).filter(|id| laggards.contains(*id)))
+        };
+        // The last row is far away as a whole, and member 20 is late every other time.
+        assert_eq!(
+            lagging_after(|id, round| id == 7 || id >= 90 || (id, round % 2) == (20, 0)),
+            [7]
+        );
+        assert_eq!(lagging_after(|_, _| false), [0; 0]);
+    }
+}

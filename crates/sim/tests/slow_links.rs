@@ -1,0 +1,32 @@
+//! Members on cellular links, among members on fast ones. Times are simulated, so runs repeat exactly.
+
+use clap::Parser;
+use stillframe_sim::measure;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: measure::Options,
+}
+
+fn report(flags: &str) -> String {
+    let line = format!("measure -n 25 --telemetry --settle 1s --warm-up 4s --span 1s {flags}");
+    measure::run(&Arguments::parse_from(line.split_whitespace()).options, None).unwrap()
+}
+
+/// The median wait in each of the report's tables.
+fn medians(report: &str, operation: &str) -> Vec<f64> {
+    let rows = report.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    rows.filter(|row| row.first() == Some(&operation)).map(|row| row[2].parse().unwrap()).collect()
+}
+
+#[test]
+fn a_slow_quarter_keeps_up_and_hardly_slows_the_rest() {
+    let (calm, mixed) = (report(""), report("--cellular 6"));
+    assert!(mixed.contains("cellular members: 0 heads, and not the last lead"), "{mixed}");
+    for (operation, slow_max) in [("scan", 200.0), ("update", 600.0)] {
+        let [slow, rest] = medians(&mixed, operation)[..] else { panic!("{mixed}") };
+        assert!(slow < slow_max, "{mixed}");
+        assert!(rest < medians(&calm, operation)[0] * 1.25, "{calm}{mixed}");
+    }
+}
