@@ -93,8 +93,10 @@ impl Node {
             Some(self.deputy(first, rank)).filter(|id| *id != head(0))
         };
         // Another block's portal is asking every row already, so it costs the heads nothing more.
+        // But on slow links every poll takes two routes, which would overrun so few portals.
         let is_regular = move |step: &usize| {
-            self.cx.grid.portal_row((first + step) % rows) == (first + step) % rows
+            self.peers.pings.is_row_far()
+                || self.cx.grid.portal_row((first + step) % rows) == (first + step) % rows
         };
         let heads =
             (0..rows).filter(is_regular).chain((0..rows).filter(move |step| !is_regular(step)));
