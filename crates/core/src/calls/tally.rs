@@ -12,6 +12,10 @@ use crate::node::doubled;
 use crate::{Message, Node, NodeId, Time};
 
 const REPEAT_AFTER_MAX: Duration = Duration::from_secs(1);
+const PAIRINGS_PER_TURN: usize = 4;
+const SEARCH_PAUSE: Duration = Duration::from_micros(100);
+/// A lying head could otherwise keep the search going for ever.
+const SPOILT_MAX: u32 = 3;
 const CUT_OFF_PER_REPEAT: usize = 100;
 const SERVED_PER_REPEAT: usize = 40;
 
@@ -30,6 +34,11 @@ pub(crate) struct Tally {
     /// Everyone that some part claims to hold.
     claimed: Members,
     has_news: bool,
+    /// Groups of parts among which to look for bad ones, and when to go on looking.
+    suspects: Vec<Vec<(NodeId, bool)>>,
+    search_at: Time,
+    /// How many bad sums each head has sent that it had not been told to check.
+    spoilt: BTreeMap<NodeId, u32>,
     /// Which rows' heads were told to check their sums when the call went out.
     strict_rows: Vec<bool>,
     /// How long two thirds of the needed signatures took.
@@ -41,6 +50,9 @@ pub(crate) struct Tally {
 impl Tally {
     pub fn add(&mut self, from: NodeId, sum: MultiSignature, now: Time) {
         let key = (from, sum.signers.len() == 1);
+        if !key.1 && self.spoilt.get(&from).is_some_and(|count| *count >= SPOILT_MAX) {
+            return;
+        }
         if self
             .parts
             .get(&key)
@@ -56,13 +68,29 @@ impl Tally {
         }
     }
 
+    fn is_searching(&self) -> bool {
+        !self.suspects.is_empty()
+    }
+
+    fn suspect(&mut self, mut keys: Vec<(NodeId, bool)>) {
+        keys.retain(|key| !self.parts[key].is_checked);
+        // Heads check their sums once one has been bad, so single shares are the likelier.
+        let sums = keys.iter().filter(|(_, is_single)| !is_single).count();
+        let (first, second) =
+            keys.split_at(if (1..keys.len()).contains(&sums) { sums } else { keys.len() / 2 });
+        self.suspects
+            .extend([first, second].into_iter().filter(|it| !it.is_empty()).map(<[_]>::to_vec));
+    }
+
     /// The largest parts that do not overlap.
     fn best_parts(&self) -> (Vec<(NodeId, bool)>, Members) {
         let mut parts: Vec<_> = self.parts.iter().collect();
         parts.sort_by_key(|(_, part)| Reverse(part.sum.signers.len()));
         let (mut keys, mut signers) = (Vec::new(), Members::default());
         for (key, part) in parts {
-            if part.sum.signers.is_disjoint(&signers) {
+            // A voter's own share that is not needed is not worth the risk that it is bad.
+            let is_spare = key.1 && signers.len() >= self.needed && self.needed > 1;
+            if part.sum.signers.is_disjoint(&signers) && !is_spare {
                 signers.extend(part.sum.signers.iter());
                 keys.push(*key);
             }
@@ -83,6 +111,9 @@ impl Node {
             parts: BTreeMap::new(),
             claimed: Members::default(),
             has_news: false,
+            suspects: Vec::new(),
+            search_at: Time::ZERO,
+            spoilt: BTreeMap::new(),
             strict_rows: self.heads.strict_rows(),
             most_took: None,
             repeats: 0,
@@ -93,7 +124,7 @@ impl Node {
     /// A checked multi-signature, once there is one.
     pub(crate) fn advance_tally(&mut self, tally: &mut Tally) -> Option<MultiSignature> {
         let total = self.add_up_tally(tally);
-        if total.is_none() {
+        if total.is_none() && !tally.is_searching() {
             self.repeat_if_due(tally);
         }
         total
@@ -114,49 +145,56 @@ impl Node {
             (tally.needed, tally.has_news) = (1, true);
         }
         let claims = self.add_up_tally(tally);
-        (is_over || claims.is_some()).then_some(claims)
+        (is_over && !tally.is_searching() || claims.is_some()).then_some(claims)
     }
 
     fn add_up_tally(&mut self, tally: &mut Tally) -> Option<MultiSignature> {
-        while std::mem::take(&mut tally.has_news) && tally.claimed.len() >= tally.needed {
-            let (keys, signers) = tally.best_parts();
-            if signers.len() < tally.needed {
-                break;
-            }
-            let total = self.cx.roster.add_up(keys.iter().map(|key| &tally.parts[key].sum));
-            if self.cx.roster.is_multi_signed(tally.topic, &total, tally.needed) {
-                self.remember_detours(tally, &keys);
-                return Some(total);
-            }
-            let before = tally.parts.len();
-            self.drop_bad_parts(tally, &keys);
-            tally.has_news = tally.parts.len() < before;
+        self.drop_bad_parts(tally);
+        if tally.is_searching()
+            || !std::mem::take(&mut tally.has_news)
+            || tally.claimed.len() < tally.needed
+        {
+            return None;
         }
+        let (keys, signers) = tally.best_parts();
+        if signers.len() < tally.needed {
+            return None;
+        }
+        let total = self.cx.roster.add_up(keys.iter().map(|key| &tally.parts[key].sum));
+        if self.cx.roster.is_multi_signed(tally.topic, &total, tally.needed) {
+            self.remember_detours(tally, &keys);
+            return Some(total);
+        }
+        tally.suspect(keys);
+        tally.search_at = self.cx.after(SEARCH_PAUSE);
         None
     }
 
-    /// Halves `keys`, whose total is bad, until it finds the parts to blame.
-    fn drop_bad_parts(&mut self, tally: &mut Tally, keys: &[(NodeId, bool)]) {
-        let keys: Vec<_> =
-            keys.iter().copied().filter(|key| !tally.parts[key].is_checked).collect();
-        for half in keys.chunks(keys.len().div_ceil(2).max(1)) {
-            let roster = &self.cx.roster;
-            let total = roster.add_up(half.iter().map(|key| &tally.parts[key].sum));
-            let claimed = half.iter().map(|key| tally.parts[key].sum.signers.len()).sum();
-            match (roster.is_multi_signed(tally.topic, &total, claimed), half) {
+    /// Halves the parts of a bad total until it finds those to blame. That can take dozens of
+    /// pairings, and a lead that fell silent for so long would lose its place.
+    fn drop_bad_parts(&mut self, tally: &mut Tally) {
+        if !tally.is_searching() || !self.cx.is_due(tally.search_at) {
+            return;
+        }
+        for _ in 0..PAIRINGS_PER_TURN {
+            let Some(mut keys) = tally.suspects.pop() else { return };
+            keys.retain(|key| tally.parts.contains_key(key));
+            let (roster, parts) =
+                (&self.cx.roster, || keys.iter().map(|key| &tally.parts[key].sum));
+            let signers = parts().map(|sum| sum.signers.len()).sum();
+            match (roster.is_multi_signed(tally.topic, &roster.add_up(parts()), signers), &keys[..])
+            {
                 // Bad parts can cancel, so only a part that was checked alone is known to be good.
-                (true, [key]) => tally.parts.entry(*key).and_modify(|part| part.is_checked = true),
-                (true, _) => continue,
+                (true, [key]) => _ = tally.parts.entry(*key).and_modify(|it| it.is_checked = true),
+                (true, _) => {}
                 (false, [key]) => {
                     self.blame_part(tally, *key);
-                    continue;
+                    tally.has_news = true;
                 }
-                (false, _) => {
-                    self.drop_bad_parts(tally, half);
-                    continue;
-                }
-            };
+                (false, _) => tally.suspect(keys),
+            }
         }
+        tally.search_at = self.cx.after(SEARCH_PAUSE);
     }
 
     /// A head that was not told to check may have passed on someone else's bad share.
@@ -167,7 +205,11 @@ impl Node {
         if part.sum.signers.iter().eq([sender]) || !was_head || tally.strict_rows[row] {
             return self.shun(sender);
         }
-        self.heads.make_strict(row);
+        *tally.spoilt.entry(sender).or_default() += 1;
+        // The head needs time to find the bad share, and the voters need not be called meanwhile.
+        if !self.heads.make_strict(row) {
+            tally.sent_at = self.cx.now + self.fetch_grace();
+        }
         self.cx.send(sender, Message::Call(tally.call.clone(), Route::ToHead { strict: true }));
     }
 

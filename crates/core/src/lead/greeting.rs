@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::lattice::Height;
 use crate::{Message, Node, NodeId, Time};
 
-const SUCCESSORS: u64 = 3;
+const SUCCESSORS: u64 = 5;
 const GREET_EVERY: Duration = Duration::from_millis(8);
 /// Well within the time after which an idle connection is closed.
 const GREET_AGAIN_AFTER: Duration = Duration::from_secs(20);

@@ -25,6 +25,8 @@ struct Pleader {
     heard_at: Time,
     /// The seq that it wants certified, and when to look whether it is.
     watched: Option<(Seq, Time)>,
+    /// The round in which it pleaded, until a slow fleet has been allowed for.
+    round: Option<Round>,
     /// This node has told the lead of it. Otherwise the pleader could tell only some voters, and
     /// turn them against a lead that never heard.
     is_offered: bool,
@@ -133,6 +135,7 @@ impl Node {
         let look_at = now + self.wave_patience();
         let pleader = self.pleas.pleaders.entry(from).or_default();
         (pleader.watched, pleader.is_offered) = (Some((entry.seq, look_at)), false);
+        pleader.round = Some(round);
         self.pleas.watch_at = Some(self.pleas.watch_at.map_or(look_at, |at| at.min(look_at)));
         if self.cx.below(self.cx.roster.voters().len()) < OFFERS_PER_PLEA {
             self.cx.send(self.lead(), Message::Offer(Box::new(entry)));
@@ -156,13 +159,20 @@ impl Node {
             {
                 continue;
             }
-            if !std::mem::replace(&mut pleader.is_offered, true) {
+            let round = self.chain.current_round();
+            if pleader.round.take().is_some_and(|since| round < since + PASSED_OVER_ROUNDS) {
+                // The lead has had few waves in which to serve it, and an offer from each voter
+                // would slow the next.
+                pleader.watched = Some((seq, now + self.cx.time_to_reach_all() * 2));
+            } else if !std::mem::replace(&mut pleader.is_offered, true) {
                 if let Some(held) = self.pool.at(*id, seq).filter(|held| held.check == Check::Valid)
                 {
                     self.cx.send(lead, Message::Offer(Box::new(held.published())));
                 }
                 pleader.watched = Some((seq, now + patience));
-            } else if now >= self.follower.term_at() + patience && self.chain.is_caught_up() {
+            } else if now >= self.follower.term_at() + patience + self.cx.time_to_reach_all()
+                && self.chain.is_caught_up()
+            {
                 let last = pleader.grieved.filter(|(at, _)| now < *at + 2 * GRIEVE_AGAIN_AFTER_MAX);
                 pleader.grieved = Some((now, last.map_or(0, |(_, times)| times + 1)));
                 self.follower.aggrieved_until = now + patience;

@@ -138,7 +138,7 @@ impl Node {
         // Liars could trickle in theirs for ever, but do not set the pace of most.
         if in_time.len() * 3 >= self.sealer.awaited.len() * 2 {
             let most_at = reached_at.max(*self.sealer.most_here_at.get_or_insert(now));
-            latest = latest.min(most_at + (most_at - started_at) / 3 + self.linger());
+            latest = latest.min(most_at + (most_at - started_at) / 3 + self.row_linger() * 2);
         } else {
             self.sealer.most_here_at = None;
         }

@@ -18,7 +18,6 @@ use crate::{Node, NodeId, Time};
 /// Batches that have lost their track stay open, but only this many in all.
 const OPEN_MAX: usize = 6;
 
-const WARY_FOR: Duration = Duration::from_secs(60);
 /// The first time is short, since a lying relay can make correct owners seem to withhold.
 const APART_FOR: Duration = Duration::from_millis(600);
 const APART_FOR_MAX: Duration = Duration::from_secs(600);
@@ -68,8 +67,6 @@ pub(crate) struct Sealer {
     /// Seals of side tracks wait for the wave's, to share its ballot.
     sealed: Vec<(Seal, Vec<Held>, Option<Track>)>,
     pub(super) gleaning: Gleaning,
-    /// A bad signature has spoilt a batch, so until then all are checked before they are batched.
-    wary_until: Time,
     /// Which heads lacked each slot's entry in the wave's batch.
     pub(super) lacking: BTreeMap<NodeId, Members>,
     /// Owners that were in time for the last wave.
@@ -94,7 +91,6 @@ impl Sealer {
             open: Vec::new(),
             sealed: Vec::new(),
             gleaning: Gleaning::default(),
-            wary_until: Time::ZERO,
             lacking: BTreeMap::new(),
             awaited: Members::default(),
             wave_at: Time::ZERO,
@@ -276,9 +272,8 @@ impl Node {
         // Updates have waited long enough for a successor.
         let is_pressed = is_far || term > self.follower.term;
         let is_claimed = wave && entries.len() >= self.cx.tuning.claims_from && !is_pressed;
-        if !is_claimed || self.cx.now < self.sealer.wary_until {
-            self.check_signatures(entries);
-        }
+        let is_checked = |entry: &&Entry| !is_claimed || self.pool.is_doubted(entry.slot);
+        self.check_signatures(&entries.iter().filter(is_checked).copied().collect::<Vec<_>>());
         let held = entries.iter().flat_map(|entry| self.pool.get(entry));
         let held: Vec<_> = held.filter(|held| held.check != Check::Invalid).cloned().collect();
         let entries: Vec<_> = held.iter().map(|held| held.signed.entry).collect();
@@ -343,7 +338,6 @@ impl Node {
         self.check_signatures(&unclaimed);
         let is_bad = |entry| self.pool.get(entry).is_none_or(|held| held.check != Check::Valid);
         if unclaimed.iter().any(is_bad) {
-            self.sealer.wary_until = self.cx.now + WARY_FOR;
             // The wave is cut again at once.
             self.sealer.wave_at = self.cx.now;
             return false;

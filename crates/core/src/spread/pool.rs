@@ -109,6 +109,11 @@ impl Pool {
         self.note_change();
     }
 
+    /// Whether an entry for `slot` has ever had a bad signature.
+    pub fn is_doubted(&self, slot: NodeId) -> bool {
+        self.slots[usize::from(slot)].doubted
+    }
+
     pub fn is_proven_liar(&self, slot: NodeId) -> bool {
         self.proofs.contains_key(&slot)
     }
