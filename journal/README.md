@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, what was tried, the figures at the time, and why we chose as we did. Today's figures are in
-[docs/performance.md](../docs/performance.md).
+[docs/fleet.md](../docs/fleet.md) and [docs/performance.md](../docs/performance.md).
 
 | Entry | Decision |
 |---|---|
@@ -10,6 +10,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [heights](heights.md) | A voter states its last vote as two numbers, not as its lock |
 | [leads](leads.md) | Voters follow a term, which is only a hint |
 | [going-around-liars](going-around-liars.md) | How nodes find and avoid peers that slow them |
+| [twins](twins.md) | How two processes with one key find each other |
 | [roster-changes](roster-changes.md) | Voters close a roster and hand its view over |
 | **Speed** | |
 | [polls](polls.md) | Scans ask voters under pairwise keys, not through the lead |
@@ -20,6 +21,8 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [pacing-and-levels](pacing-and-levels.md) | Waves are spaced out, and take three hops in a large fleet |
 | [waves-in-flight](waves-in-flight.md) | One wave at a time |
 | [overload](overload.md) | Timeouts grow when a node is short of processor |
+| [spare-thread](spare-thread.md) | Pairings and coding run behind all else |
+| [fleet](fleet.md) | What real machines showed, and what was changed for them |
 | [processor](processor.md) | Where the time goes, and what is left to try |
 | **Node and clients** | |
 | [runtime](runtime.md) | One plain event loop drives the core |

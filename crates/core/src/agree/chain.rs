@@ -7,6 +7,7 @@ use super::CERTIFY_EVERY;
 use crate::crypto::{Digest, hash_of};
 use crate::lattice::{Certificate, Round};
 use crate::recent::Recent;
+use crate::spread::ENTRY_OVERHEAD_BYTES;
 use crate::{Node, NodeId, Output, Snapshot, Time};
 
 pub(crate) struct Chain {
@@ -144,8 +145,10 @@ impl Node {
             return;
         }
         let changed = snapshot.slots().filter(|(slot, seq, _)| *seq > old.view.seq(*slot));
-        let bytes: usize =
-            changed.flat_map(|(.., value)| value).map(|value| value.len() + 80).sum();
+        let bytes: usize = changed
+            .flat_map(|(.., value)| value)
+            .map(|value| value.len() + ENTRY_OVERHEAD_BYTES)
+            .sum();
         if bytes > 0 {
             self.chain.wave_bytes = bytes;
         }

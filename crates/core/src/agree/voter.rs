@@ -1,7 +1,6 @@
 //! Joins proposals into the lock, and votes or refuses (R6, R7).
 
 use crate::calls::{After, Lack, Reply};
-
 use crate::lattice::{Ballot, Certificate, Seal, SealName};
 use crate::message::{Refusal, Wanted};
 use crate::{Message, Node, NodeId};

@@ -1,0 +1,66 @@
+# What real machines showed
+
+Until this point the fleet had only been simulated, with no computing time: scan p99 55 ms, acknowledgment 298. These runs used two-core virtual
+machines in four regions, whose traffic passes through tunnels that take about a third of the busy time. Each figure is one run of 9 to 20 s at the
+full rates, in ms. Today's figures are in [docs/fleet.md](../docs/fleet.md).
+
+## Scans: the detours were the tail
+
+500 nodes on 125 machines gave a scan p99 of 78 at once. 600 on the same machines gave 233, and up to 800 for seconds on end. Counting messages by
+kind showed that no one step was slow. A late moment set off detours, and the detours kept the machines late.
+
+| Step | Machines | Scan p99 | What it stopped |
+|---|---|---|---|
+| As simulated | 125 | 233 to 448 | |
+| Polls gathered for 20 ms, not 10 | 125 | 112, 192, 398 | A portal handled 12,000 messages a second |
+| Pleas and R10 wait 2 ms a voter; fewer ballots for scans (`00b0a56`) | 145 | 118 | Four slow scanners each asked all 600 voters, at a second of handshakes and 6,000 messages a second. A few more cost every voter 20 signatures a second |
+| The same with a gap of 14 ms / with no spare thread / with CUBIC for BBR | 145 | 202 / 142 / 121 | |
+| Portals ask in step (`936f070`); a late poll goes to another block's portal first (`c30bec2`). Gap of 14 ms | 145 | 108 | One stall opened some 100 portals, each of which asked every row |
+| The same with 199 dead, before and after | 145 | 250, 103 | |
+
+The last step also dropped our own sampling of metrics from inside the run, so part of its gain is not the product's. That sampling, four `curl`s a
+machine, had been the stall that began most episodes.
+
+**A scan's 58 ms** at the median: 10 waiting at the portal, 22 between regions, and the rest in six hops, a head's wait for its row, and handing over
+1.2 MB. The slowest 1% also wait the whole gap and an open ballot. We see no way to 60 ms at p99 with batching relays on these machines.
+
+## Updates: a wave takes 181 ms
+
+An update waits for the next wave and then for that wave, so its p99 is two waves. The goal of 300 needs a wave of 145 ms or less.
+
+| Phase, at the lead | Median | Floor |
+|---|---|---|
+| Spread, until the cut | 76 | The first bundles from other regions come at 29. The rest is waiting for the slowest owners and relays |
+| Claims | 31 | 22 |
+| Vouchers | 41 | 22, a pairing, the coding and a sync |
+| Votes | 33 | 22, a pairing and a sync |
+
+| Attempt | Acknowledgment p99, against its control |
+|---|---|
+| Two grid levels, for fewer stragglers | 629 against 675, with 24 messages an operation against 19 |
+| CUBIC, in case BBR paced the bundles | 422 against 442. The wave took 182 ms either way |
+| No spare thread, in case chores were starved | 452 against 442 |
+| A longer poll gap, to free the heads' machines | 452 against 675. Kept |
+
+Not built, for want of time: calling for claims on entries' digests while their values still travel would hide those 31 ms, but the lead would batch
+values that it does not hold. Signing the next wave before the last is certified (`waves-in-flight.md`) would bring the wait for a wave down to the link's
+155 ms. We estimate 315 ms with both.
+
+## A healed split began a storm
+
+After a minute's even split, service took 17 s to return in full, and 1,562 operations failed more than 5 s after the healing. The first certificate
+showed every node that the fleet was being served while its own needs were a minute old. So all turned to every voter at once: 191 pleas a second a node, and
+722 connections each. Nodes now wait, for a random time, after a certificate ends a long silence (`5f52150`). The next run took 3.3 s, with 370 connections.
+
+## 1,000 and 2,000 nodes did not fit
+
+Only 145 machines could be had, so each ran 7 or 14 nodes. A node's work for a wave grows with the fleet, so a machine's grows with its square. At `5f52150`, scan
+p99 was 1,511 at 1,000 nodes, and 2,467 at 2,000 with light load. The poll gap that grows with the fleet and the spare thread were both in that build.
+
+## A false alarm
+
+One history failed: a scan missed an update that had been acknowledged 51 ms earlier, by two machines' clocks. The check allowed 50. We did not widen
+it. We measured the clocks, and the scanner's was 104 ms ahead. With all clocks set by one machine's, every later run was checked with 10 ms.
+
+Another run served nothing. Our script had reset all disks while some nodes of the last run still lived under the same keys. Their certificates showed the
+new nodes votes that the disks did not remember, so they rightly refused to serve (R12).
