@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::crypto::{Digest, MultiSignature};
 use crate::message::{Body, Notice, Route, SignedCall};
 use crate::recent::Recent;
-use crate::{Message, Node, NodeId, Time};
+use crate::{Message, Node, NodeId, Roster, Time};
 
 struct Gathered {
     proposer: NodeId,
@@ -106,9 +106,8 @@ impl Node {
         let mut sum = roster.add_up(gathered.shares.values());
         let mut liars = Vec::new();
         if gathered.strict && !roster.is_multi_signed(topic, &sum, 1) {
-            let is_bad =
-                |_: &NodeId, share: &mut MultiSignature| !roster.is_multi_signed(topic, share, 1);
-            liars.extend(gathered.shares.extract_if(.., is_bad).map(|(liar, _)| liar));
+            liars = bad_signers(roster, topic, &gathered.shares.values().collect::<Vec<_>>());
+            gathered.shares.retain(|id, _| !liars.contains(id));
             sum = roster.add_up(gathered.shares.values());
         }
         if !sum.signers.is_empty() {
@@ -116,4 +115,16 @@ impl Node {
         }
         liars.into_iter().for_each(|liar| self.shun(liar));
     }
+}
+
+/// Halves `shares`, whose sum is bad, until it finds who is to blame.
+fn bad_signers(roster: &Roster, topic: Digest, shares: &[&MultiSignature]) -> Vec<NodeId> {
+    if let [share] = shares {
+        return share.signers.iter().collect();
+    }
+    let is_bad = |half: &&[&MultiSignature]| {
+        !roster.is_multi_signed(topic, &roster.add_up(half.iter().copied()), half.len())
+    };
+    let halves = shares.chunks(shares.len().div_ceil(2).max(1)).filter(is_bad);
+    halves.flat_map(|half| bad_signers(roster, topic, half)).collect()
 }

@@ -12,7 +12,8 @@ use crate::{Message, Node, NodeId, Time};
 /// Fewer are more likely the fault of their owners, or of a relay further up.
 const FAILED_ONE_IN: usize = 5;
 /// A busy relay is late now and then, and leaving it costs a connection. So a source is left only
-/// once its failures add up to this, where a lost wave counts double and a forged one in full.
+/// once its failures add up to this, where a lost wave or a forged entry counts double, and a
+/// forged wave in full.
 const FAILURES_MAX: u32 = 4;
 const FAILURES_WITHIN: Duration = Duration::from_secs(1);
 /// After entries have been lost, the next waves' gaps are not waited out for this long.
@@ -130,6 +131,7 @@ impl Node {
             let weight = match is_lost {
                 true if is_many(|gap| gap == Gap::Forged) => FAILURES_MAX,
                 true => 2,
+                false if slots.iter().any(|slot| gaps[slot] == Gap::Forged) => 2,
                 // To a node that is short of processor, everyone is late.
                 false if is_many(|_| true) && self.peers.pings.stall().is_zero() => 1,
                 false => continue,

@@ -198,8 +198,12 @@ impl Node {
         // On a slow link a lost packet costs so much that a second route is worth it from the start.
         let routes = if self.peers.pings.is_row_far() { 2 } else { 1 };
         let own = || self.portals().take(routes);
-        let is_trial =
-            scanner.route != Route::Own && now >= scanner.return_at && scanner.hedges.is_empty();
+        let is_trial = scanner.hedges.is_empty()
+            && match scanner.route {
+                Route::Own => false,
+                Route::Detour(_) => now >= scanner.return_at,
+                Route::Everyone => true,
+            };
         // Any portal is better than asking everyone.
         let others = if scanner.route == Route::Everyone { HEDGES } else { 0 };
         let tried =

@@ -1,0 +1,234 @@
+//! A fleet large enough to have heads and relays finds its way around those that fail it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stillframe_core::grid::Grid;
+use stillframe_core::io::Standing;
+use stillframe_core::message::{Body, Call, Route};
+use stillframe_core::{Message, NodeId, VALUE_BYTES_MAX};
+use stillframe_liars::{Liar, Plot, Told};
+use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::network::Geography;
+use stillframe_sim::process::Parcel;
+use stillframe_sim::{Setup, Verdict, World, ms, wire};
+
+const MEMBERS: usize = 49;
+
+struct Fleet {
+    world: World,
+    grid: Grid,
+}
+
+impl Fleet {
+    fn idle() -> Self {
+        let geography = Geography { regions: 1, ..Geography::default() };
+        let mut world = World::new(Setup { geography, ..Setup::new(MEMBERS) });
+        world.start_all();
+        let is_voting =
+            |world: &World, pid| world.status(pid).unwrap().standing == Standing::Voting;
+        let all_vote = |world: &World| (0..MEMBERS).all(|pid| is_voting(world, pid));
+        assert!(world.run_until(ms(30_000), all_vote).unwrap());
+        let mut fleet = Self { grid: Grid::new(&world.roster), world };
+        fleet.watch(5000);
+        fleet
+    }
+
+    fn busy() -> Self {
+        let mut fleet = Self::idle();
+        fleet.world.clients.loads.fill(Load {
+            updates_per_second: 10.0,
+            scans_per_second: 5.0,
+            values: ValueKind::Random(64),
+            impatience: 0.0,
+        });
+        (0..MEMBERS).for_each(|pid| fleet.world.begin_load(pid));
+        fleet.watch(500);
+        fleet
+    }
+
+    /// Runs on, and returns what was sent meanwhile.
+    fn watch(&mut self, millis: u64) -> Vec<Arc<Parcel>> {
+        self.world.transport.log = Some(Vec::new());
+        self.world.run_for(ms(millis)).unwrap();
+        self.world.transport.log.take().unwrap()
+    }
+
+    fn drop_if(&mut self, picks: impl Fn(NodeId, NodeId, &Message) -> bool + 'static) {
+        self.world.filter(move |parcel, to| match picks(parcel.from, to, &parcel.message) {
+            true => Verdict::Drop,
+            false => Verdict::Pass,
+        });
+    }
+
+    fn corrupt(&mut self, lies: &str) -> Plot {
+        let world = &mut self.world;
+        let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
+        let plot = Plot::new(roster, tuning, &lies.parse().unwrap(), world.faults_max, 0);
+        for &id in plot.cast.keys() {
+            let keys = world.keys[usize::from(id)].clone();
+            let wrap = |node| Box::new(Liar::new(node, id, keys, &plot, Told::default())) as _;
+            world.turn_liar(id.into(), wrap);
+        }
+        plot
+    }
+
+    fn lead(&self) -> NodeId {
+        self.world.status(0).unwrap().lead
+    }
+
+    fn heads(&mut self) -> Vec<NodeId> {
+        calls(&self.watch(100)).last().unwrap().heads.clone()
+    }
+
+    /// A member of the last row that is neither the lead nor a head.
+    fn bystander(&mut self) -> NodeId {
+        let (heads, lead) = (self.heads(), self.lead());
+        (0..MEMBERS as NodeId).rfind(|id| *id != lead && !heads.contains(id)).unwrap()
+    }
+
+    /// No operation has waited for a second, and the history keeps the promises.
+    fn finish(self) {
+        let world = &self.world;
+        let is_stuck = |(_, op): (_, &stillframe_sim::clients::Operation)| {
+            op.start + ms(1000) < world.now() && !world.watch.dishonest.contains(op.node)
+        };
+        assert!(!world.clients.pending().any(is_stuck));
+        world.check_history().unwrap();
+    }
+}
+
+fn calls(log: &[Arc<Parcel>]) -> impl Iterator<Item = &Call> {
+    log.iter().filter_map(|parcel| wire::call(&parcel.message))
+}
+
+fn count(log: &[Arc<Parcel>], from: Option<NodeId>, kind: &str) -> usize {
+    log.iter().filter(|it| it.kind == kind && from.is_none_or(|from| it.from == from)).count()
+}
+
+#[test]
+fn an_idle_lead_keeps_its_heads() {
+    let log = Fleet::idle().watch(5000);
+    assert_eq!(calls(&log).map(|call| &call.heads).collect::<BTreeSet<_>>().len(), 1);
+}
+
+#[test]
+fn neighbours_supply_what_no_relay_brings() {
+    let mut fleet = Fleet::busy();
+    let (x, lead) = (fleet.bystander(), fleet.lead());
+    let (heads, far_row) = (fleet.heads(), fleet.grid.row_members(0).to_vec());
+    fleet.drop_if(move |from, to, message| match message {
+        Message::Bundle { .. } => to == x && far_row.contains(&from),
+        Message::Entries(_) => to == x && (from == lead || heads.contains(&from)),
+        _ => false,
+    });
+    fleet.watch(1000);
+    let log = fleet.watch(1000);
+    assert!(count(&log, Some(x), "WantEntries") > 0);
+    assert_eq!(count(&log, Some(x), "WantView"), 0, "X keeps up with the waves");
+    fleet.finish();
+}
+
+#[test]
+fn a_member_that_gets_no_calls_learns_of_rounds_from_its_neighbours() {
+    let mut fleet = Fleet::busy();
+    let x = fleet.bystander();
+    fleet.drop_if(move |_, to, message| to == x && wire::call(message).is_some());
+    let round = |fleet: &Fleet, id: NodeId| fleet.world.status(id.into()).unwrap().round;
+    for _ in 0..20 {
+        fleet.watch(50);
+        assert!(round(&fleet, x) + 2 >= round(&fleet, fleet.lead()));
+    }
+    fleet.finish();
+}
+
+#[test]
+fn polls_go_through_deputies_when_every_head_drops_them() {
+    let mut fleet = Fleet::busy();
+    let heads = fleet.heads();
+    fleet.drop_if(move |_, to, message| {
+        heads.contains(&to) && matches!(message, Message::Poll { .. } | Message::PollRow(_))
+    });
+    fleet.watch(3000);
+    let log = fleet.watch(1000);
+    assert!(count(&log, None, "PollResult") > 4 * MEMBERS);
+    assert_eq!(count(&log, None, "Plea"), 0);
+    fleet.finish();
+}
+
+#[test]
+fn a_replayed_call_is_not_answered() {
+    let mut fleet = Fleet::busy();
+    let x = fleet.bystander();
+    let is_relayed = |parcel: &Arc<Parcel>| {
+        fleet.grid.row_of(parcel.from) == fleet.grid.row_of(x)
+            && matches!(parcel.message, Message::Call(_, Route::FromHead { .. }))
+            && wire::proposal(&parcel.message).is_some()
+    };
+    fleet.world.transport.log = Some(Vec::new());
+    fleet.world.run_for(ms(200)).unwrap();
+    let old = fleet.world.transport.log.take().unwrap().into_iter().find(is_relayed).unwrap();
+    let topic = wire::call(&old.message).unwrap().body.topic(&fleet.world.roster).unwrap();
+    fleet.watch(400);
+    fleet.world.deliver(x.into(), &old);
+    let log = fleet.watch(50);
+    assert!(!log.iter().filter_map(|it| wire::signatures(&it.message)).any(|(it, _)| it == topic));
+}
+
+#[test]
+fn leads_that_stay_just_inside_the_timeout_are_replaced() {
+    let mut fleet = Fleet::busy();
+    let liars = fleet.corrupt("dawdle").liars();
+    assert!(liars.contains(fleet.lead()));
+    fleet.watch(6000);
+    assert!(!liars.contains(fleet.lead()));
+    fleet.finish();
+}
+
+#[test]
+fn a_lead_is_kept_when_polls_are_as_slow_as_its_ballots() {
+    let mut fleet = Fleet::busy();
+    let lead = fleet.lead();
+    // Pings leave out the slowest, but a quorum needs some of these.
+    (0..MEMBERS).filter(|pid| pid % 5 < 2).for_each(|pid| fleet.world.network.lag[pid] = ms(10));
+    fleet.watch(4000);
+    assert_eq!(fleet.lead(), lead);
+    fleet.finish();
+}
+
+#[test]
+fn a_relay_that_liars_have_filled_still_takes_those_it_owes() {
+    let mut fleet = Fleet::busy();
+    let (relays, x) = (fleet.grid.row_members(0).to_vec(), fleet.bystander());
+    let default = fleet.grid.source(x, fleet.grid.rows().last().unwrap(), &fleet.grid.rows()[0]);
+    for stranger in (0..x).filter(|id| !relays.contains(id)) {
+        fleet.world.send(stranger.into(), &relays, Message::Subscribe { on: true });
+    }
+    fleet.drop_if(move |from, to, message| match message {
+        Message::Subscribe { on: false } => from != x,
+        Message::Bundle { .. } => (from, to) == (default, x),
+        _ => false,
+    });
+    fleet.watch(3000);
+    assert_eq!(count(&fleet.watch(1000), Some(x), "WantEntries"), 0);
+    fleet.finish();
+}
+
+#[test]
+fn large_values_that_are_out_of_turn_stay_out_of_the_waves() {
+    let mut fleet = Fleet::busy();
+    let liars = fleet.corrupt("bloat").liars();
+    fleet.watch(1000);
+    let log = fleet.watch(1000);
+    let is_large = |value: &Bytes| value.len() == VALUE_BYTES_MAX;
+    assert!(log.iter().flat_map(|it| wire::entries(&it.message)).any(|it| is_large(&it.value)));
+    let large_in = |call: &Call| {
+        let Body::Vouch { batch, wave: true, .. } = &call.body else { return None };
+        let slots = batch.slots_by_seq.iter().flat_map(|(_, slots)| slots.iter());
+        Some(slots.filter(|slot| liars.contains(*slot)).count())
+    };
+    let most = calls(&log).filter_map(large_in).max().unwrap();
+    assert!((1..=liars.len() / 2).contains(&most), "{most} large values in one wave");
+    fleet.finish();
+}
