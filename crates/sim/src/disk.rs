@@ -64,8 +64,11 @@ impl Disk {
     /// the two side by side.
     pub fn checkpoint_snapshot(&self, best: &Ballot) -> Option<Certificate> {
         let record = self.durable.first()?;
-        let mut rest = &record[memchr::memmem::find(record, &encode(best))?..];
-        <(Certificate, Certificate)>::deserialize(&mut rest).ok().map(|(_, snapshot)| snapshot)
+        // The header before it may hold the same certificate, as the proof that a roster is in force.
+        let pair = |at| <(Certificate, Certificate)>::deserialize(&mut &record[at..]).ok();
+        memchr::memmem::find_iter(record, &encode(best))
+            .find_map(pair)
+            .map(|(_, snapshot)| snapshot)
     }
 
     pub(crate) fn has_synced_up_to(&self, time: Time) -> bool {
