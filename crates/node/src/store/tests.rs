@@ -56,6 +56,14 @@ fn groups() -> impl Strategy<Value = Vec<Records>> {
     vec(vec(record, 1..3), 2..5)
 }
 
+/// Whether a node would find `log` damaged, beside the receipt in `folder`.
+fn is_damage(log: &[u8], folder: &Path) -> bool {
+    let copy = tempfile::tempdir().unwrap();
+    fs::write(copy.path().join("log"), log).unwrap();
+    fs::copy(folder.join("receipt"), copy.path().join("receipt")).unwrap();
+    open(copy.path(), IDENTITY).unwrap().1 == Found::Damage
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 
@@ -73,13 +81,16 @@ proptest! {
 
     #[test]
     fn a_flipped_bit_is_damage_or_loses_nothing(groups in groups(), bit in 0..8u8) {
-        let (_folder, mut bytes, ends) = written(&groups);
+        let (folder, mut bytes, ends) = written(&groups);
         let last_mark = ends[ends.len() - 1] - MARK_BYTES;
         for at in 0..bytes.len().min(last_mark + 100) {
             bytes[at] ^= 1u8 << bit;
             let found = recover(&bytes);
             if at < last_mark {
-                prop_assert!(found.is_err(), "a flip at byte {at} went unnoticed");
+                // A flip that blanks the last group's only byte in a sector is just what a tear leaves.
+                let could_be_torn = at == ends[ends.len() - 2] && (at + 1) % SECTOR_BYTES == 0 && bytes[at] == 0;
+                let is_noticed = found.is_err() || (could_be_torn && is_damage(&bytes, folder.path()));
+                prop_assert!(is_noticed, "a flip at byte {at} went unnoticed");
             } else {
                 prop_assert_eq!(found.unwrap().records, groups.concat());
             }
