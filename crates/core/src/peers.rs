@@ -11,6 +11,9 @@ use crate::{Message, Node, NodeId, Time};
 
 /// Long enough that a liar gains little by lying again; short enough that a repaired site returns.
 const SHUN_FOR: Duration = Duration::from_secs(600);
+/// Long enough to replace a lead that has lied to all. One that the rest still follow after that has
+/// to be heard, or this node alone would be cut off.
+const SHUN_LEAD_FOR: Duration = Duration::from_secs(1);
 const HEARD_WITHIN: Duration = Duration::from_secs(5);
 /// One strike is forgiven in this time.
 const STRIKE_FOR: Duration = Duration::from_secs(300);
@@ -32,6 +35,7 @@ struct Peer {
 
 pub(crate) struct Peers {
     peers: Vec<Peer>,
+    pub lead: Option<NodeId>,
     pub pings: Pings,
     pub laggards: Laggards,
     /// It passes through the peers' event loops, so it grows with load.
@@ -42,7 +46,7 @@ impl Peers {
     pub fn new(cx: &Context) -> Self {
         let peers = vec![Peer::default(); cx.roster.slots()];
         let laggards = Laggards::new(peers.len());
-        Self { peers, laggards, pings: Pings::default(), round_trip: Duration::ZERO }
+        Self { peers, lead: None, laggards, pings: Pings::default(), round_trip: Duration::ZERO }
     }
 
     /// Notes a message from `peer`, and says whether to read it.
@@ -50,7 +54,12 @@ impl Peers {
         let state = &mut self.peers[usize::from(peer)];
         (state.heard_at, state.down_at) = (Some(now), None);
         // Others will certify a shunned peer's own entries, so this node needs them too.
-        state.shunned_until <= now || matches!(message, Message::Bundle { level: 0, .. })
+        match message {
+            Message::Bundle { level: 0, .. } => true,
+            // Even a lead's shares are not worth the search for a bad one.
+            Message::Share { .. } => state.shunned_until <= now,
+            _ => !self.is_shunned(peer, now),
+        }
     }
 
     pub fn set_link(&mut self, peer: NodeId, up: bool, now: Time) {
@@ -91,7 +100,9 @@ impl Peers {
     }
 
     pub fn is_shunned(&self, peer: NodeId, now: Time) -> bool {
-        self.peers[usize::from(peer)].shunned_until > now
+        let excused =
+            if self.lead == Some(peer) { SHUN_FOR - SHUN_LEAD_FOR } else { Duration::ZERO };
+        self.peers[usize::from(peer)].shunned_until > now + excused
     }
 
     /// `peer` seems to have let this node down. That proves nothing, so it only sends the node to

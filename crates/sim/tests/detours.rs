@@ -187,6 +187,23 @@ fn leads_that_stay_just_inside_the_timeout_are_replaced() {
 }
 
 #[test]
+fn a_member_that_alone_has_caught_the_lead_lying_is_not_cut_off() {
+    let mut fleet = Fleet::busy();
+    let (x, lead) = (fleet.bystander(), fleet.lead());
+    let mut forged = calls(&fleet.watch(100)).last().unwrap().certificate.clone();
+    forged.ballot.round += 100;
+    fleet.world.watch.dishonest.insert(lead);
+    fleet.world.send(lead.into(), &[x], Message::Certificate(Box::new(forged)));
+    fleet.watch(100);
+    assert_eq!(fleet.world.status(x.into()).unwrap().shunned, [lead]);
+    fleet.watch(3000);
+    let log = fleet.watch(1000);
+    assert_eq!(fleet.lead(), lead);
+    assert!(count(&log, Some(x), "Share") > 0 && count(&log, Some(x), "WantView") == 0);
+    fleet.finish();
+}
+
+#[test]
 fn a_lead_is_kept_when_polls_are_as_slow_as_its_ballots() {
     let mut fleet = Fleet::busy();
     let lead = fleet.lead();

@@ -214,6 +214,11 @@ impl Node {
         {
             self.follower.unrest -= 1;
         }
+        let lead = self.lead();
+        // It may have been shunned, and dropped from this node's subscribers, before it led.
+        if self.peers.lead.replace(lead) != Some(lead) && !self.peers.is_down(lead) {
+            self.on_source_link(lead, true);
+        }
         self.judge_pace();
         self.advance_greeting();
         let heard_at = self.chain.quorum_heard_at.unwrap_or_default().max(self.follower.term_at);

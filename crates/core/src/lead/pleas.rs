@@ -77,8 +77,13 @@ impl Node {
         let is_passed_over =
             self.chain.current_round() >= self.pleas.first_round + PASSED_OVER_ROUNDS;
         let is_fleet_slow = !self.peers.pings.stall().is_zero() && !is_passed_over;
+        // Liars can plead too, and a slow node does not miss so many waves while it holds each view.
+        let is_censored = self.chain.is_caught_up()
+            && self.chain.current_round() >= self.pleas.first_round + 2 * PASSED_OVER_ROUNDS;
         let crowd = if is_fleet_stuck || is_fleet_slow {
             2 * voters.max(16)
+        } else if is_censored {
+            1
         } else {
             doubled_count(self.pleas.others)
         };

@@ -178,7 +178,8 @@ impl Node {
             subscribers.remove(&from);
             return;
         }
-        subscribers.retain(|id| self.peers.is_usable(*id, self.cx.now));
+        subscribers
+            .retain(|id| self.peers.is_usable(*id, self.cx.now) || self.peers.lead == Some(*id));
         let is_full = subscribers.len() >= SUBSCRIBERS_FACTOR_MAX * siblings.len();
         if !is_full || is_owed || from == self.cx.grid.lead(self.follower.term) {
             subscribers.insert(from);
