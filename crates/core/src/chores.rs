@@ -73,7 +73,11 @@ impl Node {
         if let Some(result) = result.get() {
             return Some(result.clone());
         }
-        results(&mut self.chores).insert(key, (result.clone(), due_at));
+        // Too many at once would push each other's results out before any was used.
+        let (now, results) = (self.cx.now, results(&mut self.chores));
+        let is_crowded =
+            is_new && results.iter().filter(|(_, (_, at))| *at > now).count() >= CAP / 2;
+        results.insert(key, (result.clone(), due_at));
         if self.cx.is_due(due_at) {
             self.chores.alone_until = self.cx.now + ALONE_FOR;
         }
@@ -81,7 +85,7 @@ impl Node {
             || self.cx.now < self.chores.alone_until
             || !self.peers.pings.stall().is_zero();
         // Everyone waits for a proposer.
-        if is_urgent || is_alone || self.role().is_some() {
+        if is_urgent || is_crowded || is_alone || self.role().is_some() {
             // Waiting for the other thread, even if it has begun, could take any time.
             let done = work();
             result.set(done.clone()).ok();

@@ -81,12 +81,9 @@ impl Node {
         if self.chain.checked.contains(identity(certificate)) {
             return true;
         }
-        let is_valid = match certificate.ballot.successor {
-            None if !certificate.votes.signers.is_empty() => {
-                self.check_votes(certificate, true) == Some(true)
-            }
-            _ => certificate.is_valid(&self.cx.roster),
-        };
+        let roster = self.cx.roster.clone();
+        let is_valid =
+            certificate.is_valid_by(&roster, || self.check_votes(certificate, true) == Some(true));
         if is_valid {
             self.accept_certificate(from, certificate);
         } else {
