@@ -9,6 +9,7 @@ are correct nodes' scan / acknowledgment p99 in ms. "Before" is commit `bc3c6fd`
 "After" is `dedca0d` with `ec258d2` as they were being written, seed 1, 5 s and 5 s. The seeds differ, and that matters:
 seed 0 made the first lead a liar in some runs. Other work on sealing also landed between the two. So the table shows where
 the trouble was, not what each change gained alone. [docs/faults.md](../docs/faults.md) has today's figures.
+The later work is in [gaps](gaps.md), [deputies](deputies.md), [leads](leads.md) and [connection-storms](connection-storms.md).
 
 | Lie | Before | After | Cause | Change |
 |---|---|---|---|---|
@@ -49,11 +50,6 @@ the request to stop on the control connection. The cause was the senders' queues
 a peer that was connected. Messages now expire there too. The clogged link also delayed pings, which stretched the wait
 before the node began to skip to 15 s; judged before it fell behind, that wait was 1.4 s. The link still stays clogged for
 about 20 s, so the first scan takes 27 s or more. Resetting the bulk connections when a node begins to skip has not been tried.
-
-## Not done
-
-A lead that is slow but inside every timeout could be deposed by voters who count their slow scans. That was not built: an
-overloaded fleet would look the same, and changes of lead make overload worse.
 
 ## The slow link, still open
 

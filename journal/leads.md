@@ -28,5 +28,43 @@ more, and that is where the trouble was (`overload.md`).
 - A proposer waited to hold the newest certified view. The simulator found a certificate whose view no one held, because the locks had moved
   on and its proposer had crashed. A node now proposes past a view that it has failed three times to fetch.
 
-**Still open.** A lead that is slow but stays inside the timeout is not replaced. Timeouts follow pings, so the harm is bounded, but it is
-more than twice the usual wait on a fast network.
+## A lead that stays inside the timeout
+
+**The problem.** `dawdle`, `hide` and `fork` never time out, so they kept their places, and scans that met a ballot waited twice as long or more.
+Replacing a slow lead had been ruled out, because a busy fleet looks the same.
+
+**What tells them apart.** From a vote to its certificate is one trip through the heads, whatever the wave's size. A poll makes the same trip
+without the lead. Each voter times both. Figures are simulated scan / acknowledgment p99 in ms at 216 members, three lying leads in a row, one run each.
+
+| Rule | Result |
+|---|---|
+| 3 of 4 ballots slower than 40 ms and two round trips; the voter then stops serving the lead | `dawdle` 118 / 548, `hide` 747 / 842. Only some voters complained, and those fell behind |
+| 35 ms and 1.5 round trips; it serves both the lead and its successors (`c8cbd64`) | 52 / 280 and 54 / 279 |
+| 3 of 16, to catch `fork` (`ce2f6d4`) | On 600 busy real nodes with no liars, it replaced several leads |
+| Also 1.5 times the node's own polls; 4 of 16; no verdict while the node is short of processor (`87e9423`) | 52 / 287 and 51 / 283. Each `fork` lead lasts about 3 s |
+| The verdict waits three ballots (`80b0bc6`) | Without it, a fleet that turned slow all at once lost its lead before any poll showed why |
+
+A complaint falls in a round that is a multiple of a power of two, which doubles each time. So a slow fleet changes its lead ever more rarely,
+and voters with different counts still complain together.
+
+## A lead or a head that hangs
+
+The longest simulated update was 643 ms at 600 members. Each row adds to the last, at 216 members unless it says otherwise.
+
+| Change | Longest update, ms |
+|---|---|
+| The first change of lead no longer adds to patience; silence ends after a heartbeat and 2/5 of patience; waves stay in step ([gaps](gaps.md)) (`c8cbd64`) | 442 at 600 members |
+| Heartbeats every 50 ms, not 75; a successor skips the claims | 396 to 480, and once 637 |
+| It awaits the last wave's owners. In the bad run it had cut a wave of three stragglers | 386 to 482 |
+| It does not put the next wave off (`5aedd9d`) | 408 to 534. The p99 fell from at most 456 to at most 430, and the longest did not |
+| A hung head: a node that sees entries of an unknown round asks their sender for the certificate (`5aedd9d`) | from 396 to 471, to 333 to 392 |
+
+On real machines a hung lead still cost 842 ms. [connection-storms](connection-storms.md) has the cause.
+
+## A lead that one node has shunned
+
+On the fleet, one correct node's updates failed for 15 s. By its counters, it had been a head and had caught a member's bad share. That member later led, and led well,
+so this node alone ignored every call. A shun now lapses after a second while its object is the lead (`1b46e22`).
+
+**Still open.** A lead that censors one slot is deposed only after pleas and two waits. At 100 simulated members three such leads cost their victim up to
+3.3 s. At 600 the waits are longer, and the victim can probably miss the 5 s deadline. That has not been measured.
