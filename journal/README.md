@@ -10,6 +10,9 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [heights](heights.md) | A voter states its last vote as two numbers, not as its lock |
 | [leads](leads.md) | Voters follow a term, which is only a hint |
 | [going-around-liars](going-around-liars.md) | How nodes find and avoid peers that slow them |
+| [gaps](gaps.md) | Neighbours supply what a wave lacks |
+| [deputies](deputies.md) | Polls go around lying heads |
+| [connection-storms](connection-storms.md) | A lead connects to everyone before it needs to |
 | [twins](twins.md) | How two processes with one key find each other |
 | [roster-changes](roster-changes.md) | Voters close a roster and hand its view over |
 | **Speed** | |
