@@ -87,9 +87,10 @@ fn collect(host: usize, device: &SyncDevice, links: &Mutex<Links>, hosts: &[Send
         // An IPv4 header has its version in the first byte, and its destination from byte 16.
         let (0x45, &[10, 99, 0, last @ 1..=255]) = (buffer[0], &buffer[16..20]) else { continue };
         let to = usize::from(last - 1);
-        if let Some(sender) = hosts.get(to)
-            && let Some(at) = links.lock().arrival(host, to, length, Instant::now())
-        {
+        let Some(sender) = hosts.get(to) else { continue };
+        // Sending wakes a thread, which is too slow to do under a lock that every host shares.
+        let arrival = links.lock().arrival(host, to, length, Instant::now());
+        if let Some(at) = arrival {
             sender.send((at, buffer[..length].to_vec())).ok();
         }
     }
