@@ -78,6 +78,7 @@ async def drive(scenario: Scenario, faults: Changes) -> str:
             await faults.served()
             if scenario.liars:
                 await asyncio.sleep(3)  # The first fault may cost a lying lead its place.
+                deadline += 3
             while len(done) < max(1, len(scenario.only)) or time.monotonic() < deadline:
                 if len(done) % len(kinds) == 0:
                     faults.rng.shuffle(kinds)
