@@ -85,26 +85,24 @@ impl Schedule {
 
     /// The sample for an operation that ends now, unless it belongs to the warm-up.
     pub fn sample(&self, site: usize, kind: Kind, due: Instant, succeeded: bool) -> Option<Sample> {
-        let due_ms = due.checked_duration_since(self.measure_from)?.as_secs_f64() * 1e3;
+        // Tenths of a millisecond keep the records short.
+        let ms = |time: Duration| (time.as_secs_f64() * 1e4).round() / 10.0;
+        let due_ms = ms(due.checked_duration_since(self.measure_from)?);
         let wait = due.elapsed();
-        let wait_ms = (succeeded && wait <= DEADLINE).then_some(wait.as_secs_f64() * 1e3);
+        let wait_ms = (succeeded && wait <= DEADLINE).then_some(ms(wait));
         Some(Sample { site, kind, due_ms, wait_ms })
     }
 
-    /// The cores that each process used over the measurement, less those that have died.
-    pub async fn cores(self, pids: Vec<i32>) -> Vec<f64> {
-        let ticks = |&pid: &i32| {
+    /// The cores that a process used over the measurement, unless it has died.
+    pub async fn cores(self, pid: i32) -> Option<f64> {
+        let ticks = || {
             let stat = Process::new(pid).and_then(|process| process.stat()).ok()?;
             Some((stat.utime + stat.stime) as f64)
         };
         sleep_until(self.measure_from).await;
-        let before: Vec<_> = pids.iter().map(ticks).collect();
-        let since = Instant::now();
+        let (before, since) = (ticks(), Instant::now());
         sleep_until(self.end).await;
         let one_core = since.elapsed().as_secs_f64() * procfs::ticks_per_second() as f64;
-        pids.iter()
-            .zip(before)
-            .filter_map(|(pid, was)| Some((ticks(pid)? - was?) / one_core))
-            .collect()
+        Some((ticks()? - before?) / one_core)
     }
 }

@@ -19,6 +19,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Play the sites against a running etcd cluster, and print a record.
     Etcd(etcd::Args),
+    /// Watch one etcd member on this machine during a run, and print a record.
+    EtcdWatch(etcd::watch::Args),
     /// Run one simplex validator with its own site's load, and print a record.
     Simplex(simplex::Args),
     /// Sum up the records of one run in one line.
@@ -31,6 +33,9 @@ enum Command {
 fn main() -> Result<()> {
     let record = match Command::parse() {
         Command::Etcd(args) => tokio::runtime::Runtime::new()?.block_on(etcd::run(args))?,
+        Command::EtcdWatch(args) => {
+            tokio::runtime::Runtime::new()?.block_on(etcd::watch::run(args))?
+        }
         Command::Simplex(args) => simplex::run(args)?,
         Command::Report { records } => return report(&records),
     };

@@ -20,8 +20,8 @@ pub struct Sample {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Record {
     pub samples: Vec<Sample>,
-    /// One figure for each etcd member or simplex validator.
-    pub node_cores: Vec<f64>,
+    /// What the etcd member or simplex validator used.
+    pub node_cores: Option<f64>,
     /// Leaders that this process killed.
     pub killed: usize,
     /// Times that the lead moved while the load ran.
@@ -42,7 +42,7 @@ pub fn summary(records: &[Record]) -> String {
         Waits::of(&all.filter(|sample| sample.kind == kind).collect::<Vec<_>>())
     };
     let (scan, update) = (waits(Kind::Scan), waits(Kind::Update));
-    let cores = sorted(records.iter().flat_map(|record| record.node_cores.iter().copied()));
+    let cores = sorted(records.iter().filter_map(|record| record.node_cores));
     format!(
         "scan {scan} | update {update} | stall {:.0} | cpu {:.2}/{:.2} | killed {} moves {}",
         scan.stall.max(update.stall),

@@ -1,10 +1,12 @@
 //! The sites as etcd clients: an update is a put, and a scan is a linearizable range read.
 
 mod rpc;
+pub mod watch;
 
 use std::{
     fs,
-    path::PathBuf,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -12,11 +14,10 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use anyhow::{Context, Result, ensure};
 use tokio::{
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
@@ -37,10 +38,10 @@ pub struct Args {
     /// The authority that signed the members' certificate, for the name "etcd".
     #[arg(long)]
     ca: PathBuf,
-    /// The members' process ids in the same order, if they run on this machine. The CPU figures
-    /// and --kill-leader need them.
-    #[arg(long, value_delimiter = ',', required_if_eq("kill_leader", "true"))]
-    pids: Vec<i32>,
+    /// Start this driver's sites on the first so many members, such as those in its own region.
+    /// By default they are spread over all.
+    #[arg(long)]
+    near: Option<NonZeroUsize>,
     /// Sites in the whole fleet.
     #[arg(long)]
     sites: usize,
@@ -68,14 +69,11 @@ struct Site {
 
 pub async fn run(args: Args) -> Result<Record> {
     ensure!(args.index < args.drivers, "--index must be below --drivers");
-    ensure!(
-        args.pids.is_empty() || args.pids.len() == args.members.len(),
-        "--pids needs one id for each member"
-    );
     let schedule = Schedule::new(&args.schedule)?;
-    let endpoints = endpoints(&args)?;
+    let endpoints = args.members.iter().map(|member| endpoint(member, &args.ca));
+    let endpoints = endpoints.collect::<Result<Vec<_>>>()?;
     let connect = || endpoints.iter().map(Endpoint::connect_lazy).collect::<Vec<_>>();
-    let control = connect();
+    let near = args.near.map_or(endpoints.len(), usize::from);
 
     let (mut fills, mut players) = (JoinSet::new(), JoinSet::new());
     for number in (args.index..args.sites).step_by(args.drivers) {
@@ -83,7 +81,7 @@ pub async fn run(args: Args) -> Result<Record> {
             number,
             sites: args.sites,
             channels: connect(),
-            member: number.into(),
+            member: ((args.index + number / args.drivers) % near).into(),
             retry: Duration::from_millis(args.retry_ms),
         });
         // Connects and fills the slot, so that every scan returns the whole fleet.
@@ -95,44 +93,17 @@ pub async fn run(args: Args) -> Result<Record> {
     }
     ensure!(!fills.join_all().await.contains(&false), "etcd was not serving by --start-at");
 
-    let cores = tokio::spawn(schedule.cores(args.pids.clone()));
-    let (_, first_term) = leader(&control).await?;
-    if let Some(kill_at) = schedule.kill_at {
-        sleep_until(kill_at).await;
-        let (member, _) = leader(&control).await?;
-        kill_process(Pid::from_raw(args.pids[member]).context("bad --pids")?, Signal::KILL)?;
-    }
-    Ok(Record {
-        samples: players.join_all().await.into_iter().flatten().collect(),
-        node_cores: cores.await?,
-        killed: schedule.kill_at.iter().count(),
-        // An overloaded cluster may end the run in the middle of an election.
-        leader_changes: leader(&control).await.map_or(1, |(_, term)| term - first_term),
-    })
+    let samples = players.join_all().await.into_iter().flatten().collect();
+    Ok(Record { samples, ..Record::default() })
 }
 
-fn endpoints(args: &Args) -> Result<Vec<Endpoint>> {
-    let ca = fs::read(&args.ca).with_context(|| format!("cannot read {}", args.ca.display()))?;
+fn endpoint(member: &str, ca: &Path) -> Result<Endpoint> {
+    let ca = fs::read(ca).with_context(|| format!("cannot read {}", ca.display()))?;
     let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(ca)).domain_name("etcd");
-    let endpoint = |member| {
-        Ok(Endpoint::from_shared(format!("https://{member}"))?
-            .tls_config(tls.clone())?
-            .initial_stream_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(WINDOW_BYTES))
-    };
-    args.members.iter().map(endpoint).collect()
-}
-
-/// The leader's place in the list, and its term.
-async fn leader(channels: &[Channel]) -> Result<(usize, u64)> {
-    for (member, channel) in channels.iter().enumerate() {
-        if let Ok(Ok(status)) = timeout(DEADLINE, rpc::status(channel)).await
-            && status.leads()
-        {
-            return Ok((member, status.raft_term));
-        }
-    }
-    bail!("no member says that it leads")
+    Ok(Endpoint::from_shared(format!("https://{member}"))?
+        .tls_config(tls)?
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES))
 }
 
 impl Site {

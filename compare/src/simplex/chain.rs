@@ -13,7 +13,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use commonware_consensus::Viewable;
 use commonware_cryptography::{Blake3, Hasher, blake3::Digest, ed25519::PublicKey};
-use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_p2p::{CheckedSender, Receiver, Recipients, Sender};
 use commonware_utils::{channel::oneshot, ordered::Set};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -25,6 +25,7 @@ use super::{
     Args, TERM_VIEWS,
     disk::Disk,
     mailbox::{Context, Event, Mailbox},
+    tree::Tree,
 };
 use crate::{
     load::{DEADLINE, Kind, Schedule, VALUE_BYTES, random_value},
@@ -45,7 +46,7 @@ pub fn genesis() -> Digest {
 struct Operation {
     site: usize,
     seq: u64,
-    /// `None` is a scan's marker.
+    /// `None` is a scan's marker. An empty value gave way to a newer one in the same block.
     value: Option<Bytes>,
 }
 
@@ -53,6 +54,7 @@ struct Operation {
 struct Block {
     view: u64,
     parent: [u8; 32],
+    relays: Vec<usize>,
     operations: Vec<Operation>,
 }
 
@@ -90,6 +92,7 @@ pub struct Chain<S> {
     /// An idle leader proposes an empty block after this long, to keep the lead.
     block_gap_max: Duration,
     sender: S,
+    tree: Tree,
     disk: Disk,
 
     /// The newest term seen, and its leader.
@@ -130,6 +133,7 @@ impl<S: Sender<PublicKey = PublicKey>> Chain<S> {
             block_gap_min: Duration::from_millis(args.block_ms),
             block_gap_max: Duration::from_millis(args.block_ms.max(args.leader_timeout_ms / 4)),
             sender,
+            tree: Tree::new(args),
             disk,
             lead: None,
             next_seq: 1,
@@ -160,7 +164,7 @@ impl<S: Sender<PublicKey = PublicKey>> Chain<S> {
                 schedule.play(kind, move |due| _ = mailbox.send(Event::Submit(kind, due))),
             );
         }
-        let cores = tokio::spawn(schedule.cores(vec![std::process::id() as i32]));
+        let cores = tokio::spawn(schedule.cores(std::process::id() as i32));
         let mut repair = interval(REPAIR_PERIOD);
         let mut kill_at = schedule.kill_at;
 
@@ -204,7 +208,7 @@ impl<S: Sender<PublicKey = PublicKey>> Chain<S> {
                 self.follow(&context);
                 self.proposal = Some(Proposal { context, reply });
             }
-            Event::Broadcast(digest) => self.send_block(Recipients::All, digest),
+            Event::Broadcast(digest) => self.spread(digest, true),
             Event::Verify(context, digest, reply) => {
                 self.follow(&context);
                 self.verifying.push((context, digest, reply));
@@ -222,7 +226,10 @@ impl<S: Sender<PublicKey = PublicKey>> Chain<S> {
     fn handle_message(&mut self, from: PublicKey, bytes: Bytes) -> Result<()> {
         match postcard::from_bytes(&bytes)? {
             Message::Operation(operation) => self.pool.push_back(operation),
-            Message::Block(block) => _ = self.hold(block, bytes)?,
+            Message::Block(block) => {
+                let digest = self.hold(block, bytes)?;
+                self.spread(digest, false);
+            }
             Message::Want(digest) => self.send_block(Recipients::One(from), digest.into()),
         }
         Ok(())
@@ -261,8 +268,20 @@ impl<S: Sender<PublicKey = PublicKey>> Chain<S> {
     fn propose(&mut self) -> Result<()> {
         let Some(Proposal { context, reply }) = self.proposal.take() else { return Ok(()) };
         let count = self.pool.len().min(BLOCK_OPERATIONS_PER_SITE * self.slots.len());
-        let operations = self.pool.drain(..count).collect();
-        let block = Block { view: context.view().get(), parent: context.parent.1.0, operations };
+        let mut operations: Vec<_> = self.pool.drain(..count).collect();
+        // Like Stillframe, spread only a site's newest value.
+        let mut written = vec![false; self.slots.len()];
+        for Operation { site, value, .. } in operations.iter_mut().rev() {
+            if let Some(value) = value
+                && std::mem::replace(&mut written[*site], true)
+            {
+                value.clear();
+            }
+        }
+        let linked = self.sender.check(Recipients::All).map(|all| all.recipients());
+        let relays = self.tree.pick_relays(&linked.unwrap_or_default());
+        let block =
+            Block { relays, view: context.view().get(), parent: context.parent.1.0, operations };
         let message = Message::Block(block);
         let bytes = message.encode();
         if let Message::Block(block) = message {
@@ -279,6 +298,14 @@ impl<S: Sender<PublicKey = PublicKey>> Chain<S> {
             self.blocks.insert(digest, Held { block, bytes, saved: false });
         }
         Ok(digest)
+    }
+
+    fn spread(&mut self, digest: Digest, leading: bool) {
+        let Some(held) = self.blocks.get(&digest) else { return };
+        let children = self.tree.children(&held.block.relays, leading);
+        if !children.is_empty() {
+            self.send_block(Recipients::Some(children), digest);
+        }
     }
 
     fn send_block(&mut self, to: Recipients<PublicKey>, digest: Digest) {
@@ -320,6 +347,7 @@ impl<S: Sender<PublicKey = PublicKey>> Chain<S> {
             for Operation { site, seq, value } in &self.blocks[&digest].block.operations {
                 // An operation sent to two leaders can be in the log twice.
                 if let Some(value) = value
+                    && !value.is_empty()
                     && *seq > self.slots[*site].0
                 {
                     self.slots[*site] = (*seq, value.clone());

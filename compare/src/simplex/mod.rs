@@ -6,8 +6,14 @@
 mod chain;
 mod disk;
 mod mailbox;
+mod tree;
 
-use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf, time::Duration};
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    num::{NonZeroU32, NonZeroUsize},
+    path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use commonware_consensus::{
@@ -60,6 +66,10 @@ pub struct Args {
     /// Views that a validator may vote on ahead of the last certified one.
     #[arg(long, default_value_t = 0)]
     optimistic_views: u64,
+    /// Send each block to one validator in each of this many groups, which passes it on to the
+    /// rest. A validator's group is its index modulo this. By default the leader sends to all.
+    #[arg(long)]
+    groups: Option<NonZeroUsize>,
     /// Worker threads.
     #[arg(long, default_value_t = 2)]
     threads: usize,
@@ -68,6 +78,10 @@ pub struct Args {
     volatile_blocks: bool,
     #[command(flatten)]
     schedule: ScheduleArgs,
+}
+
+fn key(index: usize) -> PrivateKey {
+    PrivateKey::from_seed(index as u64)
 }
 
 pub fn run(args: Args) -> Result<Record> {
@@ -80,8 +94,8 @@ pub fn run(args: Args) -> Result<Record> {
 
 async fn validate(context: runtime::Context, args: Args) -> Result<Record> {
     let schedule = Schedule::new(&args.schedule)?;
-    let listen = *args.peers.get(args.index).context("--index is past the end of --peers")?;
-    let key = |index| PrivateKey::from_seed(index as u64);
+    let me = args.peers.get(args.index).context("--index is past the end of --peers")?;
+    let listen = (Ipv4Addr::UNSPECIFIED, me.port()).into();
     let addresses = args.peers.iter().enumerate();
     let peers: Map<PublicKey, Address> =
         Map::from_iter_dedup(addresses.map(|(index, &at)| (key(index).public_key(), at.into())));
@@ -163,6 +177,8 @@ fn network_config(
         MESSAGE_BYTES_MAX,
         NZUsize!(512),
     );
+    // A machine with several addresses may dial from any of them.
+    config.bypass_ip_check = true;
     // Many validators share an address, and all of them start at once.
     config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(10_000));
     config.allowed_handshake_rate_per_subnet = Quota::per_second(NZU32!(10_000));
