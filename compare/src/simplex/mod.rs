@@ -182,8 +182,9 @@ fn network_config(
     // Many validators share an address, and all of them start at once.
     config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(10_000));
     config.allowed_handshake_rate_per_subnet = Quota::per_second(NZU32!(10_000));
-    // Two validators that dial each other within the cooldown both refuse, so it must be short.
-    config.peer_connection_cooldown = Duration::from_millis(5);
+    // Two validators that dial each other at once both refuse, and try again a random share of
+    // the cooldown apart. It must be well over a round trip, or they collide for ever.
+    config.peer_connection_cooldown = Duration::from_millis(250);
     config.dial_frequency = Duration::from_millis(fastrand::u64(20..40));
     config.tracked_peer_sets = NZUsize!(1);
     config.send_batch_size = NZUsize!(32);
