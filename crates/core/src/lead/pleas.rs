@@ -12,6 +12,8 @@ use crate::{Message, Node, NodeId, Time};
 
 const PASSED_OVER_ROUNDS: Round = 3;
 const ALONE_AFTER_PLEAS: u32 = 3;
+/// However patient a busy voter is, it need not wait longer if rounds have passed a pleader by.
+const LOOK_AFTER_MAX: Duration = Duration::from_millis(800);
 const PLEAD_AGAIN_AFTER_MAX: Duration = Duration::from_secs(20);
 /// After a peer has made this node impatient, it cannot again for this long, doubling each time.
 /// Otherwise one entry that cannot be sealed would unseat every lead.
@@ -137,7 +139,7 @@ impl Node {
             return self.shun(from);
         }
         self.hold(crate::spread::Held { check: Check::Valid, ..held });
-        let look_at = now + self.wave_patience();
+        let look_at = now + self.wave_patience().min(LOOK_AFTER_MAX);
         let pleader = self.pleas.pleaders.entry(from).or_default();
         (pleader.watched, pleader.is_offered) = (Some((entry.seq, look_at)), false);
         pleader.round = Some(round);
@@ -168,13 +170,15 @@ impl Node {
             if pleader.round.take().is_some_and(|since| round < since + PASSED_OVER_ROUNDS) {
                 // The lead has had few waves in which to serve it, and an offer from each voter
                 // would slow the next.
-                pleader.watched = Some((seq, now + self.cx.time_to_reach_all() * 2));
+                let rest = patience.saturating_sub(LOOK_AFTER_MAX);
+                pleader.watched = Some((seq, now + rest.max(self.cx.time_to_reach_all() * 2)));
             } else if !std::mem::replace(&mut pleader.is_offered, true) {
                 if let Some(held) = self.pool.at(*id, seq).filter(|held| held.check == Check::Valid)
                 {
                     self.cx.send(lead, Message::Offer(Box::new(held.published())));
                 }
-                pleader.watched = Some((seq, now + patience));
+                pleader.watched = Some((seq, now + patience.min(LOOK_AFTER_MAX)));
+                pleader.round = (patience > LOOK_AFTER_MAX).then_some(round);
             } else if now >= self.follower.term_at() + patience + self.cx.time_to_reach_all()
                 && self.chain.is_caught_up()
             {
