@@ -51,7 +51,7 @@ a peer that was connected. Messages now expire there too. The clogged link also 
 before the node began to skip to 15 s; judged before it fell behind, that wait was 1.4 s. The link still stays clogged for
 about 20 s, so the first scan takes 27 s or more. Resetting the bulk connections when a node begins to skip has not been tried.
 
-## The slow link, still open
+## The slow link, three more tries
 
 With a tenth of the needed bandwidth at 100 real nodes, the first scan takes about as long as the test's 30 s limit. The node began to skip waves
 within 2 s, yet its link stayed full for 20 s. Three further changes were tried, each on top of the last, and none was kept:
@@ -64,3 +64,5 @@ within 2 s, yet its link stayed full for 20 s. Three further changes were tried,
 
 So the bytes held in sockets are not the whole cause. The node's round-trip estimate stayed at 0.4 ms throughout, so its timers stayed short and it kept
 asking again. The next step is to count what it receives by kind.
+
+The cause turned out to be the node's own uplink. [slow-links](slow-links.md) has the fix.

@@ -66,5 +66,10 @@ On real machines a hung lead still cost 842 ms. [connection-storms](connection-s
 On the fleet, one correct node's updates failed for 15 s. By its counters, it had been a head and had caught a member's bad share. That member later led, and led well,
 so this node alone ignored every call. A shun now lapses after a second while its object is the lead (`1b46e22`).
 
-**Still open.** A lead that censors one slot is deposed only after pleas and two waits. At 100 simulated members three such leads cost their victim up to
+## A lead that censors, on a busy machine
+
+With 100 real nodes on a host ten times overloaded, a censored owner's updates passed their deadline. A voter's two waits had grown with its patience. They now end after 800 ms
+if three rounds have passed. The one run since then passed, with a longest wait of 3.9 s.
+
+**Still open.** With no jitter, at 100 simulated members, `dawdle` stays just under the limit and keeps its place, at 73 / 426. A lead that censors one slot is deposed only after pleas and two waits. At 100 simulated members three such leads cost their victim up to
 3.3 s. At 600 the waits are longer, and the victim can probably miss the 5 s deadline. That has not been measured.
