@@ -138,7 +138,13 @@ impl Node {
         // Liars could trickle in theirs for ever, but do not set the pace of most.
         if in_time.len() * 3 >= self.sealer.awaited.len() * 2 {
             let most_at = reached_at.max(*self.sealer.most_here_at.get_or_insert(now));
-            latest = latest.min(most_at + (most_at - started_at) / 3 + self.row_linger() * 2);
+            // A few stragglers are more likely busy than lying, and are the slowest 1% of updates.
+            let missing = self.sealer.awaited.iter().filter(|id| !in_time.contains(*id)).count();
+            let extra = match missing * 8 <= self.sealer.awaited.len() {
+                true => most_at - started_at + self.linger() * 2,
+                false => (most_at - started_at) / 3 + self.row_linger() * 2,
+            };
+            latest = latest.min(most_at + extra);
         } else {
             self.sealer.most_here_at = None;
         }
@@ -161,8 +167,7 @@ impl Node {
             balance[self.cx.grid.row_of(entry.slot)] += if is_in_time(entry) { 1 } else { -1 };
         }
         let is_awaited = |it: &&Entry| is_in_time(it) || balance[self.cx.grid.row_of(it.slot)] < 0;
-        let awaited = wave.iter().filter(is_awaited).map(|entry| entry.slot);
-        awaited.filter(|id| !self.peers.laggards.contains(*id)).collect()
+        wave.iter().filter(is_awaited).map(|entry| entry.slot).collect()
     }
 
     /// How many entries the wave would have if no owner were dead or set apart. With fewer, waves
