@@ -129,11 +129,13 @@ pub fn miscoded(round: Round) -> impl FnOnce(&mut Body) {
     }
 }
 
-/// Tells a scanner that polls, in everyone's name, that no one has ever voted.
-pub fn answer_poll(world: &World, message: &Message) -> Option<Message> {
+/// Tells a scanner that polls, in everyone's name, that no one has ever voted. It gives one sum of
+/// tags, or `singly` one tag a voter.
+pub fn answer_poll(world: &World, message: &Message, singly: bool) -> Option<Message> {
     let Message::Poll { nonce, .. } = message else { return None };
     let voters = world.roster.voters().clone();
-    let parts = vec![Tags { voted: Height::default(), voters, tags: vec![0] }];
+    let tags = vec![0; if singly { voters.len() } else { 1 }];
+    let parts = vec![Tags { voted: Height::default(), voters, tags }];
     Some(Message::PollResult { nonces: vec![*nonce], parts })
 }
 

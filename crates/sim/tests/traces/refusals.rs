@@ -197,14 +197,17 @@ fn shards_that_are_not_the_batchs() {
 
 #[test]
 fn answers_to_a_poll_that_the_voters_did_not_give() {
-    let (mut script, [b, x, ..]) = cluster();
-    script.watch.dishonest.insert(b as NodeId);
-    script.block(Verdict::Drop, move |from, _, _| from == x);
-    let scan = script.scan(x);
-    let forge = |world: &World| sent_by(world, x).find_map(|it| lies::answer_poll(world, it));
-    script.until("X polls", |world| forge(world).is_some());
-    let forgery = forge(&script).unwrap();
-    script.send(b, &[x as NodeId], forgery);
-    script.wait(ms(100));
-    assert!(script.clients.answer(scan).is_none());
+    for singly in [false, true] {
+        let (mut script, [b, x, ..]) = cluster();
+        script.watch.dishonest.insert(b as NodeId);
+        script.block(Verdict::Drop, move |from, _, _| from == x);
+        let scan = script.scan(x);
+        let forge =
+            |world: &World| sent_by(world, x).find_map(|it| lies::answer_poll(world, it, singly));
+        script.until("X polls", |world| forge(world).is_some());
+        let forgery = forge(&script).unwrap();
+        script.send(b, &[x as NodeId], forgery);
+        script.wait(ms(100));
+        assert!(script.clients.answer(scan).is_none());
+    }
 }
