@@ -41,6 +41,11 @@ An update waits for the next wave and then for that wave, so its p99 is two wave
 | CUBIC, in case BBR paced the bundles | 422 against 442. The wave took 182 ms either way |
 | No spare thread, in case chores were starved | 452 against 442 |
 | A longer poll gap, to free the heads' machines | 452 against 675. Kept |
+| Wait longer for a wave's last eighth of owners | 424 against 493. Kept (`03af306`) |
+| The same, and wait for members that certificates keep lacking | 393 against 493, and scans 92 against 161. Kept (`03af306`) |
+
+The last two undo rules that had been tuned in the simulator against liars and slow links. There, an owner that is late is always one or the other. On real
+machines it is merely busy, and the 1% that missed each wave were the p99.
 
 Not built, for want of time: calling for claims on entries' digests while their values still travel would hide those 31 ms, but the lead would batch
 values that it does not hold. Signing the next wave before the last is certified (`waves-in-flight.md`) would bring the wait for a wave down to the link's
@@ -55,7 +60,18 @@ showed every node that the fleet was being served while its own needs were a min
 ## 1,000 and 2,000 nodes did not fit
 
 Only 145 machines could be had, so each ran 7 or 14 nodes. A node's work for a wave grows with the fleet, so a machine's grows with its square. At `5f52150`, scan
-p99 was 1,511 at 1,000 nodes, and 2,467 at 2,000 with light load. The poll gap that grows with the fleet and the spare thread were both in that build.
+p99 was 1,511 at 1,000 nodes, and 2,467 at 2,000 with light load. Opening the leads' connections in advance (`connection-storms.md`) and the longer wait for
+owners took 1,000 nodes to 304. A wave budget of 2.5 MB/s in place of 8 cut the machines' load from 58% to 40% and the median scan from 113 to 82, but p99 rose
+to 371: the bursts are as large, only rarer. 2,000 nodes still miss deadlines, on machines that are 78% busy.
+
+## Links and processor
+
+With telemetry the busiest node sends 21 Mbit/s, against a goal of 10. The median is 7.4, and a portal adds polls and calls to that. Doubling the poll gap halved a
+portal's messages, but its bytes follow the number of scans: the simulator gave 23 before, and two real runs 25 and 21 after. With random values, spreading displaced
+subscribers evenly (`f0eef7b`) took the busiest relay from 120 to 150 down to 72 to 79, though those runs also had more machines. Reaching 10 would need the roles to
+rotate, at 150 handshakes a turn for a portal.
+
+The median node uses 0.11 core against 0.1. The spare thread adds about 0.005, and a longer poll gap saved nothing, since waves sped up to use the room.
 
 ## A false alarm
 

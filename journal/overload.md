@@ -32,4 +32,5 @@ once, and stay slow for that reason. We found three such loops:
   failed. It now pleads as usual once three rounds have passed it by (`47dfe58`).
 
 **What remains.** At 600 nodes the machine is full at about one wave a second. Its time goes to the kernel (18%), pairings (15%), the HTTP
-threads (14%), hashing (7%) and the load generator (about 12%). No one of these is enough to reach 250 ms. See `processor.md`.
+threads (14%), hashing (7%) and the load generator (about 12%). No one of these is enough to reach 250 ms. See `processor.md`,
+and `fleet.md` for the loops that only separate machines showed.

@@ -48,4 +48,5 @@ after it in another, and 2 ms was enough to put an owner off for a whole wave.
   carries no valid signature, which breaks the letter of the third promise.
 - *One signature for this round's vote and the next wave's seal.* It saves a check a wave, and makes an update wait two waves.
 
-The first is the only one that would reach the targets on one machine, and is where we would look next.
+Moving the pairings out of the scans' way (`spare-thread.md`) met the goal for scans at 100 nodes. For acknowledgments even free pairings are not enough: with
+them skipped, p99 was 122 ms against 145, since waves are 90 ms apart.
