@@ -27,7 +27,7 @@ drop chores, and the simulator does so in half of all seeds.
 | Nice 19 | 15 ms | 22 | 16 |
 | Nice 19 | 300 ms | 18.5 | 17 |
 
-On 145 machines with 600 nodes it gave 118 ms against 142, one run each. Acknowledgments did not change in either place.
+On 145 machines with 600 nodes it gave 118 ms against 142, one run each. Acknowledgments there did not change.
 
 **Wrong guesses.**
 
@@ -38,3 +38,16 @@ On 145 machines with 600 nodes it gave 118 ms against 142, one run each. Acknowl
   A node now checks it at once if a scan or the next wave is waiting.
 
 The same commit stopped a head from waiting a second gap behind a lone portal, which took 2 ms off the median.
+
+**A cost that is still there.** Acknowledgment p99 at 100 nodes rose from 145 to 172 ms. We first blamed the rules that cut a wave early, and were wrong. One 8 s run
+each at `03af306`, on a quiet machine:
+
+| Variant | Scan p99 | Acknowledgment p99 |
+|---|---|---|
+| As it is | 18.2 | 171 |
+| No member counts as slow / no early cut | 18.3 / 17.7 | 170 / 171 |
+| No spare thread | 27.9 | 141 |
+| Certificates are always checked at once, and only seals, claims and coding are chores | 19.4 | 147 |
+
+The last row is the better design, and less code: `is_ready_to_learn` and `is_ready_for` go. It was found after the audit across machines, which could not be
+repeated, so it is not in the tree. It should matter little at 600 nodes, where waves run back to back and certificates are checked at once already.
