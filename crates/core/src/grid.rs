@@ -69,6 +69,12 @@ impl Grid {
         self.regions[group.start] == self.regions[group.end - 1]
     }
 
+    /// Whether two voters are in one region.
+    pub fn share_region(&self, a: NodeId, b: NodeId) -> bool {
+        let region = |id: NodeId| self.regions[self.positions[usize::from(id)]];
+        region(a) == region(b)
+    }
+
     pub fn rows(&self) -> &[Group] {
         &self.rows
     }

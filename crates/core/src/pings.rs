@@ -123,9 +123,8 @@ impl Node {
     /// A peer in the row, or else in another region, unless this node's own can make a quorum.
     fn pick_unpinged(&mut self, is_in_row: bool) -> Option<NodeId> {
         let (roster, pinged) = (&self.cx.roster, &self.peers.pings.pinged);
-        let region = |id: NodeId| &roster.listing().members[usize::from(id)].region;
         let (near, mut among): (Vec<_>, Vec<_>) =
-            roster.voters().iter().partition(|id| region(*id) == region(self.cx.me));
+            roster.voters().iter().partition(|id| self.cx.grid.share_region(*id, self.cx.me));
         if is_in_row {
             among = self.cx.grid.row_members(self.cx.row()).to_vec();
         } else if near.len() >= roster.quorum() {

@@ -101,7 +101,7 @@ impl Node {
     /// has learnt of the network.
     pub(super) fn succeed(&mut self, old: &mut Self) {
         self.owner.take_updates(&mut old.owner);
-        old.scans.requests().for_each(|request| self.scans.push(request));
+        old.scans.waiting.requests().for_each(|request| self.scans.waiting.push(request));
         // Most of these values are still current, and need not be fetched again.
         self.lock.earlier.insert(old.lock.contents.hash, old.lock.contents.clone());
         self.peers.round_trip = old.peers.round_trip;

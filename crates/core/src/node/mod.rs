@@ -234,7 +234,7 @@ impl Machine for Node {
 
     fn handle_scan(&mut self, now: Time, request: RequestId) {
         self.cx.now = now;
-        self.scans.push(request);
+        self.scans.waiting.push(request);
     }
 
     fn handle_cancel(&mut self, request: RequestId) {

@@ -9,7 +9,7 @@ use crate::lattice::{Certificate, Height, Round};
 use crate::members::Members;
 use crate::message::{Outcome, Route};
 use crate::waiting::Waiting;
-use crate::{Message, Node, NodeId, Output, RequestId, Time};
+use crate::{Message, Node, NodeId, Output, Time};
 
 /// With this many nonces unanswered, new scans wait to share the next.
 const NONCES_MAX: usize = 16;
@@ -51,14 +51,6 @@ pub(crate) struct Scans {
 }
 
 impl Scans {
-    pub fn push(&mut self, request: RequestId) {
-        self.waiting.push(request);
-    }
-
-    pub fn requests(&self) -> impl Iterator<Item = RequestId> {
-        self.waiting.requests()
-    }
-
     pub fn newest_nonce(&self) -> Option<Digest> {
         self.nonces.back().map(|nonce| nonce.nonce)
     }

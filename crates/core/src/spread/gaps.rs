@@ -152,9 +152,7 @@ impl Node {
 
     /// A peer that this node has a connection with: if it can be, in its own region and not `tried`.
     pub(crate) fn pick_neighbour(&mut self, tried: &[NodeId]) -> Option<NodeId> {
-        let members = &self.cx.roster.listing().members;
-        let region = |id: NodeId| &members[usize::from(id)].region;
-        let rank = |id: &NodeId| (!tried.contains(id), region(*id) == region(self.cx.me));
+        let rank = |id: &NodeId| (!tried.contains(id), self.cx.grid.share_region(*id, self.cx.me));
         let mut sources = self.sources.current();
         sources.retain(|id| self.peers.is_usable(*id, self.cx.now));
         let top = sources.iter().map(rank).max()?;

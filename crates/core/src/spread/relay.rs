@@ -172,7 +172,8 @@ impl Node {
     pub(crate) fn on_subscribe(&mut self, from: NodeId, on: bool) {
         let Some((at, sibling)) = self.relay.locate(&self.cx, from) else { return };
         let Level { own, siblings } = &self.relay.levels[at];
-        let is_owed = self.owed_sources(from, &siblings[sibling], own).contains(&self.cx.me);
+        let is_owed = from == self.lead()
+            || self.owed_sources(from, &siblings[sibling], own).contains(&self.cx.me);
         let subscribers = &mut self.relay.outlets[at].subscribers;
         if !on {
             subscribers.remove(&from);
@@ -181,7 +182,7 @@ impl Node {
         subscribers
             .retain(|id| self.peers.is_usable(*id, self.cx.now) || self.peers.lead == Some(*id));
         let is_full = subscribers.len() >= SUBSCRIBERS_FACTOR_MAX * siblings.len();
-        if !is_full || is_owed || from == self.cx.grid.lead(self.follower.term) {
+        if !is_full || is_owed {
             subscribers.insert(from);
         }
         let subscribers = Vec::from_iter(self.relay.outlets[at].subscribers.iter().copied());

@@ -67,11 +67,6 @@ impl Node {
         !self.scans.waiting.is_empty() || !self.polls.portal.open.is_empty()
     }
 
-    pub(super) fn is_in_other_region(&self, peer: NodeId) -> bool {
-        let members = &self.cx.roster.listing().members;
-        members[usize::from(peer)].region != members[usize::from(self.cx.me)].region
-    }
-
     /// Portals ask at the same moments as the first row's, so that their questions reach a head
     /// together and need not wait there too. That portal can move the next by a quarter of a gap.
     pub(super) fn keep_step_with(&mut self, portal: NodeId) {
@@ -79,7 +74,8 @@ impl Node {
             return;
         }
         let (gap, asked_at) = (self.poll_gap(), self.polls.portal.asked_at);
-        let on_its_way = self.peers.round_trip / 2 * u32::from(self.is_in_other_region(portal));
+        let is_far = !self.cx.grid.share_region(portal, self.cx.me);
+        let on_its_way = self.peers.round_trip / 2 * u32::from(is_far);
         let mut beat = self.cx.now.saturating_sub(on_its_way);
         while beat < asked_at + gap / 2 && !gap.is_zero() {
             beat += gap;

@@ -174,7 +174,8 @@ impl Node {
         let Some(last) = row.asked.back() else { return true };
         let is_regular = |id: &NodeId| self.heads.head(grid.portal_row(grid.row_of(*id))) == *id;
         let portals = last.questions.iter().map(|(portal, _)| *portal).filter(is_regular);
-        let (far, near): (Vec<_>, Vec<_>) = portals.partition(|id| self.is_in_other_region(*id));
+        let (near, far): (Vec<_>, Vec<_>) =
+            portals.partition(|id| grid.share_region(*id, self.cx.me));
         let is_in = |id: &NodeId| row.waiting.iter().any(|(portal, _)| portal == id);
         if far.is_empty() { near } else { far }.iter().all(is_in)
     }
