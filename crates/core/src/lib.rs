@@ -38,6 +38,7 @@ pub mod roster;
 mod scan;
 mod seal;
 mod spread;
+mod timing;
 mod waiting;
 
 pub use chores::Chore;

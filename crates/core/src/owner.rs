@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::io::Halt;
 use crate::lattice::{BatchName, Entry, Published, Round, Seq, Version};
-use crate::node::doubled;
+use crate::timing::doubled;
 use crate::waiting::Waiting;
 use crate::{Message, Node, Output, RequestId, Time};
 

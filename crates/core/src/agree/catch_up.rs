@@ -9,8 +9,8 @@ use bytes::Bytes;
 use crate::lattice::{Certificate, Entry, View};
 use crate::members::Members;
 use crate::message::Wanted;
-use crate::node::doubled;
 use crate::spread::{CHUNK_BYTES, ENTRY_OVERHEAD_BYTES};
+use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Snapshot, Time};
 
 const WAIT_MAX: Duration = Duration::from_secs(4);

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::CERTIFY_EVERY;
 use crate::crypto::{Digest, hash_of};
 use crate::lattice::{Certificate, Round};
 use crate::recent::Recent;
 use crate::spread::ENTRY_OVERHEAD_BYTES;
+use crate::timing::CERTIFY_EVERY;
 use crate::{Node, NodeId, Output, Snapshot, Time};
 
 pub(crate) struct Chain {

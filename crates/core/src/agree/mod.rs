@@ -9,4 +9,4 @@ mod voter;
 pub(crate) use catch_up::CatchUp;
 pub(crate) use chain::Chain;
 pub(crate) use lock::{Contents, Lock};
-pub(crate) use proposer::{CERTIFY_EVERY, Proposer};
+pub(crate) use proposer::Proposer;

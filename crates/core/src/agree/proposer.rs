@@ -10,13 +10,12 @@ use crate::lattice::{Ballot, Certificate, Round, Seal};
 use crate::lead::Role;
 use crate::message::{Ask, Body, Notice, Outcome, Refusal};
 use crate::scan::Gathering;
+use crate::timing::CERTIFY_EVERY;
 use crate::{Node, NodeId, Time};
 
 /// Votes are counted for this many ballots at once.
 const OPEN_MAX: usize = 4;
 const SCAN_GAP_PER_VOTER: Duration = Duration::from_micros(100);
-/// An idle lead shows this often that it still has a quorum.
-pub(crate) const CERTIFY_EVERY: Duration = Duration::from_secs(1);
 
 struct Open {
     ballot: Ballot,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::message::{Body, Call, Notice, Route, SignedCall};
-use crate::node::doubled;
 use crate::recent::Recent;
 use crate::spread::PROOFS_PER_NOTICE_MAX;
+use crate::timing::doubled;
 use crate::{Node, NodeId, Time};
 
 /// Calls larger than this wait in a few shared places, not in one for each peer.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::jobs::{Job, Lack, Work};
 use crate::lattice::BatchName;
 use crate::message::{Body, Wanted};
-use crate::node::doubled;
+use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
 const FETCH_AGAIN_AFTER_MAX: Duration = Duration::from_secs(2);

@@ -65,11 +65,6 @@ impl Node {
         row.filter(|id| !self.is_skipping_neighbour(*id)).collect()
     }
 
-    /// How long a head waits for more of its row's replies.
-    pub(crate) fn row_linger(&self) -> Duration {
-        Duration::from_millis(2) + self.peers.round_trip / 10
-    }
-
     pub(crate) fn on_share(&mut self, from: NodeId, topic: Digest, share: MultiSignature) {
         // A head's own share is a round trip ahead of its row's.
         let ahead = if from == self.cx.me { self.peers.pings.near } else { Duration::ZERO };

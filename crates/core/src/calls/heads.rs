@@ -11,7 +11,8 @@ use crate::crypto::Digest;
 use crate::lattice::Height;
 use crate::members::Members;
 use crate::message::{Body, Call, Route, SignedCall};
-use crate::node::{Context, doubled};
+use crate::node::Context;
+use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
 /// How long a voter that its head left out is called directly.

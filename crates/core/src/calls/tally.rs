@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::crypto::{Digest, MultiSignature};
 use crate::members::Members;
 use crate::message::{Body, Route, SignedCall};
-use crate::node::doubled;
+use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
 const REPEAT_AFTER_MAX: Duration = Duration::from_secs(1);

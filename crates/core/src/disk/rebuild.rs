@@ -11,7 +11,7 @@ use super::coding::Code;
 use crate::crypto::Digest;
 use crate::lattice::{Batch, BatchName, Certificate, Entry, Seal, SealName, Seq, View};
 use crate::members::Members;
-use crate::node::doubled;
+use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Roster, Snapshot, Time};
 
 const ASK_AGAIN_AFTER_MAX: Duration = Duration::from_secs(1);

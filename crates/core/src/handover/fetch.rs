@@ -13,8 +13,8 @@ use super::{Note, Site};
 use crate::agree::Contents;
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Seq, Version, View};
-use crate::node::doubled;
 use crate::spread::{CHUNK_BYTES, ENTRY_OVERHEAD_BYTES};
+use crate::timing::doubled;
 use crate::{NodeId, Roster, Time, VALUE_BYTES_MAX};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);

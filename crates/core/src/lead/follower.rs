@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::greeting::Greeting;
 use super::pace::Pace;
-use crate::agree::CERTIFY_EVERY;
 use crate::lattice::Ballot;
 use crate::message::{Call, Route};
 use crate::{Node, NodeId, Time};
@@ -38,7 +37,8 @@ pub(crate) struct Follower {
     term_at: Time,
     /// Whether the term has changed since this node started.
     has_changed: bool,
-    unrest: u32,
+    /// How many quick changes of lead there have lately been.
+    pub unrest: u32,
     /// When a new call last came from the lead.
     pub lead_heard_at: Time,
     /// The proposer last followed, the head that it gave this node, and when that head last relayed.
@@ -93,30 +93,6 @@ impl Follower {
 impl Node {
     pub(crate) fn lead(&self) -> NodeId {
         self.cx.grid.lead(self.follower.term)
-    }
-
-    /// The lead calls at least this often.
-    pub(crate) fn heartbeat(&self) -> Duration {
-        self.cx.tuning.patience_min / 3
-    }
-
-    /// How long a small thing may take. It follows pings and this node's own disk, never the
-    /// lead's pace, which a lead could ratchet up.
-    pub(crate) fn patience(&self) -> Duration {
-        let measured =
-            self.peers.round_trip * 3 + self.disk.sync_time + self.peers.pings.stall() * 8;
-        (self.cx.tuning.patience_min + measured) * (4 + self.follower.unrest) / 4
-    }
-
-    /// How long an entry may take to be certified.
-    pub(crate) fn wave_patience(&self) -> Duration {
-        self.patience() * 2
-            + self.peers.pings.near * 8
-            + self.cx.time_for(self.pool.bytes().max(self.chain.wave_bytes))
-    }
-
-    pub(crate) fn quorum_silence_max(&self) -> Duration {
-        CERTIFY_EVERY * 2 + self.patience() * 2
     }
 
     /// Whether this node has lately heard too little to trust that it has the newest certificate.

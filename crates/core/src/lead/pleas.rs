@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::asker::BEHIND_PATIENCE;
 use crate::lattice::{Round, Seq};
 use crate::message::Plea;
-use crate::node::doubled;
 use crate::spread::Check;
+use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
 const PASSED_OVER_ROUNDS: Round = 3;

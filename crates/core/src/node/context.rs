@@ -68,29 +68,7 @@ impl Context {
         among.get(self.below(among.len())).copied()
     }
 
-    /// How long `bytes` take at the rate that waves may use.
-    pub fn time_for(&self, bytes: usize) -> Duration {
-        Duration::from_micros(bytes as u64 * 1_000_000 / self.tuning.wave_bytes_per_second.max(1))
-    }
-
-    /// The least time from a wave of `entries` to the next. Waves run back to back would hardly
-    /// speed updates up, and would keep every processor too busy to answer scans.
-    pub fn wave_gap(&self, entries: usize) -> Duration {
-        self.tuning.wave_gap_min * entries.clamp(30, 90) as u32 / 30
-    }
-
-    /// Roughly what it costs a node to connect to every voter. A detour that needs that is not worth
-    /// taking sooner, and would turn a short delay into a long one.
-    pub fn time_to_reach_all(&self) -> Duration {
-        Duration::from_millis(2) * self.roster.voters().len() as u32
-    }
-
     pub fn row(&self) -> usize {
         self.grid.row_of(self.me)
     }
-}
-
-/// `base`, doubled `times` times, up to `cap`.
-pub(crate) fn doubled(base: Duration, times: u32, cap: Duration) -> Duration {
-    base.saturating_mul(1 << times.min(20)).min(cap.max(base))
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 
-pub(crate) use context::{Context, doubled};
+pub(crate) use context::Context;
 
 use crate::agree::{CatchUp, Chain, Lock, Proposer};
 use crate::calls::{Admission, Head, Heads, Jobs};

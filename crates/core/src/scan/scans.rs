@@ -161,7 +161,7 @@ impl Node {
         self.asker.note_answered(outcome);
         // Checking costs a pairing, so an old view's certificate is checked only if it is of use.
         let heard_at = self.chain.quorum_heard_at;
-        let is_due = heard_at.is_none_or(|at| self.cx.now > at + crate::agree::CERTIFY_EVERY / 2);
+        let is_due = heard_at.is_none_or(|at| self.cx.now > at + crate::timing::CERTIFY_EVERY / 2);
         if (own.is_some() || is_due || self.is_news(certificate))
             && self.check_certificate(proposer, certificate)
         {

@@ -11,8 +11,8 @@ use crate::lattice::{Batch, BatchName, Coding, Entry, Round, Seal, Seq, SignedEn
 use crate::lead::Role;
 use crate::members::Members;
 use crate::message::{Body, Wanted};
-use crate::node::doubled;
 use crate::spread::{Check, Held};
+use crate::timing::doubled;
 use crate::{Node, NodeId, Time};
 
 /// Batches that have lost their track stay open, but only this many in all.

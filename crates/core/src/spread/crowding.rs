@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::members::Members;
-use crate::node::doubled;
+use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
 /// A move may be to a liar, and liars can crowd any relay. So moves grow rare.

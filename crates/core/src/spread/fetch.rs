@@ -1,7 +1,6 @@
 //! Turns a batch's name into its entries, and takes in what was fetched.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -13,11 +12,6 @@ use crate::message::Wanted;
 use crate::{Node, NodeId};
 
 impl Node {
-    /// How long to wait for what is probably on its way, before fetching it.
-    pub(crate) fn fetch_grace(&self) -> Duration {
-        Duration::from_millis(15) + self.peers.round_trip * 3 / 2
-    }
-
     /// What `count` entries come to, going by the last wave.
     pub(crate) fn likely_bytes(&self, count: usize) -> usize {
         self.chain.wave_bytes * count / self.cx.roster.slots()

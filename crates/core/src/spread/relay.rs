@@ -1,7 +1,6 @@
 //! Pushes entries along the grid, in bundles.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use super::delta::Packer;
 use super::{CHUNK_BYTES, Delta, ENTRY_OVERHEAD_BYTES};
@@ -196,11 +195,6 @@ impl Node {
         if self.cx.grid.source(peer, &siblings[sibling], own) == self.cx.me {
             self.relay.outlets[at].subscribers.insert(peer);
         }
-    }
-
-    /// How long a relay waits for the rest of its group's entries.
-    pub(crate) fn linger(&self) -> Duration {
-        Duration::from_millis(4) + self.peers.round_trip / 8 + self.peers.pings.stall()
     }
 
     pub(crate) fn advance_relay(&mut self) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::lattice::Round;
-use crate::node::doubled;
+use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
 const SKIP_FOR: Duration = Duration::from_millis(500);

@@ -7,7 +7,8 @@ use super::crowding::Crowding;
 use super::gaps::Gaps;
 use super::skipping::Skipping;
 use crate::grid::{Group, Level};
-use crate::node::{Context, doubled};
+use crate::node::Context;
+use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
 /// An owner can make any source miss its entries, so each is believed less and less often.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::{Question, Tags};
 use crate::crypto::Digest;
-use crate::node::doubled;
+use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
 const DEPUTIES: usize = 3;

@@ -11,8 +11,6 @@ mod row;
 mod scanner;
 mod tags;
 
-use std::time::Duration;
-
 pub use tags::{Question, Tags};
 
 use crate::Node;
@@ -39,17 +37,6 @@ impl Polls {
 }
 
 impl Node {
-    /// Portals and heads each wait up to this long to gather questions.
-    fn poll_gap(&self) -> Duration {
-        let voters = self.cx.roster.voters().len() as u32;
-        let gap = self.cx.tuning.poll_gap;
-        let paced = (gap * voters / 200).min(gap.max(self.peers.round_trip / 3).min(gap * 4));
-        // A head handles two messages a gap for each member of its row, and portals for each row.
-        let paced = paced.max((gap * voters / 300).min(gap * 4));
-        // On a slow link, fewer packets mean fewer losses for the rest to wait behind.
-        paced.max((self.peers.pings.near / 3).min(gap * 4))
-    }
-
     pub(crate) fn advance_polls(&mut self) {
         self.advance_scanner();
         self.advance_deputies();

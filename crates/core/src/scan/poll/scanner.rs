@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::Tags;
 use crate::crypto::Digest;
 use crate::message::Plea;
-use crate::node::doubled;
 use crate::scan::gathering::root;
+use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
 /// How long a node keeps its guard up after a poll has failed it.
@@ -99,15 +99,6 @@ impl Scanner {
 }
 
 impl Node {
-    /// How long a poll may take: its own round trip, and a ballot's if one is under way.
-    pub(crate) fn poll_wait(&self) -> Duration {
-        Duration::from_millis(25)
-            + self.peers.round_trip * 5 / 2
-            + self.poll_gap() * 2
-            + self.disk.sync_time
-            + self.peers.pings.stall() * 4
-    }
-
     /// Whether scans should ask the lead for a challenge as well (R9).
     pub(crate) fn is_polling_in_doubt(&self) -> bool {
         self.cx.now < self.polls.scanner.wary.until || !self.uses_polls()
