@@ -1,15 +1,15 @@
-//! Hands pairings and coding to a spare thread, so that scans never wait behind them.
+//! Hands the checking of claims and seals, and coding, to a spare thread, so that scans never wait
+//! behind them.
 //!
-//! That thread has the lowest priority. So the node does a chore itself if it is in a hurry, or if
+//! That thread has the lowest priority. So the node does a chore itself if it is proposing, or if
 //! the machine is too busy for the thread to get its turn.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use crate::crypto::{Digest, MultiSignature, Statement, hash_of};
+use crate::crypto::{Digest, MultiSignature, hash_of};
 use crate::disk::Shard;
-use crate::lattice::Certificate;
 use crate::recent::Recent;
 use crate::{Node, Time};
 
@@ -64,7 +64,6 @@ impl Node {
         &mut self,
         results: fn(&mut Chores) -> &mut Results<T, CAP>,
         key: Digest,
-        is_urgent: bool,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let known = results(&mut self.chores).get(key).cloned();
@@ -85,7 +84,7 @@ impl Node {
             || self.cx.now < self.chores.alone_until
             || !self.peers.pings.stall().is_zero();
         // Everyone waits for a proposer.
-        if is_urgent || is_crowded || is_alone || self.role().is_some() {
+        if is_crowded || is_alone || self.role().is_some() {
             // Waiting for the other thread, even if it has begun, could take any time.
             let done = work();
             result.set(done.clone()).ok();
@@ -118,23 +117,12 @@ impl Node {
         topic: Digest,
         multi: &MultiSignature,
         needed: usize,
-        is_urgent: bool,
     ) -> Option<bool> {
         if multi.signers.len() < needed {
             return Some(false);
         }
         let (roster, key, multi) = (self.cx.roster.clone(), identity(topic, multi), multi.clone());
         let check = move || roster.is_multi_signed(topic, &multi, 1);
-        self.chore(|chores| &mut chores.checks, key, is_urgent, check)
-    }
-
-    /// Whether a quorum signed the certificate's ballot.
-    pub(crate) fn check_votes(
-        &mut self,
-        certificate: &Certificate,
-        is_urgent: bool,
-    ) -> Option<bool> {
-        let topic = Statement::Vote(&certificate.ballot).topic(&self.cx.roster);
-        self.check_later(topic, &certificate.votes, self.cx.roster.quorum(), is_urgent)
+        self.chore(|chores| &mut chores.checks, key, check)
     }
 }

@@ -69,21 +69,12 @@ impl Node {
             || certificate.ballot.term > self.follower.term
     }
 
-    /// Whether taking the certificate in would cost no pairing now, or must not wait for one.
-    pub(crate) fn is_ready_to_learn(&mut self, certificate: &Certificate) -> bool {
-        !self.is_news(certificate)
-            || self.is_scanning()
-            || self.check_votes(certificate, false).is_some()
-    }
-
     /// Checks a certificate, news or not, and takes it in.
     pub(crate) fn check_certificate(&mut self, from: NodeId, certificate: &Certificate) -> bool {
         if self.chain.checked.contains(identity(certificate)) {
             return true;
         }
-        let roster = self.cx.roster.clone();
-        let is_valid =
-            certificate.is_valid_by(&roster, || self.check_votes(certificate, true) == Some(true));
+        let is_valid = certificate.is_valid(&self.cx.roster);
         if is_valid {
             self.accept_certificate(from, certificate);
         } else {

@@ -171,7 +171,7 @@ impl Node {
             Admitted { from, signed: signed.clone(), route, has_waited, is_new, is_relayed };
         // The row should not wait while its head checks certificates.
         let is_next = self.cx.outputs.len() == outputs && !self.admission.has_admitted();
-        if (is_next && self.is_ready_for(call)) || self.admission.admitted.len() >= ADMITTED_MAX {
+        if is_next || self.admission.admitted.len() >= ADMITTED_MAX {
             self.take_call(admitted);
         } else {
             self.admission.admitted.push(admitted);
@@ -186,24 +186,9 @@ impl Node {
     }
 
     pub(crate) fn take_admitted_calls(&mut self) {
-        while let Some(signed) = self.admission.admitted.first().map(|first| first.signed.clone())
-            && self.is_ready_for(&signed.call)
-        {
-            let first = self.admission.admitted.remove(0);
-            self.take_call(first);
+        for admitted in std::mem::take(&mut self.admission.admitted) {
+            self.take_call(admitted);
         }
-    }
-
-    /// Whether the call's certificates have been checked, if they are being checked as chores.
-    fn is_ready_for(&mut self, call: &Call) -> bool {
-        // The next wave is due already, and owners cannot sign until they have the certificate.
-        if matches!(call.body, Body::Notice(Notice { wave_in_micros: 0, .. }))
-            && !self.owner.waiting.is_empty()
-        {
-            return true;
-        }
-        self.is_ready_to_learn(&call.certificate)
-            && call.body.certificate().is_none_or(|won| self.is_ready_to_learn(won))
     }
 
     fn take_call(&mut self, admitted: Admitted) {

@@ -44,21 +44,16 @@ impl Node {
     pub(crate) fn choose_coding(&mut self, batch: Digest, values: &[Bytes]) -> Option<Coding> {
         let bytes: usize = values.iter().map(Bytes::len).sum();
         let shard = (bytes >= self.cx.tuning.code_from_bytes)
-            .then(|| self.own_shard(batch, values, true))?
+            .then(|| self.own_shard(batch, values))?
             .ok()?;
         Some(Coding { round: self.chain.current_round(), root: shard.claimed_root() })
     }
 
-    fn own_shard(
-        &mut self,
-        batch: Digest,
-        values: &[Bytes],
-        is_urgent: bool,
-    ) -> Result<Shard, Lack> {
+    fn own_shard(&mut self, batch: Digest, values: &[Bytes]) -> Result<Shard, Lack> {
         let code = Code::new(&self.cx.roster).ok_or(Lack::Hope)?;
         let (index, values) = (code.index(&self.cx.roster, self.cx.me), values.to_vec());
         let encode = move || code.encode(&values, index);
-        self.chore(|chores| &mut chores.shards, batch, is_urgent, encode).ok_or(Lack::Time)
+        self.chore(|chores| &mut chores.shards, batch, encode).ok_or(Lack::Time)
     }
 
     /// R15: checks the whole coding, and writes this node's shard of it.
@@ -75,7 +70,7 @@ impl Node {
         let held = &self.shards.held;
         if held.iter().any(|(held, ..)| *held == coding) {
             // The root is known to be that of some batch's values, but perhaps not this one's.
-            let is_same = self.own_shard(batch, values, false)?.claimed_root() == coding.root;
+            let is_same = self.own_shard(batch, values)?.claimed_root() == coding.root;
             return if is_same { Ok(()) } else { Err(Lack::Hope) };
         }
         let is_full = held.iter().filter(|(_, by, _)| *by == proposer).count()
@@ -84,7 +79,7 @@ impl Node {
         if is_full || self.disk.is_backlogged() {
             return Err(Lack::Time);
         }
-        let shard = self.own_shard(batch, values, false)?;
+        let shard = self.own_shard(batch, values)?;
         if shard.claimed_root() != coding.root {
             self.shun(proposer);
             return Err(Lack::Hope);

@@ -62,12 +62,8 @@ impl Certificate {
 
     /// Never true of a hand-over, which answers no scan and acknowledges nothing (H2).
     pub fn is_valid(&self, roster: &Roster) -> bool {
-        self.is_valid_by(roster, || self.has_quorum(roster))
-    }
-
-    /// The same, for a caller that may have checked the votes already.
-    pub(crate) fn is_valid_by(&self, roster: &Roster, has_quorum: impl FnOnce() -> bool) -> bool {
-        (self.ballot.successor.is_none() && has_quorum()) || *self == Self::genesis(roster)
+        (self.ballot.successor.is_none() && self.has_quorum(roster))
+            || *self == Self::genesis(roster)
     }
 
     /// Whether the roster before `roster` handed this view over to it.

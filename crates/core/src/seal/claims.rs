@@ -41,6 +41,6 @@ impl Node {
         claims: &MultiSignature,
     ) -> Result<bool, Lack> {
         let topic = Statement::Claim(batch).topic(&self.cx.roster);
-        self.check_later(topic, claims, 1, false).ok_or(Lack::Time)
+        self.check_later(topic, claims, 1).ok_or(Lack::Time)
     }
 }

@@ -57,7 +57,7 @@ impl Voucher {
 impl Node {
     pub(crate) fn check_seal(&mut self, seal: &SealName) -> Result<bool, Lack> {
         let (topic, quorum) = (seal.batch.topic(&self.cx.roster), self.cx.roster.quorum());
-        self.check_later(topic, &seal.vouchers, quorum, false).ok_or(Lack::Time)
+        self.check_later(topic, &seal.vouchers, quorum).ok_or(Lack::Time)
     }
 
     pub(crate) fn consider_batch(

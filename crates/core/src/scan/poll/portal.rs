@@ -62,11 +62,6 @@ impl Node {
         }
     }
 
-    /// Whether any scan, this node's or one that it is the portal for, may be waiting for it.
-    pub(crate) fn is_scanning(&self) -> bool {
-        !self.scans.waiting.is_empty() || !self.polls.portal.open.is_empty()
-    }
-
     /// Portals ask at the same moments as the first row's, so that their questions reach a head
     /// together and need not wait there too. That portal can move the next by a quarter of a gap.
     pub(super) fn keep_step_with(&mut self, portal: NodeId) {
