@@ -194,7 +194,7 @@ impl World {
         if saved.is_none() {
             self.meter.scanned(self.now, snapshot, &self.clients.operations);
         }
-        let (clients, at) = (&mut self.clients, self.now);
+        let (at, clients) = (self.free_at(pid), &mut self.clients);
         let tick = clients.tick();
         let is_awaited = |op: &&mut Operation| {
             op.pid == pid && op.answer.is_none() && op.value.is_some() == saved.is_some()

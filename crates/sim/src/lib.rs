@@ -16,6 +16,7 @@ mod meter;
 mod nemesis;
 pub mod network;
 pub mod process;
+mod processor;
 pub mod trace;
 mod transport;
 pub mod watch;

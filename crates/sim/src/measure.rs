@@ -1,4 +1,4 @@
-//! Latency and cost under a steady load. Computing takes no simulated time.
+//! Latency and cost under a steady load. Computing takes simulated time only with `--work`.
 
 use std::fmt::Write;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use crate::clients::Operation;
 use crate::load::{Load, ValueKind};
 use crate::meter::{Meter, Traffic};
 use crate::network::Geography;
+use crate::processor::{Processor, Usage};
 use crate::trace::Trace;
 use crate::{Hints, Setup, Violation, World, ms};
 
@@ -48,6 +49,13 @@ pub struct Options {
     /// The mean time that a sync takes
     #[arg(long, default_value = "3ms", value_parser = parse_duration)]
     sync: Duration,
+    /// Charge for cryptography, messages and new connections, at this many times their cost on an
+    /// idle server's core, and give each node a spare thread on a second core
+    #[arg(long, default_value_t = 0.0, value_name = "FACTOR")]
+    work: f64,
+    /// Nodes do their own chores, as they do on a machine with no core to spare
+    #[arg(long, requires = "work")]
+    no_spare_thread: bool,
     /// A second, at each member
     #[arg(long, default_value_t = 20.0)]
     updates: f64,
@@ -135,6 +143,7 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     live.retain(|pid| !liars.contains(world.processes[*pid].id));
     world.run_for(options.warm_up)?;
     world.meter = Meter::new(options.n);
+    world.processes.iter_mut().for_each(|process| process.processor.usage = Usage::default());
     world.meter.live = live.iter().map(|pid| world.processes[*pid].id).collect();
     let round = |world: &World| live.iter().filter_map(|pid| Some(world.status(*pid)?.round)).max();
     let (first, first_round, start) = (world.clients.operations.len(), round(&world), world.now());
@@ -148,6 +157,7 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     let rounds = round(&world).unwrap_or(0) - first_round.unwrap_or(0);
     let (meter, last) = (world.meter.clone(), world.clients.operations.len());
     live.retain(|pid| !killed.contains(pid));
+    let usage: Vec<_> = live.iter().map(|pid| world.processes[*pid].processor.usage).collect();
     world.run_until(ms(10_000), |world| {
         let oldest = world.clients.pending().find(|(_, op)| live.contains(&op.pid));
         oldest.is_none_or(|(request, _)| request as usize >= last)
@@ -186,6 +196,9 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
         latencies(&operations, &meter.ages, options.n),
         costs(&meter, &live, seconds),
     );
+    if options.work > 0.0 {
+        let _ = write!(report, "\n{}\n", processors(&usage, seconds));
+    }
     Ok(report)
 }
 
@@ -194,6 +207,7 @@ impl Options {
         let (regions, round_trip_near) = (self.regions, self.round_trip_near);
         let mut tuning = Tuning { grid_levels: self.grid_levels, ..Tuning::default() };
         tuning.wave_bytes_per_second = self.wave_budget.unwrap_or(tuning.wave_bytes_per_second);
+        tuning.has_spare_thread = self.work > 0.0 && !self.no_spare_thread;
         let mut world = World::new(Setup {
             members: self.n,
             spare: 0,
@@ -208,6 +222,7 @@ impl Options {
         world.network.noise.packet_loss = self.loss / 100.0;
         world.transport.hints = if self.no_hints { Hints::Absent } else { Hints::Right };
         for pid in 0..self.n {
+            world.processes[pid].processor = Processor::new(self.work);
             world.set_link_rate(pid, self.link_mbit.map(|mbit| (mbit * 1e6) as u64));
         }
         world
@@ -287,6 +302,20 @@ fn latencies(operations: &[&Operation], ages: &[Duration], members: usize) -> Ta
         add(name, by_node);
     }
     add("oldest slot's age", vec![ages.iter().map(Duration::as_secs_f64).collect()]);
+    table
+}
+
+fn processors(usage: &[Usage], seconds: f64) -> Table {
+    let mut table = table(&["work", "median", "busiest"]);
+    let mut add = |name: &str, digits: usize, amount: fn(&Usage) -> f64| {
+        let mut rates: Vec<_> = usage.iter().map(|node| amount(node) / seconds).collect();
+        let figures = [0.5, 1.0].map(|share| format!("{:.digits$}", quantile(&mut rates, share)));
+        table.add_row([name.into()].into_iter().chain(figures));
+    };
+    add("cores", 3, |node| (node.driver + node.spare).as_secs_f64());
+    add("cores, less the spare thread", 3, |node| node.driver.as_secs_f64());
+    add("pairings a second", 1, |node| node.pairings as f64);
+    add("new connections a second", 1, |node| node.handshakes as f64);
     table
 }
 

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stillframe_core::crypto::Work;
 use stillframe_core::io::Standing;
 use stillframe_core::message::Lane;
-use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Roster, Status, Time};
+use stillframe_core::{Chore, Machine, Message, NodeId, Output, RequestId, Roster, Status, Time};
 
 use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::network::Pipe;
+use crate::processor::Processor;
 
 /// Numbers the machines. It equals the member's id, except for the second of two twins.
 pub type Pid = usize;
@@ -46,6 +48,7 @@ pub struct Process {
     pub disk: Disk,
     pub uplink: Pipe,
     pub downlink: Pipe,
+    pub(crate) processor: Processor,
     /// Its inputs pile up, and reach it when it resumes.
     pub(crate) paused: bool,
     /// It started from an old or empty disk, and counts among the f until it has caught up.
@@ -60,6 +63,8 @@ pub struct Process {
     /// The last hint given about each peer.
     pub(crate) links: Vec<Option<bool>>,
     pub(crate) inbox: Vec<Input>,
+    /// Those whose time on the spare thread is over. They run at the start of the next turn.
+    pub(crate) chores: Vec<Chore>,
     pub(crate) outbox: Vec<Output>,
     pub(crate) due: bool,
     pub(crate) wake_at: Option<Time>,
@@ -77,6 +82,7 @@ impl Process {
             disk,
             uplink: Pipe::default(),
             downlink: Pipe::default(),
+            processor: Processor::default(),
             paused: false,
             amnesiac: false,
             voting_since: None,
@@ -85,6 +91,7 @@ impl Process {
             life: 0,
             links: Vec::new(),
             inbox: Vec::new(),
+            chores: Vec::new(),
             outbox: Vec::new(),
             due: false,
             wake_at: None,
@@ -114,8 +121,13 @@ impl Process {
 
     /// Feeds the node its inbox and fills its outbox.
     pub(crate) fn turn(&mut self, now: Time) {
+        self.chores.drain(..).for_each(|chore| self.processor.run_chore(chore));
+        let work = Work::of(|| self.drive(self.clock.read(now)));
+        self.processor.end_turn(now, work);
+    }
+
+    fn drive(&mut self, now: Time) {
         let Some(machine) = &mut self.machine else { return };
-        let now = self.clock.read(now);
         let was_idle = self.inbox.is_empty();
         for input in self.inbox.drain(..) {
             match input {

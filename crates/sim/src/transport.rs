@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stillframe_core::members::Members;
 use stillframe_core::{Message, NodeId};
 
-use crate::process::{Input, Parcel, Pid};
+use crate::process::{Input, Parcel, Pid, Process};
 use crate::world::{Event, World};
 use crate::{ms, wire};
 
@@ -103,8 +103,11 @@ impl World {
         if verdict != Verdict::Pass || !is_open {
             return;
         }
-        let uplink = &mut self.processes[sender].uplink;
-        let Some(left) = uplink.pass(self.now, parcel.lane, parcel.bytes) else { return };
+        let Process { processor, uplink, .. } = &mut self.processes[sender];
+        let opens_at = processor.send(self.now, to, parcel, 2 * self.network.one_way(from, to));
+        let sent_at = processor.free_at(self.now);
+        let Some(left) = uplink.pass(sent_at, parcel.lane, parcel.bytes) else { return };
+        let left = left.max(opens_at);
         let arrivals = self.network.arrivals(left, (from, to, parcel.lane), parcel.bytes);
         for at in arrivals.into_iter().flatten() {
             self.schedule(at, recipient, Event::Arrive(parcel.clone()));

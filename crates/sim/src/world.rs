@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use stillframe_core::crypto::SecretKeys;
-use stillframe_core::{Node, NodeId, Output, RequestId, Roster, Site, Status, Time, Tuning};
+use stillframe_core::{Chore, Node, NodeId, Output, RequestId, Roster, Site, Status, Time, Tuning};
 
 use stillframe_liars::Told;
 
@@ -64,6 +64,7 @@ pub(crate) enum Event {
     Input(Input),
     Wake,
     SyncEnds,
+    ChoreEnds(Chore),
     /// The steady load's next request.
     Request(Kind),
     GiveUp(RequestId),
@@ -239,6 +240,10 @@ impl World {
                 }
                 self.sync(pid);
             }
+            Event::ChoreEnds(chore) => {
+                self.processes[pid].chores.push(chore);
+                self.make_due(pid);
+            }
             Event::Request(kind) => self.continue_load(pid, kind),
             Event::GiveUp(request) => self.cancel(request),
         }
@@ -251,6 +256,7 @@ impl World {
                 let Parcel { from, message, .. } = &**parcel;
                 self.note(&[id], "recv", format_args!("<- {from} {message:?}"));
                 self.meter.received(id, parcel);
+                self.processes[pid].processor.receive(self.now, parcel);
             }
             Input::Link(peer, up) => self.note(&[id], "link", format_args!("link {peer} up={up}")),
             Input::Synced(number) => self.note(&[id], "synced", format_args!("synced #{number}")),
@@ -260,7 +266,17 @@ impl World {
         self.make_due(pid);
     }
 
+    /// When the outputs of the process's last turn appear.
+    pub(crate) fn free_at(&self, pid: Pid) -> Time {
+        self.processes[pid].processor.free_at(self.now)
+    }
+
     fn make_due(&mut self, pid: Pid) {
+        // Work that is left over within a grain is added to the next turn's.
+        let free_at = self.free_at(pid);
+        if free_at >= self.now + self.setup.grain {
+            return self.wake(pid, free_at - self.setup.grain + Duration::from_nanos(1));
+        }
         let process = &mut self.processes[pid];
         if !process.paused && !std::mem::replace(&mut process.due, true) {
             self.due.push(pid);
@@ -271,7 +287,7 @@ impl World {
         let disk = &mut self.processes[pid].disk;
         if disk.begin_sync() {
             let takes = disk.latency.mul_f64(0.5 + self.rng.f64());
-            self.schedule(self.now + takes, pid, Event::SyncEnds);
+            self.schedule(self.free_at(pid) + takes, pid, Event::SyncEnds);
         }
     }
 
@@ -318,6 +334,10 @@ impl World {
         self.watch.roster = self.processes[pid].roster.clone();
         match output {
             Output::Send { to, message } => self.send(pid, &to, message),
+            Output::Chore(chore) if self.processes[pid].processor.is_charged() => {
+                let ends_at = self.processes[pid].processor.plan_chore(self.now);
+                self.schedule(ends_at, pid, Event::ChoreEnds(chore));
+            }
             // The node finds the result at its next turn. Some never come, as on a busy machine.
             Output::Chore(_) if self.now.subsec_micros().is_multiple_of(61) => {}
             Output::Chore(chore) => chore.run(),

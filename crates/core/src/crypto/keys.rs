@@ -125,6 +125,7 @@ impl SecretKeys {
     pub fn sign(&self, topic: Digest) -> Signature {
         #[cfg(feature = "stand-in")]
         if let Some(id) = self.stand_in {
+            super::Work::count(|work| work.signatures += 1);
             return super::stand_in::sign([id], topic);
         }
         self.signing.sign(&topic.0).into()
@@ -135,6 +136,7 @@ impl SecretKeys {
         let signers = [me].into_iter().collect();
         #[cfg(feature = "stand-in")]
         if let Some(id) = self.stand_in {
+            super::Work::count(|work| work.shares += 1);
             return MultiSignature { signers, sum: super::stand_in::sign([id], topic) };
         }
         MultiSignature {

@@ -6,6 +6,8 @@ mod multi;
 mod stand_in;
 mod statement;
 mod verifier;
+#[cfg(feature = "stand-in")]
+mod work;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -13,6 +15,8 @@ pub use keys::{KeyFault, PublicKeys, SecretKeys};
 pub use multi::MultiSignature;
 pub use statement::Statement;
 pub(crate) use verifier::Verifier;
+#[cfg(feature = "stand-in")]
+pub use work::Work;
 
 /// A BLAKE3 hash.
 #[derive(
@@ -23,6 +27,8 @@ pub struct Digest(pub [u8; 32]);
 impl Digest {
     /// The digest of a slot's value.
     pub fn of(value: &[u8]) -> Self {
+        #[cfg(feature = "stand-in")]
+        Work::count(|work| work.hashed_bytes += value.len() as u64);
         Self(blake3::hash(value).into())
     }
 }

@@ -49,7 +49,10 @@ impl Roster {
                     signing[usize::from(signer)].verify(&(*signature).into(), &topic.0).is_ok()
                 }
                 #[cfg(feature = "stand-in")]
-                Verifier::StandIn => *signature == super::stand_in::sign([signer], topic),
+                Verifier::StandIn => {
+                    super::Work::count(|work| work.signatures += 1);
+                    *signature == super::stand_in::sign([signer], topic)
+                }
             }
     }
 
@@ -104,7 +107,10 @@ impl Roster {
                 })
             }
             #[cfg(feature = "stand-in")]
-            Verifier::StandIn => *sum == super::stand_in::sign(signers.iter(), topic),
+            Verifier::StandIn => {
+                super::Work::count(|work| work.pairings += 1);
+                *sum == super::stand_in::sign(signers.iter(), topic)
+            }
         }
     }
 
