@@ -75,6 +75,11 @@ impl Grid {
         region(a) == region(b)
     }
 
+    /// Whether the roster is so small that each voter is a row by itself.
+    pub fn is_flat(&self) -> bool {
+        self.order.len() <= FLAT_VOTERS_MAX
+    }
+
     pub fn rows(&self) -> &[Group] {
         &self.rows
     }
@@ -90,7 +95,7 @@ impl Grid {
 
     /// The row whose head is the portal for the scans of `row`: one of a few rows near it.
     pub fn portal_row(&self, row: usize) -> usize {
-        if self.order.len() <= FLAT_VOTERS_MAX {
+        if self.is_flat() {
             return row;
         }
         let region = |row: &Group| self.regions[row.start];

@@ -69,11 +69,13 @@ pub enum Message {
         topic: Digest,
         share: MultiSignature,
     },
-    /// A row's signatures or a voter's own, for the proposer.
+    /// A row's signatures or a voter's own, for the proposer. A row's votes go to every head too.
     Sum {
         topic: Digest,
         sum: MultiSignature,
     },
+    /// From a head to its row: the certificate that the heads' sums make.
+    Won(Box<Certificate>),
     /// Why a voter did not sign a ballot (R7).
     Refusal(Box<Refusal>),
     /// The batch holds this slot at a seq below the voter's floor; here is a newer entry (R4).
@@ -156,6 +158,8 @@ pub struct Call {
     pub heads: Vec<NodeId>,
     /// The proposer's newest whole view. It allows the round (R3, R6).
     pub certificate: Certificate,
+    /// How long owners should wait before they start the next wave.
+    pub wave_in_micros: u32,
     pub body: Body,
 }
 
@@ -185,8 +189,6 @@ pub enum Body {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Notice {
     pub outcome: Option<Outcome>,
-    /// How long owners should wait before they start the next wave.
-    pub wave_in_micros: u32,
     /// Whom the proposer has lately heard from.
     pub heard: Members,
     pub evidence: Vec<Equivocation>,
@@ -336,6 +338,7 @@ impl Message {
             Self::Call(..) => "call",
             Self::Share { .. } => "share",
             Self::Sum { .. } => "sum",
+            Self::Won(_) => "won",
             Self::Refusal(_) | Self::Outdated(_) => "refusal",
             Self::Ask(..) => "ask",
             Self::Plea(_) => "plea",

@@ -36,7 +36,8 @@ pub(crate) struct Owner {
     closed_round: Round,
     /// The round and time since which the owner has had something to sign.
     ready: Option<(Round, Time)>,
-    wave_at: Time,
+    /// When the lead says that the next wave may start.
+    pub wave_at: Time,
     /// The round whose certificate the owner needs before it can sign.
     wanted_round: Round,
     offered: Seq,
@@ -107,7 +108,10 @@ impl Node {
         // Waves save messages, but a lead that keeps closing them early must not starve the owner.
         let (ready_in, ready_at) = *self.owner.ready.get_or_insert((round, self.cx.now));
         let latest = ready_at + self.wave_patience();
-        let wave_at = self.owner.wave_at.max(self.chain.round_at);
+        // The lead cannot hold a wave back for longer than its bytes justify.
+        let longest =
+            self.cx.time_for(self.chain.wave_bytes) + self.cx.wave_gap(self.cx.roster.slots());
+        let wave_at = self.owner.wave_at.clamp(self.chain.round_at, self.chain.round_at + longest);
         let sign_at = match ready_in == round {
             true if self.owner.closed_round >= round => latest,
             // Alone it would cost a message to every node, and keep the wave open for all.
@@ -175,12 +179,5 @@ impl Node {
             self.owner.offered = offer.seq;
             self.cx.send(self.lead(), Message::Offer(offer));
         }
-    }
-
-    /// The lead paces waves, but cannot hold one back for longer than its bytes justify.
-    pub(crate) fn on_wave_announced(&mut self, wait: Duration) {
-        let longest =
-            self.cx.time_for(self.chain.wave_bytes) + self.cx.wave_gap(self.cx.roster.slots());
-        self.owner.wave_at = (self.cx.now + wait).min(self.chain.round_at + longest);
     }
 }

@@ -183,6 +183,7 @@ impl Context {
     /// A call from this member, for a voter to answer directly.
     pub fn call(&mut self, term: u64, body: Body) -> Message {
         let call = Call {
+            wave_in_micros: 0,
             proposer: self.me,
             term,
             serial: self.rng.u64(..),

@@ -135,7 +135,6 @@ impl Proposer {
                 let certificate = Certificate { ballot, votes: total };
                 let notice = Notice {
                     outcome: Some(Outcome { certificate, muster: false, nonces }),
-                    wave_in_micros: 0,
                     heard: Members::default(),
                     evidence: Vec::new(),
                 };

@@ -51,6 +51,7 @@ pub fn certificates(message: &Message) -> impl Iterator<Item = &Certificate> {
     let carried = match message {
         Message::Pong { certificate, .. } => certificate.as_deref(),
         Message::Certificate(certificate)
+        | Message::Won(certificate)
         | Message::View(certificate, ..)
         | Message::Answer { certificate, .. } => Some(&**certificate),
         Message::Refusal(refusal) => Some(&refusal.certificate),

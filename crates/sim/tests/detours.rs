@@ -1,6 +1,6 @@
 //! A fleet large enough to have heads and relays finds its way around those that fail it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -55,7 +55,7 @@ impl Fleet {
         self.world.transport.log.take().unwrap()
     }
 
-    fn drop_if(&mut self, picks: impl Fn(NodeId, NodeId, &Message) -> bool + 'static) {
+    fn drop_if(&mut self, mut picks: impl FnMut(NodeId, NodeId, &Message) -> bool + 'static) {
         self.world.filter(move |parcel, to| match picks(parcel.from, to, &parcel.message) {
             true => Verdict::Drop,
             false => Verdict::Pass,
@@ -177,8 +177,35 @@ fn a_replayed_call_is_not_answered() {
 }
 
 #[test]
+fn no_node_waits_for_a_lead_that_keeps_its_certificates_back() {
+    for lie in ["dawdle", "hide"] {
+        let mut fleet = Fleet::busy();
+        let plot = fleet.corrupt(lie);
+        assert!(plot.liars().contains(fleet.lead()));
+        let round = |fleet: &Fleet, id: NodeId| fleet.world.status(id.into()).unwrap().round;
+        let first = round(&fleet, fleet.lead());
+        for _ in 0..200 {
+            let certified = round(&fleet, fleet.lead());
+            fleet.watch(5);
+            let behind = plot.dupes().into_iter().filter(|id| round(&fleet, *id) < certified);
+            assert_eq!(Vec::from_iter(behind), [0; 0], "{lie}, in round {certified}");
+        }
+        assert!(round(&fleet, fleet.lead()) > first + 5);
+        fleet.finish();
+    }
+}
+
+#[test]
 fn leads_that_stay_just_inside_the_timeout_are_replaced() {
     let mut fleet = Fleet::busy();
+    // Only where heads cannot make certificates does such a lead delay anyone.
+    let mut proposers = BTreeMap::new();
+    let roster = fleet.world.roster.clone();
+    fleet.drop_if(move |_, to, message| {
+        let call = wire::call(message);
+        proposers.extend(call.and_then(|call| Some((call.body.topic(&roster)?, call.proposer))));
+        matches!(message, Message::Sum { topic, .. } if proposers.get(topic) != Some(&to))
+    });
     let liars = fleet.corrupt("dawdle").liars();
     assert!(liars.contains(fleet.lead()));
     fleet.watch(6000);

@@ -41,7 +41,8 @@ impl Proposer {
         if let Some(nonce) = ask.nonce {
             self.nonces.insert((from, for_row), nonce);
         }
-        self.wanted_round = self.wanted_round.max(ask.round.min(current_round));
+        // The asker may have had the last certificate from its head before it was made here.
+        self.wanted_round = self.wanted_round.max(ask.round.min(current_round + 1));
         self.wants_muster |= ask.muster;
     }
 
@@ -196,7 +197,6 @@ impl Node {
     fn announce(&mut self, role: Role, outcome: Option<Outcome>) {
         let notice = Notice {
             outcome,
-            wave_in_micros: self.sealer.wave_in(self.cx.now).as_micros() as u32,
             heard: self.peers.heard(self.cx.now),
             evidence: self.pool.take_unannounced(),
         };
@@ -222,6 +222,7 @@ impl Node {
         }
         self.note_sum(from, topic, &sum.signers);
         self.peers.note_signers(&sum.signers, self.cx.now);
+        self.count_sum(from, topic, &sum);
         let mut tallies = self.proposer.tallies().chain(self.sealer.tallies());
         if let Some(tally) = tallies.find(|tally| tally.topic == topic) {
             tally.add(from, sum, self.cx.now);

@@ -214,6 +214,9 @@ impl Node {
         if is_new && self.is_followed(call) {
             self.note_lead_alive(call);
         }
+        if is_new && is_latest {
+            self.owner.wave_at = self.cx.now + Duration::from_micros(call.wave_in_micros.into());
+        }
         if is_latest {
             self.note_lead_call(call, from, &route);
         }
@@ -227,7 +230,6 @@ impl Node {
 
     fn on_notice(&mut self, call: &Call, notice: &Notice) {
         self.peers.note_report(&notice.heard, self.cx.now);
-        self.on_wave_announced(Duration::from_micros(notice.wave_in_micros.into()));
         let evidence = notice.evidence.iter().take(PROOFS_PER_NOTICE_MAX);
         evidence.for_each(|proof| self.on_evidence(call.proposer, *proof));
     }

@@ -29,6 +29,9 @@ impl Node {
     pub(super) fn relay_call(&mut self, signed: &Arc<SignedCall>, route: &Route, is_new: bool) {
         let Route::ToHead { strict } = *route else { return };
         let call = &signed.call;
+        if is_new && self.is_followed(call) {
+            self.count_as_head(call);
+        }
         // Members that skip need only know that the lead is alive. It calls them if it needs them.
         let mut to = self.row_listeners();
         if self.cx.now >= self.head.skippers_at {
@@ -106,7 +109,8 @@ impl Node {
             sum = roster.add_up(gathered.shares.values());
         }
         if !sum.signers.is_empty() {
-            self.cx.send(gathered.proposer, Message::Sum { topic, sum });
+            let to = [vec![gathered.proposer], self.counting_heads(topic)].concat();
+            self.cx.send_all(to, Message::Sum { topic, sum });
         }
         liars.into_iter().for_each(|liar| self.shun(liar));
     }

@@ -164,6 +164,7 @@ impl Node {
             serial: self.heads.serial,
             heads: self.heads.rows.iter().map(|row| row.head).collect(),
             certificate: self.chain.snapshot.certificate.clone(),
+            wave_in_micros: self.sealer.wave_in(now).as_micros() as u32,
             body,
         };
         let signed = Arc::new(call.sign(&self.cx.roster, &self.cx.keys));

@@ -10,7 +10,7 @@ use rand_chacha::rand_core::SeedableRng;
 
 pub(crate) use context::Context;
 
-use crate::agree::{CatchUp, Chain, Lock, Proposer};
+use crate::agree::{CatchUp, Certifier, Chain, Lock, Proposer};
 use crate::calls::{Admission, Head, Heads, Jobs};
 use crate::chores::Chores;
 use crate::crypto::SecretKeys;
@@ -54,6 +54,7 @@ pub struct Node {
     pub(crate) lock: Lock,
     pub(crate) catch_up: CatchUp,
     pub(crate) proposer: Proposer,
+    pub(crate) certifier: Certifier,
     // Calls and leads.
     pub(crate) admission: Admission,
     pub(crate) jobs: Jobs,
@@ -119,6 +120,7 @@ impl Node {
             lock,
             catch_up: CatchUp::default(),
             proposer: Proposer::default(),
+            certifier: Certifier::default(),
             admission: Admission::default(),
             jobs: Jobs::default(),
             head: Head::default(),
@@ -151,7 +153,9 @@ impl Node {
             Message::Entries(entries) => self.on_entries(from, entries),
             Message::WantBatch(id) => self.on_want_batch(from, id),
             Message::Batch(entries) => self.on_batch(entries),
-            Message::Certificate(certificate) => _ = self.learn(from, &certificate),
+            Message::Certificate(certificate) | Message::Won(certificate) => {
+                _ = self.learn(from, &certificate)
+            }
             Message::WantView(above) => self.on_want_view(from, above),
             Message::View(certificate, view) => self.on_view(from, *certificate, view),
             Message::WantShard(coding) => self.on_want_shard(from, coding),

@@ -20,6 +20,7 @@ fn is_relayed(message: &Message) -> bool {
         Message::Sum { sum, .. } => sum.signers.len() > 1,
         Message::Call(_, Route::FromHead { .. })
         | Message::Ask(_, Addressee::LeadForRow)
+        | Message::Won(_)
         | Message::PollRow(_)
         | Message::Questions { .. }
         | Message::RowTags(_)

@@ -118,7 +118,7 @@ impl Node {
     /// Starts to count the answers to `question`, unless another's are being counted.
     pub(super) fn sample(&mut self, question: &mut Question) {
         let rows = self.cx.grid.rows().len();
-        if self.polls.deputies.sample.is_some() || rows == self.cx.roster.voters().len() {
+        if self.polls.deputies.sample.is_some() || self.cx.grid.is_flat() {
             return;
         }
         // Tags have been spoilt, and a portal can check only those that are for itself.
