@@ -73,6 +73,8 @@ pub enum Message {
     Sum {
         topic: Digest,
         sum: MultiSignature,
+        /// Its sender has checked it, and is to blame if it is bad.
+        checked: bool,
     },
     /// From a head to its row: the certificate that the heads' sums make.
     Won(Box<Certificate>),

@@ -36,6 +36,10 @@ impl<T, const CAP: usize> Recent<T, CAP> {
         self.0.iter().map(|(key, item)| (*key, item))
     }
 
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (Digest, &mut T)> {
+        self.0.iter_mut().map(|(key, item)| (*key, item))
+    }
+
     pub(crate) fn retain(&mut self, keep: impl Fn(&T) -> bool) {
         self.0.retain(|(_, item)| keep(item));
     }

@@ -199,7 +199,7 @@ impl Context {
         let Some(topic) = call.body.topic(&self.roster) else { return false };
         self.send(
             vec![call.proposer],
-            Message::Sum { topic, sum: self.keys.share(self.me, topic) },
+            Message::Sum { topic, sum: self.keys.share(self.me, topic), checked: true },
         );
         true
     }

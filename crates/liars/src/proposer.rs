@@ -93,7 +93,7 @@ impl Proposer {
     /// Counts replies and supplies the secret entry. Returns what is for the node.
     pub fn hear(&mut self, cx: &mut Context, from: NodeId, message: Message) -> Option<Message> {
         match (&message, &self.secret) {
-            (Message::Sum { topic, sum }, _) => {
+            (Message::Sum { topic, sum, .. }, _) => {
                 if let Some(at) = self.open.iter().position(|open| open.topic == *topic) {
                     self.count(cx, at, from, sum);
                     return None;

@@ -98,7 +98,9 @@ pub fn carried(message: &Message) -> impl Iterator<Item = Carried<'_>> {
 /// A reply to a call: what was signed, and the signatures.
 pub fn signatures(message: &Message) -> Option<(Digest, &MultiSignature)> {
     match message {
-        Message::Share { topic, share: sum } | Message::Sum { topic, sum } => Some((*topic, sum)),
+        Message::Share { topic, share: sum } | Message::Sum { topic, sum, .. } => {
+            Some((*topic, sum))
+        }
         _ => None,
     }
 }

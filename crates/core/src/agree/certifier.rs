@@ -52,7 +52,7 @@ impl Node {
     }
 
     /// `sum` must hold only voters of its sender's row.
-    pub(super) fn count_sum(&mut self, from: NodeId, topic: Digest, sum: &MultiSignature) {
+    pub(crate) fn count_sum(&mut self, from: NodeId, topic: Digest, sum: &MultiSignature) {
         let Some(counted) = self.certifier.0.get_mut(topic) else { return };
         let Counted { ballot, heads, sums, is_tried } = counted;
         if *is_tried || ballot.proposer == self.cx.me || heads[self.cx.grid.row_of(from)] != from {

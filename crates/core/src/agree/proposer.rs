@@ -213,19 +213,4 @@ impl Node {
             self.join_later(from, refusal);
         }
     }
-
-    pub(crate) fn on_sum(&mut self, from: NodeId, topic: Digest, sum: MultiSignature) {
-        let row = self.cx.grid.row_of(from);
-        let group = &self.cx.grid.rows()[row];
-        if !sum.signers.iter().all(|signer| self.cx.grid.contains(group, signer)) {
-            return self.shun(from);
-        }
-        self.note_sum(from, topic, &sum.signers);
-        self.peers.note_signers(&sum.signers, self.cx.now);
-        self.count_sum(from, topic, &sum);
-        let mut tallies = self.proposer.tallies().chain(self.sealer.tallies());
-        if let Some(tally) = tallies.find(|tally| tally.topic == topic) {
-            tally.add(from, sum, self.cx.now);
-        }
-    }
 }

@@ -1,21 +1,29 @@
 //! A head's work for its row: relays calls down, and adds up shares on their way back.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::search::{Finding, Part, Search};
 use crate::crypto::{Digest, MultiSignature};
+use crate::members::Members;
 use crate::message::{Body, Notice, Route, SignedCall};
 use crate::recent::Recent;
-use crate::{Message, Node, NodeId, Roster, Time};
+use crate::{Message, Node, NodeId, Time};
 
+/// The row's shares for one call.
+#[derive(Default)]
 struct Gathered {
     proposer: NodeId,
-    shares: BTreeMap<NodeId, MultiSignature>,
-    /// Check the sum before sending it.
+    heard: Members,
+    /// When to close a sum of the shares that have come.
+    close_at: Option<Time>,
+    /// If so, shares go from `unchecked` through `search` to `checked`, and only then into a sum.
     strict: bool,
-    /// When to send the shares that have come since the last sum.
-    send_at: Option<Time>,
+    unchecked: Vec<Part<NodeId>>,
+    search: Search<NodeId>,
+    checked: Vec<MultiSignature>,
+    /// A sum has been closed, and waits for the search.
+    is_owed: bool,
 }
 
 #[derive(Default)]
@@ -42,14 +50,13 @@ impl Node {
         if let Some(topic) = call.body.topic(&self.cx.roster) {
             match self.head.topics.get_mut(topic).filter(|known| known.proposer == call.proposer) {
                 Some(known) => {
-                    (known.strict, known.send_at) = (strict, Some(self.cx.now));
-                    to.retain(|id| !known.shares.contains_key(id));
+                    (known.strict, known.close_at) = (known.strict || strict, Some(self.cx.now));
+                    to.retain(|id| !known.heard.contains(*id));
                 }
                 None => {
-                    let (proposer, shares) = (call.proposer, BTreeMap::new());
-                    self.head
-                        .topics
-                        .insert(topic, Gathered { proposer, shares, strict, send_at: None });
+                    let gathered =
+                        Gathered { proposer: call.proposer, strict, ..Gathered::default() };
+                    self.head.topics.insert(topic, gathered);
                 }
             }
         } else if !is_new {
@@ -74,56 +81,60 @@ impl Node {
         let (now, linger) = (self.cx.now, self.row_linger() + ahead);
         let row = self.cx.grid.row_members(self.cx.row());
         let is_own = share.signers.iter().eq([from]) && row.contains(&from);
-        let Some(gathered) = self.head.topics.get_mut(topic).filter(|_| is_own) else { return };
-        if gathered.shares.insert(from, share).is_none() {
-            let is_in =
-                |id: &NodeId| gathered.shares.contains_key(id) || !self.peers.is_usable(*id, now);
-            let is_complete = row.iter().all(is_in);
-            gathered.send_at = Some(if is_complete {
-                now
-            } else {
-                gathered.send_at.map_or(now + linger, |at| at.min(now + linger))
-            });
-        }
+        let is_new = |gathered: &&mut Gathered| is_own && !gathered.heard.contains(from);
+        let Some(gathered) = self.head.topics.get_mut(topic).filter(is_new) else { return };
+        gathered.heard.insert(from);
+        gathered.unchecked.push((from, share));
+        let is_in = |id: &NodeId| gathered.heard.contains(*id) || !self.peers.is_usable(*id, now);
+        let at = if row.iter().all(is_in) { now } else { now + linger };
+        gathered.close_at = Some(gathered.close_at.map_or(at, |old| old.min(at)));
     }
 
     pub(crate) fn advance_head(&mut self) {
-        let topics = self.head.topics.iter();
-        let due =
-            topics.filter(|(_, gathered)| gathered.send_at.is_some_and(|at| self.cx.is_due(at)));
-        for topic in due.map(|(topic, _)| topic).collect::<Vec<_>>() {
-            self.send_sum(topic);
+        let mut topics = std::mem::take(&mut self.head.topics);
+        for (topic, gathered) in topics.iter_mut() {
+            if gathered.close_at.take_if(|at| self.cx.is_due(*at)).is_some() {
+                self.close_sum(topic, gathered);
+            }
+            self.check_shares(topic, gathered);
+        }
+        self.head.topics = topics;
+    }
+
+    /// Sends what has come, or has it checked first.
+    fn close_sum(&mut self, topic: Digest, gathered: &mut Gathered) {
+        if !gathered.strict {
+            let shares = gathered.unchecked.iter().map(|(_, share)| share);
+            return self.send_sum(topic, gathered, self.cx.roster.add_up(shares));
+        }
+        // What earlier heads have found shows in the certificate, which holds only good shares.
+        let signers = &self.chain.best.votes.signers;
+        let shares = std::mem::take(&mut gathered.unchecked);
+        gathered.search.check(shares, |(id, _)| signers.contains(*id));
+        gathered.is_owed = true;
+    }
+
+    fn check_shares(&mut self, topic: Digest, gathered: &mut Gathered) {
+        let mut has_most = false;
+        match gathered.search.step(&mut self.cx, topic) {
+            Some(Finding::Good(shares)) => {
+                has_most = 2 * shares.len() > gathered.heard.len();
+                gathered.checked.extend(shares.into_iter().map(|(_, share)| share));
+            }
+            Some(Finding::Bad(liar)) => self.shun(liar),
+            None => {}
+        }
+        if gathered.is_owed && (has_most || gathered.search.is_done()) {
+            gathered.is_owed = !gathered.search.is_done();
+            self.send_sum(topic, gathered, self.cx.roster.add_up(gathered.checked.iter()));
         }
     }
 
     /// Each sum holds all the shares so far, so the proposer needs only the last.
-    fn send_sum(&mut self, topic: Digest) {
-        let Some(gathered) = self.head.topics.get_mut(topic) else { return };
-        let roster = &self.cx.roster;
-        gathered.send_at = None;
-        let mut sum = roster.add_up(gathered.shares.values());
-        let mut liars = Vec::new();
-        if gathered.strict && !roster.is_multi_signed(topic, &sum, 1) {
-            liars = bad_signers(roster, topic, &gathered.shares.values().collect::<Vec<_>>());
-            gathered.shares.retain(|id, _| !liars.contains(id));
-            sum = roster.add_up(gathered.shares.values());
-        }
+    fn send_sum(&mut self, topic: Digest, gathered: &Gathered, sum: MultiSignature) {
         if !sum.signers.is_empty() {
             let to = [vec![gathered.proposer], self.counting_heads(topic)].concat();
-            self.cx.send_all(to, Message::Sum { topic, sum });
+            self.cx.send_all(to, Message::Sum { topic, sum, checked: gathered.strict });
         }
-        liars.into_iter().for_each(|liar| self.shun(liar));
     }
-}
-
-/// Halves `shares`, whose sum is bad, until it finds who is to blame.
-fn bad_signers(roster: &Roster, topic: Digest, shares: &[&MultiSignature]) -> Vec<NodeId> {
-    if let [share] = shares {
-        return share.signers.iter().collect();
-    }
-    let is_bad = |half: &&[&MultiSignature]| {
-        !roster.is_multi_signed(topic, &roster.add_up(half.iter().copied()), half.len())
-    };
-    let halves = shares.chunks(shares.len().div_ceil(2).max(1)).filter(is_bad);
-    halves.flat_map(|half| bad_signers(roster, topic, half)).collect()
 }

@@ -31,8 +31,6 @@ struct Row {
     former: Option<(NodeId, Time)>,
     /// The time of the first call since the head last sent a sum.
     silent_since: Option<Time>,
-    /// A sum from this row has been bad, so its head checks each before sending it.
-    strict: bool,
     audit: Audit,
     failed_audits: u32,
 }
@@ -52,6 +50,8 @@ pub(crate) struct Heads {
     /// When each voter was last in its head's sum.
     delivered_at: Vec<Time>,
     pub called_at: Time,
+    /// A total has been bad, so until then heads are told to check their sums.
+    pub(super) strict_until: Time,
     /// How long most owners last took to claim a wave.
     pub(super) claims_took: Duration,
     /// When the last two calls for signatures were made. In a quiet fleet they are far apart.
@@ -71,7 +71,6 @@ impl Heads {
                 appointed_at: cx.now,
                 former: None,
                 silent_since: None,
-                strict: false,
                 audit: Audit::default(),
                 failed_audits: 0,
             }
@@ -82,6 +81,7 @@ impl Heads {
             direct: BTreeMap::new(),
             delivered_at: vec![Time::ZERO; cx.roster.slots()],
             called_at: Time::ZERO,
+            strict_until: Time::ZERO,
             claims_took: Duration::from_secs(1),
             asked_at: [Time::ZERO; 2],
             serial: cx.rng.next_u64(),
@@ -128,19 +128,10 @@ impl Heads {
     pub fn call_directly(&mut self, voter: NodeId, now: Time) {
         self.direct.insert(voter, now);
     }
-
-    /// Says whether the row was strict already.
-    pub(super) fn make_strict(&mut self, row: usize) -> bool {
-        std::mem::replace(&mut self.rows[row].strict, true)
-    }
-
-    pub(super) fn strict_rows(&self) -> Vec<bool> {
-        self.rows.iter().map(|row| row.strict).collect()
-    }
 }
 
 impl Node {
-    pub(crate) fn note_sum(&mut self, from: NodeId, topic: Digest, signers: &Members) {
+    pub(super) fn note_sum(&mut self, from: NodeId, topic: Digest, signers: &Members) {
         let now = self.cx.now;
         let slack = (self.row_linger() + self.peers.pings.stall()) * 2 + self.peers.round_trip / 4;
         let usual = self.peers.round_trip + slack + self.disk.sync_time;
@@ -175,10 +166,8 @@ impl Node {
             heads.asked_at = [heads.asked_at[1], now];
             heads.rows.iter_mut().for_each(|row| _ = row.silent_since.get_or_insert(now));
         }
-        for strict in [false, true] {
-            let to = heads.rows.iter().filter(|row| row.strict == strict).map(|row| row.head);
-            self.cx.send_all(to.collect(), Message::Call(signed.clone(), Route::ToHead { strict }));
-        }
+        let route = Route::ToHead { strict: now < heads.strict_until };
+        self.cx.send_all(signed.call.heads.clone(), Message::Call(signed.clone(), route));
         heads.direct.retain(|_, at| now < *at + DIRECT_FOR);
         // A head that passes on a voter's shares relays its calls too, and can hide only outcomes.
         // Everyone needs one that brings a new view, but the others matter only to whoever asked.

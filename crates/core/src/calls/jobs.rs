@@ -273,7 +273,9 @@ impl Node {
     fn give_share(&mut self, to: Recipient, topic: Digest, share: MultiSignature, after: After) {
         let (to, message) = match to {
             Recipient::Head(head) => (head, Message::Share { topic, share }),
-            Recipient::Proposer(proposer) => (proposer, Message::Sum { topic, sum: share }),
+            Recipient::Proposer(proposer) => {
+                (proposer, Message::Sum { topic, sum: share, checked: true })
+            }
         };
         match after {
             After::Nothing => self.cx.send(to, message),

@@ -9,6 +9,8 @@ mod fetching;
 mod head;
 mod heads;
 mod jobs;
+mod repeats;
+mod search;
 mod tally;
 
 pub(crate) use admission::Admission;

@@ -162,7 +162,7 @@ impl Node {
             Message::Shard(shard) => self.on_shard(*shard),
             Message::Call(call, route) => self.on_call(from, call, route),
             Message::Share { topic, share } => self.on_share(from, topic, share),
-            Message::Sum { topic, sum } => self.on_sum(from, topic, sum),
+            Message::Sum { topic, sum, checked } => self.on_sum(from, topic, sum, checked),
             Message::Refusal(refusal) => self.on_refusal(from, *refusal),
             Message::Outdated(newer) => self.on_outdated(from, *newer),
             Message::Ask(ask, addressee) => self.on_ask(from, ask, addressee),

@@ -30,7 +30,7 @@ impl Lie for Corrupt {
                     }
                 }
             }
-            Message::Sum { topic, sum } => sum.sum = cx.keys.share(cx.me, *topic).sum,
+            Message::Sum { topic, sum, .. } => sum.sum = cx.keys.share(cx.me, *topic).sum,
             Message::Won(certificate) => certificate.ballot.challenge = cx.digest(),
             Message::Call(_, Route::FromHead { nonces }) => nonces.push(cx.digest()),
             Message::Ask(ask, _) => ask.nonce = Some(cx.digest()),

@@ -147,7 +147,7 @@ pub fn answer_from_the_past(world: &World, liar: Pid, message: &Message) -> Opti
     }
     wire::proposal(message)?;
     let topic = wire::call(message)?.body.topic(&world.roster)?;
-    Some(Message::Sum { topic, sum: world.keys[liar].share(liar as NodeId, topic) })
+    Some(Message::Sum { topic, sum: world.keys[liar].share(liar as NodeId, topic), checked: true })
 }
 
 /// Leaves in a message only what asks for scans to be served.
