@@ -132,6 +132,8 @@ pub enum Message {
     Skipping,
     /// From a relay with more than its share of subscribers: move to another, if there is a good one.
     Crowded,
+    /// To a relay: an entry that came by the grid was forged, so check those that you pass on.
+    Forged,
 }
 
 /// An entry to fetch. The digest is absent when only a batch's name is known.
@@ -310,7 +312,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Bundle { .. } | Self::Subscribe { .. } => Lane::Bulk,
-            Self::Crowded => Lane::Bulk,
+            Self::Crowded | Self::Forged => Lane::Bulk,
             Self::WantEntries(_) | Self::Entries(_) | Self::WantView(_) | Self::View(..) => {
                 Lane::Bulk
             }
@@ -326,7 +328,7 @@ impl Message {
         match self {
             Self::Ping { .. } | Self::Pong { .. } => "ping",
             Self::Bundle { .. } => "bundle",
-            Self::Subscribe { .. } | Self::Crowded => "subscribe",
+            Self::Subscribe { .. } | Self::Crowded | Self::Forged => "subscribe",
             Self::Skipping => SKIPPING,
             Self::Offer(_) => "offer",
             Self::WantShard(_) | Self::Shard(_) => "shard",

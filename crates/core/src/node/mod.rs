@@ -25,7 +25,7 @@ use crate::restart::Restart;
 use crate::scan::Scans;
 use crate::scan::poll::Polls;
 use crate::seal::{Sealer, Voucher};
-use crate::spread::{Pool, Relay, Sources, Supply};
+use crate::spread::{Forgeries, Pool, Relay, Sources, Supply};
 use crate::{Message, NodeId, Output, RequestId, Roster, Status, Time, Tuning};
 
 /// One member's protocol state. Drive it through [`Machine`].
@@ -45,6 +45,7 @@ pub struct Node {
     pub(crate) pool: Pool,
     pub(crate) relay: Relay,
     pub(crate) sources: Sources,
+    pub(crate) forgeries: Forgeries,
     pub(crate) supply: Supply,
     // Seal.
     pub(crate) voucher: Voucher,
@@ -114,6 +115,7 @@ impl Node {
             pool: Pool::new(cx.roster.slots()),
             relay: Relay::new(&cx),
             sources: Sources::new(&cx),
+            forgeries: Forgeries::default(),
             supply: Supply::default(),
             voucher: Voucher::new(cx.roster.slots()),
             sealer: Sealer::new(cx.roster.slots()),
@@ -145,6 +147,7 @@ impl Node {
                 self.note_subscription(from, on);
                 self.on_subscribe(from, on);
             }
+            Message::Forged => self.on_forged(from),
             Message::Crowded => self.on_crowded(from),
             Message::Skipping => self.on_skipping(from),
             Message::Offer(entry) => self.on_offer(from, *entry),

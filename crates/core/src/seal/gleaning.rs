@@ -106,6 +106,7 @@ impl Node {
             return;
         }
         let (round, blame_at) = (self.chain.current_round(), self.cx.now + self.fetch_grace());
+        let mut gleaned = Vec::new();
         for held in entries.iter().filter(|held| held.check != Check::Invalid) {
             let entry @ Entry { slot, seq, .. } = held.signed.entry;
             let is_awaited = self.sealer.awaited.contains(slot)
@@ -118,8 +119,10 @@ impl Node {
                 gleaning.blame_at.get_or_insert(blame_at);
                 self.hold(held.clone());
                 self.pool.note_change();
+                gleaned.push(entry);
             }
         }
+        self.check_signatures(&gleaned);
     }
 
     pub(super) fn blame_for_missed(&mut self) {

@@ -17,7 +17,6 @@ use crate::{Node, NodeId, Time};
 
 /// Batches that have lost their track stay open, but only this many in all.
 const OPEN_MAX: usize = 6;
-const WARY_FOR: Duration = Duration::from_secs(2);
 
 /// The first time is short, since a lying relay can make correct owners seem to withhold.
 const APART_FOR: Duration = Duration::from_millis(600);
@@ -68,8 +67,6 @@ pub(crate) struct Sealer {
     /// Seals of side tracks wait for the wave's, to share its ballot.
     sealed: Vec<(Seal, Vec<Held>, Option<Track>)>,
     pub(super) gleaning: Gleaning,
-    /// A relay's forgery has spoilt a batch, so until then all are checked before they are batched.
-    wary_until: Time,
     /// Which heads lacked each slot's entry in the wave's batch.
     pub(super) lacking: BTreeMap<NodeId, Members>,
     /// Owners that were in time for the last wave.
@@ -94,7 +91,6 @@ impl Sealer {
             open: Vec::new(),
             sealed: Vec::new(),
             gleaning: Gleaning::default(),
-            wary_until: Time::ZERO,
             lacking: BTreeMap::new(),
             awaited: Members::default(),
             wave_at: Time::ZERO,
@@ -239,7 +235,6 @@ impl Node {
                     self.sealer.open.insert(at, open);
                     self.sealer.give_up(at);
                     let spoilt = self.sealer.open.remove(at).batch;
-                    self.sealer.wary_until = self.cx.now + WARY_FOR;
                     self.cut(term, Track::Wave, spoilt.entries(), true);
                     continue;
                 }
@@ -278,9 +273,9 @@ impl Node {
         // Updates have waited long enough for a successor.
         let is_pressed = is_far || term > self.follower.term;
         let is_claimed = wave && entries.len() >= self.cx.tuning.claims_from && !is_pressed;
-        let checks_all = !is_claimed || self.cx.now < self.sealer.wary_until;
-        let is_checked = |entry: &&Entry| checks_all || self.pool.is_doubted(entry.slot);
-        self.check_signatures(&entries.iter().filter(is_checked).copied().collect::<Vec<_>>());
+        if !is_claimed {
+            self.check_signatures(entries);
+        }
         let held = entries.iter().flat_map(|entry| self.pool.get(entry));
         let held: Vec<_> = held.filter(|held| held.check != Check::Invalid).cloned().collect();
         let entries: Vec<_> = held.iter().map(|held| held.signed.entry).collect();

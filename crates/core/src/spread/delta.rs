@@ -80,21 +80,19 @@ impl Node {
         })
     }
 
-    /// Takes in a pushed entry, now or once this node has the earlier value.
-    pub(super) fn hold_delta(&mut self, delta: Delta) {
+    /// Keeps a difference whose earlier value this node lacks, until it has that.
+    pub(super) fn unpack_delta(&mut self, delta: &Delta) -> Option<Published> {
         self.relay.packer.is_in_use = true;
-        let Some(base) = self.base_of(&delta) else {
-            let early = self.relay.packer.early.entry(delta.slot).or_default();
-            early.push_back(delta);
-            let bytes = |delta: &Delta| size_of::<Delta>() + delta.packed.len();
-            while early.iter().map(bytes).sum::<usize>() > EARLY_BYTES_MAX {
-                early.pop_front();
-            }
-            return;
-        };
-        if let Some(entry) = self.relay.packer.unpack(&delta, &base) {
-            self.hold_pushed(entry);
+        if let Some(base) = self.base_of(delta) {
+            return self.relay.packer.unpack(delta, &base);
         }
+        let early = self.relay.packer.early.entry(delta.slot).or_default();
+        early.push_back(delta.clone());
+        let bytes = |delta: &Delta| size_of::<Delta>() + delta.packed.len();
+        while early.iter().map(bytes).sum::<usize>() > EARLY_BYTES_MAX {
+            early.pop_front();
+        }
+        None
     }
 
     pub(super) fn retry_deltas(&mut self) {
@@ -108,7 +106,11 @@ impl Node {
         for slot in std::mem::take(&mut packer.gained) {
             let early = self.relay.packer.early.remove(&slot).unwrap_or_default();
             let certified = self.chain.snapshot.view.seq(slot);
-            early.into_iter().filter(|it| it.seq > certified).for_each(|it| self.hold_delta(it));
+            for delta in early.iter().filter(|it| it.seq > certified) {
+                if let Some(held) = self.unpack_delta(delta).and_then(|it| self.unpack_pushed(it)) {
+                    self.hold_pushed(held);
+                }
+            }
         }
     }
 

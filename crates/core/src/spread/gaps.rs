@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::{Check, Held};
 use crate::lattice::Seq;
 use crate::members::Members;
 use crate::{Message, Node, NodeId, Time};
@@ -12,8 +11,7 @@ use crate::{Message, Node, NodeId, Time};
 /// Fewer are more likely the fault of their owners, or of a relay further up.
 const FAILED_ONE_IN: usize = 5;
 /// A busy relay is late now and then, and leaving it costs a connection. So a source is left only
-/// once its failures add up to this, where a lost wave or a forged entry counts double, and a
-/// forged wave in full.
+/// once its failures add up to this, where a lost wave counts double.
 const FAILURES_MAX: u32 = 4;
 const FAILURES_WITHIN: Duration = Duration::from_secs(1);
 /// After entries have been lost, the next waves' gaps are not waited out for this long.
@@ -26,7 +24,6 @@ enum Gap {
     /// It may still come, with this seq.
     Open(Seq),
     Late,
-    Forged,
 }
 
 /// One wave's gaps, to be judged once the late entries have had time to come.
@@ -86,14 +83,9 @@ impl Node {
 
     /// Of the `expected` slots' entries, these were not there in time.
     pub(crate) fn doubt_sources(&mut self, places: &[(NodeId, Seq)], expected: Members) {
-        let gap = |&(slot, seq): &(NodeId, Seq)| {
-            let is_forged =
-                |held: &Held| held.signed.entry.seq == seq && held.check == Check::Invalid;
-            match self.pool.pushed(slot) >= seq {
-                true if self.pool.held(slot).iter().any(is_forged) => (slot, Gap::Forged),
-                true => (slot, Gap::Late),
-                false => (slot, Gap::Open(seq)),
-            }
+        let gap = |&(slot, seq): &(NodeId, Seq)| match self.pool.pushed(slot) >= seq {
+            true => (slot, Gap::Late),
+            false => (slot, Gap::Open(seq)),
         };
         let gaps: BTreeMap<_, _> = places.iter().map(gap).collect();
         let judge_at = self.cx.after(self.patience() * 2 / 3);
@@ -129,9 +121,7 @@ impl Node {
             };
             let is_lost = is_many(|gap| gap != Gap::Late);
             let weight = match is_lost {
-                true if is_many(|gap| gap == Gap::Forged) => FAILURES_MAX,
                 true => 2,
-                false if slots.iter().any(|slot| gaps[slot] == Gap::Forged) => 2,
                 // To a node that is short of processor, everyone is late.
                 false if is_many(|_| true) && self.peers.pings.stall().is_zero() => 1,
                 false => continue,

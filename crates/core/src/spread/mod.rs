@@ -5,7 +5,9 @@
 
 mod crowding;
 mod delta;
+mod evidence;
 mod fetch;
+mod forgeries;
 mod gaps;
 mod pool;
 mod relay;
@@ -15,6 +17,7 @@ mod supply;
 mod turns;
 
 pub use delta::Delta;
+pub(crate) use forgeries::Forgeries;
 pub(crate) use pool::{Check, Held, PROOFS_PER_NOTICE_MAX, Pool};
 pub(crate) use relay::Relay;
 pub(crate) use sources::Sources;

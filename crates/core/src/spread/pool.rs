@@ -4,14 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use crate::crypto::Statement;
 use crate::lattice::{Entry, Equivocation, Published, Seq, SignedEntry, View};
 use crate::{Node, NodeId, VALUE_BYTES_MAX};
 
 pub(crate) const PROOFS_PER_NOTICE_MAX: usize = 8;
 const HELD_PER_SLOT_MAX: usize = 4;
-/// A failed batch of signatures is checked again in parts of this many.
-const RECHECK_PART: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Check {
@@ -25,6 +22,8 @@ pub(crate) struct Held {
     pub signed: SignedEntry,
     pub value: Bytes,
     pub check: Check,
+    /// The relay that pushed it here.
+    pub source: Option<NodeId>,
 }
 
 impl Held {
@@ -40,8 +39,6 @@ struct Slot {
     held: Vec<Held>,
     /// The highest seq pushed here, even if it has been forgotten since.
     pushed: Seq,
-    /// It has had a bad signature, so its entries are kept out of batch checks.
-    doubted: bool,
 }
 
 pub(crate) struct Pool {
@@ -109,11 +106,6 @@ impl Pool {
         self.note_change();
     }
 
-    /// Whether an entry for `slot` has ever had a bad signature.
-    pub fn is_doubted(&self, slot: NodeId) -> bool {
-        self.slots[usize::from(slot)].doubted
-    }
-
     pub fn is_proven_liar(&self, slot: NodeId) -> bool {
         self.proofs.contains_key(&slot)
     }
@@ -124,6 +116,13 @@ impl Pool {
 
     pub fn equivocations(&self) -> impl Iterator<Item = Equivocation> + '_ {
         self.proofs.values().copied()
+    }
+
+    /// Says whether it is the first against its owner.
+    pub(super) fn keep_proof(&mut self, proof: Equivocation) -> bool {
+        let is_first = self.proofs.insert(proof.0.entry.slot, proof).is_none();
+        self.unannounced.extend(is_first.then_some(proof));
+        is_first
     }
 
     /// A few proofs that this node has not yet told everyone of.
@@ -156,11 +155,11 @@ impl Pool {
         true
     }
 
-    fn set_check(&mut self, signed: &SignedEntry, is_valid: bool) {
-        let slot = &mut self.slots[usize::from(signed.entry.slot)];
-        slot.doubted |= !is_valid;
-        if let Some(held) = slot.held.iter_mut().find(|held| held.signed == *signed) {
-            held.check = if is_valid { Check::Valid } else { Check::Invalid };
+    /// Takes over the verdict on a copy of a held entry.
+    pub(super) fn note_check(&mut self, checked: &Held) {
+        let slot = &mut self.slots[usize::from(checked.signed.entry.slot)];
+        if let Some(held) = slot.held.iter_mut().find(|held| held.signed == checked.signed) {
+            held.check = checked.check;
         }
     }
 }
@@ -172,7 +171,7 @@ impl Node {
             && entry.value.len() <= VALUE_BYTES_MAX
             && entry.seq > 0;
         let check = if entry.signature == [0; 64] { Check::Invalid } else { Check::Unchecked };
-        fits.then(|| Held { signed: entry.signed_entry(), value: entry.value, check })
+        fits.then(|| Held { signed: entry.signed_entry(), value: entry.value, check, source: None })
     }
 
     /// Says whether the entry is new. Its signature is checked only when something rests on it.
@@ -187,68 +186,7 @@ impl Node {
         if self.jobs.wants(&entry) {
             self.jobs.fed_at = self.cx.now;
         }
-        let at_seq =
-            |held: &&Held| held.signed.entry.seq == entry.seq && held.check != Check::Invalid;
-        let rivals = |node: &Self| -> Vec<_> {
-            node.pool.held(entry.slot).iter().filter(at_seq).map(|held| held.signed).collect()
-        };
-        if self.pool.held(entry.slot).iter().filter(at_seq).count() > 1
-            && !self.pool.is_proven_liar(entry.slot)
-        {
-            let entries: Vec<_> = rivals(self).iter().map(|signed| signed.entry).collect();
-            self.check_signatures(&entries);
-            if let [first, second, ..] = rivals(self)[..] {
-                self.convict(Equivocation(first, second));
-            }
-        }
+        self.look_for_equivocation(entry.slot, entry.seq);
         true
-    }
-
-    /// Checks the signatures of those of `entries` that are held and unchecked.
-    pub(crate) fn check_signatures(&mut self, entries: &[Entry]) {
-        let held = entries.iter().flat_map(|entry| self.pool.get(entry));
-        let unchecked = held.filter(|held| held.check == Check::Unchecked).map(|held| held.signed);
-        let (doubted, rest): (Vec<_>, Vec<_>) =
-            unchecked.partition(|signed| self.pool.slots[usize::from(signed.entry.slot)].doubted);
-        doubted.chunks(1).for_each(|one| self.check_together(one));
-        self.check_together(&rest);
-    }
-
-    fn check_together(&mut self, entries: &[SignedEntry]) {
-        let roster = &self.cx.roster;
-        let item = |signed: &SignedEntry| {
-            (signed.entry.slot, Statement::Entry(&signed.entry).topic(roster), signed.signature)
-        };
-        let items: Vec<_> = entries.iter().map(item).collect();
-        let are_valid = roster.are_signed(&items, &mut self.cx.rng);
-        if are_valid || entries.len() == 1 {
-            entries.iter().for_each(|signed| self.pool.set_check(signed, are_valid));
-        } else {
-            let part = if entries.len() > RECHECK_PART { RECHECK_PART } else { 1 };
-            entries.chunks(part).for_each(|part| self.check_together(part));
-        }
-    }
-
-    pub(crate) fn on_evidence(&mut self, from: NodeId, proof: Equivocation) {
-        let slot = proof.0.entry.slot;
-        if self.pool.is_proven_liar(slot) && slot != self.cx.me {
-            return;
-        }
-        if proof.is_valid(&self.cx.roster) { self.convict(proof) } else { self.shun(from) }
-    }
-
-    /// R5. `proof` must be valid. It climbs to the lead, who tells everyone.
-    fn convict(&mut self, proof: Equivocation) {
-        let Entry { slot, seq, .. } = proof.0.entry;
-        if slot == self.cx.me {
-            self.halt_if_twin(seq);
-        }
-        if self.pool.proofs.insert(slot, proof).is_none() {
-            self.pool.unannounced.push(proof);
-            self.sealer.note_unsealable(slot);
-            if self.heads_upward() != self.cx.me {
-                self.cx.send(self.heads_upward(), crate::Message::Evidence(Box::new(proof)));
-            }
-        }
     }
 }

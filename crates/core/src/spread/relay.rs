@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::delta::Packer;
-use super::{CHUNK_BYTES, Delta, ENTRY_OVERHEAD_BYTES};
+use super::{CHUNK_BYTES, Check, Delta, ENTRY_OVERHEAD_BYTES, Held};
 use crate::grid::Level;
-use crate::lattice::{Published, Seq};
+use crate::lattice::{Entry, Published, Seq};
 use crate::node::Context;
 use crate::{Message, Node, NodeId, Time, VALUE_BYTES_MAX};
 
@@ -89,6 +89,15 @@ impl Relay {
         })
     }
 
+    /// Whether what comes at `level` goes on to others.
+    pub(super) fn passes_on(&self, level: usize) -> bool {
+        level + 1 < self.levels.len()
+    }
+
+    pub(super) fn serves(&self, peer: NodeId) -> bool {
+        self.outlets.iter().any(|outlet| outlet.subscribers.contains(&peer))
+    }
+
     fn enqueue(&mut self, first_level: usize, parcel: &Parcel, now: Time) {
         let (slot, seq) = parcel.place();
         for outlet in self.outlets.iter_mut().skip(first_level) {
@@ -126,46 +135,71 @@ impl Node {
             return;
         }
         let group = self.relay.levels[at].siblings[sibling].clone();
-        let seq_max = self.chain.current_round() + SEQ_AHEAD_MAX;
         let parcels =
             entries.into_iter().map(Parcel::Whole).chain(deltas.into_iter().map(Parcel::Packed));
+        let mut opened = Vec::new();
         for parcel in parcels.take(2 * group.len()) {
             let (slot, seq) = parcel.place();
-            if !self.cx.grid.contains(&group, slot) {
-                continue;
+            if self.cx.grid.contains(&group, slot) {
+                self.note_arrival(from, slot, seq);
+                if self.is_worth_taking(&parcel) {
+                    opened.push((self.open_parcel(from, &parcel), parcel));
+                }
             }
-            self.note_arrival(from, slot, seq);
-            let seqs = self.chain.snapshot.view.seq(slot) + 1..=seq_max;
-            if !seqs.contains(&seq)
-                || parcel.len() > VALUE_BYTES_MAX
-                || !self.may_spread(slot, seq, parcel.len())
-                // Its rivals would crowd out the one that the lead batches, which it must offer (R5).
-                || self.pool.is_proven_liar(slot)
-            {
-                continue;
-            }
-            // One a seq, so that an owner cannot have its neighbours flood theirs.
-            if seq > self.pool.pushed(slot) {
-                self.pool.note_pushed(slot, seq);
-                self.relay.enqueue(at + 1, &parcel, self.cx.now);
-                self.relay.arrived_at = self.cx.now;
-                self.relay.wave = self.relay.wave.max(seq.min(self.chain.current_round()));
-            }
-            match parcel {
-                Parcel::Whole(entry) => self.hold_pushed(entry),
-                Parcel::Packed(delta) => self.hold_delta(delta),
+        }
+        if self.is_wary_of(from, at) {
+            let held = opened.iter_mut().flat_map(|(held, _)| held);
+            let is_new = |entry: Entry| entry.seq > self.pool.pushed(entry.slot);
+            let mut new: Vec<_> = held.filter(|held| is_new(held.signed.entry)).collect();
+            self.check_together(&mut new);
+        }
+        for (held, parcel) in opened {
+            if held.as_ref().is_none_or(|held| held.check != Check::Invalid) {
+                self.pass_on(at + 1, &parcel);
+                held.into_iter().for_each(|held| self.hold_pushed(held));
             }
         }
     }
 
-    pub(super) fn hold_pushed(&mut self, entry: Published) {
-        // A difference may have been far smaller than its value.
-        if self.may_spread(entry.slot, entry.seq, entry.value.len())
-            && let Some(held) = self.unpack(entry)
-        {
-            self.sealer.note_relayed(&held.signed);
-            self.hold(held);
+    fn is_worth_taking(&self, parcel: &Parcel) -> bool {
+        let (slot, seq) = parcel.place();
+        let seq_max = self.chain.current_round() + SEQ_AHEAD_MAX;
+        (self.chain.snapshot.view.seq(slot) + 1..=seq_max).contains(&seq)
+            && parcel.len() <= VALUE_BYTES_MAX
+            && self.may_spread(slot, seq, parcel.len())
+            // Its rivals would crowd out the one that the lead batches, which it must offer (R5).
+            && !self.pool.is_proven_liar(slot)
+    }
+
+    /// `None` for a difference that this node cannot read. Its subscribers may be able to.
+    fn open_parcel(&mut self, source: NodeId, parcel: &Parcel) -> Option<Held> {
+        let held = match parcel {
+            Parcel::Whole(entry) => self.unpack(entry.clone()),
+            Parcel::Packed(delta) => self.unpack_delta(delta).and_then(|it| self.unpack_pushed(it)),
+        };
+        Some(Held { source: Some(source), ..held? })
+    }
+
+    /// A difference may have been far smaller than its value.
+    pub(super) fn unpack_pushed(&self, entry: Published) -> Option<Held> {
+        let is_in_turn = self.may_spread(entry.slot, entry.seq, entry.value.len());
+        is_in_turn.then(|| self.unpack(entry)).flatten()
+    }
+
+    /// One a seq, so that an owner cannot have its neighbours flood theirs.
+    fn pass_on(&mut self, first_level: usize, parcel: &Parcel) {
+        let (slot, seq) = parcel.place();
+        if seq > self.pool.pushed(slot) {
+            self.pool.note_pushed(slot, seq);
+            self.relay.enqueue(first_level, parcel, self.cx.now);
+            self.relay.arrived_at = self.cx.now;
+            self.relay.wave = self.relay.wave.max(seq.min(self.chain.current_round()));
         }
+    }
+
+    pub(super) fn hold_pushed(&mut self, held: Held) {
+        self.sealer.note_relayed(&held.signed);
+        self.hold(held);
     }
 
     pub(crate) fn on_subscribe(&mut self, from: NodeId, on: bool) {

@@ -171,6 +171,13 @@ impl Node {
         }
     }
 
+    pub(super) fn strike_source(&mut self, peer: NodeId) {
+        if self.sources.current().contains(&peer) {
+            self.peers.strike(peer, self.cx.now);
+            self.leave_source(peer);
+        }
+    }
+
     pub(super) fn leave_source(&mut self, peer: NodeId) {
         if let Some((level @ 1.., sibling)) = self.relay.locate(&self.cx, peer)
             && self.sources.sources[level][sibling].current == peer
