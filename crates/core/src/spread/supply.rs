@@ -122,7 +122,8 @@ impl Node {
             let wants = supply.wants.remove(&peer).unwrap_or_default();
             let mut bytes = 0;
             for want in wants {
-                let (reply, size) = self.answer_want(want);
+                let is_declined = is_greedy && self.leaves_to_others(&want);
+                let (reply, size) = if is_declined { (None, 0) } else { self.answer_want(want) };
                 bytes += size;
                 // Even an empty answer lets the peer turn to the next.
                 self.cx.send(peer, reply.unwrap_or(Message::Entries(Vec::new())));
@@ -132,6 +133,17 @@ impl Node {
             *paid_at = now.max(*paid_at) + cost * self.cx.roster.faults().max(1) as u32;
             self.supply.all_paid_at = now.max(self.supply.all_paid_at) + cost;
         }
+    }
+
+    /// Every member can supply what is certified, and every call waits for the lead and the heads.
+    fn leaves_to_others(&self, want: &Want) -> bool {
+        let is_certified = |it: &Wanted| it.seq <= self.chain.snapshot.view.seq(it.slot);
+        (self.lead() == self.cx.me || self.heads.is_head(self.cx.me))
+            && match want {
+                Want::Entries(wanted) => wanted.iter().all(is_certified),
+                Want::View(_) => true,
+                Want::Batch(_) | Want::Shard(_) => false,
+            }
     }
 
     /// The reply, if there is one, and roughly the bytes that it cost.
