@@ -59,13 +59,15 @@ impl Node {
         if matches!(role, Role::Candidate(_)) {
             return;
         }
-        let sides = [(Track::Slow, slow, 4), (Track::Old, old, 10), (Track::Proven, proven, 40)];
-        for (side, (track, entries, gaps)) in sides.into_iter().enumerate() {
+        let sides = [(Track::Slow, slow), (Track::Old, old), (Track::Proven, proven)];
+        for (side, (track, entries)) in sides.into_iter().enumerate() {
+            let is_urged = entries.iter().any(|entry| self.is_seconded(entry.slot));
+            let gap = self.cx.tuning.wave_gap_min * if is_urged { 10 } else { 40 };
             if !entries.is_empty()
                 && !self.sealer.is_busy(track)
-                && self.look_at(self.sealer.side_cut_at[side])
+                && self.look_at(self.sealer.side_cut_at[side] + gap)
             {
-                self.sealer.side_cut_at[side] = now + self.cx.tuning.wave_gap_min * gaps;
+                self.sealer.side_cut_at[side] = now;
                 let entries = self.ration(entries);
                 self.cut(term, track, &entries, false);
             }

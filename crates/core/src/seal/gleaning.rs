@@ -136,12 +136,15 @@ impl Node {
     /// Whether few voters hold the entry, and none waits to see its slot rise.
     pub(super) fn is_scarce(&self, entry: &Entry) -> bool {
         let is_apart = self.cx.now < self.sealer.slots[usize::from(entry.slot)].apart_until;
-        let Gleaning { gleaned, seconded, .. } = &self.sealer.gleaning;
-        gleaned.get(&entry.slot) != Some(entry)
-            && seconded
-                .get(&entry.slot)
-                .is_none_or(|seq| *seq <= self.lock.contents.view.seq(entry.slot))
+        self.sealer.gleaning.gleaned.get(&entry.slot) != Some(entry)
+            && !self.is_seconded(entry.slot)
             && (is_apart || !matches!(self.spread_of(entry), Spread::Wide))
+    }
+
+    /// Whether a voter waits to see the slot rise.
+    pub(super) fn is_seconded(&self, slot: NodeId) -> bool {
+        let seconded = self.sealer.gleaning.seconded.get(&slot);
+        seconded.is_some_and(|seq| *seq > self.lock.contents.view.seq(slot))
     }
 
     pub(super) fn spread_of(&self, entry: &Entry) -> Spread {

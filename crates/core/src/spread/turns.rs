@@ -9,7 +9,7 @@ use crate::{Node, NodeId};
 
 const LARGE_BYTES_MIN: usize = 16 << 10;
 /// Large values get about one part in this many of each wave.
-const LARGE_SHARE_INVERSE: usize = 3;
+const LARGE_SHARE_INVERSE: usize = 8;
 const BUSY_WITHIN_ROUNDS: Round = 64;
 
 impl Node {
