@@ -276,3 +276,46 @@ fn large_values_that_are_out_of_turn_stay_out_of_the_waves() {
     assert!((1..=liars.len() / 2).contains(&most), "{most} large values in one wave");
     fleet.finish();
 }
+
+#[test]
+fn a_mute_head_is_soon_replaced_and_no_other_is() {
+    let mut fleet = Fleet::busy();
+    let (old, lead) = (fleet.heads(), fleet.lead());
+    let mute = *old.iter().rfind(|head| **head != lead).unwrap();
+    // It still passes on its own share, so the lead hears from it.
+    fleet.drop_if(move |from, _, message| {
+        from == mute && matches!(message, Message::Call(_, Route::FromHead { .. }))
+    });
+    fleet.watch(50);
+    let new = fleet.heads();
+    assert_eq!(Vec::from_iter(old.into_iter().filter(|head| !new.contains(head))), [mute]);
+    fleet.finish();
+}
+
+#[test]
+fn heads_are_kept_while_no_voter_answers() {
+    let mut fleet = Fleet::busy();
+    let heads = fleet.heads();
+    fleet.drop_if(|_, _, message| wire::signatures(message).is_some());
+    let log = fleet.watch(1000);
+    assert!(calls(&log).count() > 10 && calls(&log).all(|call| call.heads == heads));
+}
+
+#[test]
+fn heads_find_bad_shares_at_once_and_then_stop_checking() {
+    let mut fleet = Fleet::busy();
+    let liars = fleet.corrupt("bad-share").liars();
+    let is_strict =
+        |it: &Arc<Parcel>| matches!(it.message, Message::Call(_, Route::ToHead { strict: true }));
+    assert!(fleet.watch(100).iter().any(is_strict));
+    let heads = fleet.heads();
+    for (row, head) in heads.iter().enumerate().filter(|(_, head)| !liars.contains(**head)) {
+        let shunned = fleet.world.status((*head).into()).unwrap().shunned;
+        let mut row_liars = fleet.grid.row_members(row).iter().filter(|id| liars.contains(**id));
+        assert!(row_liars.all(|id| shunned.contains(id)));
+        assert!(shunned.iter().all(|id| liars.contains(*id)));
+    }
+    fleet.watch(6000);
+    assert!(!fleet.watch(1000).iter().any(is_strict));
+    fleet.finish();
+}

@@ -66,6 +66,7 @@ impl Node {
             return self.sealer.resign();
         };
         self.advance_heads();
+        self.finish_search();
         self.count_votes();
         if !self.chain.is_caught_up() && !self.is_view_lost() {
             return;
@@ -79,7 +80,7 @@ impl Node {
             proposer.nonces.draw_again();
         }
         self.propose_if_due(role, has_new_seals);
-        if role != Role::Alone && self.cx.is_due(self.heads.called_at + self.heartbeat()) {
+        if role != Role::Alone && self.cx.is_due(self.caller.called_at + self.heartbeat()) {
             self.announce(role, None);
         }
     }

@@ -1,20 +1,22 @@
-//! Finds heads that are slow or lose calls, by now and then asking one of their voters directly.
+//! Finds heads that are mute, slow or lose calls, by now and then asking their voters directly.
 //!
-//! A voter can frame its head by answering only the proposer, so a head has failed only once it
-//! has let down half of its row, and often enough that no busy machine would explain it.
+//! Only such a voter's answer counts against a head. A row that is down, or a fleet that is stuck or
+//! does not serve this proposer, would do no better under other heads.
+//!
+//! A voter can frame its head by answering only the proposer. So a head that passes on anything has
+//! failed only once it has let down half of its row, and too often for a busy machine to explain it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rand_chacha::rand_core::Rng;
-
 use crate::crypto::Digest;
 use crate::members::Members;
+use crate::node::Context;
 use crate::recent::Recent;
-use crate::{Node, NodeId, Time};
+use crate::{NodeId, Time};
 
 /// A row with a clean record is probed once in this many ballots.
-const PROBE_EVERY: u32 = 4;
+const PROBE_EVERY: usize = 4;
 const RECORD_FOR: Duration = Duration::from_secs(10);
 /// A head has failed once it has missed shares for this many calls.
 const MISSED_CALLS_MAX: usize = 4;
@@ -22,11 +24,39 @@ const MISSED_CALLS_MAX: usize = 4;
 const MISSED_ONE_IN: usize = 4;
 const DIRECT_MAX: usize = 64;
 
-/// What one row's head has done lately.
+/// What a head is allowed.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    /// From a call to a sum, if the voters have all that they need.
+    pub usual: Duration,
+    /// From a voter's direct answer to a sum that holds it.
+    pub slack: Duration,
+    /// From a call's quorum to any sum at all.
+    pub silence: Duration,
+}
+
+pub(super) enum Verdict {
+    /// It has passed nothing on, while these voters have answered directly.
+    Mute(Members),
+    Unreliable,
+}
+
+/// The calls since a head last passed on another's share.
+struct Silence {
+    since: Time,
+    /// Who has answered any of them directly.
+    witnesses: Members,
+    /// When one had its quorum. Until then only liars may have been able to answer.
+    won_at: Option<Time>,
+}
+
+/// What one row's head has done since it was appointed.
 #[derive(Default)]
 pub(super) struct Audit {
-    sums: Recent<Members, 16>,
-    /// Shares that came directly, and when the head should have passed each on.
+    /// When each call was made, and whose shares the head has passed on for it.
+    calls: Recent<(Time, Members), 16>,
+    silence: Option<Silence>,
+    /// Shares that came directly, and when.
     direct: VecDeque<(Time, Digest, NodeId)>,
     missed: Members,
     /// Probes of voters that had not been missed before.
@@ -39,51 +69,88 @@ pub(super) struct Audit {
 }
 
 impl Audit {
-    pub fn note_sum(&mut self, topic: Digest, signers: &Members, is_late: bool) {
-        self.is_suspect |= is_late;
-        self.sums.insert(topic, signers.clone());
+    pub fn note_call(&mut self, topic: Digest, now: Time) {
+        self.calls.insert(topic, (now, Members::default()));
+        self.silence.get_or_insert(Silence {
+            since: now,
+            witnesses: Members::default(),
+            won_at: None,
+        });
     }
 
-    pub fn note_direct(&mut self, due_at: Time, topic: Digest, voter: NodeId) {
-        if self.direct.len() < DIRECT_MAX {
-            self.direct.push_back((due_at, topic, voter));
+    pub fn note_sum(&mut self, topic: Digest, signers: &Members, limits: Limits, now: Time) {
+        let Some((_, passed)) = self.calls.get_mut(topic) else { return };
+        passed.clone_from(signers);
+        if let Some(silence) = self.silence.take_if(|_| signers.len() > 1) {
+            self.is_suspect |= now > silence.since + limits.usual;
         }
     }
 
-    pub fn has_failed(&mut self, now: Time, members: usize) -> bool {
+    pub fn note_direct(&mut self, topic: Digest, voter: NodeId, now: Time) {
+        if let Some(silence) = self.silence_about(topic) {
+            silence.witnesses.insert(voter);
+        }
+        if self.calls.contains(topic) && self.direct.len() < DIRECT_MAX {
+            self.direct.push_back((now, topic, voter));
+        }
+    }
+
+    pub fn note_won(&mut self, topic: Digest, now: Time) {
+        if let Some(silence) = self.silence_about(topic) {
+            silence.won_at.get_or_insert(now);
+        }
+    }
+
+    fn silence_about(&mut self, topic: Digest) -> Option<&mut Silence> {
+        let (called_at, _) = self.calls.get(topic)?;
+        self.silence.as_mut().filter(|silence| silence.since <= *called_at)
+    }
+
+    pub fn verdict(&mut self, cx: &mut Context, members: usize, limits: Limits) -> Option<Verdict> {
+        let now = cx.now;
+        if let Some(Silence { witnesses, won_at: Some(at), .. }) = &self.silence
+            && witnesses.len() >= (members / 4).max(2)
+            && cx.is_due(*at + limits.silence)
+        {
+            return Some(Verdict::Mute(witnesses.clone()));
+        }
         if now > self.since + RECORD_FOR || self.probes > MISSED_ONE_IN * (self.missed.len() + 1) {
             (self.missed, self.missed_topics) = Default::default();
             (self.probes, self.since) = (0, now);
         }
-        while let Some((_, topic, voter)) = self.direct.pop_front_if(|(at, ..)| *at < now) {
+        let is_overdue = |(at, ..): &mut (Time, _, _)| *at + limits.slack < now;
+        while let Some((_, topic, voter)) = self.direct.pop_front_if(is_overdue) {
             self.probes += usize::from(!self.missed.is_empty() && !self.missed.contains(voter));
-            if !self.sums.get(topic).is_some_and(|signers| signers.contains(voter)) {
+            if self.calls.get(topic).is_some_and(|(_, passed)| !passed.contains(voter)) {
                 self.is_suspect = true;
                 self.missed.insert(voter);
                 self.missed_topics.insert(topic, ());
             }
         }
-        2 * self.missed.len() >= members && self.missed_topics.iter().count() >= MISSED_CALLS_MAX
+        let is_often = self.missed_topics.iter().count() >= MISSED_CALLS_MAX;
+        (is_often && 2 * self.missed.len() >= members).then_some(Verdict::Unreliable)
     }
-}
 
-impl Node {
-    /// Voters of this row to call directly as well, if any are due.
-    pub(super) fn pick_probes(&mut self, row: usize, is_ballot: bool) -> Vec<NodeId> {
-        let (head, members) = (self.heads.head(row), self.cx.grid.row_members(row));
-        let audit = self.heads.audit(row);
-        // One late sum proves little, and is not worth many messages.
-        let count = match std::mem::take(&mut audit.is_suspect) {
-            true => (2 * audit.missed.len()).clamp(1, members.len().div_ceil(2)),
-            false if !audit.missed.is_empty() => 1,
-            false => usize::from(is_ballot && self.cx.rng.next_u32().is_multiple_of(PROBE_EVERY)),
+    /// Those of `voters` that the next call should go to directly as well.
+    pub fn pick_probes(
+        &mut self,
+        cx: &mut Context,
+        mut voters: Vec<NodeId>,
+        is_ballot: bool,
+        limits: Limits,
+    ) -> Vec<NodeId> {
+        let most = voters.len().div_ceil(2);
+        let is_silent = self.silence.as_ref().is_some_and(|it| cx.now > it.since + limits.usual);
+        let count = match std::mem::take(&mut self.is_suspect) {
+            _ if is_silent => most,
+            // One late sum proves little, and is not worth many messages.
+            true => (2 * self.missed.len()).clamp(1, most.max(1)),
+            false if !self.missed.is_empty() => 1,
+            false => usize::from(is_ballot && cx.below(PROBE_EVERY) == 0),
         };
-        let is_new = |id: &NodeId| !audit.missed.contains(*id) && ![head, self.cx.me].contains(id);
-        let mut rest: Vec<_> = members.iter().copied().filter(is_new).collect();
-        rest.retain(|id| self.peers.is_usable(*id, self.cx.now));
-        if rest.is_empty() {
-            rest = members.iter().copied().filter(|id| *id != head).collect();
+        if !is_silent && voters.iter().any(|id| !self.missed.contains(*id)) {
+            voters.retain(|id| !self.missed.contains(*id));
         }
-        (0..count.min(rest.len())).map(|_| rest.swap_remove(self.cx.below(rest.len()))).collect()
+        (0..count.min(voters.len())).map(|_| voters.swap_remove(cx.below(voters.len()))).collect()
     }
 }

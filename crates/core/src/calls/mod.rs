@@ -5,6 +5,7 @@
 
 mod admission;
 mod audit;
+mod caller;
 mod fetching;
 mod head;
 mod heads;
@@ -14,6 +15,7 @@ mod search;
 mod tally;
 
 pub(crate) use admission::Admission;
+pub(crate) use caller::Caller;
 pub(crate) use head::Head;
 pub(crate) use heads::Heads;
 pub(crate) use jobs::{After, Jobs, Lack, Reply};

@@ -14,9 +14,6 @@ use crate::members::Members;
 use crate::message::{Body, Route, SignedCall};
 use crate::{Message, Node, NodeId, Time};
 
-/// Checking costs each head a pairing a sum. Not checking costs a round trip when a share is bad.
-const STRICT_FOR: Duration = Duration::from_secs(2);
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Source {
     /// A head's sum. It has checked it if the tally is strict.
@@ -51,7 +48,8 @@ pub(crate) struct Tally {
     search: Search<Source>,
     /// Senders whose parts have come back from the search.
     cleared: Members,
-    /// How long two thirds of the needed signatures took.
+    /// How long a third of the needed signatures took, and two thirds.
+    pub(super) some_took: Option<Duration>,
     pub(super) most_took: Option<Duration>,
     pub(super) repeats: u32,
     pub(super) sent_at: Time,
@@ -67,8 +65,10 @@ impl Tally {
         self.claimed.extend(sum.signers.iter());
         self.parts.insert(source, sum);
         self.has_news = true;
-        if self.claimed.len() * 3 >= self.needed * 2 {
-            self.most_took.get_or_insert(now.saturating_sub(self.opened_at));
+        for (thirds, took) in [(1, &mut self.some_took), (2, &mut self.most_took)] {
+            if self.claimed.len() * 3 >= self.needed * thirds {
+                took.get_or_insert(now.saturating_sub(self.opened_at));
+            }
         }
     }
 
@@ -103,9 +103,10 @@ impl Node {
             parts: BTreeMap::new(),
             claimed: Members::default(),
             has_news: false,
-            strict: self.cx.now < self.heads.strict_until,
+            strict: self.caller.is_strict(self.cx.now),
             search: Search::default(),
             cleared: Members::default(),
+            some_took: None,
             most_took: None,
             repeats: 0,
             sent_at: self.cx.now,
@@ -137,7 +138,7 @@ impl Node {
             Some(_) => return,
             None => {}
         }
-        self.note_sum(from, topic, &sum.signers);
+        self.audit_sum(from, topic, &sum.signers);
         self.peers.note_signers(&sum.signers, now);
     }
 
@@ -154,10 +155,10 @@ impl Node {
     pub(crate) fn advance_claims(&mut self, tally: &mut Tally) -> Option<Option<MultiSignature>> {
         let longest = self.fetch_grace() * 2 + self.peers.pings.stall() * 4;
         // If most never come, as when each part holds an entry that was withheld, go by the last wave.
-        self.heads.claims_took = tally.most_took.unwrap_or(self.heads.claims_took);
+        self.caller.claims_took = tally.most_took.unwrap_or(self.caller.claims_took);
         let wait = match tally.most_took {
             Some(took) => took * 5 / 4 + self.row_linger(),
-            None => (self.heads.claims_took * 3 / 2).max(longest / 2),
+            None => (self.caller.claims_took * 3 / 2).max(longest / 2),
         };
         let wait = wait.min(longest);
         let is_over = self.cx.is_due(tally.opened_at + wait);
@@ -192,6 +193,10 @@ impl Node {
         let total = self.cx.roster.add_up(sources.iter().map(|source| &tally.parts[source]));
         if self.cx.roster.is_multi_signed(tally.topic, &total, tally.needed) {
             self.remember_detours(tally, &sources);
+            self.heads.note_won(tally.topic, self.cx.now);
+            if !tally.search.is_done() && self.caller.unfinished.1.is_done() {
+                self.caller.unfinished = (tally.topic, std::mem::take(&mut tally.search));
+            }
             return Some(total);
         }
         if !tally.strict && sources.iter().any(|source| source.is_head()) {
@@ -206,11 +211,19 @@ impl Node {
         None
     }
 
+    /// A liar that is not found would spoil the next total too.
+    pub(crate) fn finish_search(&mut self) {
+        let (topic, search) = &mut self.caller.unfinished;
+        if let Some(Finding::Bad(source)) = search.step(&mut self.cx, *topic) {
+            self.shun(source.sender());
+        }
+    }
+
     fn have_sums_checked(&mut self, tally: &mut Tally) {
         tally.parts.retain(|source, _| !source.is_head());
         // The heads need time to search, and the voters need not be called meanwhile.
         (tally.strict, tally.sent_at) = (true, self.cx.now + self.fetch_grace());
-        self.heads.strict_until = self.cx.now + STRICT_FOR;
+        self.caller.note_bad_total(self.cx.now);
         let call = Message::Call(tally.call.clone(), Route::ToHead { strict: true });
         self.cx.send_all(tally.call.call.heads.clone(), call);
     }

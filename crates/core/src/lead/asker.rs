@@ -166,7 +166,7 @@ impl Node {
         let round = self.chain.current_round();
         if addressee != Addressee::Head {
             if addressee == Addressee::Lead {
-                self.heads.call_directly(from, self.cx.now);
+                self.caller.call_directly(from, self.cx.now);
             }
             return self.proposer.note_ask(from, addressee == Addressee::LeadForRow, ask, round);
         }

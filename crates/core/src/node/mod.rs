@@ -11,7 +11,7 @@ use rand_chacha::rand_core::SeedableRng;
 pub(crate) use context::Context;
 
 use crate::agree::{CatchUp, Certifier, Chain, Lock, Proposer};
-use crate::calls::{Admission, Head, Heads, Jobs};
+use crate::calls::{Admission, Caller, Head, Heads, Jobs};
 use crate::chores::Chores;
 use crate::crypto::SecretKeys;
 use crate::disk::{self, Disk, Rebuild, Shards};
@@ -61,6 +61,7 @@ pub struct Node {
     pub(crate) jobs: Jobs,
     pub(crate) head: Head,
     pub(crate) heads: Heads,
+    pub(crate) caller: Caller,
     pub(crate) follower: Follower,
     pub(crate) asker: Asker,
     pub(crate) pleas: Pleas,
@@ -126,7 +127,8 @@ impl Node {
             admission: Admission::default(),
             jobs: Jobs::default(),
             head: Head::default(),
-            heads: Heads::new(&mut cx),
+            heads: Heads::new(&cx),
+            caller: Caller::new(&mut cx),
             follower: Follower::new(chain.best.ballot.term, now),
             asker: Asker::default(),
             pleas: Pleas::default(),
