@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::gleaning::Spread;
 use super::sealer::Track;
-use super::voucher::REMEMBERED_MAX;
+use super::vouched::REMEMBERED_MAX;
 use crate::grid::Group;
 use crate::lattice::{Entry, Round, Seq, SignedEntry};
 use crate::lead::Role;

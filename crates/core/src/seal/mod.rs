@@ -4,6 +4,7 @@ mod claims;
 mod cutter;
 mod gleaning;
 mod sealer;
+mod vouched;
 mod voucher;
 
 pub(crate) use sealer::Sealer;

@@ -2,45 +2,17 @@
 
 use std::sync::Arc;
 
+use super::vouched::Vouched;
 use crate::calls::{After, Lack, Reply};
 use crate::crypto::{Digest, MultiSignature};
-use crate::lattice::{Batch, BatchName, Entry, SealName, Seq, Version};
+use crate::lattice::{Batch, BatchName, Entry, SealName};
 use crate::message::Wanted;
 use crate::recent::Recent;
 use crate::spread::Check;
 use crate::{Message, Node, NodeId};
 
-/// How many vouched entries a voter remembers for each slot.
-pub(super) const REMEMBERED_MAX: usize = 16;
-
-#[derive(Clone, Default)]
-struct Vouched {
-    /// In rising order of seq.
-    versions: Vec<Version>,
-    /// The highest seq forgotten. Nothing up to it is vouched for again.
-    forgotten: Seq,
-}
-
-impl Vouched {
-    fn allows(&self, entry: &Entry) -> bool {
-        let is_rival =
-            |version: &Version| version.seq == entry.seq && version.digest != entry.digest;
-        entry.seq > self.forgotten && !self.versions.iter().any(is_rival)
-    }
-
-    fn insert(&mut self, &Entry { seq, digest, .. }: &Entry) {
-        if let Err(at) = self.versions.binary_search_by_key(&seq, |version| version.seq) {
-            self.versions.reserve_exact(1);
-            self.versions.insert(at, Version { seq, digest });
-        }
-        if self.versions.len() > REMEMBERED_MAX {
-            self.forgotten = self.versions.remove(0).seq;
-        }
-    }
-}
-
 pub(crate) struct Voucher {
-    slots: Vec<Vouched>,
+    vouched: Vouched,
     /// Batches whose names have been resolved.
     pub batches: Recent<Arc<Batch>, 32>,
     /// The parts' hashes of batches that owners were asked to claim.
@@ -49,8 +21,7 @@ pub(crate) struct Voucher {
 
 impl Voucher {
     pub fn new(slots: usize) -> Self {
-        let slots = vec![Vouched::default(); slots];
-        Self { slots, batches: Recent::default(), parts: Recent::default() }
+        Self { vouched: Vouched::new(slots), batches: Recent::default(), parts: Recent::default() }
     }
 }
 
@@ -102,8 +73,7 @@ impl Node {
             return Err(Lack::Entries(lacking));
         }
         // R4.
-        let slots = &self.voucher.slots;
-        if let Some(entry) = entries.iter().find(|e| !slots[usize::from(e.slot)].allows(e)) {
+        if let Some(entry) = entries.iter().find(|entry| !self.voucher.vouched.allows(entry)) {
             return Ok(self.refuse_entry(entry).map_or(Reply::Nothing, Reply::Refuse));
         }
         let held = entries.iter().flat_map(|entry| self.pool.get(entry));
@@ -112,7 +82,7 @@ impl Node {
             Some(coding) => self.store_shard(proposer, name.id, coding, &values)?,
             None => self.save_values(entries, &values),
         }
-        entries.iter().for_each(|entry| self.voucher.slots[usize::from(entry.slot)].insert(entry));
+        self.voucher.vouched.insert(&batch);
         Ok(Reply::Sign(if name.coding.is_some() { After::Shard } else { After::Nothing }))
     }
 
