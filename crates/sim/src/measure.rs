@@ -158,13 +158,14 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     let (meter, last) = (world.meter.clone(), world.clients.operations.len());
     live.retain(|pid| !killed.contains(pid));
     let usage: Vec<_> = live.iter().map(|pid| world.processes[*pid].processor.usage).collect();
+    let is_live = |op: &Operation| live.binary_search(&op.pid).is_ok();
     world.run_until(ms(10_000), |world| {
-        let oldest = world.clients.pending().find(|(_, op)| live.contains(&op.pid));
+        let oldest = world.clients.pending().find(|(_, op)| is_live(op));
         oldest.is_none_or(|(request, _)| request as usize >= last)
     })?;
 
     let operations = world.clients.operations[first..last].iter();
-    let operations: Vec<_> = operations.filter(|op| live.contains(&op.pid)).collect();
+    let operations: Vec<_> = operations.filter(|op| is_live(op)).collect();
     if !liars.is_empty() {
         let (count, lead) = (told.count(), world.status(live[0]).map(|status| status.lead));
         let lead = if lead.is_some_and(|lead| liars.contains(lead)) { "a liar" } else { "correct" };

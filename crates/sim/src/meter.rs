@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use stillframe_core::crypto::Digest;
 use stillframe_core::members::Members;
-use stillframe_core::{NodeId, Snapshot, Time};
+use stillframe_core::{NodeId, RequestId, Snapshot, Time};
 
 use crate::clients::Operation;
 use crate::load::request_of;
@@ -28,12 +29,20 @@ pub(crate) struct Meter {
     pub live: Members,
     /// For each scan, how long ago the oldest value that it shows was handed in.
     pub ages: Vec<Duration>,
+    /// The request that wrote that value, by view and by the number of live slots.
+    oldest: BTreeMap<(Digest, usize), Option<RequestId>>,
 }
 
 impl Meter {
     pub(crate) fn new(members: usize) -> Self {
         let disks = vec![(0, 0); members];
-        Self { traffic: BTreeMap::new(), disks, live: Members::default(), ages: Vec::new() }
+        Self {
+            traffic: BTreeMap::new(),
+            disks,
+            live: Members::default(),
+            ages: Vec::new(),
+            oldest: BTreeMap::new(),
+        }
     }
 
     fn traffic(&mut self, id: NodeId, kind: &str) -> &mut Traffic {
@@ -61,8 +70,12 @@ impl Meter {
     }
 
     pub(crate) fn scanned(&mut self, now: Time, snapshot: &Snapshot, operations: &[Operation]) {
-        let values = self.live.iter().map(|slot| &snapshot.values[usize::from(slot)]);
-        if let Some(oldest) = values.filter_map(|value| request_of(value)).min() {
+        let oldest = self.oldest.entry((snapshot.certificate.ballot.view, self.live.len()));
+        let oldest = oldest.or_insert_with(|| {
+            let values = self.live.iter().map(|slot| &snapshot.values[usize::from(slot)]);
+            values.filter_map(|value| request_of(value)).min()
+        });
+        if let Some(oldest) = *oldest {
             self.ages.push(now - operations[oldest as usize].start);
         }
     }

@@ -38,7 +38,7 @@ pub struct Setup {
     pub disk_latency: Duration,
     /// Events are put off to a multiple of this, so that a node takes several in one turn.
     pub grain: Duration,
-    /// Skips the checks, keeps no disk contents and runs nodes in parallel.
+    /// Skips the checks, keeps no disk contents, runs nodes in parallel and lets them share memory.
     pub measuring: bool,
     pub seed: u64,
 }
@@ -101,7 +101,7 @@ impl World {
         let (roster, _) = Roster::stand_in(setup.members - setup.spare, setup.geography.regions);
         let ids = 0..setup.members as NodeId;
         let keys = ids.clone().map(|id| SecretKeys::stand_in(id, 0)).collect();
-        let roster = Arc::new(roster);
+        let roster = Arc::new(if setup.measuring { roster.with_commons() } else { roster });
         let process = |id| {
             let mut disk = Disk::default();
             disk.durable = vec![Node::first_record().into()];

@@ -144,7 +144,8 @@ impl Node {
         self.shards.forget_before(snapshot.round());
         self.lock.rebase(&snapshot);
         self.pool.forget_below(&snapshot.view);
-        self.chain.snapshot = Arc::new(snapshot);
+        let id = identity(&snapshot.certificate);
+        self.chain.snapshot = self.cx.roster.share(id, || Arc::new(snapshot));
         self.acknowledge_updates();
         self.cx.outputs.push_back(Output::Advanced(self.chain.snapshot.clone()));
         self.jobs.retry();

@@ -52,6 +52,16 @@ impl Published {
         let entry = Entry { slot: self.slot, seq: self.seq, digest: Digest::of(&self.value) };
         SignedEntry { entry, signature: self.signature }
     }
+
+    pub(crate) fn hashed(self) -> Hashed {
+        Hashed { signed: self.signed_entry(), value: self.value }
+    }
+}
+
+/// A signed entry with the value that has its digest.
+pub(crate) struct Hashed {
+    pub signed: SignedEntry,
+    pub value: Bytes,
 }
 
 /// Two entries for one slot and seq: proof that the slot's key is misused (R5).

@@ -7,6 +7,7 @@ mod view;
 
 pub use batch::{Batch, BatchName, Coding, Seal, SealName};
 pub use certificate::{Ballot, Certificate, Height};
+pub(crate) use entry::Hashed;
 pub use entry::{Entry, Equivocation, Published, SignedEntry, VALUE_BYTES_MAX};
 pub use view::{Snapshot, Version, View};
 

@@ -13,7 +13,7 @@ use crate::{Message, NodeId, Output, Roster, Time, Tuning};
 
 pub(crate) struct Context {
     pub roster: Arc<Roster>,
-    pub grid: Grid,
+    pub grid: Arc<Grid>,
     pub me: NodeId,
     pub keys: SecretKeys,
     pub tuning: Tuning,

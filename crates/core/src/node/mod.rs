@@ -88,7 +88,7 @@ impl Node {
     ) -> Self {
         let stored = disk::recover(&roster, records);
         let mut cx = Context {
-            grid: Grid::new(&roster),
+            grid: roster.share(roster.digest(), || Arc::new(Grid::new(&roster))),
             roster,
             me,
             keys,

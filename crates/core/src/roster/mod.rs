@@ -1,6 +1,7 @@
 //! Who the members are, and how many of them make a quorum.
 
 mod change;
+mod commons;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -80,6 +81,7 @@ pub struct Roster {
     pub(crate) verifier: Verifier,
     /// Checks hand-overs. It has no such roster of its own.
     previous: Option<Arc<Roster>>,
+    commons: Option<commons::Commons>,
 }
 
 impl std::fmt::Debug for Roster {
@@ -152,7 +154,7 @@ impl Roster {
             if members <= 3 * faults {
                 return Err(RosterError::TooManyFaults { members, faults });
             }
-            Ok(Self { verifier: verifier(&edition.listing)?, edition, previous })
+            Ok(Self { verifier: verifier(&edition.listing)?, edition, previous, commons: None })
         };
         let Some((last, earlier)) = changes.split_last() else { return parse(edition, None) };
         earlier.iter().try_for_each(|change| edition.apply(change))?;
@@ -195,7 +197,7 @@ impl Roster {
         };
         let operator = SecretKeys::from_seed(&[0; 32]).public().signing;
         let edition = Edition::new(listing, Some(operator));
-        (Self { edition, verifier: Verifier::StandIn, previous: None }, keys)
+        (Self { edition, verifier: Verifier::StandIn, previous: None, commons: None }, keys)
     }
 
     /// The change that makes `edits`, for the operator to sign.

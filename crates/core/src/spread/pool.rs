@@ -1,10 +1,10 @@
 //! The few entries a slot that this node has received and no snapshot of its covers yet.
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::sync::Arc;
 
-use bytes::Bytes;
-
-use crate::lattice::{Entry, Equivocation, Published, Seq, SignedEntry, View};
+use crate::lattice::{Entry, Equivocation, Hashed, Published, Seq, View};
 use crate::{Node, NodeId, VALUE_BYTES_MAX};
 
 pub(crate) const PROOFS_PER_NOTICE_MAX: usize = 8;
@@ -19,11 +19,18 @@ pub(crate) enum Check {
 
 #[derive(Clone)]
 pub(crate) struct Held {
-    pub signed: SignedEntry,
-    pub value: Bytes,
+    pub hashed: Arc<Hashed>,
     pub check: Check,
     /// The relay that pushed it here.
     pub source: Option<NodeId>,
+}
+
+impl Deref for Held {
+    type Target = Hashed;
+
+    fn deref(&self) -> &Hashed {
+        &self.hashed
+    }
 }
 
 impl Held {
@@ -171,7 +178,11 @@ impl Node {
             && entry.value.len() <= VALUE_BYTES_MAX
             && entry.seq > 0;
         let check = if entry.signature == [0; 64] { Check::Invalid } else { Check::Unchecked };
-        fits.then(|| Held { signed: entry.signed_entry(), value: entry.value, check, source: None })
+        fits.then(|| Held {
+            hashed: self.cx.roster.share_entry(entry.hashed()),
+            check,
+            source: None,
+        })
     }
 
     /// Says whether the entry is new. Its signature is checked only when something rests on it.
