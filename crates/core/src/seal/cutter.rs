@@ -51,7 +51,9 @@ impl Node {
         self.glean(unknown);
         let [wave, slow, old, proven] = tracks;
         let term = role.term(self.follower.term);
-        if wave.is_empty() || !is_settled || self.sealer.is_busy(Track::Wave) {
+        // Several successors may stand at once, and a wave from each would swamp the voters.
+        let is_next = term <= self.follower.term + 1;
+        if wave.is_empty() || !is_settled || !is_next || self.sealer.is_busy(Track::Wave) {
             self.sealer.first_entry_at = None;
         } else if role == Role::Alone || self.is_wave_here(&wave) {
             self.close_wave(term, &wave, role != Role::Alone);
