@@ -10,7 +10,10 @@ const FLAT_VOTERS_MAX: usize = 12;
 /// Beyond this many, a third level saves more in messages than it costs in time.
 const TWO_LEVEL_VOTERS_MAX: usize = 400;
 
-const ROWS_PER_PORTAL_MAX: usize = 10;
+const ROWS_PER_BLOCK_MAX: usize = 10;
+/// A third of the portals may be faulty, so each block has several, and the fleet at least a dozen.
+const PORTALS_PER_BLOCK_MIN: usize = 4;
+const PORTALS_MIN: usize = 12;
 
 /// Some voters that stand next to each other, as positions in the grid's order.
 pub type Group = Range<usize>;
@@ -23,6 +26,8 @@ pub struct Grid {
     regions: Vec<usize>,
     /// About √n groups of √n, each with a head that gathers its votes.
     rows: Vec<Group>,
+    /// Runs of rows inside one region, whose scans share a portal.
+    blocks: Vec<Group>,
     /// The voters in the order in which they lead.
     succession: Vec<NodeId>,
 }
@@ -52,8 +57,16 @@ impl Grid {
         let by_region = order.chunk_by(|a, b| region(a) == region(b)).enumerate();
         let regions = by_region.flat_map(|(region, ids)| ids.iter().map(move |_| region)).collect();
         let voters = order.len();
-        let mut grid = Self { order, positions, regions, rows: Vec::new(), succession };
+        let mut grid =
+            Self { order, positions, regions, rows: Vec::new(), blocks: Vec::new(), succession };
         grid.rows = grid.split(0..voters, if voters <= FLAT_VOTERS_MAX { 1 } else { 2 });
+        let regions = &grid.regions;
+        for rows in grid.rows.chunk_by(|a, b| regions[a.start] == regions[b.start]) {
+            let count = rows.len().div_ceil(ROWS_PER_BLOCK_MAX);
+            let length = if voters <= FLAT_VOTERS_MAX { 1 } else { rows.len().div_ceil(count) };
+            let block = |rows: &[Group]| rows[0].start..rows[rows.len() - 1].end;
+            grid.blocks.extend(rows.chunks(length).map(block));
+        }
         grid
     }
 
@@ -93,17 +106,25 @@ impl Grid {
         self.members(&self.rows[row])
     }
 
-    /// The row whose head is the portal for the scans of `row`: one of a few rows near it.
-    pub fn portal_row(&self, row: usize) -> usize {
-        if self.is_flat() {
-            return row;
-        }
-        let region = |row: &Group| self.regions[row.start];
-        let own = region(&self.rows[row]);
-        let first = self.rows.partition_point(|row| region(row) < own);
-        let count = self.rows.partition_point(|row| region(row) <= own) - first;
-        let block = count.div_ceil(count.div_ceil(ROWS_PER_PORTAL_MAX));
-        row - (row - first) % block
+    pub fn blocks(&self) -> &[Group] {
+        &self.blocks
+    }
+
+    /// The index of a voter's block.
+    pub fn block_of(&self, id: NodeId) -> usize {
+        self.blocks.partition_point(|block| block.end <= self.positions[usize::from(id)])
+    }
+
+    /// A block's portals. They stand far apart, since neighbours often share a machine.
+    pub fn portals(&self, block: usize) -> impl Iterator<Item = NodeId> + Clone {
+        let members = self.members(&self.blocks[block]);
+        let count = PORTALS_MIN.div_ceil(self.blocks.len()).max(PORTALS_PER_BLOCK_MIN);
+        let count = count.min(members.len());
+        (0..count).map(move |at| members[(2 * at + 1) * members.len() / (2 * count)])
+    }
+
+    pub fn is_portal(&self, id: NodeId) -> bool {
+        self.portals(self.block_of(id)).any(|portal| portal == id)
     }
 
     /// Who leads in `term`.
@@ -213,8 +234,10 @@ mod tests {
         let grid = grid(600, 4);
         assert_eq!(grid.rows().len(), 24);
         for (at, row) in grid.rows().iter().enumerate() {
-            let portal = &grid.rows()[grid.portal_row(at)];
-            assert!(grid.is_in_one_region(&(portal.start..row.end)));
+            let first = grid.members(row)[0];
+            assert!(grid.is_in_one_region(row));
+            let portals = grid.portals(grid.block_of(first));
+            assert_eq!(portals.filter(|id| grid.share_region(*id, first)).count(), 4);
             assert!(grid.members(row).iter().all(|id| grid.row_of(*id) == at));
         }
     }

@@ -105,6 +105,8 @@ pub enum Message {
     },
     /// From a portal to each head.
     PollRow(Question),
+    /// From the first block's portal to the other blocks', each time that it asks.
+    Beat,
     /// From a head to its row.
     Questions {
         number: u64,
@@ -350,7 +352,7 @@ impl Message {
             Self::Handover(_) => "handover",
             Self::Under(_, enclosed) => enclosed.kind(),
             Self::Poll { .. } | Self::PollResult { .. } => "poll",
-            Self::PollRow(_) | Self::RowTags(_) => "poll_row",
+            Self::PollRow(_) | Self::Beat | Self::RowTags(_) => "poll_row",
             Self::Questions { .. } | Self::Tagged { .. } => "poll_voter",
         }
     }

@@ -1,4 +1,4 @@
-//! The lead and its first successors keep a connection open to every member.
+//! The lead, the portals and the first to succeed each keep a connection open to every member.
 //!
 //! When something goes wrong, hundreds of members turn to the lead at once. If each had to connect
 //! first, the lead would stall for as long as it takes to lose its place, and so would the next.
@@ -21,12 +21,13 @@ pub(super) struct Greeting {
 
 impl Node {
     pub(super) fn advance_greeting(&mut self) {
-        let (term, greeting) = (self.follower.term, &mut self.follower.greeting);
+        let term = self.follower.term;
         let may_lead = (term..=term.saturating_add(SUCCESSORS))
             .any(|term| self.cx.grid.lead(term) == self.cx.me);
-        if !may_lead || !self.cx.is_due(greeting.at) {
+        if !self.cx.is_due(self.follower.greeting.at) || !(may_lead || self.may_serve_block()) {
             return;
         }
+        let greeting = &mut self.follower.greeting;
         let peer = self.cx.roster.voters().iter().find(|id| *id >= greeting.next);
         greeting.next = peer.map_or(0, |peer| peer + 1);
         greeting.at = self.cx.after(if peer.is_some() { GREET_EVERY } else { GREET_AGAIN_AFTER });

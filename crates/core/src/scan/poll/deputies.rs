@@ -2,7 +2,7 @@
 //!
 //! Each row has a few deputies, which no lead picks. A portal counts the answers to some of its
 //! questions. When they run short it puts a trial question to a deputy, and turns to one that brings
-//! more. A portal's own deputies can stand in for it.
+//! more.
 
 use std::time::Duration;
 
@@ -75,34 +75,6 @@ impl Node {
         let row = self.cx.grid.row_of(peer);
         self.heads.serves_polls(peer, self.cx.now)
             || (0..DEPUTIES).any(|rank| self.deputy(row, rank) == peer)
-    }
-
-    /// Whether `peer` may put questions to every row.
-    pub(super) fn is_portal(&self, peer: NodeId) -> bool {
-        let row = self.cx.grid.row_of(peer);
-        self.heads.serves_polls(peer, self.cx.now)
-            || (self.cx.grid.portal_row(row) == row && self.asks_its_row(peer))
-    }
-
-    /// The usable portals, in the order in which this node would try them.
-    pub(super) fn portals(&self) -> impl Iterator<Item = NodeId> {
-        let (first, rows) = (self.cx.grid.portal_row(self.cx.row()), self.cx.grid.rows().len());
-        let head = move |step| self.heads.head((first + step) % rows);
-        let deputy = move |step: usize| {
-            let rank = step.checked_sub(1).filter(|rank| *rank < DEPUTIES)?;
-            Some(self.deputy(first, rank)).filter(|id| *id != head(0))
-        };
-        // Another block's portal is asking every row already, so it costs the heads nothing more.
-        // But on slow links every poll takes two routes, which would overrun so few portals.
-        let is_regular = move |step: &usize| {
-            self.peers.pings.is_row_far()
-                || self.cx.grid.portal_row((first + step) % rows) == (first + step) % rows
-        };
-        let heads =
-            (0..rows).filter(is_regular).chain((0..rows).filter(move |step| !is_regular(step)));
-        let portals =
-            heads.enumerate().flat_map(move |(at, step)| [Some(head(step)), deputy(at)]).flatten();
-        portals.filter(|id| self.peers.is_usable(*id, self.cx.now))
     }
 
     /// Whom this portal asks in each row.

@@ -7,6 +7,7 @@
 
 mod deputies;
 mod portal;
+mod portals;
 mod row;
 mod scanner;
 mod tags;

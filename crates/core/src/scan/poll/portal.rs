@@ -12,6 +12,9 @@ use crate::{Message, Node, NodeId, Time};
 
 /// Bounds the tags that one portal can ask every voter for.
 pub(super) const TIME_PER_SCANNER: Duration = Duration::from_micros(100);
+/// A spare portal asks for the same scanners once in this many gaps, so that no flood of polls can
+/// set every portal asking all the time.
+const SPARE_GAPS: u32 = 5;
 const OPEN_MAX: usize = 64;
 const OPEN_FOR: Duration = Duration::from_secs(1);
 
@@ -33,11 +36,13 @@ pub(super) struct Portal {
     asked_at: Time,
     ask_at: Time,
     open: Vec<Open>,
+    /// Scanners that a spare portal has lately asked for, and when it forgets them.
+    served: (Members, Time),
 }
 
 impl Node {
     pub(crate) fn on_poll(&mut self, from: NodeId, nonce: Digest, singly: bool) {
-        if self.is_portal(self.cx.me) {
+        if self.cx.grid.is_portal(self.cx.me) {
             self.polls.portal.waiting.insert(from, nonce);
             self.polls.portal.singly |= singly;
         }
@@ -62,10 +67,10 @@ impl Node {
         }
     }
 
-    /// Portals ask at the same moments as the first row's, so that their questions reach a head
+    /// Portals ask at the same moments as the first block's, so that their questions reach a head
     /// together and need not wait there too. That portal can move the next by a quarter of a gap.
-    pub(super) fn keep_step_with(&mut self, portal: NodeId) {
-        if portal != self.heads.head(0) || portal == self.cx.me {
+    pub(crate) fn on_beat(&mut self, portal: NodeId) {
+        if self.first_portal(0) != Some(portal) {
             return;
         }
         let (gap, asked_at) = (self.poll_gap(), self.polls.portal.asked_at);
@@ -79,38 +84,48 @@ impl Node {
     }
 
     pub(super) fn advance_portal(&mut self) {
-        let (now, gap) = (self.cx.now, self.poll_gap());
-        let portal = &mut self.polls.portal;
-        if !portal.waiting.is_empty() && self.cx.is_due(portal.ask_at) {
-            let (scanners, mut nonces): (Vec<_>, Vec<_>) =
-                std::mem::take(&mut portal.waiting).into_iter().unzip();
-            nonces.push(self.cx.nonce());
-            portal.asked_at = now;
-            portal.ask_at = now + gap.max(TIME_PER_SCANNER * scanners.len() as u32);
-            let mut question = Question {
-                root: root(&nonces),
-                scanners,
-                singly: std::mem::take(&mut portal.singly),
-            };
-            self.sample(&mut question);
-            self.cx.send_all(self.row_askers(), Message::PollRow(question.clone()));
-            let portal = &mut self.polls.portal;
-            if portal.open.len() == OPEN_MAX {
-                portal.open.remove(0);
-            }
-            let (answered, parts) = (Members::default(), Vec::new());
-            portal.open.push(Open {
-                question,
-                nonces,
-                asked_at: now,
-                answered,
-                parts,
-                given: (0, now),
-            });
+        let portal = &self.polls.portal;
+        if !portal.waiting.is_empty() && self.cx.is_due(portal.ask_at) && self.is_worth_asking() {
+            self.ask_rows();
         }
-        let mut open = std::mem::take(&mut self.polls.portal.open);
+        let (now, mut open) = (self.cx.now, std::mem::take(&mut self.polls.portal.open));
         open.retain_mut(|open| !self.give_answers(open) && now < open.asked_at + OPEN_FOR);
         self.polls.portal.open = open;
+    }
+
+    fn is_worth_asking(&mut self) -> bool {
+        let (span, is_first) = (self.poll_gap() * SPARE_GAPS, self.is_first_portal(self.cx.me));
+        let Portal { waiting, served: (served, until), .. } = &mut self.polls.portal;
+        if is_first || self.cx.is_due(*until) {
+            (*served, *until) = (Members::default(), self.cx.now + span);
+        }
+        let has_newcomer = waiting.keys().any(|id| !served.contains(*id));
+        served.extend(waiting.keys().copied());
+        has_newcomer
+    }
+
+    fn ask_rows(&mut self) {
+        let (now, gap) = (self.cx.now, self.poll_gap());
+        let portal = &mut self.polls.portal;
+        let (scanners, mut nonces): (Vec<_>, Vec<_>) =
+            std::mem::take(&mut portal.waiting).into_iter().unzip();
+        nonces.push(self.cx.nonce());
+        portal.asked_at = now;
+        portal.ask_at = now + gap.max(TIME_PER_SCANNER * scanners.len() as u32);
+        let singly = std::mem::take(&mut portal.singly);
+        let mut question = Question { root: root(&nonces), scanners, singly };
+        if self.first_portal(0) == Some(self.cx.me) && !self.cx.grid.is_flat() {
+            let others = (1..self.cx.grid.blocks().len()).flat_map(|at| self.first_portal(at));
+            self.cx.send_all(others.collect(), Message::Beat);
+        }
+        self.sample(&mut question);
+        self.cx.send_all(self.row_askers(), Message::PollRow(question.clone()));
+        let open = &mut self.polls.portal.open;
+        if open.len() == OPEN_MAX {
+            open.remove(0);
+        }
+        let (answered, parts) = (Members::default(), Vec::new());
+        open.push(Open { question, nonces, asked_at: now, answered, parts, given: (0, now) });
     }
 
     /// An answer above the best certificate is of no use to a scanner yet, so it waits here. Says

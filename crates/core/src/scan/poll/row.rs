@@ -56,14 +56,13 @@ pub(super) struct Row {
 
 impl Node {
     pub(crate) fn on_poll_row(&mut self, from: NodeId, question: Question) {
-        if !self.is_portal(from) || !is_sane(&question, self.cx.roster.voters()) {
+        if !self.cx.grid.is_portal(from) || !is_sane(&question, self.cx.roster.voters()) {
             return;
         }
         let cost = TIME_PER_SCANNER * question.scanners.len() as u32 * 3 / 4;
         let row = &mut self.polls.row;
         if row.portals.charge(from, cost, self.cx.now) {
             row.waiting.push((from, question));
-            self.keep_step_with(from);
         }
     }
 
@@ -172,8 +171,8 @@ impl Node {
     fn are_questions_in(&self) -> bool {
         let (row, grid) = (&self.polls.row, &self.cx.grid);
         let Some(last) = row.asked.back() else { return true };
-        let is_regular = |id: &NodeId| self.heads.head(grid.portal_row(grid.row_of(*id))) == *id;
-        let portals = last.questions.iter().map(|(portal, _)| *portal).filter(is_regular);
+        let portals = last.questions.iter().map(|(portal, _)| *portal);
+        let portals = portals.filter(|id| self.is_first_portal(*id));
         let (near, far): (Vec<_>, Vec<_>) =
             portals.partition(|id| grid.share_region(*id, self.cx.me));
         let is_in = |id: &NodeId| row.waiting.iter().any(|(portal, _)| portal == id);

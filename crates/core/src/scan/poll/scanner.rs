@@ -120,7 +120,7 @@ impl Node {
         let excused_at = oldest_at.max(excused_until.min(oldest_at + self.patience()));
         let is_strained = !self.peers.pings.stall().is_zero();
         let late_at = match self.polls.scanner.knows_of_liars(now) {
-            _ if is_strained => excused_at + wait,
+            _ if is_strained || self.lock.stated > self.chain.best.height() => excused_at + wait,
             true if !is_voting => oldest_at + wait * 3 / 5,
             _ => oldest_at + wait,
         };
@@ -202,9 +202,7 @@ impl Node {
         let trial = is_trial.then(|| Trial::of(tried(), nonce, now + wait * 3 / 5));
         let mut to: Vec<_> = scanner.hedges.iter().take(HEDGES).copied().collect();
         match scanner.route {
-            Route::Detour(portal)
-                if self.is_portal(portal) && self.peers.is_usable(portal, now) =>
-            {
+            Route::Detour(portal) if self.peers.is_usable(portal, now) => {
                 to.extend(own().take(routes - 1).chain([portal]));
             }
             _ => to.extend(own()),
