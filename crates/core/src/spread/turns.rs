@@ -41,7 +41,10 @@ impl Node {
         let total = |sizes: &[(NodeId, usize)]| sizes.iter().map(|(_, size)| size).sum();
         let period = self.cx.time_for(total(&small)) * 3 / 2;
         let period = period.max(self.cx.wave_gap(self.cx.roster.slots()));
-        let cost = self.cx.time_for(total(&large) * LARGE_SHARE_INVERSE);
+        // No view shows a value that is about to turn large, and f others may do so with it.
+        let is_known = large.iter().any(|(id, _)| *id == slot);
+        let unforeseen = if is_known { 0 } else { bytes * self.cx.roster.faults() };
+        let cost = self.cx.time_for(unforeseen.max(total(&large) * LARGE_SHARE_INVERSE));
         // A cycle must be short enough for its owners to stay busy.
         let cycle =
             (cost.div_duration_f64(period).round() as u64).clamp(1, BUSY_WITHIN_ROUNDS * 3 / 4);
