@@ -1,11 +1,15 @@
 //! A fleet large enough to have heads and relays finds its way around those that fail it.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use stillframe_core::grid::Grid;
 use stillframe_core::io::Standing;
+use stillframe_core::lattice::{Height, Seq};
 use stillframe_core::message::{Body, Call, Route};
 use stillframe_core::{Message, NodeId, VALUE_BYTES_MAX};
 use stillframe_liars::{Liar, Plot, Told};
@@ -15,6 +19,8 @@ use stillframe_sim::process::Parcel;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
 const MEMBERS: usize = 49;
+
+type Forgeries = BTreeMap<(NodeId, NodeId), BTreeSet<Seq>>;
 
 struct Fleet {
     world: World,
@@ -72,6 +78,20 @@ impl Fleet {
             world.turn_liar(id.into(), wrap);
         }
         plot
+    }
+
+    /// From now on, the seqs of the forged entries in bundles, by sender and recipient.
+    fn note_forgeries(&mut self) -> Rc<RefCell<Forgeries>> {
+        let noted = Rc::<RefCell<Forgeries>>::default();
+        let (roster, shared) = (self.world.roster.clone(), noted.clone());
+        self.drop_if(move |from, to, message| {
+            let Message::Bundle { entries, .. } = message else { return false };
+            for entry in entries.iter().filter(|entry| !entry.signed_entry().is_valid(&roster)) {
+                shared.borrow_mut().entry((from, to)).or_default().insert(entry.seq);
+            }
+            false
+        });
+        noted
     }
 
     fn lead(&self) -> NodeId {
@@ -238,6 +258,80 @@ fn a_lead_is_kept_when_polls_are_as_slow_as_its_ballots() {
     (0..MEMBERS).filter(|pid| pid % 5 < 2).for_each(|pid| fleet.world.network.lag[pid] = ms(10));
     fleet.watch(4000);
     assert_eq!(fleet.lead(), lead);
+    fleet.finish();
+}
+
+#[test]
+fn owners_that_forge_stop_costing_the_lead_its_cuts() {
+    let mut fleet = Fleet::busy();
+    let (liars, lead) = (fleet.corrupt("bad-signature").liars(), fleet.lead());
+    let forgeries = fleet.note_forgeries();
+    let reach_lead =
+        || forgeries.take().keys().any(|link| !liars.contains(link.0) && link.1 == lead);
+    fleet.watch(1000);
+    assert!(reach_lead(), "relays check nothing until they are warned");
+    fleet.watch(1000);
+    assert!(!reach_lead());
+    fleet.finish();
+}
+
+#[test]
+fn a_relay_that_forges_is_left_after_its_warning() {
+    let mut fleet = Fleet::busy();
+    let liars = fleet.corrupt("corrupt").liars();
+    let forgeries = fleet.note_forgeries();
+    fleet.watch(1000);
+    let to_correct = forgeries.take().into_iter().filter(|((_, to), _)| !liars.contains(*to));
+    // It takes two waves, and a member that has tried others as bad may come back once.
+    let most = to_correct.map(|(_, seqs)| seqs.len()).max().unwrap();
+    assert!(most <= 4, "forged entries of {most} waves from one relay");
+    fleet.finish();
+}
+
+#[test]
+fn owners_that_withhold_get_few_batches_of_their_own() {
+    let mut fleet = Fleet::busy();
+    fleet.corrupt("withhold");
+    let log = fleet.watch(3000);
+    let is_side = |call: &&Call| matches!(call.body, Body::Vouch { wave: false, .. });
+    let sides: BTreeSet<_> = calls(&log).filter(is_side).map(|call| call.serial).collect();
+    // Each of three tracks has one every 1.2 s.
+    assert!((1..=9).contains(&sides.len()), "{} side batches", sides.len());
+    fleet.finish();
+}
+
+#[test]
+fn the_lead_stops_supplying_a_member_that_keeps_asking_for_the_view() {
+    let mut fleet = Fleet::busy();
+    let (x, lead) = (fleet.bystander(), fleet.lead());
+    let mut views_for = |asks: usize| {
+        fleet.world.transport.log = Some(Vec::new());
+        for _ in 0..asks {
+            fleet.world.send(x.into(), &[lead], Message::WantView(Height::default()));
+            fleet.world.run_for(Duration::from_micros(250)).unwrap();
+        }
+        count(&fleet.world.transport.log.take().unwrap(), Some(lead), "View")
+    };
+    assert!(views_for(100) > 90);
+    views_for(6000);
+    assert!(views_for(100) < 20);
+    fleet.finish();
+}
+
+#[test]
+fn values_that_turn_large_together_do_not_share_a_wave() {
+    let mut fleet = Fleet::busy();
+    let liars = fleet.corrupt("bloat").liars();
+    let log = fleet.watch(500);
+    let relayed = log.iter().filter(|it| it.kind == "Bundle" && !liars.contains(it.from));
+    let mut large = BTreeMap::<_, BTreeSet<_>>::new();
+    for entry in relayed.flat_map(|it| wire::entries(&it.message)) {
+        if entry.value.len() == VALUE_BYTES_MAX {
+            large.entry(entry.seq).or_default().insert(entry.slot);
+        }
+    }
+    let most = large.values().map(BTreeSet::len).max().unwrap();
+    assert!(most <= liars.len() / 2, "{most} large values for one seq");
     fleet.finish();
 }
 

@@ -1,11 +1,11 @@
-//! What a node does when a wave reaches it with entries missing, or without its certificate.
+//! What a node does when a wave reaches it with entries missing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::lattice::Seq;
 use crate::members::Members;
-use crate::{Message, Node, NodeId, Time};
+use crate::{Node, NodeId, Time};
 
 /// A source has failed a wave if one in this many of its group's entries were not there in time.
 /// Fewer are more likely the fault of their owners, or of a relay further up.
@@ -41,43 +41,15 @@ pub(crate) struct Gaps {
     /// Until when single entries are expected to be lost, and until when large parts of a group.
     pub few_until: Time,
     pub many_until: Time,
-    ahead: Ahead,
-}
-
-/// A sign that a round has begun without this node.
-#[derive(Default)]
-struct Ahead {
-    /// The newest such seq, who sent it, and when to ask.
-    sign: Option<(Seq, NodeId, Time)>,
-    asked_at: Time,
 }
 
 impl Node {
-    /// `from` has pushed an entry, which may be of no use any more.
-    pub(super) fn note_arrival(&mut self, from: NodeId, slot: NodeId, seq: Seq) {
+    /// An entry has been pushed, which may be of no use any more.
+    pub(super) fn note_arrival(&mut self, slot: NodeId, seq: Seq) {
         for doubt in &mut self.sources.gaps.doubts {
             if let Some(gap) = doubt.gaps.get_mut(&slot).filter(|gap| **gap == Gap::Open(seq)) {
                 *gap = Gap::Late;
             }
-        }
-        // Liars can sign any seq, and should not keep the node from asking those who do not.
-        if seq == self.chain.current_round() + 1 && seq > self.pool.pushed(slot) {
-            let (at, ahead) = (self.cx.now + self.linger(), &mut self.sources.gaps.ahead);
-            let at = ahead.sign.filter(|sign| sign.0 == seq).map_or(at, |sign| sign.2);
-            ahead.sign = Some((seq, from, at));
-        }
-    }
-
-    /// A node whose head has kept a certificate from it can still be in time for the wave.
-    fn ask_for_missed_certificate(&mut self) {
-        let (round, linger, ahead) =
-            (self.chain.current_round(), self.linger(), &mut self.sources.gaps.ahead);
-        ahead.sign.take_if(|(seq, ..)| *seq <= round);
-        let again_at = ahead.asked_at + linger;
-        if let Some((_, peer, _)) = ahead.sign.take_if(|(.., at)| self.cx.is_due(again_at.max(*at)))
-        {
-            ahead.asked_at = self.cx.now;
-            self.cx.send(peer, Message::Ping { number: 0, above: self.chain.best.height() });
         }
     }
 
@@ -96,7 +68,6 @@ impl Node {
     }
 
     pub(super) fn advance_gaps(&mut self) {
-        self.ask_for_missed_certificate();
         if let Some(doubt) = self.sources.gaps.doubts.pop_front_if(|it| self.cx.is_due(it.judge_at))
         {
             self.judge(&doubt);

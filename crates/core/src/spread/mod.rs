@@ -3,12 +3,14 @@
 //! Values are pushed along the grid. Every relay is an untrusted shortcut: a node that is left
 //! waiting picks another source, and fetches what it lacks from whoever named it.
 
+mod ahead;
 mod crowding;
 mod delta;
 mod evidence;
 mod fetch;
 mod forgeries;
 mod gaps;
+mod intake;
 mod pool;
 mod relay;
 mod skipping;

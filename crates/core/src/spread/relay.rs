@@ -3,33 +3,31 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::delta::Packer;
-use super::{CHUNK_BYTES, Check, Delta, ENTRY_OVERHEAD_BYTES, Held};
+use super::{CHUNK_BYTES, Delta, ENTRY_OVERHEAD_BYTES};
 use crate::grid::Level;
-use crate::lattice::{Entry, Published, Seq};
+use crate::lattice::{Published, Seq};
 use crate::node::Context;
-use crate::{Message, Node, NodeId, Time, VALUE_BYTES_MAX};
+use crate::{Message, Node, NodeId, Time};
 
 /// A relay with this many times its fair number of subscribers takes only those that it is owed to.
 const SUBSCRIBERS_FACTOR_MAX: usize = 3;
-/// Entries may arrive this many rounds before the certificates that allow their seqs.
-const SEQ_AHEAD_MAX: Seq = 4;
 
 /// An entry in the form in which its owner sent it.
 #[derive(Clone)]
-enum Parcel {
+pub(super) enum Parcel {
     Whole(Published),
     Packed(Delta),
 }
 
 impl Parcel {
-    fn place(&self) -> (NodeId, Seq) {
+    pub fn place(&self) -> (NodeId, Seq) {
         match self {
             Self::Whole(entry) => (entry.slot, entry.seq),
             Self::Packed(delta) => (delta.slot, delta.seq),
         }
     }
 
-    fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         match self {
             Self::Whole(entry) => entry.value.len(),
             Self::Packed(delta) => delta.packed.len(),
@@ -98,7 +96,7 @@ impl Relay {
         self.outlets.iter().any(|outlet| outlet.subscribers.contains(&peer))
     }
 
-    fn enqueue(&mut self, first_level: usize, parcel: &Parcel, now: Time) {
+    pub(super) fn enqueue(&mut self, first_level: usize, parcel: &Parcel, now: Time) {
         let (slot, seq) = parcel.place();
         for outlet in self.outlets.iter_mut().skip(first_level) {
             if outlet.waiting.is_empty() {
@@ -123,85 +121,6 @@ impl Node {
         }
     }
 
-    pub(crate) fn on_bundle(
-        &mut self,
-        from: NodeId,
-        level: u8,
-        entries: Vec<Published>,
-        deltas: Vec<Delta>,
-    ) {
-        let Some((at, sibling)) = self.relay.locate(&self.cx, from) else { return };
-        if at != usize::from(level) || !self.accepts_bundle(from, at, sibling) {
-            return;
-        }
-        let group = self.relay.levels[at].siblings[sibling].clone();
-        let parcels =
-            entries.into_iter().map(Parcel::Whole).chain(deltas.into_iter().map(Parcel::Packed));
-        let mut opened = Vec::new();
-        for parcel in parcels.take(2 * group.len()) {
-            let (slot, seq) = parcel.place();
-            if self.cx.grid.contains(&group, slot) {
-                self.note_arrival(from, slot, seq);
-                if self.is_worth_taking(&parcel) {
-                    opened.push((self.open_parcel(from, &parcel), parcel));
-                }
-            }
-        }
-        if self.is_wary_of(from, at) {
-            let held = opened.iter_mut().flat_map(|(held, _)| held);
-            let is_new = |entry: Entry| entry.seq > self.pool.pushed(entry.slot);
-            let mut new: Vec<_> = held.filter(|held| is_new(held.signed.entry)).collect();
-            self.check_together(&mut new);
-        }
-        for (held, parcel) in opened {
-            if held.as_ref().is_none_or(|held| held.check != Check::Invalid) {
-                self.pass_on(at + 1, &parcel);
-                held.into_iter().for_each(|held| self.hold_pushed(held));
-            }
-        }
-    }
-
-    fn is_worth_taking(&self, parcel: &Parcel) -> bool {
-        let (slot, seq) = parcel.place();
-        let seq_max = self.chain.current_round() + SEQ_AHEAD_MAX;
-        (self.chain.snapshot.view.seq(slot) + 1..=seq_max).contains(&seq)
-            && parcel.len() <= VALUE_BYTES_MAX
-            && self.may_spread(slot, seq, parcel.len())
-            // Its rivals would crowd out the one that the lead batches, which it must offer (R5).
-            && !self.pool.is_proven_liar(slot)
-    }
-
-    /// `None` for a difference that this node cannot read. Its subscribers may be able to.
-    fn open_parcel(&mut self, source: NodeId, parcel: &Parcel) -> Option<Held> {
-        let held = match parcel {
-            Parcel::Whole(entry) => self.unpack(entry.clone()),
-            Parcel::Packed(delta) => self.unpack_delta(delta).and_then(|it| self.unpack_pushed(it)),
-        };
-        Some(Held { source: Some(source), ..held? })
-    }
-
-    /// A difference may have been far smaller than its value.
-    pub(super) fn unpack_pushed(&self, entry: Published) -> Option<Held> {
-        let is_in_turn = self.may_spread(entry.slot, entry.seq, entry.value.len());
-        is_in_turn.then(|| self.unpack(entry)).flatten()
-    }
-
-    /// One a seq, so that an owner cannot have its neighbours flood theirs.
-    fn pass_on(&mut self, first_level: usize, parcel: &Parcel) {
-        let (slot, seq) = parcel.place();
-        if seq > self.pool.pushed(slot) {
-            self.pool.note_pushed(slot, seq);
-            self.relay.enqueue(first_level, parcel, self.cx.now);
-            self.relay.arrived_at = self.cx.now;
-            self.relay.wave = self.relay.wave.max(seq.min(self.chain.current_round()));
-        }
-    }
-
-    pub(super) fn hold_pushed(&mut self, held: Held) {
-        self.sealer.note_relayed(&held.signed);
-        self.hold(held);
-    }
-
     pub(crate) fn on_subscribe(&mut self, from: NodeId, on: bool) {
         let Some((at, sibling)) = self.relay.locate(&self.cx, from) else { return };
         let Level { own, siblings } = &self.relay.levels[at];
@@ -215,11 +134,10 @@ impl Node {
         subscribers
             .retain(|id| self.peers.is_usable(*id, self.cx.now) || self.peers.lead == Some(*id));
         let is_full = subscribers.len() >= SUBSCRIBERS_FACTOR_MAX * siblings.len();
-        if !is_full || is_owed {
-            subscribers.insert(from);
+        if (!is_full || is_owed) && subscribers.insert(from) {
+            let subscribers = Vec::from_iter(subscribers.iter().copied());
+            self.thin_crowd(at, &subscribers);
         }
-        let subscribers = Vec::from_iter(self.relay.outlets[at].subscribers.iter().copied());
-        self.thin_crowd(at, &subscribers);
     }
 
     /// A member that restarts expects its default sources, and has forgotten any others.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::ahead::Ahead;
 use super::crowding::Crowding;
 use super::gaps::Gaps;
 use super::skipping::Skipping;
@@ -39,6 +40,7 @@ pub(crate) struct Sources {
     unwanted: BTreeSet<NodeId>,
     pub(super) skipping: Skipping,
     pub gaps: Gaps,
+    pub(super) ahead: Ahead,
     pub(super) crowding: Crowding,
     review_at: Time,
 }
@@ -62,6 +64,7 @@ impl Sources {
             unwanted: BTreeSet::new(),
             skipping: Skipping::default(),
             gaps: Gaps::default(),
+            ahead: Ahead::default(),
             crowding: Crowding::default(),
             review_at: cx.now,
         }
@@ -188,6 +191,7 @@ impl Node {
     }
 
     pub(crate) fn advance_sources(&mut self) {
+        self.ask_for_missed_certificate();
         self.advance_gaps();
         if !self.cx.is_due(self.sources.review_at) {
             return;
