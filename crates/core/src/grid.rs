@@ -78,6 +78,12 @@ impl Grid {
         self.positions.get(usize::from(id)).is_some_and(|at| group.contains(at))
     }
 
+    /// The group of just this voter.
+    pub fn alone(&self, id: NodeId) -> Group {
+        let at = self.positions[usize::from(id)];
+        at..at + 1
+    }
+
     pub fn is_in_one_region(&self, group: &Group) -> bool {
         self.regions[group.start] == self.regions[group.end - 1]
     }

@@ -336,6 +336,21 @@ fn values_that_turn_large_together_do_not_share_a_wave() {
 }
 
 #[test]
+fn where_every_hop_is_slow_the_lead_needs_no_relay() {
+    let mut fleet = Fleet::busy();
+    fleet.world.network.lag.fill(ms(15));
+    fleet.watch(6000);
+    let lead = fleet.lead();
+    fleet.drop_if(move |_, to, message| {
+        to == lead && matches!(message, Message::Bundle { level: 1, .. } | Message::Entries(_))
+    });
+    let log = fleet.watch(2000);
+    let sizes = log.iter().filter_map(|it| wire::batch(&it.message)?.places(MEMBERS));
+    assert!(sizes.map(|places| places.len()).min().unwrap() > MEMBERS * 3 / 4);
+    assert_eq!(fleet.lead(), lead);
+}
+
+#[test]
 fn a_relay_that_liars_have_filled_still_takes_those_it_owes() {
     let mut fleet = Fleet::busy();
     let (relays, x) = (fleet.grid.row_members(0).to_vec(), fleet.bystander());

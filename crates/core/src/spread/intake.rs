@@ -17,10 +17,13 @@ impl Node {
         deltas: Vec<Delta>,
     ) {
         let Some((at, sibling)) = self.relay.locate(&self.cx, from) else { return };
-        if at != usize::from(level) || !self.accepts_bundle(from, at, sibling) {
-            return;
-        }
-        let group = self.relay.levels[at].siblings[sibling].clone();
+        let group = match at == usize::from(level) {
+            true if self.accepts_bundle(from, at, sibling) => {
+                self.relay.levels[at].siblings[sibling].clone()
+            }
+            false if level == 0 && self.takes_shortcuts() => self.cx.grid.alone(from),
+            _ => return,
+        };
         let parcels =
             entries.into_iter().map(Parcel::Whole).chain(deltas.into_iter().map(Parcel::Packed));
         let mut opened = Vec::new();
@@ -46,6 +49,12 @@ impl Node {
                 held.into_iter().for_each(|held| self.hold_pushed(held));
             }
         }
+    }
+
+    /// Whether owners may send their entries straight here. That lets one keep its entry from the
+    /// voters, so it is allowed only where it saves much.
+    fn takes_shortcuts(&self) -> bool {
+        self.lead() == self.cx.me && self.peers.pings.is_row_far()
     }
 
     fn is_worth_taking(&self, parcel: &Parcel) -> bool {

@@ -11,6 +11,8 @@ use crate::{Message, Node, NodeId, Time};
 
 /// A relay with this many times its fair number of subscribers takes only those that it is owed to.
 const SUBSCRIBERS_FACTOR_MAX: usize = 3;
+/// The lead receives such entries twice, on a link that is probably slow.
+const SHORTCUT_BYTES_MAX: usize = 512;
 
 /// An entry in the form in which its owner sent it.
 #[derive(Clone)]
@@ -188,6 +190,11 @@ impl Node {
         let outlet = &mut self.relay.outlets[level];
         outlet.sent_at = now;
         let mut to: Vec<_> = outlet.subscribers.iter().copied().collect();
+        // Where every hop is slow, the lead can call for vouchers while the wave still travels.
+        let is_small = outlet.waiting.values().all(|parcel| parcel.len() <= SHORTCUT_BYTES_MAX);
+        if level == 0 && is_small && self.peers.pings.is_row_far() && !to.contains(&lead) {
+            to.extend(Some(lead).filter(|lead| *lead != me));
+        }
         // The lead first, since everyone waits for its batch; then each relay in its own order.
         to.sort_by_key(|id| (*id != lead, id.wrapping_sub(me)));
         for chunk in chunks(std::mem::take(&mut outlet.waiting).into_values(), Parcel::len) {
