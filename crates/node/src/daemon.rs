@@ -16,6 +16,7 @@ use stillframe_core::{Machine, Site, Time, Tuning};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
+use crate::allowance::Allowances;
 use crate::driver::Driver;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
@@ -84,6 +85,7 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
         epoch: Instant::now(),
         spare: spare::spawn(transport.waker())?,
         transport,
+        allowances: Allowances::new(&config.roster),
         store,
         inbox,
         reporter: Reporter::start(status),

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::task::{Context, Poll, Waker};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use prometheus_client::metrics::histogram::Histogram;
@@ -14,6 +14,7 @@ use stillframe_config::Config;
 use stillframe_core::handover::Note;
 use stillframe_core::{Chore, Machine, Message, NodeId, Output, RequestId, Roster, Time};
 
+use crate::allowance::Allowances;
 use crate::metrics::RequestMetrics;
 use crate::report::Reporter;
 use crate::rosters::RosterFile;
@@ -28,6 +29,7 @@ pub struct Driver<P> {
     /// The core's time is measured from here.
     pub epoch: Instant,
     pub transport: Transport,
+    pub allowances: Allowances,
     pub store: Store,
     pub spare: SyncSender<Chore>,
     pub inbox: Inbox,
@@ -57,7 +59,7 @@ impl<P: Machine> Driver<P> {
             if let Some(number) = self.store.poll_synced()? {
                 core.handle_synced(now, number);
             }
-            self.transport.receive(&mut Delivery { core, now });
+            self.transport.receive(&mut Delivery { core, allowances: &mut self.allowances, now });
             if !self.take_commands(now, &waker) {
                 return Ok(());
             }
@@ -65,7 +67,9 @@ impl<P: Machine> Driver<P> {
             self.carry_out()?;
 
             if self.reporter.deadline() <= now {
-                self.reporter.report(now, &self.core.status(now), self.store.busy_for());
+                let status = self.core.status(now);
+                self.allowances.set_shunned(&status.shunned);
+                self.reporter.report(now, &status, self.store.busy_for());
             }
             self.transport.wait(self.epoch + self.core.deadline().min(self.reporter.deadline()))?;
         }
@@ -118,6 +122,7 @@ impl<P: Machine> Driver<P> {
         while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Send { to, message } => {
+                    self.allowances.note_sent(now, &to, &message);
                     self.transport.send(&to, message.lane(), message.kind(), message.encode());
                 }
                 Output::Write(write) => self.store.push(write),
@@ -149,6 +154,7 @@ impl<P: Machine> Driver<P> {
         }
         tracing::info!(number, members = roster.voters().len(), "under another roster");
         self.reporter.set_roster(&roster);
+        self.allowances.set_roster(&roster);
         self.roster_file.save(roster.clone());
         let old = std::mem::replace(&mut self.config.roster, roster);
         self.transport.change_roster(&old, &self.config)
@@ -157,13 +163,16 @@ impl<P: Machine> Driver<P> {
 
 struct Delivery<'a, P> {
     core: &'a mut P,
+    allowances: &'a mut Allowances,
     now: Time,
 }
 
 impl<P: Machine> Sink for Delivery<'_, P> {
-    fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> std::io::Result<()> {
-        self.core.handle_message(self.now, from, Message::decode(frame)?);
-        Ok(())
+    fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> std::io::Result<Option<Duration>> {
+        let message = Message::decode(frame)?;
+        let mute_for = self.allowances.note_received(self.now, from, &message, frame.len());
+        self.core.handle_message(self.now, from, message);
+        Ok(mute_for)
     }
 
     fn handle_link(&mut self, peer: NodeId, up: bool) {

@@ -3,6 +3,7 @@
 //! A node has three busy threads. The driver's owns the core and the peers' sockets; one does the
 //! disk's waiting; one serves clients.
 
+mod allowance;
 mod daemon;
 mod driver;
 mod metrics;

@@ -36,6 +36,7 @@ pub struct PeerMetrics {
     pub bytes_received: Counter,
     pub dropped: Counter,
     pub refused: Counter,
+    pub muted: Counter,
     pub connections: Gauge,
     pub queued_bytes: Gauge,
 }
@@ -51,6 +52,7 @@ impl PeerMetrics {
             bytes_received: add(r, "peer_bytes_received", "Bytes from peers, TLS included"),
             dropped: add(r, "peer_messages_dropped", "Messages displaced or expired in a queue"),
             refused: add(r, "peer_connections_refused", "Connections ended for a bad key or data"),
+            muted: add(r, "peer_connections_muted", "Times that a flooding peer was left unread"),
             connections: add(r, "peer_connections", "Connections on the peer side"),
             queued_bytes: add(r, "peer_queued_bytes", "Bytes of messages that wait to be sent"),
         }

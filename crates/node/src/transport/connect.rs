@@ -124,6 +124,7 @@ impl Transport {
             heard: None,
             used: self.now,
             is_in_line: false,
+            muted_until: None,
         });
         Ok(key)
     }

@@ -56,8 +56,8 @@ const HELD_BYTES_MAX: usize = 32 << 20;
 
 /// Takes what the transport receives.
 pub trait Sink {
-    /// An error ends the connection.
-    fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> io::Result<()>;
+    /// Returns how long to mute the connection, if at all. An error ends it.
+    fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> io::Result<Option<Duration>>;
     fn handle_link(&mut self, peer: NodeId, up: bool);
 }
 
@@ -123,6 +123,8 @@ struct Connection {
     used: Instant,
     /// Whether it is in line to be read.
     is_in_line: bool,
+    /// It is not read before the first upkeep after this, so TCP holds the sender back.
+    muted_until: Option<Instant>,
 }
 
 pub struct Transport {

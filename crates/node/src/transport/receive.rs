@@ -38,7 +38,8 @@ impl Connection {
             Stage::Open(_) => Line::Bulk,
             _ => Line::Opening,
         };
-        let has_work = self.stream.has_input() || self.stream.can_write();
+        let has_input = self.stream.has_input() && self.muted_until.is_none();
+        let has_work = has_input || self.stream.can_write();
         if has_work && !std::mem::replace(&mut self.is_in_line, true) {
             lines[line as usize].push_back(key);
         }
@@ -92,6 +93,9 @@ impl Transport {
 
     fn read(&mut self, key: usize, sink: &mut impl Sink) -> Result<usize, Fault> {
         let (now, connection) = (self.now, &mut self.connections[key]);
+        if connection.muted_until.is_some() {
+            return Ok(0);
+        }
         let bytes = connection.stream.fill(&mut self.scratch, now)?;
         if bytes > 0 {
             connection.heard = Some(now);
@@ -118,15 +122,18 @@ impl Transport {
             let deliver = |frame: &[u8]| {
                 if frame.is_empty() && id.lane == Lane::Control {
                     is_discarding = true;
-                    return Ok(());
+                    return Ok(None);
                 }
                 sink.handle_frame(id.peer, frame).map_err(malformed)
             };
-            if connection.stream.take_frame(self.directory.frame_bytes_max, now, deliver)?.is_none()
-            {
+            let taken = connection.stream.take_frame(self.directory.frame_bytes_max, now, deliver);
+            let Some(mute_for) = taken? else { break };
+            self.metrics.messages_received.inc();
+            if let Some(wait) = mute_for {
+                connection.muted_until = Some(now + wait);
+                self.metrics.muted.inc();
                 break;
             }
-            self.metrics.messages_received.inc();
         }
         if is_discarding {
             self.discard_bulk(id.peer);

@@ -19,6 +19,7 @@ use crate::daemon::listen;
 use crate::metrics::PeerMetrics;
 
 const STRANGERS_MAX: usize = 32;
+const MUTE_FOR: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
 struct Heard {
@@ -27,9 +28,9 @@ struct Heard {
 }
 
 impl Sink for Heard {
-    fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> io::Result<()> {
+    fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> io::Result<Option<Duration>> {
         self.frames.push((from, frame.to_vec()));
-        Ok(())
+        Ok((frame == b"mute").then_some(MUTE_FOR))
     }
 
     fn handle_link(&mut self, peer: NodeId, up: bool) {
@@ -286,6 +287,25 @@ fn many_floods_share_one_budget() {
         let frames = std::mem::take(&mut ends[0].heard.frames);
         frames.iter().position(|(from, _)| *from == 1).inspect(|at| assert_eq!(*at, 0)).is_some()
     });
+}
+
+#[test]
+fn a_muted_connection_costs_nothing_and_loses_nothing() {
+    let mut ends = connected(3, Bulk);
+    ends[1].send(0, Bulk, b"mute");
+    (0..32).for_each(|_| ends[1].send(0, Bulk, &[0; 128 << 10]));
+    run_until(&mut ends, |ends| ends[0].has(1, b"mute"));
+    ends[0].send(1, Bulk, b"outward");
+    ends[2].send(0, Bulk, b"polite");
+    run_until(&mut ends, |ends| ends[1].has(0, b"outward") && ends[0].has(2, b"polite"));
+    (0..100).for_each(|_| ends.iter_mut().for_each(End::turn));
+    let transport = &mut ends[0].transport;
+    assert!(transport.metrics.bytes_received.get() < 256 << 10);
+    assert!(transport.lines.iter().all(|line| line.is_empty()), "the driver may sleep");
+
+    transport.now += MUTE_FOR;
+    transport.keep_up();
+    run_until(&mut ends, |ends| ends[0].heard.frames.len() == 34);
 }
 
 #[test]

@@ -43,6 +43,11 @@ impl Transport {
             .filter_map(|(key, connection)| Some((key, connection.overdue(now)?)))
             .collect();
         overdue.into_iter().for_each(|(key, fault)| self.close(key, fault));
+        for (key, connection) in &mut self.connections {
+            if connection.muted_until.take_if(|until| *until <= now).is_some() {
+                connection.line_up(key, &mut self.lines);
+            }
+        }
         self.stop_awaiting_resets();
         for link in &mut self.links {
             let dropped = link.queue.shed(|_, frame| now - frame.made > UNSENT_TIME_MAX);

@@ -1,0 +1,141 @@
+//! Limits what a peer can make this node read in vain.
+//!
+//! A correct relay may send more than a flooder does, so bytes as such are not limited. Only those
+//! count that no correct peer keeps sending: replies to no request, and whatever a shunned peer says.
+
+use std::collections::HashMap;
+
+use stillframe_core::members::Members;
+use stillframe_core::{Message, NodeId, Roster, Time};
+
+/// Enough for a shunned peer's own entries, which this node still takes.
+const BYTES_PER_SECOND: f64 = 32_000.0;
+/// Requests that were answered with little pay for at most this many later replies of the
+/// largest size, which is more than a peer's queue holds.
+const REQUESTS_SAVED_MAX: f64 = 16.0;
+
+/// What a peer had left at a time, in bytes. It is negative for a debt.
+struct Balance {
+    bytes: f64,
+    at: Time,
+}
+
+pub struct Allowances {
+    balances: HashMap<NodeId, Balance>,
+    /// What a request adds. It is also the most that time alone adds, and the largest debt.
+    message_bytes_max: f64,
+    shunned: Members,
+}
+
+impl Allowances {
+    pub fn new(roster: &Roster) -> Self {
+        let message_bytes_max = Message::bytes_max(roster) as f64;
+        Self { balances: HashMap::new(), message_bytes_max, shunned: Members::default() }
+    }
+
+    pub fn set_roster(&mut self, roster: &Roster) {
+        self.message_bytes_max = Message::bytes_max(roster) as f64;
+    }
+
+    pub fn set_shunned(&mut self, peers: &[NodeId]) {
+        self.shunned = peers.iter().copied().collect();
+    }
+
+    pub fn note_sent(&mut self, now: Time, to: &[NodeId], message: &Message) {
+        if is_request(message) {
+            let largest = self.message_bytes_max;
+            for &peer in to {
+                let bytes = self.balance(now, peer);
+                *bytes = (*bytes + largest).min(largest * REQUESTS_SAVED_MAX);
+            }
+        }
+    }
+
+    /// `message` took `length` bytes. Returns how long its connection is to go unread, if at all.
+    pub fn note_received(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: &Message,
+        length: usize,
+    ) -> Option<Time> {
+        if !is_reply(message) && !self.shunned.contains(from) {
+            return None;
+        }
+        let debt_max = self.message_bytes_max;
+        let bytes = self.balance(now, from);
+        *bytes = (*bytes - length as f64).max(-debt_max);
+        (*bytes < 0.0).then(|| Time::from_secs_f64(-*bytes / BYTES_PER_SECOND))
+    }
+
+    fn balance(&mut self, now: Time, peer: NodeId) -> &mut f64 {
+        let full = self.message_bytes_max;
+        let balance = self.balances.entry(peer).or_insert(Balance { bytes: full, at: now });
+        let earned = now.saturating_sub(balance.at).as_secs_f64() * BYTES_PER_SECOND;
+        *balance =
+            Balance { bytes: (balance.bytes + earned).min(full).max(balance.bytes), at: now };
+        &mut balance.bytes
+    }
+}
+
+fn is_request(message: &Message) -> bool {
+    use Message::{Under, WantBatch, WantEntries, WantShard, WantView};
+    match message {
+        Under(_, enclosed) => is_request(enclosed),
+        _ => matches!(message, WantEntries(_) | WantBatch(_) | WantView(_) | WantShard(_)),
+    }
+}
+
+fn is_reply(message: &Message) -> bool {
+    use Message::{Batch, Entries, Shard, Under, View};
+    match message {
+        Under(_, enclosed) => is_reply(enclosed),
+        _ => matches!(message, Entries(_) | Batch(_) | View(..) | Shard(_)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LARGEST: usize = 1 << 20;
+
+    fn allowances() -> Allowances {
+        let message_bytes_max = LARGEST as f64;
+        Allowances { balances: HashMap::new(), message_bytes_max, shunned: Members::default() }
+    }
+
+    /// The bytes that get through in a minute, from a peer that sends `message` whenever it is read.
+    fn flood(allowances: &mut Allowances, message: &Message) -> usize {
+        let (mut now, mut bytes) = (Time::ZERO, 0);
+        while now < Time::from_secs(60) {
+            bytes += 16_000;
+            now +=
+                allowances.note_received(now, 1, message, 16_000).unwrap_or(Time::from_millis(1));
+        }
+        bytes
+    }
+
+    #[test]
+    fn replies_to_no_request_and_shunned_peers_get_a_trickle() {
+        let (mut allowances, other) = (allowances(), Message::Subscribe { on: true });
+        assert_eq!(flood(&mut allowances, &other), 60_000 * 16_000);
+        assert!(flood(&mut allowances, &Message::Entries(Vec::new()).under(1)) < 3 << 20);
+        allowances.balances.clear();
+        allowances.set_shunned(&[1]);
+        assert!((2 << 20..3 << 20).contains(&flood(&mut allowances, &other)));
+    }
+
+    #[test]
+    fn the_largest_replies_pass_however_fast_and_late_they_come() {
+        let mut allowances = allowances();
+        let (request, reply) = (Message::WantEntries(Vec::new()), Message::Entries(Vec::new()));
+        for turn in 0..100 {
+            let now = Time::from_millis(turn);
+            (0..12).for_each(|_| allowances.note_sent(now, &[1, 2], &request.clone().under(1)));
+            for _ in 0..12 {
+                assert_eq!(allowances.note_received(now, 2, &reply, LARGEST), None);
+            }
+        }
+    }
+}
