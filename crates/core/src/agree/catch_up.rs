@@ -14,6 +14,8 @@ use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Snapshot, Time};
 
 const WAIT_MAX: Duration = Duration::from_secs(4);
+/// A node that hears the fleet but is not heard asks in vain, and must soon ask again once it is.
+const VIEW_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A slow link still carries this many values at a time.
 const WINDOW_MIN: usize = 8;
 /// The window grows and shrinks so that an answer takes about this long.
@@ -127,7 +129,16 @@ impl Node {
                 self.cx.send(peer, Message::Certificate(Box::new(self.chain.best.clone())));
             }
             self.catch_up.partial = None;
-            self.ask_for_view(peer, Message::WantView(self.chain.snapshot.certificate.height()), 0);
+            let want = Message::WantView(self.chain.snapshot.certificate.height());
+            let signers = Vec::from_iter(self.chain.best.votes.signers.iter());
+            // The signers may have failed only because they could not hear this node.
+            if self.catch_up.failures > 0
+                && !signers.contains(&peer)
+                && let Some(signer) = self.pick_peer(&signers)
+            {
+                self.cx.send(signer, want.clone());
+            }
+            self.ask_for_view(peer, want, 0);
         }
     }
 
@@ -210,7 +221,8 @@ impl Node {
             true => (base + self.catch_up.took * if bytes > 0 { 4 } else { 1 }).min(WAIT_MAX),
             false => base,
         };
-        let wait = doubled(base, self.catch_up.failures / 2, WAIT_MAX);
+        let wait_max = if self.catch_up.partial.is_some() { WAIT_MAX } else { VIEW_WAIT_MAX };
+        let wait = doubled(base, self.catch_up.failures / 2, wait_max);
         (self.catch_up.asked, self.catch_up.asked_at) =
             (Some((peer, self.cx.after(wait))), self.cx.now);
         self.catch_up.gained = Gained::default();

@@ -1,0 +1,38 @@
+//! How soon every member is served again after a fault. Times are simulated, so runs repeat exactly.
+
+use std::time::Duration;
+
+use stillframe_core::members::Members;
+use stillframe_sim::load::Load;
+use stillframe_sim::network::{Cut, Geography};
+use stillframe_sim::{Setup, World, ms};
+
+fn busy(members: usize) -> World {
+    let geography = Geography { regions: 4, ..Geography::default() };
+    let mut world = World::new(Setup { geography, ..Setup::new(members) });
+    world.clients.loads.fill(Load { updates_per_second: 5.0, ..Load::default() });
+    world.start_all();
+    world.run_for(ms(2000)).unwrap();
+    world
+}
+
+fn time_to_serve_all(world: &mut World) -> Duration {
+    let start = world.now();
+    let requests = Vec::from_iter((0..world.setup.members).map(|pid| world.update(pid)));
+    let is_served = |world: &World| requests.iter().all(|id| world.clients.answer(*id).is_some());
+    assert!(world.run_until(ms(30_000), is_served).unwrap());
+    world.now() - start
+}
+
+#[test]
+fn a_region_that_could_not_be_heard_is_soon_served_whenever_that_ends() {
+    for seconds in 8..12 {
+        let mut world = busy(16);
+        let (from, to): (Members, Members) = ((0..4).collect(), (4..16).collect());
+        world.cut(Cut { from, to, holds: false });
+        world.run_for(Duration::from_secs(seconds)).unwrap();
+        world.network.cuts.clear();
+        let took = time_to_serve_all(&mut world);
+        assert!(took < ms(2000), "{took:?} after a cut of {seconds} s");
+    }
+}
