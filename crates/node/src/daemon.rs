@@ -9,22 +9,20 @@ use anyhow::{Context, Result};
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
-use stillframe_api::{Handle, TlsFiles};
+use stillframe_config::Config;
 use stillframe_config::keys::random;
-use stillframe_config::{ApiSettings, Config};
 use stillframe_core::{Machine, Site, Time, Tuning};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
 use crate::allowance::Allowances;
 use crate::driver::Driver;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
-use crate::rosters::RosterFile;
-use crate::spare;
+use crate::roster_file::RosterFile;
 use crate::store::format::Identity;
 use crate::store::{Found, Locked, Log, Store};
 use crate::transport::Transport;
+use crate::{clients, spare};
 
 /// After a blackout, every member may dial one node at once.
 const BACKLOG: i32 = 4096;
@@ -41,7 +39,7 @@ pub fn run(config: Config) -> Result<()> {
 /// [`run`], with whatever `wrap` makes of the core in its place.
 pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Result<()> {
     let _span = tracing::error_span!("node", slot = config.me).entered();
-    let protection = protection(config.api.clone());
+    let protection = clients::protection(config.api.clone());
     protection.check(config.api.listen)?;
     let folder = Locked::take(&config.folder.data())?;
     let peer_listener = listen(config.peer_listen, "peers")?;
@@ -77,7 +75,7 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
     let (stop, stopped) = oneshot::channel();
     let server = std::thread::Builder::new()
         .name("clients".into())
-        .spawn(move || serve_clients(api_listener, handle, protection, stopped))?;
+        .spawn(move || clients::serve(api_listener, handle, protection, stopped))?;
     let tuning = Tuning { has_spare_thread: true, ..tuning };
     let core = wrap(Site::new(roster, me, keys, tuning, records, random(), Time::ZERO));
     let driver = Driver {
@@ -102,43 +100,6 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
     outcome.and(server.join().expect("a panic ends the process"))?;
     tracing::info!("stopped");
     Ok(())
-}
-
-fn protection(api: ApiSettings) -> stillframe_api::Settings {
-    let tls = api.tls_certificate.zip(api.tls_key);
-    stillframe_api::Settings {
-        tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
-        token_file: api.token_file,
-    }
-}
-
-/// Returning drops every [`Handle`], which is what stops the driver.
-fn serve_clients(
-    listener: TcpListener,
-    handle: Handle,
-    settings: stillframe_api::Settings,
-    stopped: oneshot::Receiver<()>,
-) -> Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let listener = tokio::net::TcpListener::from_std(listener)?;
-        tokio::select! {
-            failure = stillframe_api::serve(listener, handle, settings) => match failure? {},
-            () = interruption()? => Ok(()),
-            _ = stopped => Ok(()),
-        }
-    })
-}
-
-/// Completes at the first SIGINT or SIGTERM after this call, which needs a Tokio runtime.
-pub fn interruption() -> std::io::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
 }
 
 pub(crate) fn listen(address: SocketAddr, whom: &str) -> Result<TcpListener> {

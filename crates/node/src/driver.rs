@@ -17,7 +17,7 @@ use stillframe_core::{Chore, Machine, Message, NodeId, Output, RequestId, Roster
 use crate::allowance::Allowances;
 use crate::metrics::RequestMetrics;
 use crate::report::Reporter;
-use crate::rosters::RosterFile;
+use crate::roster_file::RosterFile;
 use crate::store::Store;
 use crate::transport::{Sink, Transport};
 

@@ -1,18 +1,20 @@
 //! Runs a Stillframe member: the sockets, the disk and the clock around the protocol core.
 //!
-//! A node has three busy threads. The driver's owns the core and the peers' sockets; one does the
-//! disk's waiting; one serves clients.
+//! A node has four busy threads. The driver's owns the core and the peers' sockets. The others wait
+//! for the disk, serve clients, and do the core's chores.
 
 mod allowance;
+mod clients;
 mod daemon;
 mod driver;
 mod metrics;
 pub mod provision;
 mod report;
-mod rosters;
+mod roster_file;
 mod spare;
 pub mod store;
 mod transport;
 
-pub use daemon::{interruption, run, run_with};
+pub use clients::interruption;
+pub use daemon::{run, run_with};
 pub use transport::Twin;

@@ -13,7 +13,7 @@ use super::hello::Hello;
 use super::link::LinkId;
 use super::queue::Queue;
 use super::stream::Stream;
-use super::{Connection, Fault, LANES, Stage, Transport, hello};
+use super::{Connection, Fault, Stage, Transport, hello};
 
 const ACCEPTS_MAX: usize = 16;
 
@@ -27,7 +27,7 @@ const CROSSING: Duration = Duration::from_secs(1);
 impl Transport {
     /// Dials, if the link has something to send and is neither connecting nor backing off.
     pub(super) fn dial(&mut self, id: LinkId) {
-        let link = &mut self.links[id.index()];
+        let link = &mut self.links[id];
         let is_under_way = link.writer.or(link.dialled).is_some() || link.is_resolving;
         if is_under_way || link.redial_at.is_some() || link.queue.is_empty() {
             return;
@@ -53,8 +53,8 @@ impl Transport {
     /// Carries on with the links whose name has been looked up, or whose back-off has ended.
     pub(super) fn redial(&mut self) {
         while let Some((id, found)) = self.resolver.poll() {
-            self.links[id.index()].is_resolving = false;
-            if self.links[id.index()].writer.is_none()
+            self.links[id].is_resolving = false;
+            if self.links[id].writer.is_none()
                 && let Err(fault) =
                     found.map_err(Fault::from).and_then(|found| self.connect(id, &found))
             {
@@ -63,19 +63,19 @@ impl Transport {
         }
         while let Some(&(at, id)) = self.redials.first().filter(|(at, _)| *at <= self.now) {
             self.redials.pop_first();
-            let link = &mut self.links[id.index()];
+            let link = &mut self.links[id];
             if link.redial_at.take_if(|current| *current == at).is_some() {
-                link.make_due(id, &mut self.due);
+                self.links.make_due(id);
             }
         }
     }
 
     /// Each failure moves on to the next of a host's addresses.
     fn connect(&mut self, id: LinkId, choices: &[SocketAddr]) -> Result<(), Fault> {
-        let remote = choices.get(self.links[id.index()].failures as usize % choices.len().max(1));
+        let remote = choices.get(self.links[id].failures as usize % choices.len().max(1));
         let remote = *remote.ok_or(io::Error::other("its name has no address"))?;
         let key = self.add(TcpStream::connect(remote)?, remote, Some(id))?;
-        self.links[id.index()].dialled = Some(key);
+        self.links[id].dialled = Some(key);
         Ok(())
     }
 
@@ -157,16 +157,15 @@ impl Transport {
         if connection.dialled_for.is_none() {
             let remote = connection.remote;
             self.forget_stranger(key, remote);
-            if let Some(older) = self.links[id.index()].accepted {
+            if let Some(older) = self.links[id].accepted {
                 self.close(older, Fault::Parted);
             }
-            self.links[id.index()].accepted = Some(key);
+            self.links[id].accepted = Some(key);
             self.choose_writer(id, key);
         }
-        for id in LANES.map(|lane| LinkId { peer, lane }) {
-            let link = &mut self.links[id.index()];
-            (link.failures, link.redial_at) = (0, None);
-            link.make_due(id, &mut self.due);
+        for id in LinkId::both(peer) {
+            self.links[id].forget_failures();
+            self.links.make_due(id);
         }
         tracing::debug!(peer, lane = ?id.lane, "connected");
         self.hints.push((peer, true));
@@ -175,8 +174,7 @@ impl Transport {
     /// Closes the connections to the member's last process. That is dead, or else a twin, which
     /// will dial again and be found out.
     fn part_from(&mut self, peer: NodeId) {
-        let links = LANES.map(|lane| &self.links[LinkId { peer, lane }.index()]);
-        for key in links.map(|link| [link.dialled, link.accepted]).into_iter().flatten().flatten() {
+        for key in LinkId::both(peer).map(|id| self.links[id].connections()).into_iter().flatten() {
             if matches!(self.connections[key].stage, Stage::Open(_)) {
                 self.close(key, Fault::Parted);
             }
@@ -186,7 +184,7 @@ impl Transport {
     /// The newer connection wins, since the older may be left over from before the peer's restart.
     /// If the two crossed, both ends settle on the one that the lower member dialled.
     fn choose_writer(&mut self, id: LinkId, newer: usize) {
-        let link = &mut self.links[id.index()];
+        let link = &mut self.links[id];
         let keeps_older = link.writer.is_some_and(|older| {
             let older = &self.connections[older];
             self.now - older.began < CROSSING && older.dialled_for.is_some() == (self.me < id.peer)
@@ -194,7 +192,7 @@ impl Transport {
         if !keeps_older {
             link.writer = Some(newer);
         }
-        link.make_due(id, &mut self.due);
+        self.links.make_due(id);
     }
 
     pub(super) fn close(&mut self, key: usize, fault: Fault) {
@@ -214,20 +212,19 @@ impl Transport {
             (Stage::Open(id), _) | (_, Some(id)) => id,
             _ => {
                 self.forget_stranger(key, remote);
-                if matches!(fault, Fault::Tls(_) | Fault::Refused(_)) {
+                if fault.is_refusal() {
                     self.metrics.refused.inc();
                     self.complaints.log(self.now, || format!("refused {remote}: {fault}"));
                 }
                 return;
             }
         };
-        let link = &mut self.links[id.index()];
+        let link = &mut self.links[id];
         for held in [&mut link.dialled, &mut link.accepted, &mut link.writer] {
             held.take_if(|held| *held == key);
         }
         let is_proven = |other: &usize| self.connections[*other].stage != Stage::Handshake;
         link.writer = link.writer.or(link.accepted).or(link.dialled.filter(is_proven));
-        link.make_due(id, &mut self.due);
         let is_agreed = link.discarded_at.take().is_some() || matches!(fault, Fault::Parted);
         if !(is_agreed && matches!(stage, Stage::Open(_))) {
             // Bulk that waited behind a lost connection is stale, and would clog the next.
@@ -236,13 +233,14 @@ impl Transport {
             }
             self.fail(id, &fault);
         }
+        self.links.make_due(id);
     }
 
     /// A connection was lost, or could not be made.
     fn fail(&mut self, id: LinkId, fault: &Fault) {
-        let (peer, link) = (id.peer, &mut self.links[id.index()]);
+        let (peer, link) = (id.peer, &mut self.links[id]);
         let address = &self.directory.addresses[usize::from(peer)];
-        if matches!(fault, Fault::Tls(_) | Fault::Refused(_)) {
+        if fault.is_refusal() {
             self.metrics.refused.inc();
             self.complaints
                 .log(self.now, || format!("dropped member {peer} at {address}: {fault}"));

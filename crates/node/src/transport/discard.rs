@@ -11,7 +11,7 @@ use stillframe_core::NodeId;
 use stillframe_core::message::{Lane, SKIPPING};
 
 use super::link::{Link, LinkId};
-use super::{Fault, LANES, Transport};
+use super::{Fault, Transport};
 
 /// A connection that the peer has not reset by then is used again.
 const RESET_WITHIN: Duration = Duration::from_secs(2);
@@ -26,18 +26,19 @@ impl Transport {
         let bulk = |peer| LinkId { peer, lane: Lane::Bulk };
         // Nothing new would get out before all that the uplink holds.
         if self.links.iter().filter(|link| self.is_clogged(link)).count() >= CLOGGED_LINKS_MIN {
-            for peer in 0..self.directory.addresses.len() as NodeId {
-                if self.links[bulk(peer).index()].discarded_at.is_some() && !peers.contains(&peer) {
+            for peer in self.links.peers() {
+                if self.links[bulk(peer)].discarded_at.is_some() && !peers.contains(&peer) {
                     peers.push(peer);
                 }
-                LANES.into_iter().for_each(|lane| self.reset(LinkId { peer, lane }));
+                LinkId::both(peer).into_iter().for_each(|id| self.reset(id));
             }
         }
         self.queue(&peers, Lane::Control, SKIPPING, message);
         self.queue(&peers, Lane::Control, SKIPPING, Vec::new());
         for peer in peers {
-            if let Some(link) = self.links.get_mut(bulk(peer).index()) {
-                self.metrics.dropped.inc_by(link.queue.shed(|_, _| true));
+            if self.links.peers().contains(&peer) {
+                let link = &mut self.links[bulk(peer)];
+                self.metrics.dropped.inc_by(link.queue.clear());
                 link.discarded_at = link.writer.map(|_| self.now);
             }
         }
@@ -50,23 +51,19 @@ impl Transport {
     }
 
     pub(super) fn stop_awaiting_resets(&mut self) {
-        for peer in 0..self.directory.addresses.len() as NodeId {
+        for peer in self.links.peers() {
             let id = LinkId { peer, lane: Lane::Bulk };
-            let link = &mut self.links[id.index()];
+            let link = &mut self.links[id];
             if link.discarded_at.take_if(|at| self.now > *at + RESET_WITHIN).is_some() {
-                link.make_due(id, &mut self.due);
+                self.links.make_due(id);
             }
         }
     }
 
-    pub(super) fn discard_bulk(&mut self, peer: NodeId) {
-        self.reset(LinkId { peer, lane: Lane::Bulk });
-    }
-
-    fn reset(&mut self, id: LinkId) {
-        let link = &mut self.links[id.index()];
-        self.metrics.dropped.inc_by(link.queue.shed(|_, _| true));
-        for key in [link.dialled, link.accepted].into_iter().flatten() {
+    pub(super) fn reset(&mut self, id: LinkId) {
+        let link = &mut self.links[id];
+        self.metrics.dropped.inc_by(link.queue.clear());
+        for key in link.connections() {
             let socket = SockRef::from(&self.connections[key].stream.socket);
             socket.set_linger(Some(Duration::ZERO)).ok();
             self.close(key, Fault::Parted);

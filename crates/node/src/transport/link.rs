@@ -1,10 +1,13 @@
-//! One lane to one peer.
+//! A link is one lane to one peer.
 
+use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
 use std::time::{Duration, Instant};
 
 use stillframe_core::NodeId;
 use stillframe_core::message::Lane;
 
+use super::LANES;
 use super::queue::Queue;
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
@@ -17,8 +20,8 @@ pub struct LinkId {
 }
 
 impl LinkId {
-    pub fn index(self) -> usize {
-        usize::from(self.peer) * 2 + self.lane as usize
+    pub fn both(peer: NodeId) -> [Self; 2] {
+        LANES.map(|lane| Self { peer, lane })
     }
 }
 
@@ -34,7 +37,7 @@ pub struct Link {
     pub writer: Option<usize>,
     pub is_resolving: bool,
     /// Whether the next flush will visit it.
-    pub is_due: bool,
+    is_due: bool,
     /// When this node asked the peer to reset the connection. Meanwhile nothing more is put into it.
     pub discarded_at: Option<Instant>,
     pub failures: u32,
@@ -42,15 +45,76 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn make_due(&mut self, id: LinkId, due: &mut [Vec<NodeId>; 2]) {
-        if !std::mem::replace(&mut self.is_due, true) {
-            due[id.lane as usize].push(id.peer);
-        }
+    pub fn connections(&self) -> impl Iterator<Item = usize> + use<> {
+        [self.dialled, self.accepted].into_iter().flatten()
+    }
+
+    pub fn forget_failures(&mut self) {
+        (self.failures, self.redial_at) = (0, None);
     }
 
     pub fn back_off(&mut self, now: Instant) -> Instant {
         let wait = (BACKOFF_MIN * (1 << self.failures.min(8))).min(BACKOFF_MAX);
         self.failures = self.failures.wrapping_add(1);
         *self.redial_at.insert(now + wait.mul_f32(0.5 + fastrand::f32() / 2.0))
+    }
+}
+
+#[derive(Default)]
+pub struct Links {
+    /// By peer, then by lane.
+    links: Vec<[Link; 2]>,
+    /// For each lane, the peers with output, in the order in which they were given.
+    due: [VecDeque<NodeId>; 2],
+}
+
+impl Links {
+    pub fn new(slots: usize) -> Self {
+        let mut links = Self::default();
+        links.grow_to(slots);
+        links
+    }
+
+    pub fn grow_to(&mut self, slots: usize) {
+        self.links.resize_with(slots.max(self.links.len()), Default::default);
+    }
+
+    /// Every member that has links. It borrows nothing, so they may be changed meanwhile.
+    pub fn peers(&self) -> std::ops::Range<NodeId> {
+        0..self.links.len() as NodeId
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Link> {
+        self.links.iter().flatten()
+    }
+
+    pub fn queues(&mut self) -> impl Iterator<Item = &mut Queue> {
+        self.links.iter_mut().flatten().map(|link| &mut link.queue)
+    }
+
+    pub fn make_due(&mut self, id: LinkId) {
+        if !std::mem::replace(&mut self[id].is_due, true) {
+            self.due[id.lane as usize].push_back(id.peer);
+        }
+    }
+
+    pub fn next_due(&mut self, lane: Lane) -> Option<LinkId> {
+        let id = LinkId { peer: self.due[lane as usize].pop_front()?, lane };
+        self[id].is_due = false;
+        Some(id)
+    }
+}
+
+impl Index<LinkId> for Links {
+    type Output = Link;
+
+    fn index(&self, id: LinkId) -> &Link {
+        &self.links[usize::from(id.peer)][id.lane as usize]
+    }
+}
+
+impl IndexMut<LinkId> for Links {
+    fn index_mut(&mut self, id: LinkId) -> &mut Link {
+        &mut self.links[usize::from(id.peer)][id.lane as usize]
     }
 }

@@ -3,6 +3,8 @@
 //! Each turn of the driver calls [`Transport::wait`], [`Transport::receive`], any number of
 //! [`Transport::send`]s, and [`Transport::flush`].
 
+mod caps;
+mod complaints;
 mod connect;
 mod discard;
 mod hello;
@@ -11,6 +13,7 @@ mod queue;
 mod receive;
 mod resolver;
 mod roster;
+mod send;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -29,30 +32,23 @@ use anyhow::Result;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
-use stillframe_config::{Address, Config};
-use stillframe_core::message::{Lane, SKIPPING};
-use stillframe_core::{Message, NodeId, Roster};
+use stillframe_config::Config;
+use stillframe_core::NodeId;
+use stillframe_core::message::Lane;
 
-use self::link::{Link, LinkId};
-use self::queue::{Frame, Gauge, Queue};
+use self::complaints::Complaints;
+use self::link::{LinkId, Links};
+use self::queue::Gauge;
 use self::resolver::Resolver;
+use self::roster::Directory;
 use self::stream::Stream;
-use self::tls::Tls;
 pub use self::twins::Twin;
 use self::twins::Twins;
-use self::upkeep::Complaints;
 use crate::metrics::PeerMetrics;
 
 const LANES: [Lane; 2] = [Lane::Control, Lane::Bulk];
 const LISTENER: Token = Token(usize::MAX);
 const WAKER: Token = Token(usize::MAX - 1);
-
-/// Caps on one link's queue. Each also has room for one message of the largest size.
-const QUEUE_FRAMES_MAX: usize = 1024;
-const QUEUE_BYTES_MAX: [usize; 2] = [1 << 20, 8 << 20];
-
-/// Caps all queues together, and all inboxes together, in the same way.
-const HELD_BYTES_MAX: usize = 32 << 20;
 
 /// Takes what the transport receives.
 pub trait Sink {
@@ -77,27 +73,10 @@ enum Fault {
     Refused(String),
 }
 
-/// All that the transport takes from a roster.
-struct Directory {
-    cluster: [u8; 16],
-    tls: Tls,
-    addresses: Vec<Address>,
-    frame_bytes_max: usize,
-}
-
-impl Directory {
-    fn new(roster: &Roster, config: &Config) -> Result<Self> {
-        let listed = (0..).zip(&roster.listing().members);
-        let addresses = listed.map(|(peer, member)| match config.routes.get(&peer) {
-            Some(route) => Ok(route.clone()),
-            None => member.address.parse(),
-        });
-        Ok(Self {
-            cluster: roster.listing().cluster,
-            tls: Tls::new(roster, &config.keys)?,
-            addresses: addresses.collect::<Result<_>>()?,
-            frame_bytes_max: Message::bytes_max(roster),
-        })
+impl Fault {
+    /// Whether a key or some data was bad, as opposed to the network.
+    fn is_refusal(&self) -> bool {
+        matches!(self, Self::Tls(_) | Self::Refused(_))
     }
 }
 
@@ -137,14 +116,12 @@ pub struct Transport {
     listener_is_ready: bool,
     resolver: Resolver<LinkId>,
     connections: Slab<Connection>,
-    links: Vec<Link>,
+    links: Links,
     /// Accepted connections that are not open yet, by the address that they came from.
     strangers: HashMap<std::net::IpAddr, Vec<usize>>,
     strangers_max: usize,
     /// Connections with input, in the order in which they will be read: see [`receive::Line`].
     lines: [VecDeque<usize>; 4],
-    /// For each lane, the peers with output, in the order in which they were given.
-    due: [Vec<NodeId>; 2],
     redials: BTreeSet<(Instant, LinkId)>,
     hints: Vec<(NodeId, bool)>,
     queued: Gauge,
@@ -188,11 +165,10 @@ impl Transport {
             listener,
             listener_is_ready: true,
             connections: Slab::new(),
-            links: (0..config.roster.slots() * LANES.len()).map(|_| Link::default()).collect(),
+            links: Links::new(config.roster.slots()),
             strangers: HashMap::new(),
             strangers_max,
             lines: Default::default(),
-            due: Default::default(),
             redials: BTreeSet::new(),
             hints: Vec::new(),
             queued: Gauge::default(),
@@ -234,9 +210,7 @@ impl Transport {
             let was_blocked = !connection.stream.writable;
             connection.stream.handle_event(event);
             match connection.stage {
-                Stage::Open(id) if was_blocked => {
-                    self.links[id.index()].make_due(id, &mut self.due)
-                }
+                Stage::Open(id) if was_blocked => self.links.make_due(id),
                 _ => {}
             }
             connection.line_up(key, &mut self.lines);
@@ -245,68 +219,5 @@ impl Transport {
         self.redial();
         self.keep_up();
         Ok(())
-    }
-
-    /// Queues a message, dropping older ones where there is no room. `kind` labels its metrics.
-    pub fn send(&mut self, to: &[NodeId], lane: Lane, kind: &'static str, message: Vec<u8>) {
-        if kind == SKIPPING { self.skip(to, message) } else { self.queue(to, lane, kind, message) }
-    }
-
-    fn queue(&mut self, to: &[NodeId], lane: Lane, kind: &'static str, message: Vec<u8>) {
-        let frame = Frame::new(message, &self.queued, self.now);
-        let frame_bytes_max = self.directory.frame_bytes_max;
-        if frame.body.len() > frame_bytes_max {
-            let cause = format!("a message of {} bytes is too long to send", frame.body.len());
-            return self.complaints.log(self.now, || cause);
-        }
-        let bytes_max = QUEUE_BYTES_MAX[lane as usize] + frame_bytes_max;
-        let (mut recipients, mut dropped) = (0, 0);
-        for &peer in to.iter().filter(|peer| **peer != self.me) {
-            let id = LinkId { peer, lane };
-            let Some(link) = self.links.get_mut(id.index()) else { continue };
-            link.queue.push(frame.clone());
-            dropped += link
-                .queue
-                .shed(|queue, _| queue.len() > QUEUE_FRAMES_MAX || queue.bytes() > bytes_max);
-            link.make_due(id, &mut self.due);
-            recipients += 1;
-        }
-        self.metrics.count_sent(kind, recipients, frame.bytes());
-        self.metrics.dropped.inc_by(dropped);
-    }
-
-    /// Writes what [`Transport::send`] has queued: control before bulk, and otherwise in order.
-    pub fn flush(&mut self) {
-        for lane in LANES {
-            let mut next = 0;
-            while let Some(&peer) = self.due[lane as usize].get(next) {
-                next += 1;
-                let id = LinkId { peer, lane };
-                let link = &mut self.links[id.index()];
-                link.is_due = false;
-                match link.writer {
-                    Some(_) if link.discarded_at.is_some() => {}
-                    Some(key) => self.write(key, Some(id)),
-                    None => self.dial(id),
-                }
-            }
-            self.due[lane as usize].clear();
-        }
-        self.limit_queues();
-    }
-
-    /// Writes what the connection has begun, and then the queue of `link`.
-    fn write(&mut self, key: usize, link: Option<LinkId>) {
-        let connection = &mut self.connections[key];
-        let queue = match link {
-            Some(id) => &mut self.links[id.index()].queue,
-            None => &mut Queue::default(),
-        };
-        if !queue.is_empty() {
-            connection.used = self.now;
-        }
-        if let Err(error) = connection.stream.flush(queue, &self.metrics.bytes_sent) {
-            self.close(key, error.into());
-        }
     }
 }

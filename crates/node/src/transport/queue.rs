@@ -61,14 +61,19 @@ impl Queue {
         self.frames.pop_front().inspect(|frame| self.bytes -= frame.bytes())
     }
 
-    /// Drops the oldest frames for as long as `is_due` holds, and counts them.
-    pub fn shed(&mut self, is_due: impl Fn(&Self, &Frame) -> bool) -> u64 {
+    /// Drops the oldest frames for as long as `is_surplus` holds, and counts them.
+    pub fn shed(&mut self, is_surplus: impl Fn(&Self, &Frame) -> bool) -> u64 {
         let mut dropped = 0;
-        while self.frames.front().is_some_and(|oldest| is_due(self, oldest)) {
+        while self.frames.front().is_some_and(|oldest| is_surplus(self, oldest)) {
             self.pop();
             dropped += 1;
         }
         dropped
+    }
+
+    /// Drops every frame, and counts them.
+    pub fn clear(&mut self) -> u64 {
+        self.shed(|_, _| true)
     }
 
     pub fn oldest_at(&self) -> Option<Instant> {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use stillframe_core::message::Lane;
 
+use super::link::LinkId;
 use super::{Connection, Fault, Sink, Stage, Transport, hello};
 
 /// The most that one connection may have read from it, and handed on, in one turn.
@@ -136,7 +137,7 @@ impl Transport {
             }
         }
         if is_discarding {
-            self.discard_bulk(id.peer);
+            self.reset(LinkId { lane: Lane::Bulk, ..id });
         }
         Ok(bytes)
     }

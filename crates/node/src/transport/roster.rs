@@ -1,11 +1,36 @@
-//! Follows a change of roster.
+//! What the transport takes from a roster, and how it follows a change.
 
 use anyhow::Result;
-use stillframe_config::Config;
-use stillframe_core::{NodeId, Roster};
+use stillframe_config::{Address, Config};
+use stillframe_core::{Message, NodeId, Roster};
 
-use super::link::{Link, LinkId};
-use super::{Connection, Directory, Fault, LANES, Stage, Transport};
+use super::link::LinkId;
+use super::tls::Tls;
+use super::{Connection, Fault, Stage, Transport};
+
+/// All that the transport takes from a roster.
+pub struct Directory {
+    pub cluster: [u8; 16],
+    pub tls: Tls,
+    pub addresses: Vec<Address>,
+    pub frame_bytes_max: usize,
+}
+
+impl Directory {
+    pub fn new(roster: &Roster, config: &Config) -> Result<Self> {
+        let listed = (0..).zip(&roster.listing().members);
+        let addresses = listed.map(|(peer, member)| match config.routes.get(&peer) {
+            Some(route) => Ok(route.clone()),
+            None => member.address.parse(),
+        });
+        Ok(Self {
+            cluster: roster.listing().cluster,
+            tls: Tls::new(roster, &config.keys)?,
+            addresses: addresses.collect::<Result<_>>()?,
+            frame_bytes_max: Message::bytes_max(roster),
+        })
+    }
+}
 
 impl Transport {
     /// `config` holds the new roster. Whoever it drops, moves or gives a new key is cut off at once.
@@ -28,13 +53,12 @@ impl Transport {
         for key in Vec::from_iter(cut.map(|(key, _)| key)) {
             self.close(key, Fault::Parted);
         }
-        for id in gone.into_iter().flat_map(|peer| LANES.map(|lane| LinkId { peer, lane })) {
-            let link = &mut self.links[id.index()];
-            link.queue.shed(|_, _| true);
-            (link.failures, link.redial_at) = (0, None);
+        for id in gone.into_iter().flat_map(LinkId::both) {
+            let link = &mut self.links[id];
+            link.queue.clear();
+            link.forget_failures();
         }
-        let links = self.links.len().max(new.slots() * LANES.len());
-        self.links.resize_with(links, Link::default);
+        self.links.grow_to(new.slots());
         self.directory = directory;
         Ok(())
     }

@@ -13,8 +13,10 @@ use stillframe_core::message::SKIPPING;
 use stillframe_core::roster::{Listing, Member};
 use stillframe_core::{NodeId, Roster, Tuning};
 
+use super::caps::HELD_BYTES_MAX;
 use super::link::LinkId;
-use super::{HELD_BYTES_MAX, QUEUE_FRAMES_MAX, Sink, Transport, hello};
+use super::send::QUEUE_FRAMES_MAX;
+use super::{Sink, Transport, hello};
 use crate::daemon::listen;
 use crate::metrics::PeerMetrics;
 
@@ -91,7 +93,7 @@ impl End {
 
     /// Sends plaintext with no framing, as only a faulty member would.
     fn send_raw(&mut self, peer: NodeId, lane: Lane, bytes: &[u8]) {
-        let link = &self.transport.links[LinkId { peer, lane }.index()];
+        let link = &self.transport.links[LinkId { peer, lane }];
         let key = link.writer.unwrap();
         self.transport.connections[key].stream.session.writer().write_all(bytes).unwrap();
         self.transport.write(key, None);

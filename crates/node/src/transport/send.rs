@@ -1,0 +1,78 @@
+//! Queues messages, and writes them as their connections allow.
+
+use stillframe_core::NodeId;
+use stillframe_core::message::{Lane, SKIPPING};
+
+use super::link::LinkId;
+use super::queue::{Frame, Queue};
+use super::{LANES, Transport};
+
+/// Caps on one link's queue. Each also has room for one message of the largest size.
+pub const QUEUE_FRAMES_MAX: usize = 1024;
+const QUEUE_BYTES_MAX: [usize; 2] = [1 << 20, 8 << 20];
+
+impl Transport {
+    /// Queues a message, dropping older ones where there is no room. `kind` labels its metrics.
+    pub fn send(&mut self, to: &[NodeId], lane: Lane, kind: &'static str, message: Vec<u8>) {
+        if kind == SKIPPING { self.skip(to, message) } else { self.queue(to, lane, kind, message) }
+    }
+
+    pub(super) fn queue(
+        &mut self,
+        to: &[NodeId],
+        lane: Lane,
+        kind: &'static str,
+        message: Vec<u8>,
+    ) {
+        let frame = Frame::new(message, &self.queued, self.now);
+        let frame_bytes_max = self.directory.frame_bytes_max;
+        if frame.body.len() > frame_bytes_max {
+            let cause = format!("a message of {} bytes is too long to send", frame.body.len());
+            return self.complaints.log(self.now, || cause);
+        }
+        let bytes_max = QUEUE_BYTES_MAX[lane as usize] + frame_bytes_max;
+        let (mut recipients, mut dropped) = (0, 0);
+        let peers = self.links.peers();
+        for &peer in to.iter().filter(|peer| **peer != self.me && peers.contains(peer)) {
+            let id = LinkId { peer, lane };
+            let queue = &mut self.links[id].queue;
+            queue.push(frame.clone());
+            dropped +=
+                queue.shed(|queue, _| queue.len() > QUEUE_FRAMES_MAX || queue.bytes() > bytes_max);
+            self.links.make_due(id);
+            recipients += 1;
+        }
+        self.metrics.count_sent(kind, recipients, frame.bytes());
+        self.metrics.dropped.inc_by(dropped);
+    }
+
+    /// Writes what [`Transport::send`] has queued: control before bulk, and otherwise in order.
+    pub fn flush(&mut self) {
+        for lane in LANES {
+            while let Some(id) = self.links.next_due(lane) {
+                let link = &self.links[id];
+                match link.writer {
+                    Some(_) if link.discarded_at.is_some() => {}
+                    Some(key) => self.write(key, Some(id)),
+                    None => self.dial(id),
+                }
+            }
+        }
+        self.limit_queues();
+    }
+
+    /// Writes what the connection has begun, and then the queue of `link`.
+    pub(super) fn write(&mut self, key: usize, link: Option<LinkId>) {
+        let connection = &mut self.connections[key];
+        let queue = match link {
+            Some(id) => &mut self.links[id].queue,
+            None => &mut Queue::default(),
+        };
+        if !queue.is_empty() {
+            connection.used = self.now;
+        }
+        if let Err(error) = connection.stream.flush(queue, &self.metrics.bytes_sent) {
+            self.close(key, error.into());
+        }
+    }
+}
