@@ -126,6 +126,9 @@ pub enum Message {
         parts: Vec<Tags>,
     },
 
+    /// From a scanner that lacks a quorum of right tags, to the portal of the question with this root.
+    PollMore(Digest),
+
     /// Between sites that are not under the same roster, or are about to leave theirs.
     Handover(Box<handover::Note>),
 
@@ -351,7 +354,7 @@ impl Message {
             Self::Answer { .. } | Self::Present { .. } => "answer",
             Self::Handover(_) => "handover",
             Self::Under(_, enclosed) => enclosed.kind(),
-            Self::Poll { .. } | Self::PollResult { .. } => "poll",
+            Self::Poll { .. } | Self::PollResult { .. } | Self::PollMore(_) => "poll",
             Self::PollRow(_) | Self::Beat | Self::RowTags(_) => "poll_row",
             Self::Questions { .. } | Self::Tagged { .. } => "poll_voter",
         }

@@ -179,6 +179,7 @@ impl Node {
             Message::Handover(_) | Message::Under(..) => {}
             Message::Poll { nonce, singly } => self.on_poll(from, nonce, singly),
             Message::PollRow(question) => self.on_poll_row(from, question),
+            Message::PollMore(root) => self.on_poll_more(from, root),
             Message::Beat => self.on_beat(from),
             Message::Questions { number, questions } => self.on_questions(from, number, &questions),
             Message::Tagged { number, voted, tags } => self.on_tagged(from, number, voted, &tags),

@@ -96,6 +96,12 @@ impl Scans {
         }
     }
 
+    /// Whether `quorum` voters have answered `nonce` with a last vote no higher than `height`.
+    pub(super) fn has_quorum(&self, nonce: Digest, height: Height, quorum: usize) -> bool {
+        let own = self.nonces.iter().find(|own| own.nonce == nonce);
+        own.and_then(|own| own.height_above(quorum)).is_some_and(|needed| needed <= height)
+    }
+
     pub(super) fn has_any_answer(&self) -> bool {
         self.nonces.iter().any(|own| !own.answered.is_empty())
     }

@@ -1,6 +1,6 @@
 //! Gathers many scanners' nonces into one question, and hands each its answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::tags::add_up;
@@ -22,11 +22,14 @@ struct Open {
     question: Question,
     nonces: Vec<Digest>,
     asked_at: Time,
-    /// Who has answered, and the answers that the scanners have not been given.
     answered: Members,
-    parts: Vec<Tags>,
-    /// How many answers they have been given, and when last.
-    given: (usize, Time),
+    /// Answers above the best certificate, which are of no use to a scanner yet.
+    early: Vec<Tags>,
+    usable: Vec<Tags>,
+    /// Scanners that want answers, by their place in the question, and how many parts each has had.
+    wanting: BTreeSet<usize>,
+    given: Vec<usize>,
+    give_at: Time,
 }
 
 #[derive(Default)]
@@ -48,6 +51,13 @@ impl Node {
         }
     }
 
+    /// Some of the single tags that `from` was given were wrong.
+    pub(crate) fn on_poll_more(&mut self, from: NodeId, root: Digest) {
+        if let Some(open) = self.polls.portal.open.iter_mut().find(|it| it.question.root == root) {
+            open.wanting.extend(open.question.scanners.iter().position(|id| *id == from));
+        }
+    }
+
     pub(crate) fn on_row_tags(&mut self, from: NodeId, answers: Vec<(Digest, Tags)>) {
         let row = &self.cx.grid.rows()[self.cx.grid.row_of(from)];
         let fits =
@@ -62,7 +72,7 @@ impl Node {
                 && part.voters.is_disjoint(&open.answered)
             {
                 open.answered.extend(part.voters.iter());
-                open.parts.push(part);
+                open.early.push(part);
             }
         }
     }
@@ -124,32 +134,44 @@ impl Node {
         if open.len() == OPEN_MAX {
             open.remove(0);
         }
-        let (answered, parts) = (Members::default(), Vec::new());
-        open.push(Open { question, nonces, asked_at: now, answered, parts, given: (0, now) });
+        open.push(Open {
+            asked_at: now,
+            answered: Members::default(),
+            early: Vec::new(),
+            usable: Vec::new(),
+            // The last nonce is the portal's own salt.
+            wanting: (0..nonces.len() - 1).collect(),
+            given: vec![0; question.scanners.len()],
+            give_at: now,
+            question,
+            nonces,
+        });
     }
 
-    /// An answer above the best certificate is of no use to a scanner yet, so it waits here. Says
-    /// whether the question is finished.
+    /// Says whether the question is finished.
     fn give_answers(&mut self, open: &mut Open) -> bool {
-        let (best, quorum) = (self.chain.best.height(), self.cx.roster.quorum());
-        let usable = open.parts.iter().filter(|part| part.voted <= best);
-        let count: usize = usable.map(|part| part.voters.len()).sum();
-        let (given, given_at) = open.given;
-        if count == 0
-            || given + count < quorum
-            || (given > 0 && !self.cx.is_due(given_at + self.row_linger()))
+        let best = self.chain.best.height();
+        open.usable.extend(open.early.extract_if(.., |part| part.voted <= best));
+        let is_owed = |index: &usize| open.given[*index] < open.usable.len();
+        let count = || open.usable.iter().map(|part| part.voters.len()).sum::<usize>();
+        if !open.wanting.iter().any(is_owed)
+            || count() < self.cx.roster.quorum()
+            || !self.cx.is_due(open.give_at)
         {
             return false;
         }
-        let parts =
-            add_up(&open.question, open.parts.extract_if(.., |part| part.voted <= best).collect());
         let scanners = &open.question.scanners;
-        for (index, scanner) in scanners.iter().enumerate() {
+        let mut by_start = BTreeMap::new();
+        for index in Vec::from_iter(open.wanting.extract_if(.., is_owed)) {
+            let start = std::mem::replace(&mut open.given[index], open.usable.len());
+            let parts = by_start
+                .entry(start)
+                .or_insert_with(|| add_up(&open.question, open.usable[start..].to_vec()));
             let parts = parts.iter().map(|part| part.for_scanner(index, scanners.len())).collect();
-            self.cx.send(*scanner, Message::PollResult { nonces: open.nonces.clone(), parts });
+            let nonces = open.nonces.clone();
+            self.cx.send(scanners[index], Message::PollResult { nonces, parts });
         }
-        open.given = (given + count, self.cx.now);
-        // Some single tags will be liars', so the scanners may need all that there are.
+        open.give_at = self.cx.now + self.row_linger();
         !open.question.singly
     }
 }

@@ -239,11 +239,14 @@ impl Node {
         if claimed > voters.len() || !parts.iter().all(|part| part.voters.is_subset(voters)) {
             return self.shun(from);
         }
-        let (root, mut right) = (root(nonces), 0);
+        let (root, best, mut right) = (root(nonces), self.chain.best.height(), 0);
         for part in parts {
             let voters = self.check_tags(root, &part);
             right += voters.len();
             nonce.iter().for_each(|nonce| self.scans.note_answers(*nonce, part.voted, &voters));
+        }
+        if nonce.is_some_and(|nonce| !self.scans.has_quorum(nonce, best, quorum)) {
+            self.cx.send(from, Message::PollMore(root));
         }
         let is_own = self.portals().next() == Some(from);
         let scanner = &mut self.polls.scanner;
