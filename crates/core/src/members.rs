@@ -31,7 +31,9 @@ impl Members {
     }
 
     pub fn len(&self) -> usize {
-        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+        let (words, rest) = self.0.as_chunks();
+        let words = words.iter().map(|word| u64::from_le_bytes(*word).count_ones());
+        words.chain(rest.iter().map(|byte| byte.count_ones())).sum::<u32>() as usize
     }
 
     pub fn is_empty(&self) -> bool {

@@ -24,7 +24,7 @@ const LAGGING_STRIKES: u64 = 3;
 struct Peer {
     /// When it last sent this node a message, or a head passed on its signature.
     heard_at: Option<Time>,
-    /// When the lead last said that it had heard from it.
+    /// When the lead last said that it had heard from it, unless that was in the last report.
     reported_at: Option<Time>,
     /// Since when its link has been down, with no sign of the peer.
     down_at: Option<Time>,
@@ -35,6 +35,8 @@ struct Peer {
 
 pub(crate) struct Peers {
     peers: Vec<Peer>,
+    /// Those whom the lead last said that it had heard from, and when. It seldom changes.
+    report: (Members, Time),
     pub lead: Option<NodeId>,
     pub pings: Pings,
     pub laggards: Laggards,
@@ -46,7 +48,14 @@ impl Peers {
     pub fn new(cx: &Context) -> Self {
         let peers = vec![Peer::default(); cx.roster.slots()];
         let laggards = Laggards::new(peers.len());
-        Self { peers, lead: None, laggards, pings: Pings::default(), round_trip: Duration::ZERO }
+        Self {
+            peers,
+            report: Default::default(),
+            lead: None,
+            laggards,
+            pings: Pings::default(),
+            round_trip: Duration::ZERO,
+        }
     }
 
     /// Notes a message from `peer`, and says whether to read it.
@@ -76,9 +85,16 @@ impl Peers {
     }
 
     pub fn note_report(&mut self, heard: &Members, now: Time) {
-        for (_, peer) in (0..).zip(&mut self.peers).filter(|(id, _)| heard.contains(*id)) {
-            peer.reported_at = Some(now);
+        let (before, at) = std::mem::replace(&mut self.report, (heard.clone(), now));
+        if !before.is_subset(heard) {
+            let peers = (0..).zip(&mut self.peers).filter(|(id, _)| before.contains(*id));
+            peers.for_each(|(_, peer)| peer.reported_at = Some(at));
         }
+    }
+
+    fn reported_at(&self, peer: NodeId) -> Option<Time> {
+        let (heard, at) = &self.report;
+        if heard.contains(peer) { Some(*at) } else { self.peers[usize::from(peer)].reported_at }
     }
 
     pub fn heard(&self, now: Time) -> Members {
@@ -88,13 +104,14 @@ impl Peers {
 
     /// Whether this node, or by its own account the lead, has lately heard from `peer`.
     pub fn is_heard_of(&self, peer: NodeId, now: Time) -> bool {
-        let peer = &self.peers[usize::from(peer)];
-        peer.heard_at.max(peer.reported_at).is_some_and(|at| now < at + HEARD_WITHIN / 2)
+        let heard_at = self.peers[usize::from(peer)].heard_at;
+        heard_at.max(self.reported_at(peer)).is_some_and(|at| now < at + HEARD_WITHIN / 2)
     }
 
     /// For operators. Once a link has failed, the lead's word counts only if it cannot be older.
     pub fn seems_alive(&self, peer: NodeId, now: Time) -> bool {
-        let Peer { down_at, reported_at, .. } = self.peers[usize::from(peer)];
+        let (down_at, reported_at) =
+            (self.peers[usize::from(peer)].down_at, self.reported_at(peer));
         let is_lost = down_at.is_some_and(|at| reported_at < Some(at + HEARD_WITHIN * 3 / 5));
         self.is_heard_of(peer, now) && !is_lost
     }
