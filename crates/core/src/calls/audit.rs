@@ -80,7 +80,7 @@ impl Audit {
 
     pub fn note_sum(&mut self, topic: Digest, signers: &Members, limits: Limits, now: Time) {
         let Some((_, passed)) = self.calls.get_mut(topic) else { return };
-        passed.clone_from(signers);
+        passed.extend(signers.iter());
         if let Some(silence) = self.silence.take_if(|_| signers.len() > 1) {
             self.is_suspect |= now > silence.since + limits.usual;
         }
