@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use super::jobs::{Job, Lack, Work};
+use super::jobs::{Job, Lack};
 use crate::lattice::BatchName;
-use crate::message::{Body, Wanted};
+use crate::message::Wanted;
 use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
@@ -68,7 +68,9 @@ impl Job {
     /// Whether it lacks more of its batch than a third of the relays could keep back. The fault then
     /// lies with this node's own link.
     fn is_starved(&self) -> bool {
-        let (Some(batch), Lack::Entries(wanted)) = (self.batch(), &self.lack) else { return false };
+        let (Some((batch, _)), Lack::Entries(wanted)) = (self.batch(), &self.lack) else {
+            return false;
+        };
         let batched: usize = batch.slots_by_seq.iter().map(|(_, slots)| slots.len()).sum();
         wanted.len() > FEW && wanted.len() * 8 > batched * 7
     }
@@ -86,13 +88,11 @@ impl Node {
     }
 
     fn fetch_if_due(&mut self, job: &mut Job) {
-        let (is_followed, wave) = match &job.work {
-            Work::Call { call, .. } if self.is_followed(&call.call) => match &call.call.body {
-                Body::Vouch { batch, wave: true, .. } => (true, Some(batch)),
-                _ => (true, None),
-            },
-            _ => (false, None),
-        };
+        let followed = job.call().filter(|call| self.is_followed(call));
+        let (is_followed, head) =
+            (followed.is_some(), followed.map_or(job.via, |call| call.heads[self.cx.row()]));
+        let wave =
+            job.batch().filter(|(_, is_wave)| is_followed && *is_wave).map(|(batch, _)| batch);
         if !job.fetching.has_begun() && !job.fetching.is_urgent {
             let is_coming = wave.is_some() && matches!(job.lack, Lack::Entries(_));
             if (is_coming || !is_followed) && !self.cx.is_due(self.wave_over_at(job)) {
@@ -120,10 +120,6 @@ impl Node {
         } else if asks_upward && self.cx.is_due(upward.again_at(grace)) {
             job.fetching.upward = Asked { times: upward.times + 1, at: now };
             // A lead cannot supply every voter, so it is asked only once the head has had its time.
-            let head = match &job.work {
-                Work::Call { call, .. } if is_followed => call.call.heads[self.cx.row()],
-                _ => job.via,
-            };
             let is_heads_turn = upward.times % 3 < 1 + u32::from(is_followed)
                 && head != self.cx.me
                 && self.peers.is_usable(head, now);
@@ -187,7 +183,7 @@ impl Node {
             (Lack::Entries(wanted), batch) => {
                 // Without digests, a peer can find only entries that its pool still holds.
                 let is_blind = job.fetching.upward.times > 1 && wanted[0].digest.is_none();
-                if let Some(batch) = batch.filter(|_| is_blind) {
+                if let Some((batch, _)) = batch.filter(|_| is_blind) {
                     self.cx.send(peer, Message::WantBatch(batch.id));
                 }
                 self.cx.send(peer, Message::WantEntries(wanted.clone()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::fetching::Fetching;
 use crate::crypto::{Digest, MultiSignature};
 use crate::lattice::{BatchName, Entry, Seq};
-use crate::message::{Body, Refusal, Route, SignedCall, Wanted};
+use crate::message::{Body, Call, Refusal, Route, SignedCall, Wanted};
 use crate::recent::Recent;
 use crate::{Message, Node, NodeId, Time};
 
@@ -54,6 +54,8 @@ pub(super) enum Work {
         recipients: Vec<Recipient>,
         may_refuse: bool,
     },
+    /// Fetch the batch of this call for claims, ahead of the call to vouch for it.
+    Gather(Arc<SignedCall>),
     /// Join the seals that a voter showed.
     Refusal(Box<Refusal>),
 }
@@ -71,16 +73,31 @@ pub(super) struct Job {
 }
 
 impl Job {
-    /// The batch that it is to vouch for.
-    pub fn batch(&self) -> Option<&BatchName> {
-        let Work::Call { call, .. } = &self.work else { return None };
-        if let Body::Vouch { batch, .. } = &call.call.body { Some(batch) } else { None }
+    pub fn call(&self) -> Option<&Call> {
+        match &self.work {
+            Work::Call { call, .. } | Work::Gather(call) => Some(&call.call),
+            Work::Refusal(_) => None,
+        }
+    }
+
+    /// The batch that it needs all of, and whether that closes a wave.
+    pub fn batch(&self) -> Option<(&BatchName, bool)> {
+        match (&self.call()?.body, &self.work) {
+            (Body::Vouch { batch, wave, .. }, _) => Some((batch, *wave)),
+            (Body::Claim { batch, .. }, Work::Gather(_)) => Some((batch, true)),
+            _ => None,
+        }
+    }
+
+    fn batch_id(&self) -> Option<Digest> {
+        self.batch().map(|(batch, _)| batch.id)
     }
 
     /// Whether it is a ballot with a seal of one of `batches`.
     fn rests_on(&self, batches: &[(NodeId, Digest)]) -> bool {
-        let Work::Call { call, .. } = &self.work else { return false };
-        let Body::Propose { seals, .. } = &call.call.body else { return false };
+        let Some(Body::Propose { seals, .. }) = self.call().map(|call| &call.body) else {
+            return false;
+        };
         seals.iter().any(|seal| batches.contains(&(self.author, seal.batch.id)))
     }
 }
@@ -106,17 +123,13 @@ impl Jobs {
     }
 
     pub fn has_ballot_for(&self, view: Digest) -> bool {
-        self.jobs.iter().any(|job| match &job.work {
-            Work::Call { call, .. } => {
-                matches!(&call.call.body, Body::Propose { ballot, .. } if ballot.view == view)
-            }
-            Work::Refusal(_) => false,
-        })
+        let mut calls = self.jobs.iter().flat_map(Job::call);
+        calls.any(|call| matches!(&call.body, Body::Propose { ballot, .. } if ballot.view == view))
     }
 
     pub fn is_waiting_for(&self, batch: Digest) -> bool {
         let is_lacking = |job: &Job| matches!(job.lack, Lack::Batch(id) if id == batch);
-        self.jobs.iter().any(|job| is_lacking(job) || job.batch().is_some_and(|it| it.id == batch))
+        self.jobs.iter().any(|job| is_lacking(job) || job.batch_id() == Some(batch))
     }
 
     pub fn wants(&self, entry: &Entry) -> bool {
@@ -151,7 +164,15 @@ impl Jobs {
             self.jobs.remove(0);
         }
         let (lack, fetching) = (Lack::Time, Fetching::default());
-        self.jobs.push(Job { work, author, via, started_at: now, called_at: now, lack, fetching });
+        let mut job = Job { work, author, via, started_at: now, called_at: now, lack, fetching };
+        let is_its_start = |early: &Job| {
+            matches!(early.work, Work::Gather(_))
+                && (early.author, early.batch_id()) == (author, job.batch_id())
+        };
+        if let Some(at) = self.jobs.iter().position(is_its_start) {
+            job = Job { work: job.work, via, called_at: now, ..self.jobs.remove(at) };
+        }
+        self.jobs.push(job);
         self.retry();
     }
 }
@@ -198,6 +219,9 @@ impl Node {
         let recipients = vec![recipient];
         let work = Work::Call { call: signed.clone(), topic, recipients, may_refuse: is_direct };
         self.jobs.push(work, call.proposer, from, self.cx.now);
+        if matches!(call.body, Body::Claim { .. }) && self.expects_gaps() {
+            self.jobs.push(Work::Gather(signed.clone()), call.proposer, from, self.cx.now);
+        }
     }
 
     pub(crate) fn join_later(&mut self, from: NodeId, refusal: Refusal) {
@@ -224,7 +248,7 @@ impl Node {
             }
             // Two jobs should not fetch the same entries.
             if !job.rests_on(&fetched) && self.fetch_for(job) {
-                fetched.extend(job.batch().map(|batch| (job.author, batch.id)));
+                fetched.extend(job.batch_id().map(|batch| (job.author, batch)));
             }
             self.cx.now < job.started_at + JOB_AGE_MAX
         });
@@ -235,6 +259,11 @@ impl Node {
         let (call, topic, recipients, may_refuse) = match &job.work {
             Work::Refusal(refusal) => {
                 return self.join_seals(job.author, &refusal.certificate, &refusal.seals);
+            }
+            Work::Gather(_) => {
+                let (batch, _) =
+                    job.batch().filter(|_| !self.is_overtaken(job)).ok_or(Lack::Hope)?;
+                return self.resolve(batch, true).map(drop);
             }
             Work::Call { call, topic, recipients, may_refuse } => {
                 (&call.call, topic, recipients, may_refuse)
@@ -294,6 +323,6 @@ impl Node {
 
     /// Whether the others have gone on without this node's reply.
     pub(super) fn is_overtaken(&self, job: &Job) -> bool {
-        matches!(&job.work, Work::Call { call, .. } if call.call.certificate.height() < self.chain.best.height())
+        job.call().is_some_and(|call| call.certificate.height() < self.chain.best.height())
     }
 }
