@@ -87,8 +87,8 @@ impl Node {
         let slack = (self.row_linger() + self.peers.pings.stall()) * 2 + round_trip / 4;
         // A head that checks its sums may have a search to do.
         let is_strict = self.caller.is_strict(self.cx.now);
-        let grace = self.fetch_grace() * if is_strict { 3 } else { 1 };
-        Limits { usual: round_trip + slack + self.disk.sync_time, slack, grace }
+        let silence = self.fetch_grace() * if is_strict { 3 } else { 1 };
+        Limits { usual: round_trip + slack + self.disk.sync_time, slack, silence }
     }
 
     /// Notes a call that every voter should answer. Returns the voters to which it should go directly as well.
