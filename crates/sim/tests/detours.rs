@@ -11,7 +11,7 @@ use stillframe_core::grid::Grid;
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Height, Seq};
 use stillframe_core::message::{Body, Call, Route};
-use stillframe_core::{Message, NodeId, VALUE_BYTES_MAX};
+use stillframe_core::{Message, NodeId, Tuning, VALUE_BYTES_MAX};
 use stillframe_liars::{Liar, Plot, Told};
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
@@ -29,8 +29,12 @@ struct Fleet {
 
 impl Fleet {
     fn idle() -> Self {
+        Self::tuned(Tuning::default())
+    }
+
+    fn tuned(tuning: Tuning) -> Self {
         let geography = Geography { regions: 1, ..Geography::default() };
-        let mut world = World::new(Setup { geography, ..Setup::new(MEMBERS) });
+        let mut world = World::new(Setup { geography, tuning, ..Setup::new(MEMBERS) });
         world.start_all();
         let is_voting =
             |world: &World, pid| world.status(pid).unwrap().standing == Standing::Voting;
@@ -42,7 +46,10 @@ impl Fleet {
     }
 
     fn busy() -> Self {
-        let mut fleet = Self::idle();
+        Self::loaded(Self::idle())
+    }
+
+    fn loaded(mut fleet: Self) -> Self {
         fleet.world.clients.loads.fill(Load {
             updates_per_second: 10.0,
             scans_per_second: 5.0,
@@ -348,6 +355,24 @@ fn where_every_hop_is_slow_the_lead_needs_no_relay() {
     let sizes = log.iter().filter_map(|it| wire::batch(&it.message)?.places(MEMBERS));
     assert!(sizes.map(|places| places.len()).min().unwrap() > MEMBERS * 3 / 4);
     assert_eq!(fleet.lead(), lead);
+}
+
+#[test]
+fn a_source_is_left_even_if_its_gaps_are_filled_for_the_claims() {
+    let mut fleet = Fleet::loaded(Fleet::tuned(Tuning { claims_from: 16, ..Tuning::default() }));
+    let x = fleet.bystander();
+    // The last two rows share a part of the batch.
+    let [.., near, own] = fleet.grid.rows() else { panic!("too few rows") };
+    let source = fleet.grid.source(x, own, near);
+    // A member that has lately lost entries fetches at once for its claim.
+    for source in [fleet.grid.source(x, own, &fleet.grid.rows()[0]), source] {
+        fleet.drop_if(move |from, to, message| {
+            matches!(message, Message::Bundle { .. }) && (from, to) == (source, x)
+        });
+        fleet.watch(700);
+    }
+    assert_eq!(count(&fleet.watch(500), Some(x), "WantEntries"), 0);
+    fleet.finish();
 }
 
 #[test]

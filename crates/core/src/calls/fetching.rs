@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use super::jobs::{Job, Lack};
-use crate::lattice::BatchName;
-use crate::message::Wanted;
+use crate::spread::is_starved;
 use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
@@ -65,14 +64,12 @@ impl Fetching {
 }
 
 impl Job {
-    /// Whether it lacks more of its batch than a third of the relays could keep back. The fault then
-    /// lies with this node's own link.
     fn is_starved(&self) -> bool {
         let (Some((batch, _)), Lack::Entries(wanted)) = (self.batch(), &self.lack) else {
             return false;
         };
         let batched: usize = batch.slots_by_seq.iter().map(|(_, slots)| slots.len()).sum();
-        wanted.len() > FEW && wanted.len() * 8 > batched * 7
+        is_starved(wanted.len(), batched)
     }
 }
 
@@ -91,17 +88,11 @@ impl Node {
         let followed = job.call().filter(|call| self.is_followed(call));
         let (is_followed, head) =
             (followed.is_some(), followed.map_or(job.via, |call| call.heads[self.cx.row()]));
-        let wave =
-            job.batch().filter(|(_, is_wave)| is_followed && *is_wave).map(|(batch, _)| batch);
+        let is_wave = is_followed && job.batch().is_some_and(|(_, is_wave)| is_wave);
         if !job.fetching.has_begun() && !job.fetching.is_urgent {
-            let is_coming = wave.is_some() && matches!(job.lack, Lack::Entries(_));
+            let is_coming = is_wave && matches!(job.lack, Lack::Entries(_));
             if (is_coming || !is_followed) && !self.cx.is_due(self.wave_over_at(job)) {
                 return;
-            }
-            if let (Some(batch), Lack::Entries(wanted)) = (wave, &job.lack)
-                && !job.is_starved()
-            {
-                self.note_gaps(batch, wanted);
             }
         }
         let (now, grace) = (self.cx.now, self.fetch_grace());
@@ -158,12 +149,6 @@ impl Node {
         };
         (job.started_at.max(self.jobs.fed_at) + grace)
             .min(job.started_at + self.wave_patience() / 2)
-    }
-
-    fn note_gaps(&mut self, batch: &BatchName, lacking: &[Wanted]) {
-        let places: Vec<_> = lacking.iter().map(|wanted| (wanted.slot, wanted.seq)).collect();
-        let batched = batch.slots_by_seq.iter().flat_map(|(_, slots)| slots.iter()).collect();
-        self.doubt_sources(&places, batched);
     }
 
     /// Asking the next too soon for many entries would have them all sent twice.

@@ -187,7 +187,8 @@ impl Node {
                 if self.is_followed(call)
                     && call.certificate.ballot.round >= self.chain.best.ballot.round =>
             {
-                self.on_wave_closed(batch)
+                self.on_wave_closed(batch);
+                self.note_gaps(batch);
             }
             _ => {}
         }

@@ -129,7 +129,7 @@ impl Node {
         if self.sealer.gleaning.blame_at.take_if(|at| self.cx.is_due(*at)).is_some() {
             let missed = std::mem::take(&mut self.sealer.gleaning.missed);
             let expected = self.sealer.awaited.iter().chain(missed.keys().copied()).collect();
-            self.doubt_sources(&Vec::from_iter(missed), expected);
+            self.doubt_sources(&Vec::from_iter(missed), expected, self.cx.now);
         }
     }
 

@@ -1,9 +1,13 @@
-//! What a node does when a wave reaches it with entries missing.
+//! Judges each source by the entries of a wave that it brought late or never.
+//!
+//! Only what was pushed counts. A relay that fetches what it lacks does not pass that on, so its
+//! subscribers would go on lacking it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::lattice::Seq;
+use crate::crypto::Digest;
+use crate::lattice::{BatchName, Seq};
 use crate::members::Members;
 use crate::{Node, NodeId, Time};
 
@@ -17,6 +21,7 @@ const FAILURES_WITHIN: Duration = Duration::from_secs(1);
 /// After entries have been lost, the next waves' gaps are not waited out for this long.
 const WARY_FOR: Duration = Duration::from_secs(3);
 const DOUBTS_MAX: usize = 4;
+const STARVED_ABOVE: usize = 8;
 
 /// What became of an entry that was not there when it was needed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,12 +35,16 @@ enum Gap {
 struct Doubt {
     gaps: BTreeMap<NodeId, Gap>,
     expected: Members,
+    /// Until then an entry that comes is still in time.
+    due_at: Time,
     judge_at: Time,
 }
 
 #[derive(Default)]
 pub(crate) struct Gaps {
     doubts: VecDeque<Doubt>,
+    /// The last wave whose gaps were noted.
+    batch: Digest,
     /// By level and group: the source's failures, and when it last failed.
     failures: BTreeMap<(usize, usize), (u32, Time)>,
     /// Until when single entries are expected to be lost, and until when large parts of a group.
@@ -43,28 +52,53 @@ pub(crate) struct Gaps {
     pub many_until: Time,
 }
 
+/// Whether a node lacks more of a batch than a third of the relays could keep back. The fault then
+/// lies with its own link.
+pub(crate) fn is_starved(lacking: usize, batched: usize) -> bool {
+    lacking > STARVED_ABOVE && lacking * 8 > batched * 7
+}
+
 impl Node {
     /// An entry has been pushed, which may be of no use any more.
     pub(super) fn note_arrival(&mut self, slot: NodeId, seq: Seq) {
-        for doubt in &mut self.sources.gaps.doubts {
-            if let Some(gap) = doubt.gaps.get_mut(&slot).filter(|gap| **gap == Gap::Open(seq)) {
-                *gap = Gap::Late;
+        for Doubt { gaps, due_at, .. } in &mut self.sources.gaps.doubts {
+            match gaps.get(&slot) == Some(&Gap::Open(seq)) {
+                true if self.cx.now < *due_at => _ = gaps.remove(&slot),
+                true => _ = gaps.insert(slot, Gap::Late),
+                false => {}
             }
         }
     }
 
-    /// Of the `expected` slots' entries, these were not there in time.
-    pub(crate) fn doubt_sources(&mut self, places: &[(NodeId, Seq)], expected: Members) {
+    /// The lead has cut this wave. It knows its own gaps from what it had to glean.
+    pub(crate) fn note_gaps(&mut self, batch: &BatchName) {
+        let is_new = std::mem::replace(&mut self.sources.gaps.batch, batch.id) != batch.id;
+        if !is_new || self.role().is_some() || self.sources.is_skipping() {
+            return;
+        }
+        let mut places = batch.places(self.cx.roster.slots()).unwrap_or_default();
+        let expected = places.iter().map(|(slot, _)| *slot).collect();
+        places.retain(|(slot, seq)| self.pool.pushed(*slot) < *seq);
+        self.doubt_sources(&places, expected, self.cx.now + self.fetch_grace());
+    }
+
+    /// Of the `expected` slots' entries, these are not here, or came too late.
+    pub(crate) fn doubt_sources(
+        &mut self,
+        places: &[(NodeId, Seq)],
+        expected: Members,
+        due_at: Time,
+    ) {
+        if places.is_empty() || self.sources.gaps.doubts.len() == DOUBTS_MAX {
+            return;
+        }
         let gap = |&(slot, seq): &(NodeId, Seq)| match self.pool.pushed(slot) >= seq {
             true => (slot, Gap::Late),
             false => (slot, Gap::Open(seq)),
         };
-        let gaps: BTreeMap<_, _> = places.iter().map(gap).collect();
+        let gaps = places.iter().map(gap).collect();
         let judge_at = self.cx.after(self.patience() * 2 / 3);
-        let doubts = &mut self.sources.gaps.doubts;
-        if doubts.len() < DOUBTS_MAX && !gaps.is_empty() {
-            doubts.push_back(Doubt { gaps, expected, judge_at });
-        }
+        self.sources.gaps.doubts.push_back(Doubt { gaps, expected, due_at, judge_at });
     }
 
     pub(super) fn advance_gaps(&mut self) {
@@ -75,6 +109,9 @@ impl Node {
     }
 
     fn judge(&mut self, Doubt { gaps, expected, .. }: &Doubt) {
+        if is_starved(gaps.len(), expected.len()) {
+            return;
+        }
         let now = self.cx.now;
         if gaps.values().any(|gap| *gap != Gap::Late) {
             self.sources.gaps.few_until = now + WARY_FOR;
