@@ -78,6 +78,12 @@ impl Node {
         }
     }
 
+    pub(super) fn warn_new_source(&mut self, source: NodeId) {
+        if self.role().is_some() && self.cx.now < self.forgeries.wary_until {
+            self.cx.send(source, Message::Forged);
+        }
+    }
+
     pub(crate) fn on_forged(&mut self, from: NodeId) {
         if self.relay.serves(from) {
             self.forgeries.wary_until = self.cx.now + WARY_FOR;

@@ -163,6 +163,7 @@ impl Node {
         self.sources.unwanted.remove(&next);
         if !self.sources.is_skipping() {
             self.cx.send(next, Message::Subscribe { on: true });
+            self.warn_new_source(next);
         }
     }
 
