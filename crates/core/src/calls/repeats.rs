@@ -25,7 +25,9 @@ impl Node {
     }
 
     pub(super) fn repeat_if_due(&mut self, tally: &mut Tally) {
-        if !self.cx.is_due(tally.sent_at + self.repeat_wait(tally)) {
+        let least = self.cx.time_to_reach_all() * u32::from(tally.is_aside);
+        let wait = self.repeat_wait(tally).max(doubled(least, tally.repeats, least * 8));
+        if !self.cx.is_due(tally.sent_at + wait) {
             return;
         }
         (tally.repeats, tally.sent_at) = (tally.repeats + 1, self.cx.now);

@@ -51,6 +51,8 @@ pub(crate) struct Tally {
     /// How long a third of the needed signatures took, and two thirds.
     pub(super) some_took: Option<Duration>,
     pub(super) most_took: Option<Duration>,
+    /// It may well never win, and most of the fleet is not waiting for it.
+    pub is_aside: bool,
     pub(super) repeats: u32,
     pub(super) sent_at: Time,
 }
@@ -108,6 +110,7 @@ impl Node {
             cleared: Members::default(),
             some_took: None,
             most_took: None,
+            is_aside: false,
             repeats: 0,
             sent_at: self.cx.now,
         }

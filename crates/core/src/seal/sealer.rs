@@ -239,6 +239,7 @@ impl Node {
                     continue;
                 }
             }
+            open.tally.is_aside = open.track != Some(Track::Wave) && !self.sealer.is_stuck;
             if let Some(vouchers) = self.advance_tally(&mut open.tally) {
                 self.chores.note_valid(open.tally.topic, &vouchers);
                 self.sealer.is_stuck &= open.track != Some(Track::Wave);
