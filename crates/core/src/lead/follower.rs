@@ -46,7 +46,7 @@ pub(crate) struct Follower {
     pub(super) head: Option<(NodeId, Time)>,
     /// The serial of that proposer's newest call.
     serial: u64,
-    /// How many of the lead's successors this node would serve, and when it adds another.
+    /// How many of the lead's successors this node would serve, and when it added the last.
     impatience: Option<(u64, Time)>,
     /// Until then the node is impatient on another's behalf.
     pub(super) aggrieved_until: Time,
@@ -214,15 +214,24 @@ impl Node {
             || self
                 .overdue_since()
                 .is_some_and(|since| self.cx.is_due(since.max(settled_at) + patience));
-        let (steps, step_at) = self.follower.impatience.unwrap_or((0, now));
-        if !is_impatient {
-            self.follower.impatience = None;
-        } else if self.cx.is_due(step_at) {
-            // The first few successors start close together, since any of them may be dead too.
-            let step =
-                (patience / 3 * (1 + steps / STANDING_MAX).pow(2).min(64) as u32).min(STEP_MAX);
-            self.follower.impatience = Some((steps + 1, self.cx.after(step)));
+        self.follower.impatience = match self.follower.impatience {
+            _ if !is_impatient => None,
+            Some((steps, at)) if now < at + self.step_wait(steps) => Some((steps, at)),
+            before => Some((before.map_or(1, |(steps, _)| steps + 1), now)),
+        };
+        if let Some((steps, at)) = self.follower.impatience {
+            self.cx.is_due(at + self.step_wait(steps));
         }
+    }
+
+    /// How long the `steps`th successor has before the next stands too.
+    fn step_wait(&self, steps: u64) -> Duration {
+        // The first few start close together, since any of them may be dead too.
+        let patience = self.patience();
+        let wait = patience / 3 * (1 + (steps - 1) / STANDING_MAX).pow(2).min(64) as u32;
+        // But one that is calling needs time to find the liars, and rivals would only slow it.
+        let is_calling = self.cx.now < self.follower.successor_heard_at + patience;
+        wait.max(patience * 3 * u32::from(is_calling)).min(STEP_MAX)
     }
 
     /// `None` if this node has no reason to propose.
