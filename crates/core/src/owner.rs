@@ -41,6 +41,8 @@ pub(crate) struct Owner {
     /// The round whose certificate the owner needs before it can sign.
     wanted_round: Round,
     offered: Seq,
+    /// The seq of its entry in the last wave that was cut, if that was its newest.
+    pub batched: Seq,
 }
 
 impl Owner {
@@ -170,14 +172,14 @@ impl Node {
     /// The lead has cut the wave's batch. If that lacks this node's entry, hand it over directly.
     pub(crate) fn on_wave_closed(&mut self, batch: &BatchName) {
         self.owner.closed_round = self.chain.current_round();
-        let Some((entry, _)) = self.owner.uncovered() else { return };
+        let Some(entry) = self.owner.uncovered().map(|(entry, _)| entry.clone()) else { return };
         let mut groups = batch.slots_by_seq.iter();
         let is_in = groups.any(|(seq, slots)| *seq == entry.seq && slots.contains(entry.slot));
+        self.owner.batched = if is_in { entry.seq } else { 0 };
         // From a slow link it is more likely late than lost, and offers would swamp the lead.
         if !is_in && self.owner.offered < entry.seq && !self.peers.pings.is_row_far() {
-            let offer = Box::new(entry.clone());
-            self.owner.offered = offer.seq;
-            self.cx.send(self.lead(), Message::Offer(offer));
+            self.owner.offered = entry.seq;
+            self.cx.send(self.lead(), Message::Offer(Box::new(entry)));
         }
     }
 }

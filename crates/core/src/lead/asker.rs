@@ -20,6 +20,7 @@ pub(crate) struct Asker {
     round_since: Option<(Round, Time)>,
     /// Until then, asks go straight to the lead.
     around_until: Time,
+    lead_asked_at: Time,
     /// When the owner's entry was last offered, and in which term.
     offered: (Time, u64),
     // As a head.
@@ -129,13 +130,19 @@ impl Node {
             if let Some((head, _)) = has_head {
                 self.cx.send(head, Message::Ask(needs, Addressee::Head));
             }
-            if self.asker.is_going_around(now) {
+            // The whole fleet may be going around, and a nonce can wait to be replaced by the next.
+            let is_only_nonce =
+                asked.nonce.is_some() && Ask { nonce: needs.nonce, ..asked } == needs;
+            let has_just_asked = is_only_nonce && now < self.asker.lead_asked_at + patience * 2;
+            if self.asker.is_going_around(now) && !has_just_asked {
+                self.asker.lead_asked_at = now;
                 self.cx.send(lead, Message::Ask(needs, Addressee::Lead));
             }
         }
         if is_overdue
             && !self.is_left_behind()
             && let Some((entry, _)) = self.owner.uncovered()
+            && entry.seq > self.owner.batched
             && (self.asker.offered.1 < self.follower.term
                 || self.cx.is_due(self.asker.offered.0 + patience))
         {

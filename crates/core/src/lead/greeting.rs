@@ -32,7 +32,11 @@ impl Node {
         greeting.next = peer.map_or(0, |peer| peer + 1);
         greeting.at = self.cx.after(if peer.is_some() { GREET_EVERY } else { GREET_AGAIN_AFTER });
         let above = Height { round: u64::MAX, weight: u64::MAX };
-        let to = peer.into_iter().filter(|peer| *peer != self.cx.me).collect();
+        let to: Vec<_> = peer.into_iter().filter(|peer| *peer != self.cx.me).collect();
+        // Members fetch from the lead too, which takes the connection for bulk.
+        if may_lead {
+            self.cx.send_all(to.clone(), Message::WantView(above));
+        }
         self.cx.send_all(to, Message::Ping { number: 0, above });
     }
 }
