@@ -202,7 +202,8 @@ impl Transport {
         if is_in_line {
             self.lines.iter_mut().for_each(|line| line.retain(|waiting| *waiting != key));
         }
-        if matches!(fault, Fault::Parted) {
+        // In a handshake, the other end would take this for a failure of TLS.
+        if matches!(fault, Fault::Parted) && !stream.session.is_handshaking() {
             stream.session.send_close_notify();
         }
         // A last alert or hello tells the other end why, if the socket will take it.

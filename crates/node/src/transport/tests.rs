@@ -16,7 +16,7 @@ use stillframe_core::{NodeId, Roster, Tuning};
 use super::caps::HELD_BYTES_MAX;
 use super::link::LinkId;
 use super::send::QUEUE_FRAMES_MAX;
-use super::{Sink, Transport, hello};
+use super::{Fault, Sink, Transport, hello};
 use crate::daemon::listen;
 use crate::metrics::PeerMetrics;
 
@@ -205,6 +205,18 @@ fn an_idle_connection_closes_without_alarm() {
     ends[1].send(0, Control, b"later");
     run_until(&mut ends, |ends| ends[0].has(1, b"later"));
     assert!(ends.iter().flat_map(|end| &end.heard.links).all(|(_, up)| *up));
+}
+
+#[test]
+fn a_dial_that_is_called_off_is_not_taken_for_an_outsider() {
+    let mut ends = ends(2);
+    ends[0].send(1, Bulk, b"never mind");
+    run_until(&mut ends[..1], |ends| ends[0].transport.metrics.bytes_sent.get() > 0);
+    run_until(&mut ends[1..], |ends| ends[0].transport.metrics.bytes_sent.get() > 0);
+    let key = ends[0].transport.links[LinkId { peer: 1, lane: Bulk }].dialled.unwrap();
+    ends[0].transport.close(key, Fault::Parted);
+    run_until(&mut ends[1..], |ends| ends[0].transport.connections.is_empty());
+    assert_eq!(ends[1].refusals(), 0);
 }
 
 #[test]
