@@ -44,6 +44,12 @@ impl Restart {
         self.horizon.map(|horizon| horizon + 2)
     }
 
+    /// Whether no quorum has answered since this node started. Peers may then be starting too, so
+    /// neither a closed port nor a late view says anything about them or about this node's link.
+    pub fn awaits_quorum(&self) -> bool {
+        self.horizon.is_none()
+    }
+
     pub fn may_vote(&self) -> bool {
         matches!(self.standing, Standing::Mustered | Standing::Voting)
     }

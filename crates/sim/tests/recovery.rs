@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
+use stillframe_core::Message;
 use stillframe_core::members::Members;
-use stillframe_sim::load::Load;
+use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::{Cut, Geography};
 use stillframe_sim::{Setup, World, ms};
 
-fn busy(members: usize) -> World {
+fn busy(members: usize, values: ValueKind) -> World {
     let geography = Geography { regions: 4, ..Geography::default() };
     let mut world = World::new(Setup { geography, ..Setup::new(members) });
-    world.clients.loads.fill(Load { updates_per_second: 5.0, ..Load::default() });
+    world.clients.loads.fill(Load { updates_per_second: 5.0, values, ..Load::default() });
     world.start_all();
     world.run_for(ms(2000)).unwrap();
     world
@@ -27,7 +28,7 @@ fn time_to_serve_all(world: &mut World) -> Duration {
 #[test]
 fn a_region_that_could_not_be_heard_is_soon_served_whenever_that_ends() {
     for seconds in 8..12 {
-        let mut world = busy(16);
+        let mut world = busy(16, ValueKind::Tiny);
         let (from, to): (Members, Members) = ((0..4).collect(), (4..16).collect());
         world.cut(Cut { from, to, holds: false });
         world.run_for(Duration::from_secs(seconds)).unwrap();
@@ -35,4 +36,23 @@ fn a_region_that_could_not_be_heard_is_soon_served_whenever_that_ends() {
         let took = time_to_serve_all(&mut world);
         assert!(took < ms(2000), "{took:?} after a cut of {seconds} s");
     }
+}
+
+#[test]
+fn the_first_nodes_back_from_a_blackout_neither_skip_nor_leave_their_sources() {
+    let mut world = busy(16, ValueKind::Random(16 << 10));
+    (0..16).for_each(|pid| world.crash(pid));
+    world.transport.log = Some(Vec::new());
+    (0..16).step_by(5).for_each(|pid| world.start(pid));
+    world.run_for(ms(4000)).unwrap();
+    let log = world.transport.log.take().unwrap();
+    let count =
+        |is_it: fn(&Message) -> bool| log.iter().filter(|sent| is_it(&sent.message)).count();
+    assert!(count(|message| matches!(message, Message::WantShard(_))) > 0);
+    assert_eq!(count(|message| matches!(message, Message::Skipping)), 0);
+    assert_eq!(count(|message| matches!(message, Message::Subscribe { on: false })), 0);
+
+    world.start_all();
+    let took = time_to_serve_all(&mut world);
+    assert!(took < ms(3000), "{took:?}");
 }

@@ -89,7 +89,9 @@ impl Node {
             }
             Some(_) if senders.is_empty() || now < skipping.told_at + TELL_AGAIN_AFTER => {}
             Some(_) => self.say_skipping(senders),
-            None if behind_since.is_some_and(|at| now > at.max(skipping.resumed_at) + wait) => {
+            None if !self.restart.awaits_quorum()
+                && behind_since.is_some_and(|at| now > at.max(skipping.resumed_at) + wait) =>
+            {
                 skipping.until = Some(now + doubled(SKIP_FOR, skipping.times, SKIP_FOR_MAX));
                 skipping.times += 1;
                 senders.extend(self.sources.current());

@@ -168,9 +168,9 @@ impl Node {
     }
 
     pub(crate) fn on_source_link(&mut self, peer: NodeId, up: bool) {
-        if !up {
+        if !up && !self.restart.awaits_quorum() {
             self.leave_source(peer);
-        } else if !self.is_skipping_neighbour(peer) {
+        } else if up && !self.is_skipping_neighbour(peer) {
             self.restore_subscriber(peer);
         }
     }
