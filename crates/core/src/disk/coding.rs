@@ -116,7 +116,7 @@ impl Code {
         let mut all =
             reed_solomon_simd::decode(counts.0, counts.1, original.iter().copied(), extra).ok()?;
         all.extend(original.into_iter().map(|(index, bytes)| (index, bytes.to_vec())));
-        let buffer: Vec<u8> = all.into_values().flatten().collect();
+        let buffer = Vec::from_iter(all.into_values()).concat();
         Vec::deserialize(&mut &buffer[..]).ok()
     }
 }

@@ -148,7 +148,7 @@ impl Node {
             return;
         }
         gathering.ask_at =
-            self.cx.after(doubled(self.patience(), gathering.tries / 4, ASK_AGAIN_AFTER_MAX));
+            self.cx.after(doubled(self.patience(), gathering.tries, ASK_AGAIN_AFTER_MAX));
         gathering.tries += 1;
         let roster = self.cx.roster.clone();
         let ranked = (0..).zip(roster.voters().iter());
@@ -160,10 +160,12 @@ impl Node {
             gathering.asked = Members::default();
         }
         peers.retain(|id| !gathering.asked.contains(*id));
-        // Neighbours first, since a blackout is no time for a storm of new connections.
+        // A blackout is no time for a storm of handshakes. So first come the peers that are connected
+        // or will have to be, and then those that ask this node in turn.
         let (me, neighbours) = (self.cx.me, self.sources.current());
         let order = |id: &NodeId| {
-            (self.peers.is_down(*id), *id != me && !neighbours.contains(id), id.wrapping_sub(me))
+            let is_heard = self.peers.is_heard_of(*id, self.cx.now);
+            (self.peers.is_down(*id), *id != me, !is_heard, !neighbours.contains(id), id ^ me)
         };
         peers.sort_by_cached_key(order);
         peers.truncate(
