@@ -31,8 +31,6 @@ struct Pinged {
 pub(crate) struct Pings {
     pinged: Vec<Pinged>,
     ping_at: Time,
-    /// When a signer of the best certificate last answered.
-    pub signer_at: Time,
     /// The round trips across the fleet and within the row.
     far: Duration,
     pub near: Duration,
@@ -146,7 +144,6 @@ impl Node {
         if let Some(certificate) = newer {
             self.learn(from, &certificate);
         }
-        self.note_pong(from);
         let pings = &mut self.peers.pings;
         let Some(pinged) = pings.pinged.iter_mut().find(|pinged| pinged.peer == from) else {
             return;

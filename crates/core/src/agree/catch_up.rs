@@ -186,17 +186,6 @@ impl Node {
         asked
     }
 
-    /// A signer that answers after a long silence shows that this node is heard again.
-    pub(crate) fn note_pong(&mut self, peer: NodeId) {
-        if self.chain.best.votes.signers.contains(peer) {
-            let last = std::mem::replace(&mut self.peers.pings.signer_at, self.cx.now);
-            let is_waiting = self.catch_up.failures > 1 && self.catch_up.partial.is_none();
-            if is_waiting && self.cx.now > last + Duration::from_secs(2) {
-                self.catch_up.start_over(self.cx.now);
-            }
-        }
-    }
-
     /// A near signer spares the one who showed the certificate, who is often a busy head.
     fn pick_holder(&mut self) -> Option<NodeId> {
         let (voters, failed) = (self.cx.roster.voters(), &mut self.catch_up.failed);
