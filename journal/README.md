@@ -11,6 +11,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [leads](leads.md) | Voters follow a term, which is only a hint |
 | [going-around-liars](going-around-liars.md) | How nodes find and avoid peers that slow them |
 | [gaps](gaps.md) | Neighbours supply what a wave lacks |
+| [values-among-liars](values-among-liars.md) | Forgeries are traced to their source, and liars' entries get little of a wave |
 | [deputies](deputies.md) | Polls go around lying heads |
 | [connection-storms](connection-storms.md) | A lead connects to everyone before it needs to |
 | [twins](twins.md) | How two processes with one key find each other |

@@ -19,7 +19,7 @@ const FAILED_ONE_IN: usize = 5;
 const FAILURES_MAX: u32 = 4;
 const FAILURES_WITHIN: Duration = Duration::from_secs(1);
 /// After entries have been lost, the next waves' gaps are not waited out for this long.
-const WARY_FOR: Duration = Duration::from_secs(3);
+const EXPECTED_FOR: Duration = Duration::from_secs(3);
 const DOUBTS_MAX: usize = 4;
 const STARVED_ABOVE: usize = 8;
 
@@ -114,7 +114,7 @@ impl Node {
         }
         let now = self.cx.now;
         if gaps.values().any(|gap| *gap != Gap::Late) {
-            self.sources.gaps.few_until = now + WARY_FOR;
+            self.sources.gaps.few_until = now + EXPECTED_FOR;
         }
         let mut by_group = BTreeMap::<_, Vec<NodeId>>::new();
         for slot in gaps.keys() {
@@ -141,20 +141,10 @@ impl Node {
             if *failures >= FAILURES_MAX {
                 *failures = 0;
                 if is_lost {
-                    state.many_until = now + WARY_FOR;
+                    state.many_until = now + EXPECTED_FOR;
                 }
                 self.blame_source(level, sibling, &slots);
             }
         }
-    }
-
-    /// A peer that this node has a connection with: if it can be, in its own region and not `tried`.
-    pub(crate) fn pick_neighbour(&mut self, tried: &[NodeId]) -> Option<NodeId> {
-        let rank = |id: &NodeId| (!tried.contains(id), self.cx.grid.share_region(*id, self.cx.me));
-        let mut sources = self.sources.current();
-        sources.retain(|id| self.peers.is_usable(*id, self.cx.now));
-        let top = sources.iter().map(rank).max()?;
-        sources.retain(|id| rank(id) == top);
-        self.pick_peer(&sources)
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! Values are pushed along the grid. Every relay is an untrusted shortcut: a node that is left
 //! waiting picks another source, and fetches what it lacks from whoever named it.
+//!
+//! A bundle comes from one of the `sources`, through `intake` into the `pool`, and leaves by `relay`.
+//! `gaps` and `forgeries` judge the sources. `fetch` and `supply` are the two ends of a fetch.
 
 mod ahead;
 mod crowding;

@@ -1,4 +1,4 @@
-//! Pushes entries along the grid, in bundles.
+//! Pushes entries to this node's subscribers, in bundles.
 
 use std::collections::{BTreeMap, BTreeSet};
 

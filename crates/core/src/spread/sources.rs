@@ -191,6 +191,16 @@ impl Node {
         }
     }
 
+    /// A peer that this node has a connection with: if it can be, in its own region and not `tried`.
+    pub(crate) fn pick_neighbour(&mut self, tried: &[NodeId]) -> Option<NodeId> {
+        let rank = |id: &NodeId| (!tried.contains(id), self.cx.grid.share_region(*id, self.cx.me));
+        let mut sources = self.sources.current();
+        sources.retain(|id| self.peers.is_usable(*id, self.cx.now));
+        let top = sources.iter().map(rank).max()?;
+        sources.retain(|id| rank(id) == top);
+        self.pick_peer(&sources)
+    }
+
     pub(crate) fn advance_sources(&mut self) {
         self.ask_for_missed_certificate();
         self.advance_gaps();
