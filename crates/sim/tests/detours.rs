@@ -453,3 +453,28 @@ fn heads_find_bad_shares_at_once_and_then_stop_checking() {
     assert!(!fleet.watch(1000).iter().any(is_strict));
     fleet.finish();
 }
+
+#[test]
+fn gaps_in_a_wave_are_fetched_while_its_owners_claim_it() {
+    let mut fleet = Fleet::loaded(Fleet::tuned(Tuning { claims_from: 1, ..Tuning::default() }));
+    let (x, far_row) = (fleet.bystander(), fleet.grid.row_members(0).to_vec());
+    let cut_off = |fleet: &mut Fleet, hides_vouching: bool| {
+        let far_row = far_row.clone();
+        fleet.drop_if(move |from, to, message| match message {
+            Message::Bundle { .. } => to == x && far_row.contains(&from),
+            _ => to == x && hides_vouching && wire::batch(message).is_some(),
+        });
+    };
+    cut_off(&mut fleet, false);
+    fleet.watch(1000);
+    // Now only a call for claims can tell X what it lacks, which is outside its own part.
+    cut_off(&mut fleet, true);
+    let is_blind_want = |parcel: &Arc<Parcel>| match &parcel.message {
+        Message::WantEntries(wanted) if parcel.from == x => {
+            wanted.iter().any(|it| it.digest.is_none() && far_row.contains(&it.slot))
+        }
+        _ => false,
+    };
+    fleet.watch(100);
+    assert!(fleet.watch(500).iter().any(is_blind_want));
+}
