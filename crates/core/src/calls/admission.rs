@@ -1,32 +1,17 @@
-//! Decides which calls are served now and which wait. Every caller is served in the end.
+//! Checks the calls that come, and serves those that need not wait their turn.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::rivals::Rivals;
 use crate::message::{Body, Call, Notice, Route, SignedCall};
 use crate::recent::Recent;
 use crate::spread::PROOFS_PER_NOTICE_MAX;
-use crate::timing::doubled;
-use crate::{Node, NodeId, Time};
-
-/// Calls larger than this wait in a few shared places, not in one for each peer.
-const SMALL_CALL_BYTES: usize = 16 << 10;
-const LARGE_WAITING_MAX: usize = 8;
-const SERVE_AGAIN_AFTER_MAX: Duration = Duration::from_secs(60);
-/// Older calls are dropped: their proposer repeats any that it still needs.
-const WAITING_FOR_MAX: Duration = Duration::from_secs(5);
+use crate::{Node, NodeId};
 
 const ADMITTED_MAX: usize = 16;
 /// A head that relays a call after this many newer ones is replaying it.
 const STALE_AFTER: u32 = 16;
-
-struct Waiting {
-    call: Arc<SignedCall>,
-    route: Route,
-    is_large: bool,
-    at: Time,
-}
 
 /// A call whose signature has been checked.
 struct Admitted {
@@ -44,11 +29,7 @@ pub(crate) struct Admission {
     admitted: Vec<Admitted>,
     /// Calls whose signatures have been checked.
     seen: Recent<(), 64>,
-    /// The newest batch and ballot from each peer that does not lead.
-    waiting: BTreeMap<(NodeId, u8), Waiting>,
-    /// When each proposer that does not lead was last served, and how many times in a row.
-    served: BTreeMap<NodeId, (Time, u32)>,
-    served_at: Time,
+    pub(super) rivals: Rivals,
 }
 
 impl Admission {
@@ -84,7 +65,7 @@ impl Node {
         }
         let kind = match &call.body {
             // It costs little, and whoever was served while it waited needs the outcome.
-            Body::Notice(_) if self.admission.served.contains_key(&call.proposer) => {
+            Body::Notice(_) if self.admission.rivals.was_served(call.proposer) => {
                 return self.serve_call(from, &signed, route, true);
             }
             Body::Notice(_) | Body::Claim { .. } => return,
@@ -94,54 +75,8 @@ impl Node {
         self.defer_call((from, kind), signed, route);
     }
 
-    fn defer_call(&mut self, key: (NodeId, u8), call: Arc<SignedCall>, route: Route) {
-        let size = borsh::object_length(&(&call, &route)).unwrap_or(usize::MAX);
-        let waiting = &mut self.admission.waiting;
-        let is_large = size > SMALL_CALL_BYTES;
-        if is_large {
-            let large: Vec<_> =
-                waiting.iter().filter(|(_, w)| w.is_large).map(|(key, _)| *key).collect();
-            if large.len() >= LARGE_WAITING_MAX {
-                waiting.remove(&large[self.cx.below(large.len())]);
-            }
-        }
-        waiting.insert(key, Waiting { call, route, is_large, at: self.cx.now });
-    }
-
-    /// While the lead does its job, others are served rarely, since each can cost it a round trip.
-    pub(crate) fn advance_admission(&mut self) {
-        if self.admission.waiting.is_empty() {
-            return;
-        }
-        let (now, patience) = (self.cx.now, self.patience());
-        let is_impatient = self.follower.is_impatient();
-        // A candidate's call may have come a moment before this node lost patience.
-        let mut waiting = std::mem::take(&mut self.admission.waiting);
-        waiting.retain(|_, waiting| now < waiting.at + WAITING_FOR_MAX);
-        let mut due: Vec<_> =
-            waiting.extract_if(.., |_, w| self.is_followed(&w.call.call)).collect();
-        let gap = if is_impatient { patience / 8 } else { patience * 4 };
-        if self.cx.is_due(self.admission.served_at + gap) {
-            let ready_at = |proposer: &NodeId| {
-                let (at, times) = self.admission.served.get(proposer).copied().unwrap_or_default();
-                at + doubled(gap, if is_impatient { 0 } else { times }, SERVE_AGAIN_AFTER_MAX)
-            };
-            let next = waiting.values().map(|w| w.call.call.proposer).min_by_key(ready_at);
-            if let Some(next) = next.filter(|next| ready_at(next) <= now) {
-                let (at, times) = self.admission.served.entry(next).or_default();
-                *times = if now > *at + 2 * SERVE_AGAIN_AFTER_MAX { 0 } else { *times + 1 };
-                (*at, self.admission.served_at) = (now, now);
-                due.extend(waiting.extract_if(.., |_, w| w.call.call.proposer == next));
-            }
-        }
-        self.admission.waiting = waiting;
-        for ((from, _), Waiting { call, route, .. }) in due {
-            self.serve_call(from, &call, route, true);
-        }
-    }
-
     /// `has_waited`: serve it even if its proposer turns out not to lead.
-    fn serve_call(
+    pub(super) fn serve_call(
         &mut self,
         from: NodeId,
         signed: &Arc<SignedCall>,

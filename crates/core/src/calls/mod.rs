@@ -2,6 +2,9 @@
 //!
 //! The proposer talks to one head a row, which relays the call and adds up its row's shares. Heads
 //! are untrusted: a proposer that is left waiting calls the missing voters directly, and remembers.
+//!
+//! The proposer's side is `caller`, `tally`, `repeats`, `heads` and `audit`. A voter's is
+//! `admission`, `rivals`, `jobs` and `fetching`, and a head's is `head`.
 
 mod admission;
 mod audit;
@@ -11,6 +14,7 @@ mod head;
 mod heads;
 mod jobs;
 mod repeats;
+mod rivals;
 mod search;
 mod tally;
 

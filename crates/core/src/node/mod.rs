@@ -208,7 +208,7 @@ impl Node {
         self.advance_polls();
         self.advance_owner();
         self.advance_relay();
-        self.advance_admission();
+        self.advance_rivals();
         self.advance_heavy_steps();
         self.advance_head();
         self.advance_asker();
