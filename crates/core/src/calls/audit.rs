@@ -6,7 +6,7 @@
 //! A voter can frame its head by answering only the proposer. So a head that passes on anything has
 //! failed only once it has let down half of its row, and too often for a busy machine to explain it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::crypto::Digest;
@@ -20,7 +20,7 @@ const PROBE_EVERY: usize = 4;
 const RECORD_FOR: Duration = Duration::from_secs(10);
 /// A head has failed once it has missed shares for this many calls.
 const MISSED_CALLS_MAX: usize = 4;
-/// A head is cleared if it has missed fewer than one probe in this many.
+/// A head is cleared of a voter, or of all, if it has missed fewer than one share in this many.
 const MISSED_ONE_IN: usize = 4;
 const DIRECT_MAX: usize = 64;
 
@@ -58,7 +58,8 @@ pub(super) struct Audit {
     silence: Option<Silence>,
     /// Shares that came directly, and when.
     direct: VecDeque<(Time, Digest, NodeId)>,
-    missed: Members,
+    /// The voters that the head has missed, and how many of their shares it must pass on to clear that.
+    missed: BTreeMap<NodeId, usize>,
     /// Probes of voters that had not been missed before.
     probes: usize,
     /// One pause of the head's makes it miss many shares, so calls count and not shares.
@@ -120,11 +121,13 @@ impl Audit {
         }
         let is_overdue = |(at, ..): &mut (Time, _, _)| *at + limits.slack < now;
         while let Some((_, topic, voter)) = self.direct.pop_front_if(is_overdue) {
-            self.probes += usize::from(!self.missed.is_empty() && !self.missed.contains(voter));
+            self.probes += usize::from(!self.missed.is_empty() && !self.missed.contains_key(&voter));
             if self.calls.get(topic).is_some_and(|(_, passed)| !passed.contains(voter)) {
                 self.is_suspect = true;
-                self.missed.insert(voter);
+                *self.missed.entry(voter).or_default() += MISSED_ONE_IN - 1;
                 self.missed_topics.insert(topic, ());
+            } else if let Some(owed) = self.missed.remove(&voter).filter(|owed| *owed > 1) {
+                self.missed.insert(voter, owed - 1);
             }
         }
         let is_often = self.missed_topics.iter().count() >= MISSED_CALLS_MAX;
@@ -148,8 +151,8 @@ impl Audit {
             false if !self.missed.is_empty() => 1,
             false => usize::from(is_ballot && cx.below(PROBE_EVERY) == 0),
         };
-        if !is_silent && voters.iter().any(|id| !self.missed.contains(*id)) {
-            voters.retain(|id| !self.missed.contains(*id));
+        if !is_silent && voters.iter().any(|id| !self.missed.contains_key(id)) {
+            voters.retain(|id| !self.missed.contains_key(id));
         }
         (0..count.min(voters.len())).map(|_| voters.swap_remove(cx.below(voters.len()))).collect()
     }
