@@ -121,7 +121,8 @@ impl Audit {
         }
         let is_overdue = |(at, ..): &mut (Time, _, _)| *at + limits.slack < now;
         while let Some((_, topic, voter)) = self.direct.pop_front_if(is_overdue) {
-            self.probes += usize::from(!self.missed.is_empty() && !self.missed.contains_key(&voter));
+            self.probes +=
+                usize::from(!self.missed.is_empty() && !self.missed.contains_key(&voter));
             if self.calls.get(topic).is_some_and(|(_, passed)| !passed.contains(voter)) {
                 self.is_suspect = true;
                 *self.missed.entry(voter).or_default() += MISSED_ONE_IN - 1;
@@ -143,7 +144,8 @@ impl Audit {
         limits: Limits,
     ) -> Vec<NodeId> {
         let most = voters.len().div_ceil(2);
-        let is_silent = self.silence.as_ref().is_some_and(|it| cx.now > it.since + limits.usual);
+        let won_at = self.silence.as_ref().and_then(|silence| silence.won_at);
+        let is_silent = won_at.is_some_and(|at| cx.now > at + limits.slack);
         let count = match std::mem::take(&mut self.is_suspect) {
             _ if is_silent => most,
             // One late sum proves little, and is not worth many messages.
