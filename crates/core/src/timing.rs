@@ -36,6 +36,12 @@ impl Node {
         Duration::from_millis(2) + self.peers.round_trip / 10
     }
 
+    /// What [`Node::linger`] would be on an idle machine, for waits that already follow the fleet's pace.
+    pub(crate) fn calm_linger(&self) -> Duration {
+        Duration::from_millis(4)
+            + self.peers.round_trip.saturating_sub(self.peers.pings.stall()) / 8
+    }
+
     /// How long a relay waits for the rest of its group's entries.
     pub(crate) fn linger(&self) -> Duration {
         Duration::from_millis(4) + self.peers.round_trip / 8 + self.peers.pings.stall()

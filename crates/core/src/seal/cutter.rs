@@ -145,8 +145,8 @@ impl Node {
             // A few stragglers are more likely busy than lying, and are the slowest 1% of updates.
             let missing = self.sealer.awaited.iter().filter(|id| !in_time.contains(*id)).count();
             let extra = match missing * 8 <= self.sealer.awaited.len() {
-                true => most_at - started_at + self.linger() * 2,
-                false => (most_at - started_at) / 3 + self.row_linger() * 2,
+                true => most_at - started_at + self.calm_linger() * 2,
+                false => (most_at - started_at) / 3 + self.calm_linger(),
             };
             latest = latest.min(most_at + extra);
         } else {

@@ -119,9 +119,13 @@ impl Node {
         let excused_until = if is_voting { now } else { self.chain.round_at };
         let excused_at = oldest_at.max(excused_until.min(oldest_at + self.patience()));
         let is_strained = !self.peers.pings.stall().is_zero();
+        // One more portal costs little, and is all that a dead one takes.
+        let is_excused = !self.polls.scanner.hedges.is_empty()
+            && (is_strained || self.lock.stated > self.chain.best.height());
+        let hedge_at = self.polls.scanner.hedged_at;
+        let hedge_at = wait + if is_excused { hedge_at.max(excused_at) } else { hedge_at };
         let late_at = match self.polls.scanner.knows_of_liars(now) {
-            _ if is_strained || self.lock.stated > self.chain.best.height() => excused_at + wait,
-            true if !is_voting => oldest_at + wait * 3 / 5,
+            true if !is_voting && !is_strained => oldest_at + wait * 3 / 5,
             _ => oldest_at + wait,
         };
         let is_late = self.cx.is_due(late_at);
@@ -135,7 +139,7 @@ impl Node {
         let is_new = scanner.polled != Some(nonce);
         if !is_late {
             scanner.hedges.clear();
-        } else if self.cx.is_due(scanner.hedged_at + wait) {
+        } else if self.cx.is_due(hedge_at) {
             self.hedge(oldest_at);
             let scanner = &mut self.polls.scanner;
             let hedges = scanner.hedges.iter().take(HEDGES).copied();
