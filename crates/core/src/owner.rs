@@ -41,7 +41,7 @@ pub(crate) struct Owner {
     /// The round whose certificate the owner needs before it can sign.
     wanted_round: Round,
     offered: Seq,
-    /// The seq of its entry in the last wave that was cut, if that was its newest.
+    /// Its newest seq when the last wave was cut, if its slot was in that wave.
     pub batched: Seq,
 }
 
@@ -173,8 +173,8 @@ impl Node {
     pub(crate) fn on_wave_closed(&mut self, batch: &BatchName) {
         self.owner.closed_round = self.chain.current_round();
         let Some(entry) = self.owner.uncovered().map(|(entry, _)| entry.clone()) else { return };
-        let mut groups = batch.slots_by_seq.iter();
-        let is_in = groups.any(|(seq, slots)| *seq == entry.seq && slots.contains(entry.slot));
+        // With an earlier entry in the batch, the newest is only late.
+        let is_in = batch.slots_by_seq.iter().any(|(_, slots)| slots.contains(entry.slot));
         self.owner.batched = if is_in { entry.seq } else { 0 };
         // From a slow link it is more likely late than lost, and offers would swamp the lead.
         if !is_in && self.owner.offered < entry.seq && !self.peers.pings.is_row_far() {

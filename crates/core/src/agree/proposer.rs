@@ -15,7 +15,6 @@ use crate::{Node, NodeId, Time};
 
 /// Votes are counted for this many ballots at once.
 const OPEN_MAX: usize = 4;
-const SCAN_GAP_PER_VOTER: Duration = Duration::from_micros(100);
 
 struct Open {
     ballot: Ballot,
@@ -100,17 +99,14 @@ impl Node {
         let is_stale = |b: &Ballot| (b.view, b.round, b.term, b.successor) != wanted;
 
         let newest = self.proposer.newest(false).map(|open| (open.ballot, open.tally.opened_at));
-        // A ballot for scans costs every voter a signature, and one liar can ask without end.
-        let scan_gap = self.fetch_grace()
-            + SCAN_GAP_PER_VOTER * self.cx.roster.voters().len() as u32
-            + self.peers.pings.stall() * 4;
         let has_nonces = self.proposer.nonces.has_new() && self.proposer.open.len() < OPEN_MAX;
         let due_at = match newest {
             _ if has_new_seals => Some(self.cx.now),
-            _ if has_nonces => Some(self.proposer.proposed_at + scan_gap),
             // Refusals grow the lock, but time sets the pace, so that liars cannot (R7).
-            Some((ballot, at)) => is_stale(&ballot).then(|| at + self.fetch_grace()),
+            Some((ballot, at)) if is_stale(&ballot) => Some(at + self.fetch_grace()),
             None if is_stale(&best) => Some(self.cx.now),
+            _ if has_nonces => Some(self.proposer.proposed_at + self.scan_gap()),
+            Some(_) => None,
             None => (role != Role::Alone).then(|| self.proposer.proposed_at + CERTIFY_EVERY),
         };
         if due_at.is_some_and(|at| self.cx.is_due(at)) {
@@ -132,6 +128,16 @@ impl Node {
                 self.propose(round, term, true);
             }
         }
+    }
+
+    /// A ballot for scans costs every voter a signature, and one liar can ask without end. It would
+    /// also hold up a wave or a ballot that is under way, which will soon serve the scans itself.
+    fn scan_gap(&self) -> Duration {
+        let is_busy = self.sealer.is_mid_wave() || !self.proposer.open.is_empty();
+        let reach_all = self.cx.time_to_reach_all();
+        self.fetch_grace()
+            + self.peers.pings.stall() * 4
+            + if is_busy { reach_all } else { reach_all / 20 }
     }
 
     fn propose(&mut self, round: Round, term: u64, muster: bool) {

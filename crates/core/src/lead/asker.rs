@@ -102,18 +102,19 @@ impl Node {
             return;
         }
         let lead = self.follower.proposer.unwrap_or(self.lead());
-        // If the whole fleet is waiting, it would only bury the lead in new connections.
-        let stagger = self.cx.time_to_reach_all() * (8 + u32::from(self.cx.me % 8)) / 8;
-        let round_at = self.chain.round_at;
-        let delay = |since: Time| if round_at > since { Duration::ZERO } else { stagger };
-        let is_overdue = self.overdue_since().is_some_and(|at| self.cx.is_due(at + delay(at)));
-        // When the lead is alive and only the head is silent, this puts it right.
-        let silence = patience * 3 / 4 + delay(self.follower.lead_heard_at + self.linger() * 4);
-        let is_cut_off = self.is_lead_silent(silence) && !self.is_left_behind();
         let has_head = self
             .follower
             .head
             .filter(|(head, at)| now < *at + patience && self.peers.is_usable(*head, now));
+        // If the whole fleet is waiting, it would only bury the lead. That is likely unless the
+        // others are being served and this node's head has fallen silent.
+        let stagger = self.cx.time_to_reach_all() * (8 + u32::from(self.cx.me % 8)) / 8;
+        let served_at = if has_head.is_some() { Time::ZERO } else { self.chain.round_at };
+        let delay = |since: Time| if served_at > since { Duration::ZERO } else { stagger };
+        let is_overdue = self.overdue_since().is_some_and(|at| self.cx.is_due(at + delay(at)));
+        // When the lead is alive and only the head is silent, this puts it right.
+        let silence = patience * 3 / 4 + delay(self.follower.lead_heard_at + self.linger() * 4);
+        let is_cut_off = self.is_lead_silent(silence) && !self.is_left_behind();
         let was_around = self.asker.is_going_around(now);
         if self.is_left_behind() {
             self.asker.around_until = now;

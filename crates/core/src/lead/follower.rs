@@ -211,9 +211,11 @@ impl Node {
             || now > heard_at + self.quorum_silence_max()
             || now < self.follower.aggrieved_until
             || self.follower.pace.is_complaining(now)
-            || self
-                .overdue_since()
-                .is_some_and(|since| self.cx.is_due(since.max(settled_at) + patience));
+            || self.overdue_since().is_some_and(|since| {
+                // A lead that is alive gets about as long as it would take to replace it.
+                let since = (since + self.cx.time_to_reach_all() / 2).max(settled_at);
+                self.cx.is_due(since + patience)
+            });
         self.follower.impatience = match self.follower.impatience {
             _ if !is_impatient => None,
             Some((steps, at)) if now < at + self.step_wait(steps) => Some((steps, at)),
