@@ -18,6 +18,8 @@ const RETURN_AFTER: Duration = Duration::from_secs(2);
 const RETURN_AFTER_MAX: Duration = Duration::from_secs(300);
 /// A late poll goes to this many more portals at a time.
 const HEDGES: usize = 2;
+/// The first does not wait for the last of a poll's time, most of which is a margin.
+const FIRST_HEDGE_EARLY_BY: Duration = Duration::from_millis(15);
 /// After so many have given nothing, it goes to every voter.
 const HEDGES_MAX: usize = 4;
 const SINGLY_FOR: Duration = Duration::from_secs(60);
@@ -126,7 +128,7 @@ impl Node {
         let hedge_at = wait + if is_excused { hedge_at.max(excused_at) } else { hedge_at };
         let late_at = match self.polls.scanner.knows_of_liars(now) {
             true if !is_voting && !is_strained => oldest_at + wait * 3 / 5,
-            _ => oldest_at + wait,
+            _ => oldest_at + wait - FIRST_HEDGE_EARLY_BY,
         };
         let is_late = self.cx.is_due(late_at);
         // Other portals hide a lost packet or a bad portal. Only if that fails too, or if it is the
@@ -173,7 +175,9 @@ impl Node {
             && self.chain.is_caught_up()
             && self.chain.quorum_heard_at > Some(oldest_at + self.poll_wait());
         // With no sign of liars, the cause is most likely a busy moment, which more work would prolong.
-        let is_mild = scanner.hedges.is_empty() && !scanner.knows_of_liars(now);
+        let is_mild = scanner.hedges.is_empty()
+            && scanner.route == Route::Own
+            && !scanner.knows_of_liars(now);
         let cursor = if is_mild { 0 } else { scanner.cursor };
         let is_first = scanner.hedges.is_empty() && scanner.route != Route::Own;
         let next = self.portals().take(is_first.into()).chain(self.other_portals(cursor));
