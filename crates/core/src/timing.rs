@@ -38,8 +38,11 @@ impl Node {
 
     /// What [`Node::linger`] would be on an idle machine, for waits that already follow the fleet's pace.
     pub(crate) fn calm_linger(&self) -> Duration {
-        Duration::from_millis(4)
-            + self.peers.round_trip.saturating_sub(self.peers.pings.stall()) / 8
+        Duration::from_millis(4) + self.calm_round_trip() / 8
+    }
+
+    pub(crate) fn calm_round_trip(&self) -> Duration {
+        self.peers.round_trip.saturating_sub(self.peers.pings.stall())
     }
 
     /// How long a relay waits for the rest of its group's entries.

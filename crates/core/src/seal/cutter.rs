@@ -63,7 +63,9 @@ impl Node {
         }
         let sides = [(Track::Slow, slow), (Track::Old, old), (Track::Proven, proven)];
         for (side, (track, entries)) in sides.into_iter().enumerate() {
-            let is_urged = entries.iter().any(|entry| self.is_seconded(entry.slot));
+            // Liars stay on a side track, where a correct owner is a newcomer.
+            let is_new = |slot: NodeId| self.sealer.slots[usize::from(slot)].is_new_aside(now);
+            let is_urged = entries.iter().any(|it| self.is_seconded(it.slot) || is_new(it.slot));
             let gap = self.cx.tuning.wave_gap_min * if is_urged { 10 } else { 40 };
             if !entries.is_empty()
                 && !self.sealer.is_busy(track)
@@ -79,16 +81,15 @@ impl Node {
     /// Every head has to fetch from here the values that have not spread, and a voter that lacks them
     /// once they are sealed falls behind. So a batch has only a few, and their owners take turns.
     fn ration(&mut self, mut entries: Vec<Entry>) -> Vec<Entry> {
-        entries.sort_by_key(|entry| self.sealer.slots[usize::from(entry.slot)].rationed_at);
+        entries.sort_by_key(|entry| self.sealer.slots[usize::from(entry.slot)].aside_at);
         let mut bytes = 0;
         entries.retain(|entry| {
-            if !self.is_scarce(entry) {
-                return true;
-            }
-            let fits = self.cx.time_for(bytes * self.cx.grid.rows().len()) < SCARCE_TIME_MAX;
+            let held = self.pool.get(entry).filter(|_| self.is_scarce(entry));
+            let fits = held.is_none()
+                || self.cx.time_for(bytes * self.cx.grid.rows().len()) < SCARCE_TIME_MAX;
             if fits {
-                bytes += self.pool.get(entry).map_or(0, |held| held.value.len());
-                self.sealer.slots[usize::from(entry.slot)].rationed_at = self.cx.now;
+                bytes += held.map_or(0, |held| held.value.len());
+                self.sealer.slots[usize::from(entry.slot)].aside_at = Some(self.cx.now);
             }
             fits
         });
@@ -128,7 +129,7 @@ impl Node {
         let has_gaps = !self.cx.grid.rows().iter().all(is_heard);
         let lingers = if has_gaps { 2 * self.relay.levels.len() as u32 } else { 1 };
         let reached_at =
-            (started_at + self.peers.round_trip + self.peers.pings.near / 2).max(first_at);
+            (started_at + self.calm_round_trip() + self.peers.pings.near / 2).max(first_at);
         let quiet_at = reached_at.max(self.relay.arrived_at) + self.linger() * lingers;
         if has_gaps && self.look_at(reached_at.max(self.relay.arrived_at) + self.linger()) {
             let missing = self.sealer.awaited.iter().filter(|id| !in_time.contains(*id));

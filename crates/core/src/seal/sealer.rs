@@ -21,6 +21,7 @@ const OPEN_MAX: usize = 6;
 /// The first time is short, since a lying relay can make correct owners seem to withhold.
 const APART_FOR: Duration = Duration::from_millis(600);
 const APART_FOR_MAX: Duration = Duration::from_secs(600);
+const NEW_ASIDE_AFTER: Duration = Duration::from_secs(10);
 
 /// R5: owners that could hold a batch up are batched apart from the rest.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,10 +56,16 @@ pub(super) struct Slot {
     /// The round in which it was last in a wave.
     pub(super) waved: Round,
     pub(super) apart_until: Time,
-    /// When a side batch last had room for a value of its that had not spread.
-    pub(super) rationed_at: Time,
+    /// When it was last in a side batch.
+    pub(super) aside_at: Option<Time>,
     /// How often it has been set apart.
     times_apart: u32,
+}
+
+impl Slot {
+    pub(super) fn is_new_aside(&self, now: Time) -> bool {
+        self.aside_at.is_none_or(|at| now > at + NEW_ASIDE_AFTER)
+    }
 }
 
 pub(crate) struct Sealer {
