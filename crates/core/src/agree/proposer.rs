@@ -105,7 +105,7 @@ impl Node {
             // Refusals grow the lock, but time sets the pace, so that liars cannot (R7).
             Some((ballot, at)) if is_stale(&ballot) => Some(at + self.fetch_grace()),
             None if is_stale(&best) => Some(self.cx.now),
-            _ if has_nonces => Some(self.proposer.proposed_at + self.scan_gap()),
+            _ if has_nonces => Some(self.proposer.proposed_at + self.scan_gap(role)),
             Some(_) => None,
             None => (role != Role::Alone).then(|| self.proposer.proposed_at + CERTIFY_EVERY),
         };
@@ -131,9 +131,13 @@ impl Node {
     }
 
     /// A ballot for scans costs every voter a signature, and one liar can ask without end. It would
-    /// also hold up a wave or a ballot that is under way, which will soon serve the scans itself.
-    fn scan_gap(&self) -> Duration {
-        let is_busy = self.sealer.is_mid_wave() || !self.proposer.open.is_empty();
+    /// also hold up a wave that is under way, whose own ballot will soon serve the scans.
+    fn scan_gap(&self, role: Role) -> Duration {
+        // If scans wait for an open ballot, another may get through sooner, unless this node is why.
+        let is_busy = match self.proposer.open.is_empty() {
+            true => self.sealer.is_mid_wave(),
+            false => role != Role::Lead || !self.peers.pings.stall().is_zero(),
+        };
         let reach_all = self.cx.time_to_reach_all();
         self.fetch_grace()
             + self.peers.pings.stall() * 4

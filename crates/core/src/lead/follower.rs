@@ -233,7 +233,7 @@ impl Node {
         let wait = patience / 3 * (1 + (steps - 1) / STANDING_MAX).pow(2).min(64) as u32;
         // But one that is calling needs time to find the liars, and rivals would only slow it.
         let is_calling = self.cx.now < self.follower.successor_heard_at + patience;
-        wait.max(patience * 3 * u32::from(is_calling)).min(STEP_MAX)
+        wait.max(self.cx.time_to_reach_all() * u32::from(is_calling)).min(STEP_MAX)
     }
 
     /// `None` if this node has no reason to propose.
