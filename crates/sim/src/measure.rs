@@ -104,6 +104,9 @@ pub struct Options {
     /// The measured span
     #[arg(long, default_value = "3s", value_parser = parse_duration)]
     span: Duration,
+    /// The load goes on for up to this long after the span, until the span's operations finish
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    drain: Duration,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -159,7 +162,7 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     live.retain(|pid| !killed.contains(pid));
     let usage: Vec<_> = live.iter().map(|pid| world.processes[*pid].processor.usage).collect();
     let is_live = |op: &Operation| live.binary_search(&op.pid).is_ok();
-    world.run_until(ms(10_000), |world| {
+    world.run_until(options.drain, |world| {
         let oldest = world.clients.pending().find(|(_, op)| is_live(op));
         oldest.is_none_or(|(request, _)| request as usize >= last)
     })?;
