@@ -11,6 +11,8 @@ const FLAT_VOTERS_MAX: usize = 12;
 const TWO_LEVEL_VOTERS_MAX: usize = 400;
 
 const ROWS_PER_BLOCK_MAX: usize = 10;
+/// A portal sends each scanner every other's nonce, so its bytes grow with the square of its block.
+const VOTERS_PER_BLOCK_MAX: usize = 400;
 /// A third of the portals may be faulty, so each block has several, and the fleet at least a dozen.
 const PORTALS_PER_BLOCK_MIN: usize = 4;
 const PORTALS_MIN: usize = 12;
@@ -62,7 +64,8 @@ impl Grid {
         grid.rows = grid.split(0..voters, if voters <= FLAT_VOTERS_MAX { 1 } else { 2 });
         let regions = &grid.regions;
         for rows in grid.rows.chunk_by(|a, b| regions[a.start] == regions[b.start]) {
-            let count = rows.len().div_ceil(ROWS_PER_BLOCK_MAX);
+            let most = (VOTERS_PER_BLOCK_MAX / rows[0].len()).clamp(1, ROWS_PER_BLOCK_MAX);
+            let count = rows.len().div_ceil(most);
             let length = if voters <= FLAT_VOTERS_MAX { 1 } else { rows.len().div_ceil(count) };
             let block = |rows: &[Group]| rows[0].start..rows[rows.len() - 1].end;
             grid.blocks.extend(rows.chunks(length).map(block));
@@ -233,6 +236,12 @@ mod tests {
             }
         }
         assert_eq!(subscribers.into_iter().max(), Some(8));
+    }
+
+    #[test]
+    fn no_portal_of_a_large_fleet_serves_too_many() {
+        let largest = grid(10_000, 4).blocks().iter().map(Group::len).max();
+        assert_eq!(largest, Some(VOTERS_PER_BLOCK_MAX));
     }
 
     #[test]
