@@ -1,12 +1,18 @@
 //! What this node believes about each peer.
+//!
+//! Here are who has been heard from, who is shunned, and who has strikes. `pings` measures the round
+//! trip, and `laggards` finds the members that are slower than their rows.
+
+mod laggards;
+mod pings;
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use crate::laggards::Laggards;
+use self::laggards::Laggards;
+use self::pings::Pings;
 use crate::members::Members;
 use crate::node::Context;
-use crate::pings::Pings;
 use crate::{Message, Node, NodeId, Time};
 
 /// Long enough that a liar gains little by lying again; short enough that a repaired site returns.
@@ -37,6 +43,7 @@ pub(crate) struct Peers {
     peers: Vec<Peer>,
     /// Those whom the lead last said that it had heard from, and when. It seldom changes.
     report: (Members, Time),
+    /// The lead as of the follower's last step. A new one is excused from shunning only from then.
     pub lead: Option<NodeId>,
     pub pings: Pings,
     pub laggards: Laggards,

@@ -81,41 +81,54 @@ impl Node {
         let pings = &mut self.peers.pings;
         pings.end_span();
         self.peers.round_trip = pings.round_trip();
-        let (now, starved) = (self.cx.now, self.is_starved());
+        self.drop_pinged();
+        self.add_pinged();
+        self.ping_next();
+    }
+
+    /// Makes room for other peers, in place of those that may give a false picture.
+    fn drop_pinged(&mut self) {
+        let now = self.cx.now;
         // Those that it knows may all be hiding certificates, or answering late.
-        let is_in_doubt = starved || self.peers.round_trip > self.cx.tuning.patience_min;
+        let is_in_doubt = self.is_starved() || self.peers.round_trip > self.cx.tuning.patience_min;
         let pinged = &mut self.peers.pings.pinged;
         pinged.retain(|pinged| pinged.sent.is_none_or(|(_, at)| now <= at + ROUND_TRIP_MAX));
         // A few slow neighbours would otherwise pass for a slow link of this node's own.
         let laggards = &self.peers.laggards;
-        let row = self.cx.grid.row_members(self.cx.row());
-        if row.iter().any(|id| {
+        let could_stand_in = |id: &NodeId| {
             !laggards.contains(*id) && *id != self.cx.me && pinged.iter().all(|it| it.peer != *id)
-        }) {
+        };
+        if self.cx.grid.row_members(self.cx.row()).iter().any(could_stand_in) {
             pinged.retain(|pinged| !(pinged.is_in_row && laggards.contains(pinged.peer)));
         }
         if is_in_doubt && pinged.len() >= PINGED_PEERS && self.cx.below(4) == 0 {
             pinged.swap_remove(self.cx.below(PINGED_PEERS));
         }
+    }
+
+    /// Adds one peer, if there are too few in the row or beyond it.
+    fn add_pinged(&mut self) {
+        let pinged = &self.peers.pings.pinged;
         let in_row = pinged.iter().filter(|pinged| pinged.is_in_row).count();
-        let far = pinged.len() - in_row;
-        let near = (in_row < PINGED_IN_ROW.min(far)).then(|| self.pick_unpinged(true)).flatten();
+        let beyond = pinged.len() - in_row;
+        let near = (in_row < PINGED_IN_ROW.min(beyond)).then(|| self.pick_unpinged(true)).flatten();
         let far =
-            (far < PINGED_PEERS && near.is_none()).then(|| self.pick_unpinged(false)).flatten();
+            (beyond < PINGED_PEERS && near.is_none()).then(|| self.pick_unpinged(false)).flatten();
         if let Some(peer) = near.or(far) {
-            self.peers.pings.pinged.insert(
-                0,
-                Pinged { peer, is_in_row: near.is_some(), sent: None, round_trip: None },
-            );
+            let new = Pinged { peer, is_in_row: near.is_some(), sent: None, round_trip: None };
+            self.peers.pings.pinged.insert(0, new);
         }
+    }
+
+    fn ping_next(&mut self) {
+        // A node that is being served is often a certificate behind, and needs no second copy.
+        let mut above = self.chain.best.height();
+        above.round += if self.is_starved() { 0 } else { 2 };
         let pinged = &mut self.peers.pings.pinged;
         let Some(next) = pinged.iter().position(|pinged| pinged.sent.is_none()) else { return };
         // Random, so that no pong can be sent ahead of its ping.
         let number = self.cx.rng.next_u64();
-        let next = Pinged { sent: Some((number, now)), ..pinged.remove(next) };
-        // A node that is being served is often a certificate behind, and needs no second copy.
-        let mut above = self.chain.best.height();
-        above.round += if starved { 0 } else { 2 };
+        let next = Pinged { sent: Some((number, self.cx.now)), ..pinged.remove(next) };
         self.cx.send(next.peer, Message::Ping { number, above });
         pinged.push(next);
     }

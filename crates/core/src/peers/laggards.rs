@@ -14,24 +14,24 @@ const LAGS_FROM: u32 = 14;
 const LAGS_UNTIL: u32 = 10;
 
 #[derive(Clone, Copy, Default)]
-struct Record {
+struct Attendance {
     /// A bit for each certificate that had its row's votes and not its own.
     missed: u16,
     lags: bool,
 }
 
 pub(crate) struct Laggards {
-    records: Vec<Record>,
+    members: Vec<Attendance>,
     round: Round,
 }
 
 impl Laggards {
     pub fn new(slots: usize) -> Self {
-        Self { records: vec![Record::default(); slots], round: 0 }
+        Self { members: vec![Attendance::default(); slots], round: 0 }
     }
 
     pub fn contains(&self, id: NodeId) -> bool {
-        self.records[usize::from(id)].lags
+        self.members[usize::from(id)].lags
     }
 
     /// Counts the first certificate of each round.
@@ -47,10 +47,10 @@ impl Laggards {
                 continue;
             }
             for &id in row {
-                let record = &mut self.records[usize::from(id)];
-                record.missed = record.missed << 1 | u16::from(!signers.contains(id));
-                let limit = if record.lags { LAGS_UNTIL + 1 } else { LAGS_FROM };
-                record.lags = record.missed.count_ones() >= limit;
+                let member = &mut self.members[usize::from(id)];
+                member.missed = member.missed << 1 | u16::from(!signers.contains(id));
+                let limit = if member.lags { LAGS_UNTIL + 1 } else { LAGS_FROM };
+                member.lags = member.missed.count_ones() >= limit;
             }
         }
     }
