@@ -165,14 +165,18 @@ impl Node {
         }
     }
 
+    /// Whether this node has lacked the best certificate's view for longer than is usual.
+    pub(crate) fn is_long_behind(&self) -> bool {
+        self.catch_up.behind_since.is_some_and(|at| self.cx.now > at + self.patience() / 2)
+    }
+
     /// Whether the fleet goes on and this node does not keep up. Its own link is then the likely
     /// cause, and whatever it sends to get around others only fills that link.
     pub(crate) fn is_left_behind(&self) -> bool {
-        let now = self.cx.now;
-        let lags = self.catch_up.behind_since.is_some_and(|at| now > at + self.patience() / 2);
-        let is_moving = now < self.chain.round_at + MOVING_WITHIN;
+        let is_behind = self.is_long_behind();
+        let is_moving = self.cx.now < self.chain.round_at + MOVING_WITHIN;
         // A clogged link may bring no news of rounds either.
-        if self.sources.is_skipping() { lags || is_moving } else { lags && is_moving }
+        if self.sources.is_skipping() { is_behind || is_moving } else { is_behind && is_moving }
     }
 
     /// Gives up the fetch under way, for one that a slow link can carry. Returns who was asked.

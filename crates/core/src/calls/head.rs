@@ -12,7 +12,7 @@ use crate::{Message, Node, NodeId, Time};
 
 /// The row's shares for one call.
 #[derive(Default)]
-struct Gathered {
+struct RowShares {
     proposer: NodeId,
     heard: Members,
     /// When to close a sum of the shares that have come.
@@ -28,7 +28,7 @@ struct Gathered {
 
 #[derive(Default)]
 pub(crate) struct Head {
-    topics: Recent<Gathered, 16>,
+    topics: Recent<RowShares, 16>,
     /// When members that are skipping are next given a call.
     skippers_at: Time,
 }
@@ -54,9 +54,9 @@ impl Node {
                     to.retain(|id| !known.heard.contains(*id));
                 }
                 None => {
-                    let gathered =
-                        Gathered { proposer: call.proposer, strict, ..Gathered::default() };
-                    self.head.topics.insert(topic, gathered);
+                    let row_shares =
+                        RowShares { proposer: call.proposer, strict, ..RowShares::default() };
+                    self.head.topics.insert(topic, row_shares);
                 }
             }
         } else if !is_new {
@@ -81,60 +81,60 @@ impl Node {
         let (now, linger) = (self.cx.now, self.row_linger() + ahead);
         let row = self.cx.grid.row_members(self.cx.row());
         let is_own = share.signers.iter().eq([from]) && row.contains(&from);
-        let is_new = |gathered: &&mut Gathered| is_own && !gathered.heard.contains(from);
-        let Some(gathered) = self.head.topics.get_mut(topic).filter(is_new) else { return };
-        gathered.heard.insert(from);
-        gathered.unchecked.push((from, share));
-        let is_in = |id: &NodeId| gathered.heard.contains(*id) || !self.peers.is_usable(*id, now);
+        let is_new = |row_shares: &&mut RowShares| is_own && !row_shares.heard.contains(from);
+        let Some(row_shares) = self.head.topics.get_mut(topic).filter(is_new) else { return };
+        row_shares.heard.insert(from);
+        row_shares.unchecked.push((from, share));
+        let is_in = |id: &NodeId| row_shares.heard.contains(*id) || !self.peers.is_usable(*id, now);
         let at = if row.iter().all(is_in) { now } else { now + linger };
-        gathered.close_at = Some(gathered.close_at.map_or(at, |old| old.min(at)));
+        row_shares.close_at = Some(row_shares.close_at.map_or(at, |old| old.min(at)));
     }
 
     pub(crate) fn advance_head(&mut self) {
         let mut topics = std::mem::take(&mut self.head.topics);
-        for (topic, gathered) in topics.iter_mut() {
-            if gathered.close_at.take_if(|at| self.cx.is_due(*at)).is_some() {
-                self.close_sum(topic, gathered);
+        for (topic, row_shares) in topics.iter_mut() {
+            if row_shares.close_at.take_if(|at| self.cx.is_due(*at)).is_some() {
+                self.close_sum(topic, row_shares);
             }
-            self.check_shares(topic, gathered);
+            self.check_shares(topic, row_shares);
         }
         self.head.topics = topics;
     }
 
     /// Sends what has come, or has it checked first.
-    fn close_sum(&mut self, topic: Digest, gathered: &mut Gathered) {
-        if !gathered.strict {
-            let shares = gathered.unchecked.iter().map(|(_, share)| share);
-            return self.send_sum(topic, gathered, self.cx.roster.add_up(shares));
+    fn close_sum(&mut self, topic: Digest, row_shares: &mut RowShares) {
+        if !row_shares.strict {
+            let shares = row_shares.unchecked.iter().map(|(_, share)| share);
+            return self.send_sum(topic, row_shares, self.cx.roster.add_up(shares));
         }
         // What earlier heads have found shows in the certificate, which holds only good shares.
         let signers = &self.chain.best.votes.signers;
-        let shares = std::mem::take(&mut gathered.unchecked);
-        gathered.search.check(shares, |(id, _)| signers.contains(*id));
-        gathered.is_owed = true;
+        let shares = std::mem::take(&mut row_shares.unchecked);
+        row_shares.search.check(shares, |(id, _)| signers.contains(*id));
+        row_shares.is_owed = true;
     }
 
-    fn check_shares(&mut self, topic: Digest, gathered: &mut Gathered) {
+    fn check_shares(&mut self, topic: Digest, row_shares: &mut RowShares) {
         let mut has_most = false;
-        match gathered.search.step(&mut self.cx, topic) {
+        match row_shares.search.step(&mut self.cx, topic) {
             Some(Finding::Good(shares)) => {
-                has_most = 2 * shares.len() > gathered.heard.len();
-                gathered.checked.extend(shares.into_iter().map(|(_, share)| share));
+                has_most = 2 * shares.len() > row_shares.heard.len();
+                row_shares.checked.extend(shares.into_iter().map(|(_, share)| share));
             }
             Some(Finding::Bad(liar)) => self.shun(liar),
             None => {}
         }
-        if gathered.is_owed && (has_most || gathered.search.is_done()) {
-            gathered.is_owed = !gathered.search.is_done();
-            self.send_sum(topic, gathered, self.cx.roster.add_up(gathered.checked.iter()));
+        if row_shares.is_owed && (has_most || row_shares.search.is_done()) {
+            row_shares.is_owed = !row_shares.search.is_done();
+            self.send_sum(topic, row_shares, self.cx.roster.add_up(row_shares.checked.iter()));
         }
     }
 
     /// Each sum holds all the shares so far, so the proposer needs only the last.
-    fn send_sum(&mut self, topic: Digest, gathered: &Gathered, sum: MultiSignature) {
+    fn send_sum(&mut self, topic: Digest, row_shares: &RowShares, sum: MultiSignature) {
         if !sum.signers.is_empty() {
-            let to = [vec![gathered.proposer], self.counting_heads(topic)].concat();
-            self.cx.send_all(to, Message::Sum { topic, sum, checked: gathered.strict });
+            let to = [vec![row_shares.proposer], self.counting_heads(topic)].concat();
+            self.cx.send_all(to, Message::Sum { topic, sum, checked: row_shares.strict });
         }
     }
 }

@@ -3,24 +3,14 @@
 //! The proposer talks to one head a row, which relays the call and adds up its row's shares. Heads
 //! are untrusted: a proposer that is left waiting calls the missing voters directly, and remembers.
 //!
-//! The proposer's side is `caller`, `tally`, `repeats`, `heads` and `audit`. A voter's is
-//! `admission`, `rivals`, `jobs` and `fetching`, and a head's is `head`.
+//! `caller` is the proposer's side, `head` a head's, and `callee` every voter's. Proposers and heads
+//! both find bad shares by `search`.
 
-mod admission;
-mod audit;
+mod callee;
 mod caller;
-mod fetching;
 mod head;
-mod heads;
-mod jobs;
-mod repeats;
-mod rivals;
 mod search;
-mod tally;
 
-pub(crate) use admission::Admission;
-pub(crate) use caller::Caller;
+pub(crate) use callee::{Admission, After, Jobs, Lack, Reply};
+pub(crate) use caller::{Caller, Heads, Tally};
 pub(crate) use head::Head;
-pub(crate) use heads::Heads;
-pub(crate) use jobs::{After, Jobs, Lack, Reply};
-pub(crate) use tally::Tally;

@@ -13,7 +13,7 @@ const PAUSE: Duration = Duration::from_micros(50);
 /// Signatures, and the key under which the searcher knows their sender.
 pub(super) type Part<K> = (K, MultiSignature);
 
-struct Group<K> {
+struct Pile<K> {
     parts: Vec<Part<K>>,
     /// Its sum is known to be bad.
     is_bad: bool,
@@ -29,19 +29,19 @@ pub(super) enum Finding<K> {
 
 pub(super) struct Search<K> {
     /// The last is looked at first.
-    groups: Vec<Group<K>>,
+    piles: Vec<Pile<K>>,
     step_at: Time,
 }
 
 impl<K> Default for Search<K> {
     fn default() -> Self {
-        Self { groups: Vec::new(), step_at: Time::ZERO }
+        Self { piles: Vec::new(), step_at: Time::ZERO }
     }
 }
 
 impl<K> Search<K> {
     pub fn is_done(&self) -> bool {
-        self.groups.is_empty()
+        self.piles.is_empty()
     }
 
     /// Takes parts that share no signer. If their sum is bad, the likely ones are set apart first.
@@ -49,7 +49,7 @@ impl<K> Search<K> {
         let (mut parts, rest): (Vec<_>, Vec<_>) = parts.into_iter().partition(is_likely_good);
         let likely = parts.len();
         parts.extend(rest);
-        self.push(Group { parts, is_bad: false, likely });
+        self.push(Pile { parts, is_bad: false, likely });
     }
 
     /// The same for parts whose sum has been found bad.
@@ -59,15 +59,15 @@ impl<K> Search<K> {
         parts: Vec<Part<K>>,
         is_likely_good: impl Fn(&Part<K>) -> bool,
     ) {
-        let at = self.groups.len();
+        let at = self.piles.len();
         self.check(parts, is_likely_good);
-        self.groups[at..].iter_mut().for_each(|group| group.is_bad = true);
+        self.piles[at..].iter_mut().for_each(|pile| pile.is_bad = true);
         self.step_at = cx.after(PAUSE);
     }
 
-    fn push(&mut self, group: Group<K>) {
-        if !group.parts.is_empty() {
-            self.groups.push(group);
+    fn push(&mut self, pile: Pile<K>) {
+        if !pile.parts.is_empty() {
+            self.piles.push(pile);
         }
     }
 
@@ -81,7 +81,7 @@ impl<K> Search<K> {
     }
 
     fn look(&mut self, roster: &Roster, topic: Digest) -> Option<Finding<K>> {
-        let Group { mut parts, is_bad, mut likely } = self.groups.pop()?;
+        let Pile { mut parts, is_bad, mut likely } = self.piles.pop()?;
         if is_bad && parts.len() == 1 {
             return parts.pop().map(|(key, _)| Finding::Bad(key));
         }
@@ -98,11 +98,11 @@ impl<K> Search<K> {
         let signers = sums().map(|sum| sum.signers.len()).sum();
         let is_good = roster.is_multi_signed(topic, &roster.add_up(sums()), signers);
         // If one half of a bad sum is good, the other is not.
-        self.push(Group { parts: rest, is_bad: is_good, likely: 0 });
+        self.push(Pile { parts: rest, is_bad: is_good, likely: 0 });
         if is_good {
             return Some(Finding::Good(parts));
         }
-        self.push(Group { parts, is_bad: true, likely });
+        self.push(Pile { parts, is_bad: true, likely });
         None
     }
 }

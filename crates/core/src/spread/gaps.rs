@@ -21,13 +21,13 @@ const FAILURES_WITHIN: Duration = Duration::from_secs(1);
 /// After entries have been lost, the next waves' gaps are not waited out for this long.
 const EXPECTED_FOR: Duration = Duration::from_secs(3);
 const DOUBTS_MAX: usize = 4;
-const STARVED_ABOVE: usize = 8;
+const NEARLY_ALL_ABOVE: usize = 8;
 
 /// What became of an entry that was not there when it was needed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Gap {
     /// It may still come, with this seq.
-    Open(Seq),
+    Missing(Seq),
     Late,
 }
 
@@ -41,28 +41,38 @@ struct Doubt {
 }
 
 #[derive(Default)]
-pub(crate) struct Gaps {
+pub(super) struct Gaps {
     doubts: VecDeque<Doubt>,
     /// The last wave whose gaps were noted.
     batch: Digest,
     /// By level and group: the source's failures, and when it last failed.
     failures: BTreeMap<(usize, usize), (u32, Time)>,
     /// Until when single entries are expected to be lost, and until when large parts of a group.
-    pub few_until: Time,
-    pub many_until: Time,
+    few_until: Time,
+    many_until: Time,
 }
 
 /// Whether a node lacks more of a batch than a third of the relays could keep back. The fault then
 /// lies with its own link.
-pub(crate) fn is_starved(lacking: usize, batched: usize) -> bool {
-    lacking > STARVED_ABOVE && lacking * 8 > batched * 7
+pub(crate) fn lacks_nearly_all(lacking: usize, batched: usize) -> bool {
+    lacking > NEARLY_ALL_ABOVE && lacking * 8 > batched * 7
 }
 
 impl Node {
+    /// Whether entries have lately been lost on their way here.
+    pub(crate) fn expects_gaps(&self) -> bool {
+        self.cx.now < self.sources.gaps.few_until
+    }
+
+    /// Whether large parts of a group have been.
+    pub(crate) fn expects_wide_gaps(&self) -> bool {
+        self.cx.now < self.sources.gaps.many_until
+    }
+
     /// An entry has been pushed, which may be of no use any more.
     pub(super) fn note_arrival(&mut self, slot: NodeId, seq: Seq) {
         for Doubt { gaps, due_at, .. } in &mut self.sources.gaps.doubts {
-            match gaps.get(&slot) == Some(&Gap::Open(seq)) {
+            match gaps.get(&slot) == Some(&Gap::Missing(seq)) {
                 true if self.cx.now < *due_at => _ = gaps.remove(&slot),
                 true => _ = gaps.insert(slot, Gap::Late),
                 false => {}
@@ -94,7 +104,7 @@ impl Node {
         }
         let gap = |&(slot, seq): &(NodeId, Seq)| match self.pool.pushed(slot) >= seq {
             true => (slot, Gap::Late),
-            false => (slot, Gap::Open(seq)),
+            false => (slot, Gap::Missing(seq)),
         };
         let gaps = places.iter().map(gap).collect();
         let judge_at = self.cx.after(self.patience() * 2 / 3);
@@ -109,7 +119,7 @@ impl Node {
     }
 
     fn judge(&mut self, Doubt { gaps, expected, .. }: &Doubt) {
-        if is_starved(gaps.len(), expected.len()) {
+        if lacks_nearly_all(gaps.len(), expected.len()) {
             return;
         }
         let now = self.cx.now;

@@ -39,7 +39,7 @@ pub(crate) struct Sources {
     /// Peers that push although this node does not listen to them.
     unwanted: BTreeSet<NodeId>,
     pub(super) skipping: Skipping,
-    pub gaps: Gaps,
+    pub(super) gaps: Gaps,
     pub(super) ahead: Ahead,
     pub(super) crowding: Crowding,
     review_at: Time,

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::fetching::Fetching;
+use super::replies::{After, Recipient};
 use crate::crypto::{Digest, MultiSignature};
 use crate::lattice::{BatchName, Entry, Seq};
 use crate::message::{Body, Call, Refusal, Route, SignedCall, Wanted};
 use crate::recent::Recent;
-use crate::{Message, Node, NodeId, Time};
+use crate::{Node, NodeId, Time};
 
 const JOBS_PER_PEER_MAX: usize = 8;
 const JOBS_MAX: usize = 32;
@@ -25,28 +26,6 @@ pub(crate) enum Lack {
     Hope,
 }
 
-/// What must be on disk before a share leaves.
-#[derive(Clone, Copy)]
-pub(crate) enum After {
-    Nothing,
-    /// R15.
-    Shard,
-    /// R8.
-    Lock,
-}
-
-pub(crate) enum Reply {
-    Sign(After),
-    Refuse(Message),
-    Nothing,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Recipient {
-    Head(NodeId),
-    Proposer(NodeId),
-}
-
 pub(super) enum Work {
     Call {
         call: Arc<SignedCall>,
@@ -55,7 +34,7 @@ pub(super) enum Work {
         may_refuse: bool,
     },
     /// Fetch the batch of this call for claims, ahead of the call to vouch for it.
-    Gather(Arc<SignedCall>),
+    Prefetch(Arc<SignedCall>),
     /// Join the seals that a voter showed.
     Refusal(Box<Refusal>),
 }
@@ -75,7 +54,7 @@ pub(super) struct Job {
 impl Job {
     pub fn call(&self) -> Option<&Call> {
         match &self.work {
-            Work::Call { call, .. } | Work::Gather(call) => Some(&call.call),
+            Work::Call { call, .. } | Work::Prefetch(call) => Some(&call.call),
             Work::Refusal(_) => None,
         }
     }
@@ -84,7 +63,7 @@ impl Job {
     pub fn batch(&self) -> Option<(&BatchName, bool)> {
         match (&self.call()?.body, &self.work) {
             (Body::Vouch { batch, wave, .. }, _) => Some((batch, *wave)),
-            (Body::Claim { batch, .. }, Work::Gather(_)) => Some((batch, true)),
+            (Body::Claim { batch, .. }, Work::Prefetch(_)) => Some((batch, true)),
             _ => None,
         }
     }
@@ -110,7 +89,7 @@ pub(crate) struct Jobs {
     /// When an entry that a job lacked last came.
     pub fed_at: Time,
     /// Shares already given, for calls that are repeated.
-    shares: Recent<(MultiSignature, After), 16>,
+    pub(super) shares: Recent<(MultiSignature, After), 16>,
 }
 
 impl Jobs {
@@ -166,7 +145,7 @@ impl Jobs {
         let (lack, fetching) = (Lack::Time, Fetching::default());
         let mut job = Job { work, author, via, started_at: now, called_at: now, lack, fetching };
         let is_its_start = |early: &Job| {
-            matches!(early.work, Work::Gather(_))
+            matches!(early.work, Work::Prefetch(_))
                 && (early.author, early.batch_id()) == (author, job.batch_id())
         };
         if let Some(at) = self.jobs.iter().position(is_its_start) {
@@ -221,7 +200,7 @@ impl Node {
         let work = Work::Call { call: signed.clone(), topic, recipients, may_refuse: is_direct };
         self.jobs.push(work, call.proposer, from, self.cx.now);
         if matches!(call.body, Body::Claim { .. }) && self.expects_gaps() {
-            self.jobs.push(Work::Gather(signed.clone()), call.proposer, from, self.cx.now);
+            self.jobs.push(Work::Prefetch(signed.clone()), call.proposer, from, self.cx.now);
         }
     }
 
@@ -254,76 +233,5 @@ impl Node {
             self.cx.now < job.started_at + JOB_AGE_MAX
         });
         self.jobs.jobs = jobs;
-    }
-
-    fn attempt(&mut self, job: &Job) -> Result<(), Lack> {
-        let (call, topic, recipients, may_refuse) = match &job.work {
-            Work::Refusal(refusal) => {
-                return self.join_seals(job.author, &refusal.certificate, &refusal.seals);
-            }
-            Work::Gather(_) => {
-                let (batch, _) =
-                    job.batch().filter(|_| !self.is_overtaken(job)).ok_or(Lack::Hope)?;
-                return self.resolve(batch, true).map(drop);
-            }
-            Work::Call { call, topic, recipients, may_refuse } => {
-                (&call.call, topic, recipients, may_refuse)
-            }
-        };
-        let reply = match &call.body {
-            // A call that has been answered without this node is not worth its work.
-            Body::Claim { batch, .. }
-                if self.voucher.batches.contains(batch.id) && call.proposer != self.cx.me =>
-            {
-                Reply::Nothing
-            }
-            Body::Claim { .. } if self.is_overtaken(job) => Reply::Nothing,
-            Body::Claim { batch, parts } => self.consider_claim(batch, parts)?,
-            Body::Vouch { batch, .. } if self.is_certified(batch) => Reply::Nothing,
-            Body::Vouch { batch, claims, .. } => {
-                self.consider_batch(call.proposer, batch, claims.as_ref())?
-            }
-            Body::Propose { ballot, seals, muster } => {
-                self.consider_ballot(&call.certificate, ballot, seals, *muster)?
-            }
-            Body::Notice(_) => Reply::Nothing,
-        };
-        match reply {
-            Reply::Sign(after) => {
-                let share = self.cx.keys.share(self.cx.me, *topic);
-                recipients.iter().for_each(|to| self.give_share(*to, *topic, share.clone(), after));
-                self.jobs.shares.insert(*topic, (share, after));
-            }
-            Reply::Refuse(refusal) if *may_refuse => self.cx.send(call.proposer, refusal),
-            Reply::Refuse(_) | Reply::Nothing => {}
-        }
-        Ok(())
-    }
-
-    fn give_share(&mut self, to: Recipient, topic: Digest, share: MultiSignature, after: After) {
-        let (to, message) = match to {
-            Recipient::Head(head) => (head, Message::Share { topic, share }),
-            Recipient::Proposer(proposer) => {
-                (proposer, Message::Sum { topic, sum: share, checked: true })
-            }
-        };
-        match after {
-            After::Nothing => self.cx.send(to, message),
-            After::Shard => self.send_when_synced(to, message),
-            After::Lock => self.send_when_saved(to, message),
-        }
-    }
-
-    /// Whether the snapshot has all that sealing the batch could bring.
-    fn is_certified(&self, name: &BatchName) -> bool {
-        let is_covered = |(seq, slots): &(_, crate::members::Members)| {
-            slots.iter().all(|slot| self.chain.snapshot.view.seq(slot) >= *seq)
-        };
-        name.slots_by_seq.iter().all(is_covered)
-    }
-
-    /// Whether the others have gone on without this node's reply.
-    pub(super) fn is_overtaken(&self, job: &Job) -> bool {
-        job.call().is_some_and(|call| call.certificate.height() < self.chain.best.height())
     }
 }

@@ -59,8 +59,7 @@ impl Node {
 
         let has_news = self.is_news(&call.certificate)
             || call.body.certificate().is_some_and(|won| self.is_news(won));
-        let is_own = call.proposer == self.cx.me;
-        if has_news || is_own || self.is_followed(call) || self.cx.tuning.leaderless {
+        if has_news || self.is_served(call, false) {
             return self.serve_call(from, &signed, route, false);
         }
         let kind = match &call.body {

@@ -52,7 +52,7 @@ struct Silence {
 
 /// What one row's head has done since it was appointed.
 #[derive(Default)]
-pub(super) struct Audit {
+pub(super) struct Conduct {
     /// When each call was made, and whose shares the head has passed on for it.
     calls: Recent<(Time, Members), 16>,
     silence: Option<Silence>,
@@ -69,7 +69,7 @@ pub(super) struct Audit {
     is_suspect: bool,
 }
 
-impl Audit {
+impl Conduct {
     pub fn note_call(&mut self, topic: Digest, now: Time) {
         self.calls.insert(topic, (now, Members::default()));
         self.silence.get_or_insert(Silence {

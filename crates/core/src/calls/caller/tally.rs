@@ -8,22 +8,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::search::{Finding, Search};
+use crate::calls::search::{Finding, Search};
 use crate::crypto::{Digest, MultiSignature};
 use crate::members::Members;
 use crate::message::{Body, Route, SignedCall};
 use crate::{Message, Node, NodeId, Time};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Source {
+pub(super) enum Sender {
     /// A head's sum. It has checked it if the tally is strict.
     Head(NodeId),
     /// A voter's own share.
     Voter(NodeId),
 }
 
-impl Source {
-    pub fn sender(self) -> NodeId {
+impl Sender {
+    pub fn id(self) -> NodeId {
         let (Self::Head(id) | Self::Voter(id)) = self;
         id
     }
@@ -38,14 +38,14 @@ pub(crate) struct Tally {
     pub topic: Digest,
     needed: usize,
     pub opened_at: Time,
-    /// The largest from each source, less those in the search.
-    pub(super) parts: BTreeMap<Source, MultiSignature>,
+    /// The largest from each sender, less those in the search.
+    pub(super) parts: BTreeMap<Sender, MultiSignature>,
     /// Everyone that some part claims to hold.
     claimed: Members,
     pub(super) has_news: bool,
     /// Sums count only if their heads have checked them.
     strict: bool,
-    search: Search<Source>,
+    search: Search<Sender>,
     /// Senders whose parts have come back from the search.
     cleared: Members,
     /// How long a third of the needed signatures took, and two thirds.
@@ -58,14 +58,14 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
-    fn add(&mut self, source: Source, sum: MultiSignature, now: Time) {
+    fn add(&mut self, sender: Sender, sum: MultiSignature, now: Time) {
         let is_as_good =
             |old: &MultiSignature| *old == sum || old.signers.len() > sum.signers.len();
-        if self.parts.get(&source).is_some_and(is_as_good) {
+        if self.parts.get(&sender).is_some_and(is_as_good) {
             return;
         }
         self.claimed.extend(sum.signers.iter());
-        self.parts.insert(source, sum);
+        self.parts.insert(sender, sum);
         self.has_news = true;
         for (thirds, took) in [(1, &mut self.some_took), (2, &mut self.most_took)] {
             if self.claimed.len() * 3 >= self.needed * thirds {
@@ -75,21 +75,21 @@ impl Tally {
     }
 
     /// The largest parts that do not overlap.
-    pub(super) fn best_parts(&self) -> (Vec<Source>, Members) {
+    pub(super) fn best_parts(&self) -> (Vec<Sender>, Members) {
         let mut parts: Vec<_> = self.parts.iter().collect();
-        parts.sort_by_key(|(source, sum)| {
-            Reverse((sum.signers.len(), source.is_head() || self.cleared.contains(source.sender())))
+        parts.sort_by_key(|(sender, sum)| {
+            Reverse((sum.signers.len(), sender.is_head() || self.cleared.contains(sender.id())))
         });
-        let (mut sources, mut signers) = (Vec::new(), Members::default());
-        for (source, sum) in parts {
+        let (mut senders, mut signers) = (Vec::new(), Members::default());
+        for (sender, sum) in parts {
             // A voter's own share that is not needed is not worth the risk that it is bad.
-            let is_spare = !source.is_head() && signers.len() >= self.needed && self.needed > 1;
+            let is_spare = !sender.is_head() && signers.len() >= self.needed && self.needed > 1;
             if sum.signers.is_disjoint(&signers) && !is_spare {
                 signers.extend(sum.signers.iter());
-                sources.push(*source);
+                senders.push(*sender);
             }
         }
-        (sources, signers)
+        (senders, signers)
     }
 }
 
@@ -133,15 +133,15 @@ impl Node {
             self.proposer.tallies().chain(self.sealer.tallies()).find(|it| it.topic == topic);
         match tally {
             Some(tally) if sum.signers.iter().eq([from]) => {
-                tally.add(Source::Voter(from), sum.clone(), now)
+                tally.add(Sender::Voter(from), sum.clone(), now)
             }
             Some(tally) if tally.call.call.heads[row] == from && (checked || !tally.strict) => {
-                tally.add(Source::Head(from), sum.clone(), now)
+                tally.add(Sender::Head(from), sum.clone(), now)
             }
             Some(_) => return,
             None => {}
         }
-        self.audit_sum(from, topic, &sum.signers);
+        self.note_delivery(from, topic, &sum.signers);
         self.peers.note_signers(&sum.signers, now);
     }
 
@@ -175,11 +175,11 @@ impl Node {
     fn add_up_tally(&mut self, tally: &mut Tally) -> Option<MultiSignature> {
         match tally.search.step(&mut self.cx, tally.topic) {
             Some(Finding::Good(parts)) => {
-                tally.cleared.extend(parts.iter().map(|(source, _)| source.sender()));
-                parts.into_iter().for_each(|(source, sum)| tally.add(source, sum, self.cx.now));
+                tally.cleared.extend(parts.iter().map(|(sender, _)| sender.id()));
+                parts.into_iter().for_each(|(sender, sum)| tally.add(sender, sum, self.cx.now));
             }
-            Some(Finding::Bad(source)) => {
-                self.shun(source.sender());
+            Some(Finding::Bad(sender)) => {
+                self.shun(sender.id());
                 tally.has_news = true;
             }
             None => {}
@@ -189,26 +189,25 @@ impl Node {
         if is_early || !std::mem::take(&mut tally.has_news) || tally.claimed.len() < tally.needed {
             return None;
         }
-        let (sources, signers) = tally.best_parts();
+        let (senders, signers) = tally.best_parts();
         if signers.len() < tally.needed {
             return None;
         }
-        let total = self.cx.roster.add_up(sources.iter().map(|source| &tally.parts[source]));
+        let total = self.cx.roster.add_up(senders.iter().map(|sender| &tally.parts[sender]));
         if self.cx.roster.is_multi_signed(tally.topic, &total, tally.needed) {
-            self.remember_detours(tally, &sources);
+            self.remember_detours(tally, &senders);
             self.heads.note_won(tally.topic, self.cx.now);
             if !tally.search.is_done() && self.caller.unfinished.1.is_done() {
                 self.caller.unfinished = (tally.topic, std::mem::take(&mut tally.search));
             }
             return Some(total);
         }
-        if !tally.strict && sources.iter().any(|source| source.is_head()) {
+        if !tally.strict && senders.iter().any(|sender| sender.is_head()) {
             self.have_sums_checked(tally);
         } else {
-            let parts = sources.iter().flat_map(|source| tally.parts.remove_entry(source));
-            let is_likely_good = |(source, _): &(Source, _)| {
-                source.is_head() || tally.cleared.contains(source.sender())
-            };
+            let parts = senders.iter().flat_map(|sender| tally.parts.remove_entry(sender));
+            let is_likely_good =
+                |(sender, _): &(Sender, _)| sender.is_head() || tally.cleared.contains(sender.id());
             tally.search.suspect(&mut self.cx, parts.collect(), is_likely_good);
         }
         None
@@ -217,13 +216,13 @@ impl Node {
     /// A liar that is not found would spoil the next total too.
     pub(crate) fn finish_search(&mut self) {
         let (topic, search) = &mut self.caller.unfinished;
-        if let Some(Finding::Bad(source)) = search.step(&mut self.cx, *topic) {
-            self.shun(source.sender());
+        if let Some(Finding::Bad(sender)) = search.step(&mut self.cx, *topic) {
+            self.shun(sender.id());
         }
     }
 
     fn have_sums_checked(&mut self, tally: &mut Tally) {
-        tally.parts.retain(|source, _| !source.is_head());
+        tally.parts.retain(|sender, _| !sender.is_head());
         // The heads need time to search, and the voters need not be called meanwhile.
         (tally.strict, tally.sent_at) = (true, self.cx.now + self.fetch_grace());
         self.caller.note_bad_total(self.cx.now);

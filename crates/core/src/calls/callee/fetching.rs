@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::jobs::{Job, Lack};
-use crate::spread::is_starved;
+use crate::spread::lacks_nearly_all;
 use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
 
@@ -64,12 +64,12 @@ impl Fetching {
 }
 
 impl Job {
-    fn is_starved(&self) -> bool {
+    fn lacks_nearly_all(&self) -> bool {
         let (Some((batch, _)), Lack::Entries(wanted)) = (self.batch(), &self.lack) else {
             return false;
         };
         let batched: usize = batch.slots_by_seq.iter().map(|(_, slots)| slots.len()).sum();
-        is_starved(wanted.len(), batched)
+        lacks_nearly_all(wanted.len(), batched)
     }
 }
 
@@ -118,22 +118,16 @@ impl Node {
         }
     }
 
-    pub(crate) fn expects_gaps(&self) -> bool {
-        self.cx.now < self.sources.gaps.few_until
-    }
-
     fn is_worth_fetching(&self, job: &Job) -> bool {
         let now = self.cx.now;
-        let is_behind =
-            self.catch_up.behind_since().is_some_and(|since| now > since + self.patience() / 2);
-        // A node that lags is fetching whole views, and more would only clog its link. But one that
-        // is behind for want of good relays stays so until it has found others.
-        let lags = self.sources.is_skipping()
-            || (is_behind && (job.is_starved() || job.batch().is_none()));
+        // A node on a clogged link is fetching whole views, and more would only clog it further. But
+        // one that is behind for want of good relays stays so until it has found others.
+        let is_clogged = self.sources.is_skipping()
+            || (self.is_long_behind() && (job.lacks_nearly_all() || job.batch().is_none()));
         match self.is_overtaken(job) {
             // A proposer that still needs the reply calls again.
-            true => !lags && now < job.called_at + self.patience(),
-            false => !lags || now > job.started_at + self.patience(),
+            true => !is_clogged && now < job.called_at + self.patience(),
+            false => !is_clogged || now > job.started_at + self.patience(),
         }
     }
 
@@ -143,7 +137,7 @@ impl Node {
         if is_few && (self.expects_gaps() || self.peers.laggards.contains(self.cx.me)) {
             return job.started_at;
         }
-        let grace = match self.cx.now < self.sources.gaps.many_until && !job.is_starved() {
+        let grace = match self.expects_wide_gaps() && !job.lacks_nearly_all() {
             true => self.linger() + self.peers.pings.near,
             false => self.fetch_grace(),
         };

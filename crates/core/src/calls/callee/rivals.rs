@@ -15,7 +15,7 @@ const SERVE_AGAIN_AFTER_MAX: Duration = Duration::from_secs(60);
 /// Older calls are dropped: their proposer repeats any that it still needs.
 const WAITING_FOR_MAX: Duration = Duration::from_secs(5);
 
-struct Waiting {
+struct Deferred {
     call: Arc<SignedCall>,
     route: Route,
     is_large: bool,
@@ -25,7 +25,7 @@ struct Waiting {
 #[derive(Default)]
 pub(super) struct Rivals {
     /// The newest batch and ballot from each peer that does not lead.
-    waiting: BTreeMap<(NodeId, u8), Waiting>,
+    waiting: BTreeMap<(NodeId, u8), Deferred>,
     /// When each proposer that does not lead was last served, and how many times in a row.
     served: BTreeMap<NodeId, (Time, u32)>,
     served_at: Time,
@@ -49,7 +49,7 @@ impl Node {
                 waiting.remove(&large[self.cx.below(large.len())]);
             }
         }
-        waiting.insert(key, Waiting { call, route, is_large, at: self.cx.now });
+        waiting.insert(key, Deferred { call, route, is_large, at: self.cx.now });
     }
 
     /// While the lead does its job, others are served rarely, since each can cost it a round trip.
@@ -80,7 +80,7 @@ impl Node {
             }
         }
         self.admission.rivals.waiting = waiting;
-        for ((from, _), Waiting { call, route, .. }) in due {
+        for ((from, _), Deferred { call, route, .. }) in due {
             self.serve_call(from, &call, route, true);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::tally::{Source, Tally};
+use super::tally::{Sender, Tally};
 use crate::message::Route;
 use crate::timing::doubled;
 use crate::{Message, Node, NodeId};
@@ -13,10 +13,10 @@ const VOTERS_PER_REPEAT: usize = 256;
 
 impl Node {
     /// Voters that could be reached only directly are called that way from the start next time.
-    pub(super) fn remember_detours(&mut self, tally: &Tally, sources: &[Source]) {
+    pub(super) fn remember_detours(&mut self, tally: &Tally, senders: &[Sender]) {
         let lately = tally.opened_at.saturating_sub(self.patience());
-        let senders = sources.iter().map(|source| source.sender());
-        for voter in senders.filter(|sender| !tally.call.call.heads.contains(sender)) {
+        let ids = senders.iter().map(|sender| sender.id());
+        for voter in ids.filter(|id| !tally.call.call.heads.contains(id)) {
             let was_missed = tally.repeats > 0 && !self.caller.is_direct(voter);
             if was_missed || !self.caller.is_delivered(voter, lately) {
                 self.caller.call_directly(voter, self.cx.now);
@@ -34,7 +34,7 @@ impl Node {
         let direct = self.worth_calling(tally);
         self.cx.send_all(direct, Message::Call(tally.call.clone(), Route::Direct));
         if tally.repeats > 1 {
-            tally.parts.retain(|source, _| !source.is_head() || tally.repeats % 4 != 3);
+            tally.parts.retain(|sender, _| !sender.is_head() || tally.repeats % 4 != 3);
             tally.has_news = true;
         }
     }
@@ -58,7 +58,7 @@ impl Node {
         // A head's word that it has a voter's share is good for one wait only.
         let is_missing = |id: &NodeId| match tally.repeats {
             1 => !counted.contains(*id) && self.peers.is_usable(*id, self.cx.now),
-            _ => !tally.parts.contains_key(&Source::Voter(*id)),
+            _ => !tally.parts.contains_key(&Sender::Voter(*id)),
         };
         let mut missing: Vec<_> = self.cx.roster.voters().iter().filter(is_missing).collect();
         let grid = &self.cx.grid;

@@ -1,4 +1,12 @@
 //! Sends a proposer's calls: to the heads, and directly to the voters that their heads leave out.
+//!
+//! A `tally` counts the answers to one call, and `repeats` calls again those that it lacks. `heads`
+//! appoints the heads, by their `conduct`.
+
+mod conduct;
+mod heads;
+mod repeats;
+mod tally;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,8 +14,11 @@ use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
 
+pub(crate) use heads::Heads;
+pub(crate) use tally::Tally;
+
+use self::tally::Sender;
 use super::search::Search;
-use super::tally::Source;
 use crate::crypto::Digest;
 use crate::lattice::Height;
 use crate::members::Members;
@@ -35,9 +46,9 @@ pub(crate) struct Caller {
     /// Until then heads are told to check their sums.
     strict_until: Time,
     /// The search of a tally that has ended without it, by its topic.
-    pub(super) unfinished: (Digest, Search<Source>),
+    unfinished: (Digest, Search<Sender>),
     /// How long most owners last took to claim a wave.
-    pub(super) claims_took: Duration,
+    claims_took: Duration,
 }
 
 impl Caller {
@@ -55,16 +66,16 @@ impl Caller {
         }
     }
 
-    pub(super) fn note_delivered(&mut self, voters: &Members, now: Time) {
+    fn note_delivered(&mut self, voters: &Members, now: Time) {
         voters.iter().for_each(|id| self.delivered_at[usize::from(id)] = now);
     }
 
     /// Whether `voter`'s head has passed on a share of its since then, or for the last but one call.
-    pub(super) fn is_delivered(&self, voter: NodeId, since: Time) -> bool {
+    fn is_delivered(&self, voter: NodeId, since: Time) -> bool {
         self.delivered_at[usize::from(voter)] >= since.min(self.asked_at[0])
     }
 
-    pub(super) fn is_direct(&self, voter: NodeId) -> bool {
+    fn is_direct(&self, voter: NodeId) -> bool {
         self.direct.contains_key(&voter)
     }
 
@@ -72,11 +83,11 @@ impl Caller {
         self.direct.insert(voter, now);
     }
 
-    pub(super) fn note_bad_total(&mut self, now: Time) {
+    fn note_bad_total(&mut self, now: Time) {
         self.strict_until = now + STRICT_FOR;
     }
 
-    pub(super) fn is_strict(&self, now: Time) -> bool {
+    fn is_strict(&self, now: Time) -> bool {
         now < self.strict_until
     }
 }
@@ -109,7 +120,7 @@ impl Node {
         if let Some(topic) = call.body.topic(&self.cx.roster) {
             self.caller.asked_at = [self.caller.asked_at[1], now];
             if !matches!(call.body, Body::Claim { .. }) {
-                direct.extend(self.audit_call(topic, matches!(call.body, Body::Propose { .. })));
+                direct.extend(self.pick_probes(topic, matches!(call.body, Body::Propose { .. })));
             }
         }
         // The others can complete a muster without its proposer, whose own head may be dead.
