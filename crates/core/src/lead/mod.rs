@@ -8,8 +8,10 @@ mod asker;
 mod follower;
 mod greeting;
 mod pace;
+mod pleaders;
 mod pleas;
 
 pub(crate) use asker::Asker;
 pub(crate) use follower::{Follower, Role};
+pub(crate) use pleaders::Pleaders;
 pub(crate) use pleas::Pleas;

@@ -24,11 +24,11 @@ const COMPLAINTS_MAX: u32 = 10;
 #[derive(Default)]
 pub(super) struct Pace {
     /// A vote that no certificate has covered yet, and when it was stated.
-    open: Option<(Height, Time)>,
+    uncertified: Option<(Height, Time)>,
     /// When its certificate came, which may be well before this node has checked it.
     shown_at: Option<Time>,
     /// When there was last such a vote.
-    open_at: Time,
+    uncertified_at: Time,
     /// When the oldest waiting scan began. How long the last few took, and those that met no ballot.
     scan_at: Option<Time>,
     scans: [Duration; 3],
@@ -44,20 +44,21 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn start_over(&mut self) {
-        (self.open, self.shown_at, self.slow, self.complains_until) = (None, None, 0, Time::ZERO);
+        (self.uncertified, self.shown_at, self.slow, self.complains_until) =
+            (None, None, 0, Time::ZERO);
         self.pending.clear();
     }
 
     fn time_polls(&mut self, oldest_at: Option<Time>, now: Time) {
-        if self.open.is_some() {
-            self.open_at = now;
+        if self.uncertified.is_some() {
+            self.uncertified_at = now;
         }
         let ended =
             std::mem::replace(&mut self.scan_at, oldest_at).filter(|at| Some(*at) != oldest_at);
         let Some(began_at) = ended else { return };
         self.scans.rotate_right(1);
         self.scans[0] = now - began_at;
-        if began_at > self.open_at {
+        if began_at > self.uncertified_at {
             self.polls.rotate_right(1);
             self.polls[0] = now - began_at;
         }
@@ -81,7 +82,7 @@ impl Node {
     /// A lead whose certificate turns out to be forged is shunned.
     pub(crate) fn note_shown(&mut self, height: Height) {
         let pace = &mut self.follower.pace;
-        if pace.open.is_some_and(|(voted, _)| voted <= height) {
+        if pace.uncertified.is_some_and(|(voted, _)| voted <= height) {
             pace.shown_at.get_or_insert(self.cx.now);
         }
     }
@@ -90,10 +91,10 @@ impl Node {
         let (now, best, patience) = (self.cx.now, self.chain.best.height(), self.patience());
         let pace = &mut self.follower.pace;
         if self.lock.stated > best {
-            pace.open.get_or_insert((self.lock.stated, now));
+            pace.uncertified.get_or_insert((self.lock.stated, now));
         }
         pace.time_polls(self.scans.oldest_nonce_at(), now);
-        let Some((_, voted_at)) = pace.open.take_if(|(voted, _)| *voted <= best) else {
+        let Some((_, voted_at)) = pace.uncertified.take_if(|(voted, _)| *voted <= best) else {
             return;
         };
         let by_pings = WORK_TIME + self.peers.round_trip * 3 / 2 + self.disk.sync_time;

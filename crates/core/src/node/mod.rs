@@ -18,7 +18,7 @@ use crate::disk::{self, Disk, Rebuild, Shards};
 use crate::grid::Grid;
 use crate::handover::Closing;
 use crate::io::{Machine, Standing};
-use crate::lead::{Asker, Follower, Pleas};
+use crate::lead::{Asker, Follower, Pleaders, Pleas};
 use crate::owner::Owner;
 use crate::peers::Peers;
 use crate::restart::Restart;
@@ -65,6 +65,7 @@ pub struct Node {
     pub(crate) follower: Follower,
     pub(crate) asker: Asker,
     pub(crate) pleas: Pleas,
+    pub(crate) pleaders: Pleaders,
     /// The last turn ended early, with heavy work left for this one.
     has_yielded: bool,
 }
@@ -101,7 +102,7 @@ impl Node {
         };
         let lock = Lock::new(&stored.snapshot, stored.voted);
         let chain = Chain::new(stored.best, stored.snapshot);
-        crate::disk::prepare_coding(&cx.roster);
+        disk::prepare_coding(&cx.roster);
         Self {
             peers: Peers::new(&cx),
             chores: Chores::default(),
@@ -132,6 +133,7 @@ impl Node {
             follower: Follower::new(chain.best.ballot.term, now),
             asker: Asker::default(),
             pleas: Pleas::default(),
+            pleaders: Pleaders::default(),
             has_yielded: false,
             chain,
             cx,
@@ -212,6 +214,7 @@ impl Node {
         self.advance_heavy_steps();
         self.advance_head();
         self.advance_asker();
+        self.advance_pleaders();
         self.advance_pleas();
         self.advance_follower();
         self.advance_proposer();

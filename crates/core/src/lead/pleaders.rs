@@ -1,0 +1,145 @@
+//! A voter answers others' pleas, and loses patience with a lead that goes on leaving them out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::pleas::PASSED_OVER_ROUNDS;
+use crate::lattice::{Published, Round, Seq};
+use crate::message::Plea;
+use crate::spread::{Check, Held};
+use crate::timing::doubled;
+use crate::{Message, Node, NodeId, Time};
+
+/// However patient a busy voter is, it need not wait longer if rounds have passed a pleader by.
+const LOOK_AFTER_MAX: Duration = Duration::from_millis(800);
+/// After a peer has made this node impatient, it cannot again for this long, doubling each time.
+/// Otherwise one entry that cannot be sealed would unseat every lead.
+const GRIEVE_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const GRIEVE_AGAIN_AFTER_MAX: Duration = Duration::from_secs(3600);
+/// About this many voters hand a pleader's entry to the lead.
+const OFFERS_PER_PLEA: usize = 8;
+
+#[derive(Default)]
+struct Pleader {
+    heard_at: Time,
+    /// The seq that it wants certified, and when to look whether it is.
+    watched: Option<(Seq, Time)>,
+    /// The round in which it pleaded, until a slow fleet has been allowed for.
+    round: Option<Round>,
+    /// This node has told the lead of it. Otherwise the pleader could tell only some voters, and
+    /// turn them against a lead that never heard.
+    is_offered: bool,
+    /// When it last made this node impatient, and how often it had before.
+    grieved: Option<(Time, u32)>,
+}
+
+impl Pleader {
+    fn may_grieve(&self, now: Time) -> bool {
+        self.grieved.is_none_or(|(at, times)| {
+            now > at + doubled(GRIEVE_AGAIN_AFTER, times, GRIEVE_AGAIN_AFTER_MAX)
+        })
+    }
+
+    fn note_grieved(&mut self, now: Time) {
+        let last = self.grieved.filter(|(at, _)| now < *at + 2 * GRIEVE_AGAIN_AFTER_MAX);
+        self.grieved = Some((now, last.map_or(0, |(_, times)| times + 1)));
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Pleaders {
+    by_id: BTreeMap<NodeId, Pleader>,
+    /// The first of the times at which to look at one.
+    look_at: Option<Time>,
+}
+
+impl Node {
+    pub(crate) fn on_plea(&mut self, from: NodeId, plea: Plea) {
+        // An answer costs no more than a pong.
+        plea.nonce.into_iter().for_each(|nonce| self.answer_inquiry(from, nonce));
+        let (now, round, patience) = (self.cx.now, self.chain.current_round(), self.patience());
+        let pleader = self.pleaders.by_id.entry(from).or_default();
+        if now < pleader.heard_at + self.cx.tuning.patience_min / 2 && !pleader.heard_at.is_zero() {
+            return;
+        }
+        if plea.entry.is_some() {
+            pleader.heard_at = now;
+        }
+        let is_watched = pleader.watched.is_some();
+        self.pleas.others += u32::from(from != self.cx.me);
+        if plea.round <= round && now > self.chain.round_at + patience {
+            self.pleas.wanted_round = self.pleas.wanted_round.max(plea.round);
+        }
+        let is_own = |entry: &Published| entry.slot == from;
+        if let Some(entry) = plea.entry.filter(is_own)
+            && !is_watched
+            && self.is_sealable(&entry)
+        {
+            self.watch(entry);
+        }
+    }
+
+    fn is_sealable(&self, &Published { slot, seq, .. }: &Published) -> bool {
+        (self.lock.contents.view.seq(slot) + 1..=self.chain.current_round()).contains(&seq)
+            && self.restart.floor().is_some_and(|floor| seq >= floor)
+            && !self.pool.is_proven_liar(slot)
+    }
+
+    /// `entry` must have come from its owner.
+    fn watch(&mut self, entry: Published) {
+        let Some(held) = self.unpack(entry.clone()) else { return };
+        if !held.signed.is_valid(&self.cx.roster) {
+            return self.shun(entry.slot);
+        }
+        self.hold(Held { check: Check::Valid, ..held });
+        let look_at = self.cx.now + self.wave_patience().min(LOOK_AFTER_MAX);
+        let pleader = self.pleaders.by_id.entry(entry.slot).or_default();
+        (pleader.watched, pleader.is_offered) = (Some((entry.seq, look_at)), false);
+        pleader.round = Some(self.chain.current_round());
+        self.pleaders.look_at = Some(self.pleaders.look_at.map_or(look_at, |at| at.min(look_at)));
+        if self.cx.below(self.cx.roster.voters().len()) < OFFERS_PER_PLEA {
+            self.cx.send(self.lead(), Message::Offer(Box::new(entry)));
+        }
+    }
+
+    pub(crate) fn advance_pleaders(&mut self) {
+        if !self.pleaders.look_at.is_some_and(|at| self.cx.is_due(at)) {
+            return;
+        }
+        let (now, mut by_id) = (self.cx.now, std::mem::take(&mut self.pleaders.by_id));
+        for (id, pleader) in &mut by_id {
+            if let Some((seq, _)) = pleader.watched.take_if(|(_, at)| *at <= now)
+                && self.lock.contents.view.seq(*id) < seq
+                && !self.pool.is_proven_liar(*id)
+                && pleader.may_grieve(now)
+            {
+                self.stand_up_for(*id, seq, pleader);
+            }
+        }
+        let watched = by_id.values().flat_map(|pleader| pleader.watched);
+        self.pleaders = Pleaders { look_at: watched.map(|(_, at)| at).min(), by_id };
+    }
+
+    /// The entry is still left out. This node waits on, then offers it, and then loses patience.
+    fn stand_up_for(&mut self, id: NodeId, seq: Seq, pleader: &mut Pleader) {
+        let (now, round) = (self.cx.now, self.chain.current_round());
+        let patience = self.wave_patience();
+        if pleader.round.take().is_some_and(|since| round < since + PASSED_OVER_ROUNDS) {
+            // The lead has had few waves in which to serve it, and an offer from each voter would
+            // slow the next.
+            let rest = patience.saturating_sub(LOOK_AFTER_MAX);
+            pleader.watched = Some((seq, now + rest.max(self.cx.time_to_reach_all() * 2)));
+        } else if !std::mem::replace(&mut pleader.is_offered, true) {
+            if let Some(held) = self.pool.at(id, seq).filter(|held| held.check == Check::Valid) {
+                self.cx.send(self.lead(), Message::Offer(Box::new(held.published())));
+            }
+            pleader.watched = Some((seq, now + patience.min(LOOK_AFTER_MAX)));
+            pleader.round = (patience > LOOK_AFTER_MAX).then_some(round);
+        } else if now >= self.follower.term_at() + patience + self.cx.time_to_reach_all()
+            && self.chain.is_caught_up()
+        {
+            pleader.note_grieved(now);
+            self.follower.aggrieved_until = now + patience;
+        }
+    }
+}
