@@ -15,7 +15,8 @@ pub(crate) struct Chain {
     pub best: Certificate,
     /// The highest certified view whose values are all in hand.
     pub snapshot: Arc<Snapshot>,
-    checked: Recent<(), 16>,
+    /// Certificates that have been taken in, and need be neither checked nor accepted again.
+    accepted: Recent<(), 16>,
     pub quorum_heard_at: Option<Time>,
     /// When a certificate last ended a long silence.
     resumed_at: Time,
@@ -30,7 +31,7 @@ impl Chain {
         Self {
             best,
             snapshot: Arc::new(snapshot),
-            checked: Recent::default(),
+            accepted: Recent::default(),
             quorum_heard_at: None,
             resumed_at: Time::ZERO,
             round_at: Duration::ZERO,
@@ -71,7 +72,7 @@ impl Node {
 
     /// Checks a certificate, news or not, and takes it in.
     pub(crate) fn check_certificate(&mut self, from: NodeId, certificate: &Certificate) -> bool {
-        if self.chain.checked.contains(identity(certificate)) {
+        if self.chain.accepted.contains(identity(certificate)) {
             return true;
         }
         let is_valid = certificate.is_valid(&self.cx.roster);
@@ -85,7 +86,7 @@ impl Node {
 
     /// `certificate` must be valid. `from` is likely to have its view.
     pub(crate) fn accept_certificate(&mut self, from: NodeId, certificate: &Certificate) {
-        self.chain.checked.insert(identity(certificate), ());
+        self.chain.accepted.insert(identity(certificate), ());
         self.check_disk_against(certificate);
         self.follow(certificate.ballot.term);
         let (ballot, best) = (certificate.ballot, self.chain.best.ballot);

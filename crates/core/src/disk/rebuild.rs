@@ -18,7 +18,7 @@ const ASK_AGAIN_AFTER_MAX: Duration = Duration::from_secs(1);
 
 /// The batch whose shards are being gathered.
 #[derive(Default)]
-struct Gathering {
+struct Collection {
     id: Digest,
     shards: BTreeMap<u16, Shard>,
     asked: Members,
@@ -35,7 +35,7 @@ pub(crate) struct Rebuild {
     coded: Vec<BatchName>,
     seals: Vec<(SealName, Option<Arc<Batch>>)>,
     values: BTreeMap<Entry, Bytes>,
-    gathering: Gathering,
+    collection: Collection,
 }
 
 impl Rebuild {
@@ -65,7 +65,7 @@ impl Rebuild {
         let sealed = seals.iter().flat_map(|(_, batch)| batch).flat_map(|batch| batch.entries());
         let entries = view.entries().chain(sealed.copied());
         let values = entries.flat_map(|entry| Some((entry, find(&entry)?))).collect();
-        Some(Self { target, seqs, view, coded, seals, values, gathering: Gathering::default() })
+        Some(Self { target, seqs, view, coded, seals, values, collection: Collection::default() })
     }
 
     /// A batch that has an entry of the lock which neither `held` nor the rebuilt part has.
@@ -102,7 +102,7 @@ impl Node {
         }
         match rebuild.next_batch(&snapshot.view).cloned() {
             Some(name) => {
-                self.ask_for_shards(&mut rebuild.gathering, &name);
+                self.ask_for_shards(&mut rebuild.collection, &name);
                 self.rebuild = Some(rebuild);
             }
             None if self.restore_lock(rebuild).is_some() => self.jobs.retry(),
@@ -135,31 +135,33 @@ impl Node {
         Some(())
     }
 
-    fn ask_for_shards(&mut self, gathering: &mut Gathering, name: &BatchName) {
+    fn ask_for_shards(&mut self, collection: &mut Collection, name: &BatchName) {
         let (Some(coding), Some(code)) = (name.coding, Code::new(&self.cx.roster)) else { return };
-        if gathering.id != name.id {
+        if collection.id != name.id {
             // After a lone restart, a running peer has a whole view that is cheaper to take.
             let wait =
-                if gathering.id == Digest::default() { self.patience() } else { Duration::ZERO };
-            *gathering =
-                Gathering { id: name.id, ask_at: self.cx.now + wait, ..Gathering::default() };
+                if collection.id == Digest::default() { self.patience() } else { Duration::ZERO };
+            *collection =
+                Collection { id: name.id, ask_at: self.cx.now + wait, ..Collection::default() };
         }
-        if !self.cx.is_due(gathering.ask_at) {
+        if !self.cx.is_due(collection.ask_at) {
             return;
         }
-        gathering.ask_at =
-            self.cx.after(doubled(self.patience(), gathering.tries, ASK_AGAIN_AFTER_MAX));
-        gathering.tries += 1;
+        collection.ask_at =
+            self.cx.after(doubled(self.patience(), collection.tries, ASK_AGAIN_AFTER_MAX));
+        collection.tries += 1;
         let roster = self.cx.roster.clone();
         let ranked = (0..).zip(roster.voters().iter());
         let mut peers: Vec<_> = ranked
-            .filter(|(rank, _)| !gathering.shards.contains_key(&(code.index_of_rank(*rank) as u16)))
+            .filter(|(rank, _)| {
+                !collection.shards.contains_key(&(code.index_of_rank(*rank) as u16))
+            })
             .map(|(_, id)| id)
             .collect();
-        if peers.iter().all(|id| gathering.asked.contains(*id)) {
-            gathering.asked = Members::default();
+        if peers.iter().all(|id| collection.asked.contains(*id)) {
+            collection.asked = Members::default();
         }
-        peers.retain(|id| !gathering.asked.contains(*id));
+        peers.retain(|id| !collection.asked.contains(*id));
         // A blackout is no time for a storm of handshakes. So first come the peers that are connected
         // or will have to be, and then those that ask this node in turn.
         let (me, neighbours) = (self.cx.me, self.sources.current());
@@ -169,10 +171,10 @@ impl Node {
         };
         peers.sort_by_cached_key(order);
         peers.truncate(
-            (code.needed - gathering.shards.len().min(code.needed)) * 5 / 4
-                + 2 * gathering.tries as usize,
+            (code.needed - collection.shards.len().min(code.needed)) * 5 / 4
+                + 2 * collection.tries as usize,
         );
-        gathering.asked.extend(peers.iter().copied());
+        collection.asked.extend(peers.iter().copied());
         self.cx.send_all(peers, Message::WantShard(coding));
     }
 
@@ -182,13 +184,13 @@ impl Node {
         };
         let name = rebuild
             .next_batch(&self.chain.snapshot.view)
-            .filter(|name| name.id == rebuild.gathering.id);
+            .filter(|name| name.id == rebuild.collection.id);
         let Some(name) =
             name.filter(|name| name.coding.map(|coding| coding.root) == shard.root()).cloned()
         else {
             return;
         };
-        let shards = &mut rebuild.gathering.shards;
+        let shards = &mut rebuild.collection.shards;
         shards.insert(shard.index, shard);
         if shards.len() < code.needed {
             return;

@@ -147,10 +147,7 @@ impl Node {
             Message::Bundle { level, entries, deltas } => {
                 self.on_bundle(from, level, entries, deltas)
             }
-            Message::Subscribe { on } => {
-                self.note_subscription(from, on);
-                self.on_subscribe(from, on);
-            }
+            Message::Subscribe { on } => self.on_subscribe(from, on),
             Message::Forged => self.on_forged(from),
             Message::Crowded => self.on_crowded(from),
             Message::Skipping => self.on_skipping(from),

@@ -4,10 +4,17 @@
 use crate::lattice::Seq;
 use crate::{Message, Node, NodeId, Time};
 
+/// An entry of the next round has been pushed.
+struct Hint {
+    seq: Seq,
+    from: NodeId,
+    /// When to ask that peer, if the certificate has not come by itself.
+    ask_at: Time,
+}
+
 #[derive(Default)]
 pub(super) struct Ahead {
-    /// The seq of an entry of the next round, who pushed it, and when to ask that peer.
-    sign: Option<(Seq, NodeId, Time)>,
+    hint: Option<Hint>,
     asked_at: Time,
 }
 
@@ -15,21 +22,19 @@ impl Node {
     pub(super) fn note_if_ahead(&mut self, from: NodeId, slot: NodeId, seq: Seq) {
         // Liars can sign any seq, and should not keep the node from asking those who do not.
         if seq == self.chain.current_round() + 1 && seq > self.pool.pushed(slot) {
-            let (at, ahead) = (self.cx.now + self.linger(), &mut self.sources.ahead);
-            let at = ahead.sign.filter(|sign| sign.0 == seq).map_or(at, |sign| sign.2);
-            ahead.sign = Some((seq, from, at));
+            let earlier = self.sources.ahead.hint.take().filter(|hint| hint.seq == seq);
+            let ask_at = earlier.map_or(self.cx.now + self.linger(), |hint| hint.ask_at);
+            self.sources.ahead.hint = Some(Hint { seq, from, ask_at });
         }
     }
 
     pub(super) fn ask_for_missed_certificate(&mut self) {
-        let (round, linger, ahead) =
-            (self.chain.current_round(), self.linger(), &mut self.sources.ahead);
-        ahead.sign.take_if(|(seq, ..)| *seq <= round);
-        let again_at = ahead.asked_at + linger;
-        if let Some((_, peer, _)) = ahead.sign.take_if(|(.., at)| self.cx.is_due(again_at.max(*at)))
-        {
+        let again_at = self.sources.ahead.asked_at + self.linger();
+        let ahead = &mut self.sources.ahead;
+        ahead.hint.take_if(|hint| hint.seq <= self.chain.current_round());
+        if let Some(hint) = ahead.hint.take_if(|hint| self.cx.is_due(again_at.max(hint.ask_at))) {
             ahead.asked_at = self.cx.now;
-            self.cx.send(peer, Message::Ping { number: 0, above: self.chain.best.height() });
+            self.cx.send(hint.from, Message::Ping { number: 0, above: self.chain.best.height() });
         }
     }
 }

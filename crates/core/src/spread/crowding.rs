@@ -70,9 +70,7 @@ impl Node {
         }
         let is_fit = |id: &NodeId| {
             !crowded.contains(*id)
-                && self.peers.is_usable(*id, now)
-                && self.peers.is_heard_of(*id, now)
-                && !self.is_skipping_neighbour(*id)
+                && self.seems_fit_to_relay(*id)
                 && self.peers.demerits(*id, now) == 0
         };
         let group = self.cx.grid.members(&self.relay.levels[level].siblings[sibling]);

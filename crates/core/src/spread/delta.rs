@@ -44,7 +44,7 @@ pub(crate) struct Packer {
     early: BTreeMap<NodeId, VecDeque<Delta>>,
     /// Slots that have gained a value since their differences were last tried.
     gained: BTreeSet<NodeId>,
-    /// Each slot's last few values. An owner that lags packs against one that the pool has forgotten.
+    /// Each slot's last few values. An owner that is behind packs against one that the pool has forgotten.
     recent: BTreeMap<NodeId, BTreeMap<Seq, Bytes>>,
     /// That of the last snapshot whose values were noted.
     height: Height,

@@ -15,13 +15,13 @@ use crate::{Message, Node, NodeId, Time};
 /// A failed batch of signatures is checked again in parts of this many.
 const RECHECK_PART: usize = 24;
 /// How long a relay checks what it passes on, after a warning or a forgery.
-const WARY_FOR: Duration = Duration::from_secs(60);
+const CHECK_FOR: Duration = Duration::from_secs(60);
 /// How long a warned source's bundles are checked as they come.
 const WATCHED_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Forgeries {
-    wary_until: Time,
+    checks_until: Time,
     /// When each source was warned, and in which round.
     warned: BTreeMap<NodeId, (Time, Round)>,
 }
@@ -36,9 +36,9 @@ impl Node {
     }
 
     /// Whether to check a bundle from `source`, at this level of the grid, before anything else.
-    pub(super) fn is_wary_of(&self, source: NodeId, level: usize) -> bool {
-        let (now, Forgeries { wary_until, warned }) = (self.cx.now, &self.forgeries);
-        (now < *wary_until && self.relay.passes_on(level))
+    pub(super) fn must_check(&self, source: NodeId, level: usize) -> bool {
+        let (now, Forgeries { checks_until, warned }) = (self.cx.now, &self.forgeries);
+        (now < *checks_until && self.relay.passes_on(level))
             || warned.get(&source).is_some_and(|(at, _)| now < *at + WATCHED_FOR)
     }
 
@@ -65,9 +65,9 @@ impl Node {
         // A forgery costs the lead a cut, so it does not wait for one from each of its sources.
         let leads = self.role().is_some();
         if leads || self.relay.passes_on(level) {
-            self.forgeries.wary_until = now + WARY_FOR;
+            self.forgeries.checks_until = now + CHECK_FOR;
         }
-        match self.forgeries.warned.get(&source).filter(|(at, _)| now < *at + WARY_FOR / 2) {
+        match self.forgeries.warned.get(&source).filter(|(at, _)| now < *at + CHECK_FOR / 2) {
             Some((_, round)) if forged.signed.entry.seq > *round => self.strike_source(source),
             Some(_) => {}
             None => {
@@ -79,14 +79,14 @@ impl Node {
     }
 
     pub(super) fn warn_new_source(&mut self, source: NodeId) {
-        if self.role().is_some() && self.cx.now < self.forgeries.wary_until {
+        if self.role().is_some() && self.cx.now < self.forgeries.checks_until {
             self.cx.send(source, Message::Forged);
         }
     }
 
     pub(crate) fn on_forged(&mut self, from: NodeId) {
         if self.relay.serves(from) {
-            self.forgeries.wary_until = self.cx.now + WARY_FOR;
+            self.forgeries.checks_until = self.cx.now + CHECK_FOR;
         }
     }
 }

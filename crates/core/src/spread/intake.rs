@@ -37,7 +37,7 @@ impl Node {
                 }
             }
         }
-        if self.is_wary_of(from, at) {
+        if self.must_check(from, at) {
             let held = opened.iter_mut().flat_map(|(held, _)| held);
             let is_new = |entry: Entry| entry.seq > self.pool.pushed(entry.slot);
             let mut new: Vec<_> = held.filter(|held| is_new(held.signed.entry)).collect();

@@ -9,6 +9,8 @@ use crate::{Node, NodeId, VALUE_BYTES_MAX};
 
 pub(crate) const PROOFS_PER_NOTICE_MAX: usize = 8;
 const HELD_PER_SLOT_MAX: usize = 4;
+/// What an entry carries if it is supplied from a view, which keeps no signatures.
+pub(super) const NO_SIGNATURE: [u8; 64] = [0; 64];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Check {
@@ -177,7 +179,7 @@ impl Node {
         let fits = self.cx.roster.slots() > usize::from(entry.slot)
             && entry.value.len() <= VALUE_BYTES_MAX
             && entry.seq > 0;
-        let check = if entry.signature == [0; 64] { Check::Invalid } else { Check::Unchecked };
+        let check = if entry.signature == NO_SIGNATURE { Check::Invalid } else { Check::Unchecked };
         fits.then(|| Held {
             hashed: self.cx.roster.share_entry(entry.hashed()),
             check,

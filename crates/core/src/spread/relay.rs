@@ -124,6 +124,9 @@ impl Node {
     }
 
     pub(crate) fn on_subscribe(&mut self, from: NodeId, on: bool) {
+        if on {
+            self.sources.skipping.peers.remove(&from);
+        }
         let Some((at, sibling)) = self.relay.locate(&self.cx, from) else { return };
         let Level { own, siblings } = &self.relay.levels[at];
         let is_owed = from == self.lead()

@@ -18,7 +18,7 @@ const FAR_BEHIND_PATIENCE: Duration = Duration::from_millis(750);
 const REJOIN_TIME: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
-pub(crate) struct Skipping {
+pub(super) struct Skipping {
     until: Option<Time>,
     /// How many times in a row this node has failed to keep up.
     times: u32,
@@ -40,12 +40,6 @@ impl Node {
         self.sources.skipping.peers.contains(&peer)
     }
 
-    pub(crate) fn note_subscription(&mut self, peer: NodeId, on: bool) {
-        if on {
-            self.sources.skipping.peers.remove(&peer);
-        }
-    }
-
     pub(crate) fn on_skipping(&mut self, peer: NodeId) {
         self.sources.skipping.peers.insert(peer);
         self.on_subscribe(peer, false);
@@ -53,57 +47,69 @@ impl Node {
     }
 
     /// `senders` have sent bundles that this node did not want.
-    pub(super) fn review_skipping(&mut self, mut senders: BTreeSet<NodeId>) {
+    pub(super) fn review_skipping(&mut self, senders: BTreeSet<NodeId>) {
         let (now, round) = (self.cx.now, self.chain.snapshot.round());
-        let (behind_since, patience) = (self.catch_up.behind_since(), self.skip_patience());
-        let wait = match behind_since {
-            Some(_) if self.do_waves_arrive() => patience.max(REJOIN_TIME),
-            _ if self.chain.best.ballot.round >= round + FAR_BEHIND_ROUNDS => {
-                patience.min(FAR_BEHIND_PATIENCE)
-            }
-            _ => patience,
-        };
+        let patience = self.skip_patience();
         let skipping = &mut self.sources.skipping;
         let has_advanced = round > std::mem::replace(&mut skipping.round, round);
         if has_advanced {
             skipping.advanced_before_at = std::mem::replace(&mut skipping.advanced_at, now);
         }
-        // Trying the waves again clogs a slow link, so first it must fetch views briskly.
-        // But a link that is slow for whole values may well carry their differences.
-        let has_deltas = self.relay.packer.is_in_use;
-        let is_brisk = behind_since.is_none()
-            || now < skipping.advanced_before_at + patience
-            || (has_deltas
-                && has_advanced
-                && skipping.until.is_some_and(|until| {
-                    now > until + doubled(SKIP_FOR, skipping.times, SKIP_FOR_MAX)
-                }));
-        match skipping.until {
-            Some(until) if now >= until && (is_brisk || now >= until + SKIP_FOR_MAX * 10) => {
-                (skipping.until, skipping.resumed_at) = (None, now);
-                self.cx.send_all(self.sources.current(), Message::Subscribe { on: true });
-                // Only a view from after the first of them lets the differences be read.
-                if has_deltas {
-                    self.catch_up.start_over(now + self.peers.round_trip + self.heartbeat());
-                }
-            }
-            Some(_) if senders.is_empty() || now < skipping.told_at + TELL_AGAIN_AFTER => {}
+        let Skipping { until, told_at, resumed_at, .. } = *skipping;
+        match until {
+            Some(until) if self.may_resume(until, patience, has_advanced) => self.resume_waves(),
+            Some(_) if senders.is_empty() || now < told_at + TELL_AGAIN_AFTER => {}
             Some(_) => self.say_skipping(senders),
-            None if !self.restart.awaits_quorum()
-                && behind_since.is_some_and(|at| now > at.max(skipping.resumed_at) + wait) =>
-            {
-                skipping.until = Some(now + doubled(SKIP_FOR, skipping.times, SKIP_FOR_MAX));
-                skipping.times += 1;
-                senders.extend(self.sources.current());
-                senders.extend(self.fetch_gently().iter());
-                self.say_skipping(senders);
-            }
+            None if self.must_skip(patience) => self.skip_waves(senders),
             None => {
-                if now > skipping.resumed_at + 10 * patience {
-                    skipping.times = 0;
+                if now > resumed_at + 10 * patience {
+                    self.sources.skipping.times = 0;
                 }
                 self.cx.send_all(senders.into_iter().collect(), Message::Subscribe { on: false });
             }
+        }
+    }
+
+    fn must_skip(&self, patience: Duration) -> bool {
+        let Some(behind_since) = self.catch_up.behind_since() else { return false };
+        let wait = if self.do_waves_arrive() {
+            patience.max(REJOIN_TIME)
+        } else if self.chain.best.ballot.round >= self.chain.snapshot.round() + FAR_BEHIND_ROUNDS {
+            patience.min(FAR_BEHIND_PATIENCE)
+        } else {
+            patience
+        };
+        let since = behind_since.max(self.sources.skipping.resumed_at);
+        !self.restart.awaits_quorum() && self.cx.now > since + wait
+    }
+
+    fn skip_waves(&mut self, mut senders: BTreeSet<NodeId>) {
+        let skipping = &mut self.sources.skipping;
+        skipping.until = Some(self.cx.now + skipping.span());
+        skipping.times += 1;
+        senders.extend(self.sources.current());
+        senders.extend(self.fetch_gently().iter());
+        self.say_skipping(senders);
+    }
+
+    fn may_resume(&self, until: Time, patience: Duration, has_advanced: bool) -> bool {
+        let (now, skipping) = (self.cx.now, &self.sources.skipping);
+        // Trying the waves again clogs a slow link, so first it must fetch views briskly.
+        let is_brisk =
+            self.catch_up.behind_since().is_none() || now < skipping.advanced_before_at + patience;
+        // But a link that is slow for whole values may well carry their differences.
+        let may_carry_deltas =
+            self.relay.packer.is_in_use && has_advanced && now > until + skipping.span();
+        now >= until && (is_brisk || may_carry_deltas || now >= until + SKIP_FOR_MAX * 10)
+    }
+
+    fn resume_waves(&mut self) {
+        let (now, skipping) = (self.cx.now, &mut self.sources.skipping);
+        (skipping.until, skipping.resumed_at) = (None, now);
+        self.cx.send_all(self.sources.current(), Message::Subscribe { on: true });
+        // Only a view from after the first of them lets the differences be read.
+        if self.relay.packer.is_in_use {
+            self.catch_up.start_over(now + self.peers.round_trip + self.heartbeat());
         }
     }
 
@@ -136,5 +142,10 @@ impl Node {
 impl Skipping {
     pub(super) fn is_on(&self) -> bool {
         self.until.is_some()
+    }
+
+    /// How long to skip for next.
+    fn span(&self) -> Duration {
+        doubled(SKIP_FOR, self.times, SKIP_FOR_MAX)
     }
 }

@@ -114,10 +114,9 @@ impl Node {
             return;
         }
         self.peers.strike(current, now);
-        let other = self.other_source(level, sibling);
-        let is_better = self.peers.demerits(other, now) < self.peers.demerits(current, now);
         // Subscribing again also mends a subscription that the source has lost.
-        self.switch_source(level, sibling, if is_better { other } else { current });
+        let next = self.source_with_better_record(level, sibling).unwrap_or(current);
+        self.switch_source(level, sibling, next);
     }
 
     /// The best member of the group besides its source, or the source if no other is usable.
@@ -210,31 +209,45 @@ impl Node {
         self.sources.review_at = self.cx.after(REVIEW_EVERY);
         let unwanted = std::mem::take(&mut self.sources.unwanted);
         self.review_skipping(unwanted);
-        // Defaults spread the load evenly, so go back to one that seems well again.
         for level in 0..self.sources.sources.len() {
             for sibling in 0..self.sources.sources[level].len() {
-                let Source { default, current, changed_at, departures, .. } =
-                    self.sources.sources[level][sibling];
-                let now = self.cx.now;
-                let wait =
-                    doubled(RETURN_AFTER, 2 * departures.saturating_sub(1), RETURN_AFTER_MAX);
-                let is_well = self.peers.is_usable(default, now)
-                    && self.peers.is_heard_of(default, now)
-                    && !self.is_skipping_neighbour(default)
-                    && self.peers.demerits(default, now) <= self.peers.demerits(current, now);
-                if current != default && is_well && now >= changed_at + wait {
-                    self.switch_source(level, sibling, default);
-                } else if self.peers.laggards.contains(current) {
-                    let other = self.other_source(level, sibling);
-                    if self.peers.demerits(other, now) < self.peers.demerits(current, now) {
-                        self.switch_source(level, sibling, other);
-                    }
-                } else if current != default
-                    && let Some(next) = self.roomier_source(current, level, sibling)
-                {
+                if let Some(next) = self.better_source(level, sibling) {
                     self.switch_source(level, sibling, next);
                 }
             }
         }
+    }
+
+    /// A member to move to, although the source has not failed.
+    fn better_source(&mut self, level: usize, sibling: usize) -> Option<NodeId> {
+        let Source { default, current, changed_at, departures, .. } =
+            self.sources.sources[level][sibling];
+        let wait = doubled(RETURN_AFTER, 2 * departures.saturating_sub(1), RETURN_AFTER_MAX);
+        // Defaults spread the load evenly, so go back to one that seems well again.
+        let is_well = self.seems_fit_to_relay(default) && !self.has_better_record(current, default);
+        if current != default && is_well && self.cx.now >= changed_at + wait {
+            Some(default)
+        } else if self.peers.laggards.contains(current) {
+            self.source_with_better_record(level, sibling)
+        } else if current != default {
+            self.roomier_source(current, level, sibling)
+        } else {
+            None
+        }
+    }
+
+    pub(super) fn seems_fit_to_relay(&self, id: NodeId) -> bool {
+        self.peers.is_usable(id, self.cx.now)
+            && self.peers.is_heard_of(id, self.cx.now)
+            && !self.is_skipping_neighbour(id)
+    }
+
+    fn has_better_record(&self, id: NodeId, than: NodeId) -> bool {
+        self.peers.demerits(id, self.cx.now) < self.peers.demerits(than, self.cx.now)
+    }
+
+    fn source_with_better_record(&mut self, level: usize, sibling: usize) -> Option<NodeId> {
+        let current = self.sources.sources[level][sibling].current;
+        Some(self.other_source(level, sibling)).filter(|id| self.has_better_record(*id, current))
     }
 }

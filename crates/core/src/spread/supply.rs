@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::pool::NO_SIGNATURE;
 use super::relay::chunks;
 use super::{Check, ENTRY_OVERHEAD_BYTES};
 use crate::crypto::Digest;
@@ -16,6 +17,7 @@ const RATE_FACTOR: u32 = 2;
 const BURST: Duration = Duration::from_millis(150);
 /// A peer that has had its even share of this much time is greedy.
 const DEBT_MAX: Duration = Duration::from_secs(10);
+const WANTS_PER_PEER_MAX: usize = 3;
 /// Views held for slow peers.
 const PINNED_MAX: usize = 8;
 const PINNED_FOR: Duration = Duration::from_secs(10);
@@ -47,7 +49,7 @@ impl Supply {
 
     fn push(&mut self, from: NodeId, want: Want) {
         let wants = self.wants.entry(from).or_default();
-        if wants.len() == 3 {
+        if wants.len() == WANTS_PER_PEER_MAX {
             wants.remove(0);
         }
         wants.push(want);
@@ -200,9 +202,12 @@ impl Node {
         let entry = Entry { slot, seq, digest };
         match batched.or(self.pool.get(&entry)).filter(|held| held.check != Check::Invalid) {
             Some(held) => Some(held.published()),
-            None => {
-                Some(Published { slot, seq, signature: [0; 64], value: self.find_value(&entry)? })
-            }
+            None => Some(Published {
+                slot,
+                seq,
+                signature: NO_SIGNATURE,
+                value: self.find_value(&entry)?,
+            }),
         }
     }
 }
