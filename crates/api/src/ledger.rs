@@ -42,7 +42,7 @@ pub(crate) struct Ledger {
 #[derive(Default)]
 struct Book {
     next_id: u64,
-    rows: HashMap<u64, Row>,
+    balances: HashMap<u64, Balance>,
     /// How many charges hold each view, which counts once however many do.
     views: HashMap<ViewKey, usize>,
     held: usize,
@@ -51,7 +51,7 @@ struct Book {
 /// A view's address in memory, and its size.
 type ViewKey = (usize, usize);
 
-struct Row {
+struct Balance {
     evicted: Arc<Notify>,
     progressed: Instant,
     has_asked: bool,
@@ -67,7 +67,7 @@ enum Item {
     View(ViewKey),
 }
 
-impl Row {
+impl Balance {
     fn held(&self) -> usize {
         self.bytes + self.views.iter().map(|(_, size)| size).sum::<usize>()
     }
@@ -79,35 +79,35 @@ impl Row {
 
 impl Book {
     fn add(&mut self, id: u64, item: Item) {
-        let Some(row) = self.rows.get_mut(&id) else { return };
-        if row.held() == 0 {
-            row.progressed = Instant::now();
+        let Some(balance) = self.balances.get_mut(&id) else { return };
+        if balance.held() == 0 {
+            balance.progressed = Instant::now();
         }
         match item {
-            Item::Request => (row.has_asked, row.requests) = (true, row.requests + 1),
+            Item::Request => (balance.has_asked, balance.requests) = (true, balance.requests + 1),
             Item::Bytes(_) => {}
             Item::View(view) => {
-                row.views.push(view);
+                balance.views.push(view);
                 let holders = self.views.entry(view).or_default();
                 self.held += if *holders == 0 { view.1 } else { 0 };
                 *holders += 1;
             }
         }
-        row.bytes += item.own_bytes();
+        balance.bytes += item.own_bytes();
         self.held += item.own_bytes();
     }
 
     fn release(&mut self, id: u64, item: Item) {
-        let Some(row) = self.rows.get_mut(&id) else { return };
-        row.progressed = Instant::now();
-        row.bytes -= item.own_bytes();
+        let Some(balance) = self.balances.get_mut(&id) else { return };
+        balance.progressed = Instant::now();
+        balance.bytes -= item.own_bytes();
         self.held -= item.own_bytes();
         match item {
-            Item::Request => row.requests -= 1,
+            Item::Request => balance.requests -= 1,
             Item::Bytes(_) => {}
             Item::View(view) => {
-                let place = row.views.iter().position(|held| *held == view);
-                row.views.swap_remove(place.expect("a charge is released once"));
+                let place = balance.views.iter().position(|held| *held == view);
+                balance.views.swap_remove(place.expect("a charge is released once"));
                 self.release_view(view);
             }
         }
@@ -123,10 +123,10 @@ impl Book {
     }
 
     fn close(&mut self, id: u64) {
-        let Some(row) = self.rows.remove(&id) else { return };
-        self.held -= row.bytes;
-        row.views.into_iter().for_each(|view| self.release_view(view));
-        row.evicted.notify_one();
+        let Some(balance) = self.balances.remove(&id) else { return };
+        self.held -= balance.bytes;
+        balance.views.into_iter().for_each(|view| self.release_view(view));
+        balance.evicted.notify_one();
     }
 
     /// Closes those that have held the most for the longest, until the rest fit.
@@ -134,9 +134,12 @@ impl Book {
         while self.held > HELD_BYTES_SOFT {
             let now = Instant::now();
             let patience = if self.held > HELD_BYTES_MAX { Duration::ZERO } else { STUCK };
-            let stuck = self.rows.iter().filter(|(_, row)| now - row.progressed >= patience);
-            let cost = |row: &Row| row.held() as u128 * (now - row.progressed + STUCK).as_millis();
-            let worst = stuck.map(|(id, row)| (cost(row), *id)).max();
+            let stuck =
+                self.balances.iter().filter(|(_, balance)| now - balance.progressed >= patience);
+            let cost = |balance: &Balance| {
+                balance.held() as u128 * (now - balance.progressed + STUCK).as_millis()
+            };
+            let worst = stuck.map(|(id, balance)| (cost(balance), *id)).max();
             let Some((1.., id)) = worst else { return };
             self.close(id);
         }
@@ -145,10 +148,10 @@ impl Book {
     /// The connection to close for a newcomer, if one has been quiet for long enough. A flood of
     /// connections that never ask anything displaces only its own kind.
     fn quietest(&self) -> Option<u64> {
-        let silent = self.rows.values().filter(|row| !row.has_asked).count();
-        let flooded = silent > self.rows.len() / 4;
-        let rows = self.rows.iter().filter(|(_, row)| !(flooded && row.has_asked));
-        let (yields_at, id) = rows.map(|(id, row)| (row.yields_at(), *id)).min()?;
+        let silent = self.balances.values().filter(|balance| !balance.has_asked).count();
+        let flooded = silent > self.balances.len() / 4;
+        let balances = self.balances.iter().filter(|(_, balance)| !(flooded && balance.has_asked));
+        let (yields_at, id) = balances.map(|(id, balance)| (balance.yields_at(), *id)).min()?;
         (yields_at <= Instant::now()).then_some(id)
     }
 }
@@ -184,13 +187,13 @@ impl Ledger {
 
     fn try_admit(self: &Arc<Self>) -> Option<Account> {
         let mut book = self.book();
-        if book.rows.len() >= self.connections_max {
+        if book.balances.len() >= self.connections_max {
             let quietest = book.quietest()?;
             book.close(quietest);
         }
         let (id, evicted) = (book.next_id, Arc::new(Notify::new()));
         book.next_id += 1;
-        let row = Row {
+        let balance = Balance {
             evicted: evicted.clone(),
             progressed: Instant::now(),
             has_asked: false,
@@ -198,7 +201,7 @@ impl Ledger {
             bytes: 0,
             views: Vec::new(),
         };
-        book.rows.insert(id, row);
+        book.balances.insert(id, balance);
         let answers = Arc::new(Semaphore::new(ANSWERS_MAX));
         Some(Account { ledger: self.clone(), id, evicted, answers })
     }

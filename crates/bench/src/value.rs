@@ -65,7 +65,7 @@ fn split_text(value: &[u8]) -> Option<(&[u8], u64)> {
 }
 
 /// Makes one slot's values.
-pub(crate) struct Source {
+pub(crate) struct Maker {
     namer: Namer,
     slot: Node,
     count: Value,
@@ -75,7 +75,7 @@ pub(crate) struct Source {
     telemetry: Option<Telemetry>,
 }
 
-impl Source {
+impl Maker {
     pub fn new(namer: Namer, slot: Node, values: Values, size: usize) -> Self {
         let mut random = fastrand::Rng::with_seed(namer.hash(slot, b"values"));
         let telemetry = (values == Values::Telemetry).then(|| Telemetry::new(size, &mut random));
@@ -154,9 +154,9 @@ mod tests {
     fn values_name_themselves_only_in_their_own_slot_and_run() {
         for values in [Values::Random, Values::Telemetry] {
             for size in [32, 2048, 65_536] {
-                let mut source = Source::new(NAMER, 3, values, size);
+                let mut maker = Maker::new(NAMER, 3, values, size);
                 for count in 1..20 {
-                    let (value, name) = source.next();
+                    let (value, name) = maker.next();
                     assert!(value.len() <= size && value.len() > size * 3 / 4);
                     assert_eq!((name, NAMER.name(3, &value)), (count, count));
                     assert!(NAMER.name(4, &value) >= FOREIGN);
@@ -169,7 +169,7 @@ mod tests {
     #[test]
     fn any_flipped_bit_or_lost_tail_makes_a_value_foreign() {
         for values in [Values::Random, Values::Telemetry] {
-            let (value, _) = Source::new(NAMER, 3, values, 256).next();
+            let (value, _) = Maker::new(NAMER, 3, values, 256).next();
             for bit in 0..value.len() * 8 {
                 let mut damaged = value.clone();
                 damaged[bit / 8] ^= 1 << (bit % 8);
@@ -181,9 +181,9 @@ mod tests {
 
     #[test]
     fn a_tenth_of_telemetry_changes_in_each_update() {
-        let mut source = Source::new(NAMER, 3, Values::Telemetry, 2048);
+        let mut maker = Maker::new(NAMER, 3, Values::Telemetry, 2048);
         let mut next =
-            || -> serde_json::Map<_, _> { serde_json::from_slice(&source.next().0).unwrap() };
+            || -> serde_json::Map<_, _> { serde_json::from_slice(&maker.next().0).unwrap() };
         let (old, new) = (next(), next());
         let numeric = new.iter().filter(|(_, reading)| reading.is_number());
         assert_eq!(numeric.clone().count(), 101);

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Child;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -104,19 +105,8 @@ fn run(
 
     let share = Duration::from_secs(options.seconds.into());
     let duration = share * scenario.faults.len().max(1) as u32;
-    let (zero, start) =
-        (Instant::now() + LEAD_IN + WARM_UP, SystemTime::UNIX_EPOCH.elapsed()? + LEAD_IN);
-    let mut load = part("bench", &dir.join("load.log"))?
-        .arg(format!("--node={}", cluster.url(0)))
-        .arg(format!("--start-at={}", start.as_secs_f64()))
-        .arg(format!("--warmup={}", WARM_UP.as_secs()))
-        .arg(format!("--duration={}", duration.as_secs()))
-        .arg(format!("--update-rate={}", options.update_rate))
-        .arg(format!("--scan-rate={}", options.scan_rate))
-        .arg(format!("--size={}", options.size))
-        .arg("--out")
-        .arg(dir.join("recording"))
-        .spawn()?;
+    let zero = Instant::now() + LEAD_IN + WARM_UP;
+    let mut load = start_load(options, &cluster, dir, duration)?;
     let inflicted = (0..).zip(&scenario.faults).try_for_each(|(at, fault)| {
         let due = zero + share * at + share / 10;
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
@@ -156,6 +146,28 @@ fn run(
     ensure!(whole["check"]["passed"] == true, "the history breaks a promise");
     ensure!(told > 0 || plot.cast.is_empty(), "no lie was told, so the run shows nothing");
     Ok(())
+}
+
+/// The measured part begins after the lead-in and the warm-up.
+fn start_load(
+    options: &Options,
+    cluster: &Cluster,
+    dir: &Path,
+    duration: Duration,
+) -> Result<Child> {
+    let start = SystemTime::UNIX_EPOCH.elapsed()? + LEAD_IN;
+    let load = part("bench", &dir.join("load.log"))?
+        .arg(format!("--node={}", cluster.url(0)))
+        .arg(format!("--start-at={}", start.as_secs_f64()))
+        .arg(format!("--warmup={}", WARM_UP.as_secs()))
+        .arg(format!("--duration={}", duration.as_secs()))
+        .arg(format!("--update-rate={}", options.update_rate))
+        .arg(format!("--scan-rate={}", options.scan_rate))
+        .arg(format!("--size={}", options.size))
+        .arg("--out")
+        .arg(dir.join("recording"))
+        .spawn()?;
+    Ok(load)
 }
 
 /// Every node works out the same plot from its arguments.

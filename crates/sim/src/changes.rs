@@ -12,7 +12,7 @@ use crate::chaos::{Ending, Plan, RECOVERY_MAX};
 use crate::nemesis::Nemesis;
 use crate::process::{Input, Parcel, Pid};
 use crate::trace::Trace;
-use crate::{Verdict, Violation, World, ms, spread_ms, wire};
+use crate::{Verdict, Violation, World, any_ms, ms, wire};
 
 /// What an operator does to a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,12 +133,7 @@ impl Changes {
         let mut nemesis = Nemesis::new(rng.fork());
         let (end, mut installed) = (plan.span * 2, 0);
         while world.now() < end {
-            nemesis.rage(
-                &mut world,
-                &plan.faults,
-                plan.fault_gap,
-                spread_ms(&mut rng, 5.0, 500.0),
-            )?;
+            nemesis.rage(&mut world, &plan.faults, plan.fault_gap, any_ms(&mut rng, 5.0, 500.0))?;
             let in_force = world.roster_in_force() as usize;
             match rng.u8(..4) {
                 0 => world.release(),

@@ -14,7 +14,7 @@ use crate::nemesis::{self, Nemesis};
 use crate::network::{Cut, Geography, Noise};
 use crate::process::{Pid, Running};
 use crate::trace::Trace;
-use crate::{Fault, Hints, Setup, Violation, World, ms, spread, spread_ms};
+use crate::{Fault, Hints, Setup, Violation, World, any_magnitude, any_ms, ms};
 
 /// How long the healed members have to finish an operation.
 pub const RECOVERY_MAX: Duration = Duration::from_secs(60);
@@ -64,16 +64,16 @@ impl Plan {
         let is_large = members > 40;
         let geography = Geography {
             regions: rng.usize(1..=members.min(5)),
-            round_trip_near: spread_ms(rng, 0.2, 10.0),
-            round_trip_far: spread_ms(rng, 5.0, 150.0),
+            round_trip_near: any_ms(rng, 0.2, 10.0),
+            round_trip_far: any_ms(rng, 5.0, 150.0),
         };
         let mut tuning =
             Tuning { leaderless: rng.u8(..8) == 0 && members <= 16, ..Tuning::default() };
         tuning.has_spare_thread = seed % 2 == 1;
         if rng.bool() {
-            tuning.wave_gap_min = spread_ms(rng, if is_large { 50.0 } else { 5.0 }, 200.0);
-            tuning.patience_min = spread_ms(rng, if is_large { 100.0 } else { 10.0 }, 500.0);
-            tuning.checkpoint_after_bytes = spread(rng, 1e3, 1e6) as u64;
+            tuning.wave_gap_min = any_ms(rng, if is_large { 50.0 } else { 5.0 }, 200.0);
+            tuning.patience_min = any_ms(rng, if is_large { 100.0 } else { 10.0 }, 500.0);
+            tuning.checkpoint_after_bytes = any_magnitude(rng, 1e3, 1e6) as u64;
         }
         if rng.u8(..4) == 0 && !is_large {
             tuning.grid_levels = Some(rng.usize(1..=3));
@@ -82,14 +82,14 @@ impl Plan {
             _ if is_large => ValueKind::Tiny,
             0 if members <= 20 => ValueKind::Random(VALUE_BYTES_MAX),
             1 | 2 => ValueKind::Telemetry,
-            3 | 4 => ValueKind::Random(spread(rng, 20.0, 5000.0) as usize),
+            3 | 4 => ValueKind::Random(any_magnitude(rng, 20.0, 5000.0) as usize),
             _ => ValueKind::Tiny,
         };
-        let mut rate = |most| if rng.u8(..10) == 0 { 0.0 } else { spread(rng, 0.3, most) };
+        let mut rate = |most| if rng.u8(..10) == 0 { 0.0 } else { any_magnitude(rng, 0.3, most) };
         let (updates_per_second, scans_per_second) = (rate(30.0), rate(20.0));
         let impatience = if rng.u8(..3) == 0 { rng.f64() } else { 0.0 };
         let share = rng.f64();
-        let (disk_latency, grain) = (spread_ms(rng, 0.2, 30.0), spread_ms(rng, 0.001, 3.0));
+        let (disk_latency, grain) = (any_ms(rng, 0.2, 30.0), any_ms(rng, 0.001, 3.0));
         let mut plan = Self {
             setup: Setup {
                 members,
@@ -105,25 +105,25 @@ impl Plan {
             uneven: rng.u8(..3) == 0,
             hints: [Hints::Right, Hints::Right, Hints::Absent, Hints::Wrong][rng.usize(..4)],
             faults: Fault::ALL.into_iter().filter(|_| rng.f64() < share).collect(),
-            fault_gap: spread_ms(rng, 30.0, 1000.0),
-            span: spread_ms(rng, 1000.0, if is_large { 2000.0 } else { 10_000.0 }),
+            fault_gap: any_ms(rng, 30.0, 1000.0),
+            span: any_ms(rng, 1000.0, if is_large { 2000.0 } else { 10_000.0 }),
             asynchronous: rng.u8(..8) == 0 && !is_large,
             lies: (members >= 4 && rng.bool()).then(|| {
                 let count = rng.usize(1..=3).min((members - 1) / 3);
                 Choice(rng.choose_multiple(Kind::ALL.iter().copied(), count))
             }),
-            aftermath: spread_ms(rng, 50.0, if members > 16 { 1000.0 } else { 30_000.0 }),
+            aftermath: any_ms(rng, 50.0, if members > 16 { 1000.0 } else { 30_000.0 }),
             changes: None,
         };
         // Small clusters take the paths that are meant for large ones.
         let tuning = &mut plan.setup.tuning;
         if rng.bool() {
-            tuning.code_from_bytes = spread(rng, 1.0, 500.0) as usize;
+            tuning.code_from_bytes = any_magnitude(rng, 1.0, 500.0) as usize;
         }
         if rng.bool() {
             tuning.claims_from = rng.usize(1..=members.div_ceil(2));
         }
-        tuning.poll_gap = spread_ms(rng, 1.0, 500.0);
+        tuning.poll_gap = any_ms(rng, 1.0, 500.0);
         plan
     }
 
@@ -176,7 +176,7 @@ impl Plan {
         let count = if rng.bool() { faults } else { rng.usize(1..=faults) };
         let (roster, tuning) = (world.roster.clone(), self.setup.tuning.clone());
         let mut plot = Plot::new(roster, tuning, lies, count, rng.u64(..));
-        plot.honest_for = if rng.bool() { Duration::ZERO } else { spread_ms(rng, 100.0, 2000.0) };
+        plot.honest_for = if rng.bool() { Duration::ZERO } else { any_ms(rng, 100.0, 2000.0) };
         for (&id, kind) in &plot.cast {
             world.note(&[id], "fault", format_args!("LIES: {kind:?}, after {:?}", plot.honest_for));
             let (keys, plot, told) =
@@ -237,7 +237,8 @@ impl Plan {
             world.set_paused(pid, false);
             world.set_disk(pid, self.setup.disk_latency, false);
             world.set_link_rate(pid, None);
-            let percent = if self.asynchronous { spread(rng, 50.0, 1000.0) as u32 } else { 100 };
+            let percent =
+                if self.asynchronous { any_magnitude(rng, 50.0, 1000.0) as u32 } else { 100 };
             world.set_clock(pid, Duration::ZERO, percent);
         }
         for pid in abandoned {

@@ -232,7 +232,7 @@ impl World {
         if load.rate(kind) > 0.0 {
             let request = if kind == Kind::Update { self.update(pid) } else { self.scan(pid) };
             if self.clients.rng.f64() < load.impatience {
-                let patience = crate::spread_ms(&mut self.clients.rng, 1.0, 2000.0);
+                let patience = crate::any_ms(&mut self.clients.rng, 1.0, 2000.0);
                 self.schedule(self.now + patience, pid, Event::GiveUp(request));
             }
             self.plan_request(pid, kind);

@@ -35,10 +35,10 @@ pub const fn ms(millis: u64) -> Duration {
 }
 
 /// Between `least` and `most`, with every order of magnitude as likely as any other.
-fn spread(rng: &mut fastrand::Rng, least: f64, most: f64) -> f64 {
+fn any_magnitude(rng: &mut fastrand::Rng, least: f64, most: f64) -> f64 {
     least * (most / least).powf(rng.f64())
 }
 
-fn spread_ms(rng: &mut fastrand::Rng, least: f64, most: f64) -> Duration {
-    Duration::from_secs_f64(spread(rng, least, most) / 1e3)
+fn any_ms(rng: &mut fastrand::Rng, least: f64, most: f64) -> Duration {
+    Duration::from_secs_f64(any_magnitude(rng, least, most) / 1e3)
 }

@@ -115,24 +115,7 @@ pub struct Options {
 pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation> {
     let mut world = options.world();
     world.trace = trace;
-    let mut live: Vec<_> = (0..options.n).collect();
-    world.rng.shuffle(&mut live);
-    let cellular: Vec<_> = live.iter().copied().take(options.cellular).collect();
-    for &pid in &cellular {
-        world.network.lag[pid] = ms(40);
-        world.network.packet_loss[pid] = 0.005;
-        world.set_link_rate(pid, Some(20_000_000));
-    }
-    live.truncate(options.n.saturating_sub(options.dead));
-    live.sort_unstable();
-    live.iter().for_each(|pid| world.start(*pid));
-    while !live.iter().all(|pid| world.status(*pid).is_some_and(|s| s.standing == Standing::Voting))
-    {
-        world.run_for(ms(50))?;
-        if world.now() > ms(30_000) {
-            return Err(world.stall("not every live member is voting"));
-        }
-    }
+    let (mut live, cellular) = options.start(&mut world)?;
     let mut report = format!("all voting after {:.2?}\n", world.now());
 
     world.run_for(options.settle)?;
@@ -179,16 +162,9 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
         operations.into_iter().partition(|op| cellular.contains(&op.pid));
     if !cellular.is_empty() {
         let lead = world.status(live[0]).map(|status| usize::from(status.lead));
-        let is_head = |pid: &&usize| {
-            meter.traffic.get("Share").is_some_and(|nodes| nodes[**pid].messages_in > 0)
-        };
-        let _ = writeln!(
-            report,
-            "cellular members: {} heads, and {} the last lead\n{}\n",
-            cellular.iter().filter(is_head).count(),
-            if lead.is_some_and(|lead| cellular.contains(&lead)) { "also" } else { "not" },
-            latencies(&slow, &[], options.n),
-        );
+        let (parts, waits) =
+            (parts_played(&cellular, &meter, lead), latencies(&slow, &[], options.n));
+        let _ = writeln!(report, "cellular members: {parts}\n{waits}\n");
     }
     let seconds = options.span.as_secs_f64();
     let messages: u64 = meter.traffic.values().flatten().map(|node| node.messages_out).sum();
@@ -232,6 +208,31 @@ impl Options {
         world
     }
 
+    /// Returns the live members, once all of them vote, and the cellular ones.
+    fn start(&self, world: &mut World) -> Result<(Vec<usize>, Vec<usize>), Violation> {
+        let mut live: Vec<_> = (0..self.n).collect();
+        world.rng.shuffle(&mut live);
+        let cellular: Vec<_> = live.iter().copied().take(self.cellular).collect();
+        for &pid in &cellular {
+            world.network.lag[pid] = ms(40);
+            world.network.packet_loss[pid] = 0.005;
+            world.set_link_rate(pid, Some(20_000_000));
+        }
+        live.truncate(self.n.saturating_sub(self.dead));
+        live.sort_unstable();
+        live.iter().for_each(|pid| world.start(*pid));
+        while !live
+            .iter()
+            .all(|pid| world.status(*pid).is_some_and(|s| s.standing == Standing::Voting))
+        {
+            world.run_for(ms(50))?;
+            if world.now() > ms(30_000) {
+                return Err(world.stall("not every live member is voting"));
+            }
+        }
+        Ok((live, cellular))
+    }
+
     fn load(&self) -> Load {
         Load {
             updates_per_second: self.updates,
@@ -269,6 +270,13 @@ impl Options {
         }
         victims
     }
+}
+
+fn parts_played(pids: &[usize], meter: &Meter, lead: Option<usize>) -> String {
+    let shares = meter.traffic.get("Share");
+    let heads = pids.iter().filter(|pid| shares.is_some_and(|nodes| nodes[**pid].messages_in > 0));
+    let also = if lead.is_some_and(|lead| pids.contains(&lead)) { "also" } else { "not" };
+    format!("{} heads, and {also} the last lead", heads.count())
 }
 
 fn table(header: &[&str]) -> Table {

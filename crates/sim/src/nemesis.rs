@@ -9,7 +9,7 @@ use stillframe_core::{NodeId, Time};
 use crate::disk::Image;
 use crate::network::{Cut, Noise};
 use crate::process::Pid;
-use crate::{Violation, World, ms, spread, spread_ms};
+use crate::{Violation, World, any_magnitude, any_ms, ms};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -151,12 +151,12 @@ impl Nemesis {
             Fault::CrashMidTurn => {
                 world.crash_after(pid, self.rng.usize(..12));
                 self.undos
-                    .push((world.now() + spread_ms(&mut self.rng, 50.0, 500.0), Undo::Start(pid)));
+                    .push((world.now() + any_ms(&mut self.rng, 50.0, 500.0), Undo::Start(pid)));
                 self.undos.push((world.now() + ms(3000), Undo::Start(pid)));
             }
             Fault::EmptyDisk => self.swap_disk(world, pid, Image::new()),
             Fault::SlowDisk | Fault::HungDisk => {
-                let latency = spread_ms(&mut self.rng, 10.0, 1000.0);
+                let latency = any_ms(&mut self.rng, 10.0, 1000.0);
                 world.set_disk(pid, latency, fault == Fault::HungDisk);
                 self.later(world, Undo::Disk(pid));
             }
@@ -165,12 +165,16 @@ impl Nemesis {
                 self.later(world, Undo::Resume(pid));
             }
             Fault::ThinLink => {
-                world.set_link_rate(pid, Some(spread(&mut self.rng, 1e5, 2e7) as u64));
+                world.set_link_rate(pid, Some(any_magnitude(&mut self.rng, 1e5, 2e7) as u64));
                 self.later(world, Undo::Link(pid));
             }
-            Fault::ClockJump => world.set_clock(pid, spread_ms(&mut self.rng, 10.0, 3.6e6), 100),
+            Fault::ClockJump => world.set_clock(pid, any_ms(&mut self.rng, 10.0, 3.6e6), 100),
             Fault::ClockRate => {
-                world.set_clock(pid, Duration::ZERO, spread(&mut self.rng, 10.0, 1000.0) as u32);
+                world.set_clock(
+                    pid,
+                    Duration::ZERO,
+                    any_magnitude(&mut self.rng, 10.0, 1000.0) as u32,
+                );
             }
             _ => {}
         }
@@ -219,7 +223,7 @@ impl Nemesis {
     }
 
     fn later(&mut self, world: &World, undo: Undo) {
-        self.undos.push((world.now() + spread_ms(&mut self.rng, 5.0, 4000.0), undo));
+        self.undos.push((world.now() + any_ms(&mut self.rng, 5.0, 4000.0), undo));
     }
 }
 
@@ -251,13 +255,13 @@ fn may_fail(world: &World, id: NodeId) -> bool {
 }
 
 pub(crate) fn noise(rng: &mut Rng) -> Noise {
-    let mut chance = |most| if rng.bool() { spread(rng, 0.002, most) } else { 0.0 };
+    let mut chance = |most| if rng.bool() { any_magnitude(rng, 0.002, most) } else { 0.0 };
     Noise {
         loss: chance(0.5),
         duplication: chance(0.3),
         straggling: chance(0.5),
-        jitter: spread_ms(rng, 0.1, 200.0),
-        straggle_max: spread_ms(rng, 20.0, 5000.0),
+        jitter: any_ms(rng, 0.1, 200.0),
+        straggle_max: any_ms(rng, 20.0, 5000.0),
         packet_loss: 0.0,
     }
 }

@@ -11,7 +11,7 @@ use url::Url;
 
 use super::Run;
 use crate::recording::{Operation, Sample};
-use crate::value::{Namer, Source};
+use crate::value::{Maker, Namer};
 use crate::workload::Scans;
 
 /// Errors kept for the report, on each machine.
@@ -65,9 +65,9 @@ impl Site {
     async fn keep_updating(self: Arc<Self>, tasks: TaskTracker) {
         let Run { workload, clock, start, namer, .. } = &*self.run;
         let (rate, size) = workload.updates(self.node);
-        let mut source = Source::new(*namer, self.node, workload.values, size);
+        let mut maker = Maker::new(*namer, self.node, workload.values, size);
         for due in workload.schedule(*start, rate, self.seed(2 * u64::from(self.node))) {
-            let (value, name) = source.next();
+            let (value, name) = maker.next();
             let then_scan = fastrand::f64() < workload.then_scan;
             clock.sleep_until(due).await;
             tasks.spawn(self.clone().update(due, value, name, then_scan));
