@@ -63,7 +63,9 @@ impl Node {
             return;
         }
         let nonces = match &call.body {
-            Body::Notice(Notice { outcome: Some(outcome), .. }) => self.asker.row_nonces(outcome),
+            Body::Notice(Notice { outcome: Some(outcome), .. }) => {
+                self.row_asks.answered_by(outcome)
+            }
             _ => Vec::new(),
         };
         self.cx.send_all(to, Message::Call(signed.clone(), Route::FromHead { nonces }));

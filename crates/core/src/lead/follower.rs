@@ -96,7 +96,7 @@ impl Node {
     }
 
     /// Whether this node has lately heard too little to trust that it has the newest certificate.
-    pub(crate) fn is_starved(&self) -> bool {
+    pub(crate) fn may_lack_news(&self) -> bool {
         self.follower.is_impatient() || self.asker.is_going_around(self.cx.now)
     }
 
@@ -115,7 +115,7 @@ impl Node {
             (follower.impatience, follower.aggrieved_until) = (None, now);
             follower.proposer = None;
             follower.pace.start_over();
-            self.asker.ask_again();
+            self.ask_again();
         }
     }
 
@@ -169,10 +169,10 @@ impl Node {
             is_other |= follower.head.replace((head, now)).is_none_or(|(old, _)| old != head);
         }
         if is_other {
-            self.asker.ask_again();
+            self.ask_again();
         }
         // Polls go through the heads, so all must agree on them, and a successor's may never serve.
-        if call.proposer != self.cx.me && call.term == follower.term {
+        if call.proposer != self.cx.me && call.term == self.follower.term {
             self.heads.inherit(&self.cx, &call.heads);
         }
     }

@@ -3,6 +3,10 @@
 //! Voters follow one lead, which batches for everyone. A node whose needs stay unmet escalates: it
 //! goes around its head, loses patience with the lead, pleads with every voter, and at last
 //! proposes for itself.
+//!
+//! Those steps are in `asker`, `follower` and `pleas`. A head passes its row's needs on in `row_asks`,
+//! and a voter takes others' part in `pleaders`. `pace` notices a slow lead, and `greeting` keeps
+//! connections ready for the next.
 
 mod asker;
 mod follower;
@@ -10,8 +14,10 @@ mod greeting;
 mod pace;
 mod pleaders;
 mod pleas;
+mod row_asks;
 
 pub(crate) use asker::Asker;
 pub(crate) use follower::{Follower, Role};
 pub(crate) use pleaders::Pleaders;
 pub(crate) use pleas::Pleas;
+pub(crate) use row_asks::RowAsks;

@@ -51,6 +51,14 @@ pub(crate) struct Pleaders {
     by_id: BTreeMap<NodeId, Pleader>,
     /// The first of the times at which to look at one.
     look_at: Option<Time>,
+    /// The highest round whose certificate one of them has had to wait for.
+    wanted_round: Round,
+}
+
+impl Pleaders {
+    pub fn wanted_round(&self) -> Round {
+        self.wanted_round
+    }
 }
 
 impl Node {
@@ -68,7 +76,7 @@ impl Node {
         let is_watched = pleader.watched.is_some();
         self.pleas.others += u32::from(from != self.cx.me);
         if plea.round <= round && now > self.chain.round_at + patience {
-            self.pleas.wanted_round = self.pleas.wanted_round.max(plea.round);
+            self.pleaders.wanted_round = self.pleaders.wanted_round.max(plea.round);
         }
         let is_own = |entry: &Published| entry.slot == from;
         if let Some(entry) = plea.entry.filter(is_own)
@@ -117,7 +125,8 @@ impl Node {
             }
         }
         let watched = by_id.values().flat_map(|pleader| pleader.watched);
-        self.pleaders = Pleaders { look_at: watched.map(|(_, at)| at).min(), by_id };
+        self.pleaders.look_at = watched.map(|(_, at)| at).min();
+        self.pleaders.by_id = by_id;
     }
 
     /// The entry is still left out. This node waits on, then offers it, and then loses patience.

@@ -24,16 +24,11 @@ pub(crate) struct Pleas {
     /// Pleas heard from others during the episode. Many mean that the whole fleet is slow.
     pub(super) others: u32,
     is_alone: bool,
-    pub(super) wanted_round: Round,
 }
 
 impl Pleas {
     pub fn is_alone(&self) -> bool {
         self.is_alone
-    }
-
-    pub fn wanted_round(&self) -> Round {
-        self.wanted_round
     }
 }
 

@@ -18,7 +18,7 @@ use crate::disk::{self, Disk, Rebuild, Shards};
 use crate::grid::Grid;
 use crate::handover::Closing;
 use crate::io::{Machine, Standing};
-use crate::lead::{Asker, Follower, Pleaders, Pleas};
+use crate::lead::{Asker, Follower, Pleaders, Pleas, RowAsks};
 use crate::owner::Owner;
 use crate::peers::Peers;
 use crate::restart::Restart;
@@ -64,6 +64,7 @@ pub struct Node {
     pub(crate) caller: Caller,
     pub(crate) follower: Follower,
     pub(crate) asker: Asker,
+    pub(crate) row_asks: RowAsks,
     pub(crate) pleas: Pleas,
     pub(crate) pleaders: Pleaders,
     /// The last turn ended early, with heavy work left for this one.
@@ -132,6 +133,7 @@ impl Node {
             caller: Caller::new(&mut cx),
             follower: Follower::new(chain.best.ballot.term, now),
             asker: Asker::default(),
+            row_asks: RowAsks::default(),
             pleas: Pleas::default(),
             pleaders: Pleaders::default(),
             has_yielded: false,

@@ -90,7 +90,8 @@ impl Node {
     fn drop_pinged(&mut self) {
         let now = self.cx.now;
         // Those that it knows may all be hiding certificates, or answering late.
-        let is_in_doubt = self.is_starved() || self.peers.round_trip > self.cx.tuning.patience_min;
+        let is_in_doubt =
+            self.may_lack_news() || self.peers.round_trip > self.cx.tuning.patience_min;
         let pinged = &mut self.peers.pings.pinged;
         pinged.retain(|pinged| pinged.sent.is_none_or(|(_, at)| now <= at + ROUND_TRIP_MAX));
         // A few slow neighbours would otherwise pass for a slow link of this node's own.
@@ -123,7 +124,7 @@ impl Node {
     fn ping_next(&mut self) {
         // A node that is being served is often a certificate behind, and needs no second copy.
         let mut above = self.chain.best.height();
-        above.round += if self.is_starved() { 0 } else { 2 };
+        above.round += if self.may_lack_news() { 0 } else { 2 };
         let pinged = &mut self.peers.pings.pinged;
         let Some(next) = pinged.iter().position(|pinged| pinged.sent.is_none()) else { return };
         // Random, so that no pong can be sent ahead of its ping.

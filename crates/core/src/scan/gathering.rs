@@ -3,30 +3,28 @@
 use std::collections::BTreeMap;
 
 use crate::crypto::{Digest, hash_of};
-use crate::recent::Recent;
 
 /// Stands for all of `nonces`: it cannot have been known before any of them was.
 pub(crate) fn root(nonces: &[Digest]) -> Digest {
     hash_of("nonces", nonces)
 }
 
-/// Keeps each asker's newest nonce until a certificate answers it. That is enough, because an
-/// answer to a later nonce serves the asker's earlier scans too.
-pub(crate) struct Gathering<Asker> {
-    newest: BTreeMap<Asker, Digest>,
-    drawn: Recent<Vec<Digest>, 32>,
+/// Keeps each sender's newest nonce until a certificate answers it. That is enough, because an
+/// answer to a later nonce serves the sender's earlier scans too.
+pub(crate) struct Gathering<Key> {
+    newest: BTreeMap<Key, Digest>,
     has_new: bool,
 }
 
-impl<Asker> Default for Gathering<Asker> {
+impl<Key> Default for Gathering<Key> {
     fn default() -> Self {
-        Self { newest: BTreeMap::new(), drawn: Recent::default(), has_new: false }
+        Self { newest: BTreeMap::new(), has_new: false }
     }
 }
 
-impl<Asker: Ord> Gathering<Asker> {
-    pub fn insert(&mut self, asker: Asker, nonce: Digest) {
-        self.has_new |= self.newest.insert(asker, nonce) != Some(nonce);
+impl<Key: Ord> Gathering<Key> {
+    pub fn insert(&mut self, sender: Key, nonce: Digest) {
+        self.has_new |= self.newest.insert(sender, nonce) != Some(nonce);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -46,14 +44,8 @@ impl<Asker: Ord> Gathering<Asker> {
     /// The root of all waiting nonces, and their list. `salt` makes it unlike any earlier root.
     pub fn draw(&mut self, salt: Digest) -> (Digest, Vec<Digest>) {
         let nonces: Vec<_> = self.newest.values().copied().chain([salt]).collect();
-        let root = root(&nonces);
-        self.drawn.insert(root, nonces.clone());
         self.has_new = false;
-        (root, nonces)
-    }
-
-    pub fn list(&self, root: Digest) -> Option<Vec<Digest>> {
-        self.drawn.get(root).cloned()
+        (root(&nonces), nonces)
     }
 
     pub fn note_answered(&mut self, nonces: &[Digest]) {

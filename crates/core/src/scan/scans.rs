@@ -158,13 +158,13 @@ impl Node {
         }
         let row = match route {
             Route::FromHead { nonces: row } if nonces.contains(&root(row)) => row.clone(),
-            _ => self.asker.row_nonces(outcome),
+            _ => self.row_asks.answered_by(outcome),
         };
         let own = self.scans.find(&[nonces, &row[..]].concat());
         if *muster {
             return self.on_muster(proposer, certificate, own);
         }
-        self.asker.note_answered(outcome);
+        self.row_asks.note_answered(outcome);
         // Checking costs a pairing, so an old view's certificate is checked only if it is of use.
         let heard_at = self.chain.quorum_heard_at;
         let is_due = heard_at.is_none_or(|at| self.cx.now > at + crate::timing::CERTIFY_EVERY / 2);
