@@ -82,7 +82,7 @@ impl Node {
         }
         let is_alone = !self.cx.tuning.has_spare_thread
             || self.cx.now < self.chores.alone_until
-            || !self.peers.pings.stall().is_zero();
+            || self.peers.pings.is_strained();
         // Everyone waits for a proposer.
         if is_crowded || is_alone || self.role().is_some() {
             // Waiting for the other thread, even if it has begun, could take any time.

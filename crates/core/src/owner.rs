@@ -82,19 +82,8 @@ impl Node {
         let round = self.chain.current_round();
         self.owner.wanted_round = 0;
         let may_sign = self.restart.floor().is_some_and(|floor| round >= floor);
-        if self.owner.waiting.is_empty() || !may_sign {
+        if self.owner.waiting.is_empty() || !may_sign || self.must_wait_to_sign() {
             return;
-        }
-        let owner = &self.owner;
-        let is_new = owner.waiting.last() > owner.last_signed_update;
-        if let Some(last) = owner.uncovered.last()
-            && !(is_new && owner.uncovered.len() < IN_FLIGHT_MAX)
-        {
-            let tries = owner.uncovered.len().saturating_sub(IN_FLIGHT_MAX) as u32;
-            let again_at = last.at + doubled(self.wave_patience(), tries, SIGN_AGAIN_AFTER_MAX);
-            if !self.cx.is_due(again_at) {
-                return;
-            }
         }
         if self.owner.last_signed.as_ref().is_some_and(|last| last.seq >= round) {
             // An entry on its way brings a new round by itself, unless it is stuck.
@@ -107,6 +96,25 @@ impl Node {
         if !self.is_own_turn(self.owner.newest.len()) {
             return;
         }
+        let sign_at = self.sign_at(round);
+        if self.cx.is_due(sign_at) {
+            self.owner.ready = None;
+            self.sign_newest(round);
+        }
+    }
+
+    /// R1: the same update, or one more than may be in flight, is signed only after a wait.
+    fn must_wait_to_sign(&mut self) -> bool {
+        let owner = &self.owner;
+        let is_new = owner.waiting.last() > owner.last_signed_update;
+        let has_room = is_new && owner.uncovered.len() < IN_FLIGHT_MAX;
+        let Some(last) = owner.uncovered.last().filter(|_| !has_room) else { return false };
+        let tries = owner.uncovered.len().saturating_sub(IN_FLIGHT_MAX) as u32;
+        !self.cx.is_due(last.at + doubled(self.wave_patience(), tries, SIGN_AGAIN_AFTER_MAX))
+    }
+
+    /// When to sign, so as to be in a wave.
+    fn sign_at(&mut self, round: Round) -> Time {
         // Waves save messages, but a lead that keeps closing them early must not starve the owner.
         let (ready_in, ready_at) = *self.owner.ready.get_or_insert((round, self.cx.now));
         let latest = ready_at + self.wave_patience();
@@ -114,7 +122,7 @@ impl Node {
         let longest =
             self.cx.time_for(self.chain.wave_bytes) + self.cx.wave_gap(self.cx.roster.slots());
         let wave_at = self.owner.wave_at.clamp(self.chain.round_at, self.chain.round_at + longest);
-        let sign_at = match ready_in == round {
+        match ready_in == round {
             true if self.owner.closed_round >= round => latest,
             // Alone it would cost a message to every node, and keep the wave open for all.
             true if self.relay.wave >= round
@@ -123,10 +131,6 @@ impl Node {
                 ready_at + self.fetch_grace() * 2
             }
             _ => wave_at.min(latest),
-        };
-        if self.cx.is_due(sign_at) {
-            self.owner.ready = None;
-            self.sign_newest(round);
         }
     }
 

@@ -16,7 +16,7 @@ use crate::{Node, NodeId, Time};
 /// Votes are counted for this many ballots at once.
 const OPEN_MAX: usize = 4;
 
-struct Open {
+struct OpenBallot {
     ballot: Ballot,
     muster: bool,
     tally: Tally,
@@ -27,7 +27,7 @@ struct Open {
 
 #[derive(Default)]
 pub(crate) struct Proposer {
-    open: Vec<Open>,
+    open: Vec<OpenBallot>,
     /// The newest nonce of each asker, and whether it asked for its row.
     nonces: Gathering<(NodeId, bool)>,
     wanted_round: Round,
@@ -53,7 +53,7 @@ impl Proposer {
         self.open.iter().map(|open| &open.contents)
     }
 
-    fn newest(&self, muster: bool) -> Option<&Open> {
+    fn newest(&self, muster: bool) -> Option<&OpenBallot> {
         self.open.iter().rfind(|open| open.muster == muster)
     }
 }
@@ -136,7 +136,7 @@ impl Node {
         // If scans wait for an open ballot, another may get through sooner, unless this node is why.
         let is_busy = match self.proposer.open.is_empty() {
             true => self.sealer.is_mid_wave(),
-            false => role != Role::Lead || !self.peers.pings.stall().is_zero(),
+            false => role != Role::Lead || self.peers.pings.is_strained(),
         };
         let reach_all = self.cx.time_to_reach_all();
         self.fetch_grace()
@@ -164,7 +164,7 @@ impl Node {
             let is_outgrown = |at: &&usize| open[**at].ballot.height() < ballot.height();
             open.remove(*alike.iter().find(is_outgrown).unwrap_or(&alike[OPEN_MAX - 1]));
         }
-        open.push(Open { ballot, muster, tally, contents, nonces });
+        open.push(OpenBallot { ballot, muster, tally, contents, nonces });
         self.proposer.proposed_at = self.cx.now;
     }
 
@@ -183,8 +183,8 @@ impl Node {
     }
 
     /// `older` open ballots came before this one, and hold no nonce that it does not answer.
-    fn conclude(&mut self, open: Open, votes: MultiSignature, older: usize) {
-        let Open { ballot, muster, contents, nonces, .. } = open;
+    fn conclude(&mut self, open: OpenBallot, votes: MultiSignature, older: usize) {
+        let OpenBallot { ballot, muster, contents, nonces, .. } = open;
         let certificate = Certificate { ballot, votes };
         if !muster && ballot.successor.is_some() {
             self.closing.hand_over = Some((certificate, contents));

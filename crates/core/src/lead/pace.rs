@@ -100,7 +100,7 @@ impl Node {
         let by_pings = WORK_TIME + self.peers.round_trip * 3 / 2 + self.disk.sync_time;
         let limit = by_pings.max(pace.limit_by_polls());
         let took = pace.shown_at.take().unwrap_or(now).saturating_sub(voted_at);
-        let is_calm = self.peers.pings.stall().is_zero();
+        let is_calm = !self.peers.pings.is_strained();
         pace.pending.push_front(if took > limit && is_calm { took } else { Duration::ZERO });
         pace.pending.truncate(VERDICT_AFTER + 1);
         let is_slow = is_calm && pace.pending.get(VERDICT_AFTER).is_some_and(|took| *took > limit);

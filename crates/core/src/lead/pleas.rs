@@ -72,7 +72,7 @@ impl Node {
         let has_passed = |rounds| self.chain.current_round() >= self.pleas.first_round + rounds;
         let is_fleet_stuck = self.chain.round_at < since;
         // A busy node takes the fleet to be slow too, until it has seen the fleet go on without it.
-        let is_fleet_slow = !self.peers.pings.stall().is_zero() && !has_passed(PASSED_OVER_ROUNDS);
+        let is_fleet_slow = self.peers.pings.is_strained() && !has_passed(PASSED_OVER_ROUNDS);
         // Liars can plead too, and a slow node does not miss so many waves while it holds each view.
         let is_censored = self.chain.is_caught_up() && has_passed(2 * PASSED_OVER_ROUNDS);
         if is_fleet_stuck || is_fleet_slow {

@@ -46,9 +46,14 @@ impl Pings {
         self.stall
     }
 
+    /// Whether this node is short of processor.
+    pub fn is_strained(&self) -> bool {
+        !self.stall.is_zero()
+    }
+
     /// Whether even this node's row is far away, as over a cellular link.
     pub fn is_row_far(&self) -> bool {
-        self.near > NEAR_MAX && self.stall.is_zero()
+        self.near > NEAR_MAX && !self.is_strained()
     }
 
     /// From a proposer through a head to a voter, and back.

@@ -141,7 +141,7 @@ impl Node {
             let weight = match is_lost {
                 true => 2,
                 // To a node that is short of processor, everyone is late.
-                false if is_many(|_| true) && self.peers.pings.stall().is_zero() => 1,
+                false if is_many(|_| true) && !self.peers.pings.is_strained() => 1,
                 false => continue,
             };
             let state = &mut self.sources.gaps;

@@ -21,8 +21,9 @@ const RETURN_AFTER_MAX: Duration = Duration::from_secs(300);
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const TRY_AGAIN_AFTER_MAX: Duration = Duration::from_secs(30);
 
+/// Who puts this portal's questions to one row.
 #[derive(Clone, Default)]
-struct Row {
+struct Questioner {
     /// The head that this is about, and the deputy in its place.
     head: NodeId,
     deputy: Option<NodeId>,
@@ -35,7 +36,7 @@ struct Row {
     /// The row's answers when the last was decided on.
     answers: usize,
     /// Who is to be tried.
-    rival: Option<NodeId>,
+    tried: Option<NodeId>,
 }
 
 /// A question whose answers are being counted, by row.
@@ -46,19 +47,19 @@ struct Counted {
 
 struct Sample {
     real: Counted,
-    /// Rivals get a question of their own, since sums that overlap cannot be used.
+    /// Those on trial get a question of their own, since sums that overlap cannot be used.
     trial: Counted,
     ends_at: Time,
 }
 
 pub(super) struct Deputies {
-    rows: Vec<Row>,
+    rows: Vec<Questioner>,
     sample: Option<Sample>,
 }
 
 impl Deputies {
     pub fn new(rows: usize) -> Self {
-        Self { rows: vec![Row::default(); rows], sample: None }
+        Self { rows: vec![Questioner::default(); rows], sample: None }
     }
 }
 
@@ -71,20 +72,20 @@ impl Node {
     }
 
     /// Whether `peer` may put questions to its row.
-    pub(super) fn asks_its_row(&self, peer: NodeId) -> bool {
+    pub(super) fn may_question_row(&self, peer: NodeId) -> bool {
         let row = self.cx.grid.row_of(peer);
         self.heads.serves_polls(peer, self.cx.now)
             || (0..DEPUTIES).any(|rank| self.deputy(row, rank) == peer)
     }
 
     /// Whom this portal asks in each row.
-    pub(super) fn row_askers(&self) -> Vec<NodeId> {
-        let asker = |(at, row): (usize, &Row)| {
+    pub(super) fn questioners(&self) -> Vec<NodeId> {
+        let questioner = |(at, row): (usize, &Questioner)| {
             let is_current =
-                |id: &NodeId| row.head == self.heads.head(at) && self.asks_its_row(*id);
+                |id: &NodeId| row.head == self.heads.head(at) && self.may_question_row(*id);
             row.deputy.filter(is_current).unwrap_or(self.heads.head(at))
         };
-        self.polls.deputies.rows.iter().enumerate().map(asker).collect()
+        self.polls.deputies.rows.iter().enumerate().map(questioner).collect()
     }
 
     /// Starts to count the answers to `question`, unless another's are being counted.
@@ -98,8 +99,8 @@ impl Node {
             question.scanners.push(self.cx.me);
         }
         let trial = Question { root: self.cx.nonce(), scanners: vec![self.cx.me], singly: true };
-        let rivals = self.polls.deputies.rows.iter().flat_map(|row| row.rival).collect();
-        self.cx.send_all(rivals, Message::PollRow(trial.clone()));
+        let on_trial = self.polls.deputies.rows.iter().flat_map(|row| row.tried).collect();
+        self.cx.send_all(on_trial, Message::PollRow(trial.clone()));
         let [real, trial] =
             [question.clone(), trial].map(|question| Counted { question, answers: vec![0; rows] });
         let ends_at = self.cx.after(self.poll_wait() * 3 / 5);
@@ -130,41 +131,41 @@ impl Node {
         let (now, roster) = (self.cx.now, &self.cx.roster);
         let total: usize = real.answers.iter().sum();
         // Deputies cost messages, so they are no cure for a fleet that is short of processor.
-        let is_strained = !self.peers.pings.stall().is_zero() && total < roster.faults();
-        let is_short = total < roster.quorum() + roster.faults() / 2 && !is_strained;
+        let is_swamped = self.peers.pings.is_strained() && total < roster.faults();
+        let is_short = total < roster.quorum() + roster.faults() / 2 && !is_swamped;
         let mut rows = std::mem::take(&mut self.polls.deputies.rows);
         for (at, row) in rows.iter_mut().enumerate() {
             let (head, size) = (self.heads.head(at), self.cx.grid.rows()[at].len());
-            if row.head != head || row.deputy.is_some_and(|deputy| !self.asks_its_row(deputy)) {
-                *row = Row { head, ..Row::default() };
+            if row.head != head || row.deputy.is_some_and(|deputy| !self.may_question_row(deputy)) {
+                *row = Questioner { head, ..Questioner::default() };
             }
             let answers = row.settle(real.answers[at], trial.answers[at], now);
             if row.deputy.is_some() && now >= row.return_at {
                 row.return_at = now + doubled(RETURN_AFTER, row.departures, RETURN_AFTER_MAX);
-                row.rival = Some(head);
+                row.tried = Some(head);
             } else if is_short && 4 * answers < 3 * size && row.is_worth_a_trial(answers, now) {
                 let next = self.deputy(at, row.trials as usize % DEPUTIES);
-                row.rival = Some(next).filter(|next| *next != row.deputy.unwrap_or(head));
+                row.tried = Some(next).filter(|next| *next != row.deputy.unwrap_or(head));
             }
         }
         self.polls.deputies.rows = rows;
     }
 }
 
-impl Row {
+impl Questioner {
     /// Ends a trial, and returns the answers of whoever is asked from now on.
-    fn settle(&mut self, answers: usize, rivals: usize, now: Time) -> usize {
-        match self.rival.take() {
-            Some(rival) if rival == self.head && rivals >= answers => self.deputy = None,
-            Some(rival) if rival != self.head && rivals > answers + answers / 8 + 1 => {
-                if self.deputy.replace(rival).is_none() {
+    fn settle(&mut self, answers: usize, in_trial: usize, now: Time) -> usize {
+        match self.tried.take() {
+            Some(tried) if tried == self.head && in_trial >= answers => self.deputy = None,
+            Some(tried) if tried != self.head && in_trial > answers + answers / 8 + 1 => {
+                if self.deputy.replace(tried).is_none() {
                     self.return_at = now + doubled(RETURN_AFTER, self.departures, RETURN_AFTER_MAX);
                     self.departures += 1;
                 }
             }
             _ => return answers,
         }
-        rivals
+        in_trial
     }
 
     fn is_worth_a_trial(&mut self, answers: usize, now: Time) -> bool {

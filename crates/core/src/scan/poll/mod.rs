@@ -1,9 +1,9 @@
 //! R10 for a whole fleet's scans at once, with no lead and no signatures (R13).
 //!
-//! A scanner's nonce goes to a **portal**, which puts its block's nonces to every row's head. Each
-//! voter states its last vote under the key that it shares with each scanner. Heads and portals
-//! add these tags up. They can spoil a tag, but not forge one, and a scan that a poll fails falls
-//! back on R9.
+//! A scanner's nonce goes to a **portal**, which serves a **block** of neighbouring rows and puts
+//! their nonces to every row's head. Each voter states its last vote under the key that it shares
+//! with each scanner. Heads and portals add these tags up. They can spoil a tag, but not forge one,
+//! and a scan that a poll fails falls back on R9.
 
 mod deputies;
 mod portal;
@@ -22,7 +22,7 @@ pub(crate) struct Polls {
     scanner: scanner::Scanner,
     portal: portal::Portal,
     deputies: deputies::Deputies,
-    row: row::Row,
+    row: row::RowPolls,
 }
 
 impl Polls {

@@ -18,7 +18,7 @@ const SPARE_GAPS: u32 = 5;
 const OPEN_MAX: usize = 64;
 const OPEN_FOR: Duration = Duration::from_secs(1);
 
-struct Open {
+struct OpenQuestion {
     question: Question,
     nonces: Vec<Digest>,
     asked_at: Time,
@@ -38,7 +38,7 @@ pub(super) struct Portal {
     singly: bool,
     asked_at: Time,
     ask_at: Time,
-    open: Vec<Open>,
+    open: Vec<OpenQuestion>,
     /// Scanners that a spare portal has lately asked for, and when it forgets them.
     served: (Members, Time),
 }
@@ -62,7 +62,7 @@ impl Node {
         let row = &self.cx.grid.rows()[self.cx.grid.row_of(from)];
         let fits =
             |(_, part): &(_, Tags)| part.voters.iter().all(|id| self.cx.grid.contains(row, id));
-        if !self.asks_its_row(from) || !answers.iter().all(fits) {
+        if !self.may_question_row(from) || !answers.iter().all(fits) {
             return;
         }
         for (root, part) in answers {
@@ -129,12 +129,12 @@ impl Node {
             self.cx.send_all(others.collect(), Message::Beat);
         }
         self.sample(&mut question);
-        self.cx.send_all(self.row_askers(), Message::PollRow(question.clone()));
+        self.cx.send_all(self.questioners(), Message::PollRow(question.clone()));
         let open = &mut self.polls.portal.open;
         if open.len() == OPEN_MAX {
             open.remove(0);
         }
-        open.push(Open {
+        open.push(OpenQuestion {
             asked_at: now,
             answered: Members::default(),
             early: Vec::new(),
@@ -149,7 +149,7 @@ impl Node {
     }
 
     /// Says whether the question is finished.
-    fn give_answers(&mut self, open: &mut Open) -> bool {
+    fn give_answers(&mut self, open: &mut OpenQuestion) -> bool {
         let best = self.chain.best.height();
         open.usable.extend(open.early.extract_if(.., |part| part.voted <= best));
         let is_owed = |index: &usize| open.given[*index] < open.usable.len();

@@ -42,11 +42,11 @@ struct Asked {
 }
 
 #[derive(Default)]
-pub(super) struct Row {
+pub(super) struct RowPolls {
     waiting: Vec<(NodeId, Question)>,
     /// What portals have asked of this head, and heads of this voter.
     portals: Accounts,
-    askers: Accounts,
+    questioners: Accounts,
     asked: VecDeque<Asked>,
     asked_at: Time,
     send_at: Option<Time>,
@@ -70,13 +70,13 @@ impl Node {
     pub(crate) fn on_questions(&mut self, from: NodeId, number: u64, questions: &[Question]) {
         let are_sane = questions.iter().all(|question| is_sane(question, self.cx.roster.voters()));
         let is_head = self.cx.grid.row_of(from) == self.cx.row()
-            && (self.asks_its_row(from) || from == self.cx.me);
+            && (self.may_question_row(from) || from == self.cx.me);
         if !self.may_answer() || !are_sane || !is_head {
             return;
         }
         let count: usize = questions.iter().map(|question| question.scanners.len()).sum();
         let cost = TIME_PER_SCANNER * count as u32 / self.cx.grid.rows().len() as u32 / 2;
-        if !self.polls.row.askers.charge(from, cost, self.cx.now) {
+        if !self.polls.row.questioners.charge(from, cost, self.cx.now) {
             return;
         }
         let (voted, mut tags) = (self.lock.stated, Vec::new());

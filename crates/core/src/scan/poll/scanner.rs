@@ -43,7 +43,7 @@ impl Guard {
 
 /// Where a node sends its nonces.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Route {
+enum Path {
     #[default]
     Own,
     /// It was prompt with a poll that the last portal was late with.
@@ -52,7 +52,7 @@ enum Route {
     Everyone,
 }
 
-/// The first of some portals to bring a quorum's answers to `nonce` becomes the route, if that is
+/// The first of some portals to bring a quorum's answers to `nonce` becomes the path, if that is
 /// before `until` or the scan is still waiting.
 struct Trial {
     nonce: Digest,
@@ -69,7 +69,7 @@ impl Trial {
 #[derive(Default)]
 pub(super) struct Scanner {
     polled: Option<Digest>,
-    route: Route,
+    path: Path,
     /// The portals that have been tried as well since a poll was late, newest first, and when.
     hedges: Vec<NodeId>,
     hedged_at: Time,
@@ -89,12 +89,12 @@ impl Scanner {
         now < self.singly_until
     }
 
-    fn take(&mut self, route: Route, now: Time) {
+    fn take(&mut self, path: Path, now: Time) {
         if now > self.return_at + RETURN_AFTER_MAX {
             self.departures = 0;
         }
-        self.departures += u32::from(self.route == Route::Own);
-        self.route = route;
+        self.departures += u32::from(self.path == Path::Own);
+        self.path = path;
         let times = 2 * (self.departures.saturating_sub(1) + u32::from(self.knows_of_liars(now)));
         self.return_at = now + doubled(RETURN_AFTER, times, RETURN_AFTER_MAX);
     }
@@ -120,7 +120,7 @@ impl Node {
         let is_voting = self.lock.voted > self.chain.best.height() || !self.lock.seals.is_empty();
         let excused_until = if is_voting { now } else { self.chain.round_at };
         let excused_at = oldest_at.max(excused_until.min(oldest_at + self.patience()));
-        let is_strained = !self.peers.pings.stall().is_zero();
+        let is_strained = self.peers.pings.is_strained();
         // One more portal costs little, and is all that a dead one takes.
         let is_excused = !self.polls.scanner.hedges.is_empty()
             && (is_strained || self.lock.stated > self.chain.best.height());
@@ -163,23 +163,28 @@ impl Node {
         others
     }
 
-    fn hedge(&mut self, oldest_at: Time) {
-        let (now, scanner) = (self.cx.now, &self.polls.scanner);
-        let is_calm = self.peers.pings.stall().is_zero();
-        // A fleet that is stuck or busy, or a link that is slow, would only be made worse.
-        let is_singled_out = is_calm
+    /// Whether the fleet goes on while every portal fails this node. A fleet that is stuck or busy, or
+    /// a link that is slow, would only be made worse by asking everyone.
+    fn is_singled_out(&self, oldest_at: Time) -> bool {
+        let now = self.cx.now;
+        !self.peers.pings.is_strained()
             && now > self.calm_until(1.0).max(oldest_at + self.cx.time_to_reach_all())
             && self.chain.quorum_heard_at > Some(now.saturating_sub(self.patience() * 2))
-            && scanner.hedges.len() >= HEDGES_MAX
+            && self.polls.scanner.hedges.len() >= HEDGES_MAX
             && !self.scans.has_any_answer()
             && self.chain.is_caught_up()
-            && self.chain.quorum_heard_at > Some(oldest_at + self.poll_wait());
+            && self.chain.quorum_heard_at > Some(oldest_at + self.poll_wait())
+    }
+
+    fn hedge(&mut self, oldest_at: Time) {
+        let (now, scanner) = (self.cx.now, &self.polls.scanner);
+        let is_calm = !self.peers.pings.is_strained();
+        let is_singled_out = self.is_singled_out(oldest_at);
         // With no sign of liars, the cause is most likely a busy moment, which more work would prolong.
-        let is_mild = scanner.hedges.is_empty()
-            && scanner.route == Route::Own
-            && !scanner.knows_of_liars(now);
+        let is_mild =
+            scanner.hedges.is_empty() && scanner.path == Path::Own && !scanner.knows_of_liars(now);
         let cursor = if is_mild { 0 } else { scanner.cursor };
-        let is_first = scanner.hedges.is_empty() && scanner.route != Route::Own;
+        let is_first = scanner.hedges.is_empty() && scanner.path != Path::Own;
         let next = self.portals().take(is_first.into()).chain(self.other_portals(cursor));
         let count = if is_calm && !is_mild { HEDGES } else { 1 };
         let next: Vec<_> = next.take(count).collect();
@@ -188,30 +193,30 @@ impl Node {
         scanner.hedges.truncate(HEDGES_MAX);
         (scanner.hedged_at, scanner.cursor) = (now, cursor + count);
         if is_singled_out {
-            scanner.take(Route::Everyone, now);
+            scanner.take(Path::Everyone, now);
         }
     }
 
     fn poll(&mut self, nonce: Digest) {
         let (now, wait, scanner) = (self.cx.now, self.poll_wait(), &self.polls.scanner);
-        // On a slow link a lost packet costs so much that a second route is worth it from the start.
-        let routes = if self.peers.pings.is_row_far() { 2 } else { 1 };
-        let own = || self.portals().take(routes);
+        // On a slow link a lost packet costs so much that a second path is worth it from the start.
+        let paths = if self.peers.pings.is_row_far() { 2 } else { 1 };
+        let own = || self.portals().take(paths);
         let is_trial = scanner.hedges.is_empty()
-            && match scanner.route {
-                Route::Own => false,
-                Route::Detour(_) => now >= scanner.return_at,
-                Route::Everyone => true,
+            && match scanner.path {
+                Path::Own => false,
+                Path::Detour(_) => now >= scanner.return_at,
+                Path::Everyone => true,
             };
         // Any portal is better than asking everyone.
-        let others = if scanner.route == Route::Everyone { HEDGES } else { 0 };
+        let others = if scanner.path == Path::Everyone { HEDGES } else { 0 };
         let tried =
             || own().take(1).chain(self.other_portals(scanner.cursor).into_iter().take(others));
         let trial = is_trial.then(|| Trial::of(tried(), nonce, now + wait * 3 / 5));
         let mut to: Vec<_> = scanner.hedges.iter().take(HEDGES).copied().collect();
-        match scanner.route {
-            Route::Detour(portal) if self.peers.is_usable(portal, now) => {
-                to.extend(own().take(routes - 1).chain([portal]));
+        match scanner.path {
+            Path::Detour(portal) if self.peers.is_usable(portal, now) => {
+                to.extend(own().take(paths - 1).chain([portal]));
             }
             _ => to.extend(own()),
         }
@@ -225,7 +230,7 @@ impl Node {
             scanner.return_at = now + RETURN_AFTER;
         }
         self.cx.send_all(to, Message::Poll { nonce, singly: scanner.knows_of_liars(now) });
-        if scanner.route == Route::Everyone {
+        if scanner.path == Path::Everyone {
             let plea = Plea { nonce: Some(nonce), round: 0, entry: None };
             self.cx
                 .send_all(self.cx.roster.voters().iter().collect(), Message::Plea(Box::new(plea)));
@@ -265,8 +270,7 @@ impl Node {
             scanner.singly_until = now + SINGLY_FOR;
         }
         // A portal that was late once, and still came first, is not worth leaving.
-        if is_own && right >= quorum && scanner.route == Route::Own && !scanner.knows_of_liars(now)
-        {
+        if is_own && right >= quorum && scanner.path == Path::Own && !scanner.knows_of_liars(now) {
             scanner.trial = None;
         }
         let is_won = |trial: &mut Trial| {
@@ -274,8 +278,8 @@ impl Node {
                 >= quorum
         };
         match scanner.trial.take_if(|trial| is_trial && is_won(trial)) {
-            Some(_) if is_own => scanner.route = Route::Own,
-            Some(_) => scanner.take(Route::Detour(from), now),
+            Some(_) if is_own => scanner.path = Path::Own,
+            Some(_) => scanner.take(Path::Detour(from), now),
             None => {}
         }
     }
