@@ -41,6 +41,8 @@ pub(crate) struct Follower {
     pub unrest: u32,
     /// When a new call last came from the lead.
     pub lead_heard_at: Time,
+    /// For how long a lead may be silent since one last came back from that, and until when.
+    earned_slack: (Duration, Time),
     /// The proposer last followed, the head that it gave this node, and when that head last relayed.
     pub(super) proposer: Option<NodeId>,
     pub(super) head: Option<(NodeId, Time)>,
@@ -64,6 +66,7 @@ impl Follower {
             has_changed: false,
             unrest: 0,
             lead_heard_at: now + Duration::from_millis(500),
+            earned_slack: Default::default(),
             proposer: None,
             head: None,
             serial: 0,
@@ -148,10 +151,27 @@ impl Node {
     }
 
     pub(crate) fn note_lead_alive(&mut self, call: &Call) {
-        match call.term == self.follower.term {
-            true => self.follower.lead_heard_at = self.cx.now,
-            false => self.follower.successor_heard_at = self.cx.now,
+        let now = self.cx.now;
+        if call.term != self.follower.term {
+            self.follower.successor_heard_at = now;
+            return;
         }
+        let silence = now.saturating_sub(std::mem::replace(&mut self.follower.lead_heard_at, now));
+        if silence > self.heartbeat() + self.usual_slack() {
+            let slack = self.earned_slack().max(silence * 2).min(self.cx.time_to_reach_all());
+            self.follower.earned_slack = (slack, now + CALM_AFTER);
+        }
+    }
+
+    /// How far past a heartbeat the lead may be silent.
+    fn usual_slack(&self) -> Duration {
+        self.patience() * 2 / 5
+    }
+
+    /// A lead that has come back from silence is busy, and its successor would be as busy.
+    fn earned_slack(&self) -> Duration {
+        let (slack, until) = self.follower.earned_slack;
+        if self.cx.now < until { slack } else { Duration::ZERO }
     }
 
     /// `call` is its proposer's newest, so its heads are the current ones.
@@ -204,8 +224,8 @@ impl Node {
         let settled_at = self.follower.term_at + self.cx.time_to_reach_all() + patience;
         let slack = match is_lead_down {
             true => Duration::ZERO,
-            false if now < settled_at => patience,
-            false => patience * 2 / 5,
+            false if now < settled_at => patience.max(self.cx.time_to_reach_all() / 2),
+            false => self.usual_slack().max(self.earned_slack()),
         };
         let is_impatient = self.is_lead_silent(self.heartbeat() + slack)
             || now > heard_at + self.quorum_silence_max()

@@ -29,6 +29,8 @@ pub enum Line {
 const BULK_BYTES_MAX: usize = 1 << 20;
 const OPENINGS_MAX: usize = 16;
 const BACKLOGS_MAX: usize = 4;
+/// A lead that hundreds turn to at once must still get to its own timers between them.
+const CONTROLS_MAX: usize = 64;
 
 impl Connection {
     /// Joins the back of its line, if it has anything to do and is not in line already.
@@ -54,7 +56,7 @@ impl Transport {
             let mut bytes = 0;
             for served in 0..self.lines[line as usize].len() {
                 let is_spent = match line {
-                    Line::Control => false,
+                    Line::Control => served >= CONTROLS_MAX,
                     Line::Bulk => bytes >= BULK_BYTES_MAX,
                     Line::Backlog => served >= BACKLOGS_MAX,
                     Line::Opening => served >= OPENINGS_MAX,
