@@ -82,6 +82,10 @@ impl Follower {
         self.impatience.is_some()
     }
 
+    pub fn has_tried_successors(&self) -> bool {
+        self.impatience.is_some_and(|(steps, _)| steps > STANDING_MAX)
+    }
+
     /// How many newer calls its proposer is known to have made.
     pub fn calls_since(&self, call: &Call) -> u32 {
         let since = self.serial.wrapping_sub(call.serial).try_into().ok();

@@ -89,7 +89,8 @@ impl Node {
             return self.count_vouchers(open);
         }
         self.sealer.give_up(&mut open);
-        self.cut(term, Track::Wave, open.batch.entries(), true);
+        // A second round of claims would cost more than the voters' checks do.
+        self.open_batch(term, Track::Wave, open.batch.entries(), true, false);
         None
     }
 
@@ -119,6 +120,17 @@ impl Node {
         // Updates have waited long enough for a successor.
         let is_pressed = is_far || term > self.follower.term;
         let is_claimed = wave && entries.len() >= self.cx.tuning.claims_from && !is_pressed;
+        self.open_batch(term, track, entries, wave, is_claimed);
+    }
+
+    fn open_batch(
+        &mut self,
+        term: u64,
+        track: Track,
+        entries: &[Entry],
+        wave: bool,
+        is_claimed: bool,
+    ) {
         if !is_claimed {
             self.check_signatures(entries);
         }

@@ -52,24 +52,24 @@ impl Node {
         waiting.insert(key, Deferred { call, route, is_large, at: self.cx.now });
     }
 
-    /// While the lead does its job, others are served rarely, since each can cost it a round trip.
+    /// While a lead or a successor may do its job, others are served rarely, since each can cost it a round trip.
     pub(crate) fn advance_rivals(&mut self) {
         if self.admission.rivals.waiting.is_empty() {
             return;
         }
         let (now, patience) = (self.cx.now, self.patience());
-        let is_impatient = self.follower.is_impatient();
+        let is_leadless = self.follower.has_tried_successors();
         // A candidate's call may have come a moment before this node lost patience.
         let mut waiting = std::mem::take(&mut self.admission.rivals.waiting);
         waiting.retain(|_, waiting| now < waiting.at + WAITING_FOR_MAX);
         let mut due: Vec<_> =
             waiting.extract_if(.., |_, w| self.is_followed(&w.call.call)).collect();
-        let gap = if is_impatient { patience / 8 } else { patience * 4 };
+        let gap = if is_leadless { patience / 8 } else { patience * 4 };
         if self.cx.is_due(self.admission.rivals.served_at + gap) {
             let ready_at = |proposer: &NodeId| {
                 let (at, times) =
                     self.admission.rivals.served.get(proposer).copied().unwrap_or_default();
-                at + doubled(gap, if is_impatient { 0 } else { times }, SERVE_AGAIN_AFTER_MAX)
+                at + doubled(gap, if is_leadless { 0 } else { times }, SERVE_AGAIN_AFTER_MAX)
             };
             let next = waiting.values().map(|w| w.call.call.proposer).min_by_key(ready_at);
             if let Some(next) = next.filter(|next| ready_at(next) <= now) {

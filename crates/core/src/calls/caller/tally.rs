@@ -169,7 +169,11 @@ impl Node {
             (tally.needed, tally.has_news) = (1, true);
         }
         let claims = self.add_up_tally(tally);
-        (is_over && tally.search.is_done() || claims.is_some()).then_some(claims)
+        // Checking every entry is quicker than a search for bad claims.
+        if is_over {
+            self.search_later(tally);
+        }
+        (is_over || claims.is_some()).then_some(claims)
     }
 
     fn add_up_tally(&mut self, tally: &mut Tally) -> Option<MultiSignature> {
@@ -197,9 +201,7 @@ impl Node {
         if self.cx.roster.is_multi_signed(tally.topic, &total, tally.needed) {
             self.remember_detours(tally, &senders);
             self.heads.note_won(tally.topic, self.cx.now);
-            if !tally.search.is_done() && self.caller.unfinished.1.is_done() {
-                self.caller.unfinished = (tally.topic, std::mem::take(&mut tally.search));
-            }
+            self.search_later(tally);
             return Some(total);
         }
         if !tally.strict && senders.iter().any(|sender| sender.is_head()) {
@@ -214,6 +216,12 @@ impl Node {
     }
 
     /// A liar that is not found would spoil the next total too.
+    fn search_later(&mut self, tally: &mut Tally) {
+        if !tally.search.is_done() && self.caller.unfinished.1.is_done() {
+            self.caller.unfinished = (tally.topic, std::mem::take(&mut tally.search));
+        }
+    }
+
     pub(crate) fn finish_search(&mut self) {
         let (topic, search) = &mut self.caller.unfinished;
         if let Some(Finding::Bad(sender)) = search.step(&mut self.cx, *topic) {
