@@ -24,8 +24,8 @@ struct Pleader {
     heard_at: Time,
     /// The seq that it wants certified, and when to look whether it is.
     watched: Option<(Seq, Time)>,
-    /// The round in which it pleaded, until a slow fleet has been allowed for.
-    round: Option<Round>,
+    /// The round in which it pleaded or was offered, and until when a slow fleet is allowed for.
+    round: Option<(Round, Time)>,
     /// This node has told the lead of it. Otherwise the pleader could tell only some voters, and
     /// turn them against a lead that never heard.
     is_offered: bool,
@@ -53,6 +53,8 @@ pub(crate) struct Pleaders {
     look_at: Option<Time>,
     /// The highest round whose certificate one of them has had to wait for.
     wanted_round: Round,
+    /// The last entry over which this node lost patience. Its patience returns with that entry.
+    wronged: Option<(NodeId, Seq)>,
 }
 
 impl Pleaders {
@@ -101,9 +103,10 @@ impl Node {
         }
         self.hold(Held { check: Check::Valid, ..held });
         let look_at = self.cx.now + self.wave_patience().min(LOOK_AFTER_MAX);
+        let round = self.allow_for_slow_fleet();
         let pleader = self.pleaders.by_id.entry(entry.slot).or_default();
         (pleader.watched, pleader.is_offered) = (Some((entry.seq, look_at)), false);
-        pleader.round = Some(self.chain.current_round());
+        pleader.round = Some(round);
         self.pleaders.look_at = Some(self.pleaders.look_at.map_or(look_at, |at| at.min(look_at)));
         if self.cx.below(self.cx.roster.voters().len()) < OFFERS_PER_PLEA {
             self.cx.send(self.lead(), Message::Offer(Box::new(entry)));
@@ -111,6 +114,10 @@ impl Node {
     }
 
     pub(crate) fn advance_pleaders(&mut self) {
+        let view = &self.lock.contents.view;
+        if self.pleaders.wronged.take_if(|(id, seq)| view.seq(*id) >= *seq).is_some() {
+            self.follower.aggrieved_until = self.cx.now;
+        }
         if !self.pleaders.look_at.is_some_and(|at| self.cx.is_due(at)) {
             return;
         }
@@ -133,22 +140,29 @@ impl Node {
     fn stand_up_for(&mut self, id: NodeId, seq: Seq, pleader: &mut Pleader) {
         let (now, round) = (self.cx.now, self.chain.current_round());
         let patience = self.wave_patience();
-        if pleader.round.take().is_some_and(|since| round < since + PASSED_OVER_ROUNDS) {
+        let is_early = |(since, until)| round < since + PASSED_OVER_ROUNDS && now < until;
+        if pleader.round.is_some_and(is_early) {
             // The lead has had few waves in which to serve it, and an offer from each voter would
             // slow the next.
-            let rest = patience.saturating_sub(LOOK_AFTER_MAX);
-            pleader.watched = Some((seq, now + rest.max(self.cx.time_to_reach_all() * 2)));
+            pleader.watched = Some((seq, now + self.heartbeat()));
         } else if !std::mem::replace(&mut pleader.is_offered, true) {
             if let Some(held) = self.pool.at(id, seq).filter(|held| held.check == Check::Valid) {
                 self.cx.send(self.lead(), Message::Offer(Box::new(held.published())));
             }
             pleader.watched = Some((seq, now + patience.min(LOOK_AFTER_MAX)));
-            pleader.round = (patience > LOOK_AFTER_MAX).then_some(round);
+            pleader.round = (patience > LOOK_AFTER_MAX).then(|| self.allow_for_slow_fleet());
         } else if now >= self.follower.term_at() + patience + self.cx.time_to_reach_all()
             && self.chain.is_caught_up()
         {
             pleader.note_grieved(now);
-            self.follower.aggrieved_until = now + patience;
+            // Voters come to this at different times, and a successor needs a quorum at once.
+            self.follower.aggrieved_until = now + patience + self.cx.time_to_reach_all() * 3;
+            self.pleaders.wronged = Some((id, seq));
         }
+    }
+
+    fn allow_for_slow_fleet(&self) -> (Round, Time) {
+        let longest = self.wave_patience().max(LOOK_AFTER_MAX + self.cx.time_to_reach_all() * 2);
+        (self.chain.current_round(), self.cx.now + longest)
     }
 }
