@@ -185,6 +185,54 @@ fn polls_go_through_deputies_when_every_head_drops_them() {
 }
 
 #[test]
+fn a_scanner_that_its_first_portals_ignore_finds_another() {
+    let mut fleet = Fleet::busy();
+    let x = fleet.bystander();
+    let deaf: Vec<_> = fleet.grid.portals(fleet.grid.block_of(x)).take(4).collect();
+    let is_poll = |message: &Message| matches!(message, Message::Poll { .. });
+    fleet.drop_if(move |from, to, message| from == x && deaf.contains(&to) && is_poll(message));
+    fleet.watch(3000);
+    let log = fleet.watch(1000);
+    assert!(count(&log, Some(x), "Poll") > 0);
+    assert_eq!((count(&log, Some(x), "Ask"), count(&log, Some(x), "Plea")), (0, 0));
+    fleet.finish();
+}
+
+#[test]
+fn a_scanner_that_every_portal_and_the_lead_ignore_asks_the_voters() {
+    let mut fleet = Fleet::busy();
+    let x = fleet.bystander();
+    fleet.drop_if(move |from, _, message| {
+        from == x && matches!(message, Message::Poll { .. } | Message::Ask(..))
+    });
+    fleet.watch(3000);
+    assert!(count(&fleet.watch(1000), Some(x), "Plea") > 0);
+    fleet.finish();
+}
+
+#[test]
+fn a_lead_that_censors_is_replaced_though_voters_hear_the_pleas_at_different_times() {
+    let mut fleet = Fleet::busy();
+    let victim = fleet.corrupt("censor-slot").dupes()[0];
+    let lead = fleet.lead();
+    // Half of the voters hear only the first plea, and that late.
+    fleet.world.filter(move |parcel, to| match parcel.message {
+        Message::Plea(_) if parcel.from == victim && to % 2 == 0 => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    while count(&fleet.watch(10), Some(victim), "Plea") == 0 {}
+    fleet.watch(500);
+    fleet.drop_if(move |from, to, message| {
+        from == victim && to % 2 == 1 && matches!(message, Message::Plea(_))
+    });
+    fleet.world.release();
+    fleet.drop_if(move |from, _, message| from == victim && matches!(message, Message::Plea(_)));
+    assert_eq!(fleet.lead(), lead);
+    fleet.watch(1200);
+    assert_ne!(fleet.lead(), lead);
+}
+
+#[test]
 fn a_replayed_call_is_not_answered() {
     let mut fleet = Fleet::busy();
     let x = fleet.bystander();

@@ -133,11 +133,10 @@ impl Node {
     /// A ballot for scans costs every voter a signature, and one liar can ask without end. It would
     /// also hold up a wave that is under way, whose own ballot will soon serve the scans.
     fn scan_gap(&self, role: Role) -> Duration {
-        // If scans wait for an open ballot, another may get through sooner, unless this node is why.
-        let is_busy = match self.proposer.open.is_empty() {
-            true => self.sealer.is_mid_wave(),
-            false => role != Role::Lead || self.peers.pings.is_strained(),
-        };
+        // But if the scans are waiting for the lead's open ballot, another may get through sooner.
+        let (open, best) = (&self.proposer.open, self.chain.best.height());
+        let is_blocking = role == Role::Lead && open.iter().any(|it| it.ballot.height() > best);
+        let is_busy = !is_blocking && (self.sealer.is_mid_wave() || !open.is_empty());
         let reach_all = self.cx.time_to_reach_all();
         self.fetch_grace()
             + self.peers.pings.stall() * 4
