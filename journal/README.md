@@ -12,12 +12,17 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [going-around-liars](going-around-liars.md) | How nodes find and avoid peers that slow them |
 | [gaps](gaps.md) | Neighbours supply what a wave lacks |
 | [values-among-liars](values-among-liars.md) | Forgeries are traced to their source, and liars' entries get little of a wave |
+| [bad-shares-and-heads](bad-shares-and-heads.md) | Heads search for bad shares, and are replaced only on their voters' word |
+| [busy-lead](busy-lead.md) | Voters bear with a lead that is busy and not gone |
+| [recovery](recovery.md) | Why service was slow to return after a cut or a blackout |
 | [deputies](deputies.md) | Polls go around lying heads |
 | [connection-storms](connection-storms.md) | A lead connects to everyone before it needs to |
 | [twins](twins.md) | How two processes with one key find each other |
 | [roster-changes](roster-changes.md) | Voters close a roster and hand its view over |
 | **Speed** | |
 | [polls](polls.md) | Scans ask voters under pairwise keys, not through the lead |
+| [portals](portals.md) | Portals follow from the roster, apart from the heads |
+| [certificates-at-heads](certificates-at-heads.md) | Heads make each certificate themselves |
 | [claims](claims.md) | Owners sign a wave together |
 | [shards](shards.md) | A voter stores one shard of each wave |
 | [differences](differences.md) | Values travel as differences |
@@ -30,6 +35,8 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [processor](processor.md) | Where the time goes, and what is left to try |
 | **Node and clients** | |
 | [runtime](runtime.md) | One plain event loop drives the core |
+| [huge-pages](huge-pages.md) | Why resident memory kept rising |
+| [floods](floods.md) | A node stops reading from a peer that floods it |
 | [store](store.md) | How the log reaches the disk |
 | [sending-a-view](sending-a-view.md) | How a view reaches a client |
 | [stuck-clients](stuck-clients.md) | Clients that hog a node |

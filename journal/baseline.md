@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `626b3a0`, tagged `baseline`, is the plain design: every node checks every owner's signature, writes every value,
+Commit `626b3a0` is the plain design: every node checks every owner's signature, writes every value,
 and scans through the lead. Later versions are measured against it.
 
 **Method.** An otherwise idle 32-core AMD EPYC virtual machine, default settings, 2 KB random values, a 5 s warm-up and a

@@ -27,6 +27,8 @@ took the same route, and paid a second of handshakes for it. It now waits as lon
 
 ## The audit of heads
 
+Since replaced: see [bad-shares-and-heads](bad-shares-and-heads.md), and [portals](portals.md) for the order in which a scanner tries them.
+
 - **An idle lead replaced every head five times a second.** It asked who had been delivered lately, and ballots were a second apart. The strikes that this left then kept
   lying heads in place: `delay` at 100 members gave 89 / 488, and 41 / 299 once mended (`ce2f6d4`).
 - **Probing harder after a miss** found `skim` heads sooner, from 129 to 43. On real processes it also convicted correct heads, since in ten seconds every share is late once.

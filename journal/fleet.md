@@ -80,3 +80,22 @@ it. We measured the clocks, and the scanner's was 104 ms ahead. With all clocks 
 
 Another run served nothing. Our script had reset all disks while some nodes of the last run still lived under the same keys. Their certificates showed the
 new nodes votes that the disks did not remember, so they rightly refused to serve (R12).
+
+A third alarm came from 30 minutes among liars on 25 machines: 2,631 scans seemed to miss an update or an earlier scan, from minute 13 on. The clocks had been set
+only at the start. Measured straight afterwards they were up to 82 ms apart, and the scanners that the checker listed were on the two fastest. The history passes with that bound, and
+fails with 50 ms. It passes with 10 ms on the 13 machines whose clocks stayed together, and with 2 ms on those two. A long run needs its clocks kept, not set.
+
+## Other machines, other figures
+
+On a later day's 150 machines the same release had a scan p99 of 188 to 345, where it had had 95 to 104, and its median went from 52 to 70 or more. We lost time looking for
+a regression before we ran it again. Since then every fleet figure has taken turns with the release.
+
+With 230 machines, 1,000 nodes came down to 162, so most of the 304 above was the machines. 2,000 nodes, at 3.2 a core, had 664.
+
+## Slow links: why 750 ms is out of reach
+
+A wave needs at least 11 hops between its first owner and the certificate, and at 40 ms each that is 440. The slowest updates wait for two waves. What was tried for the spreading is in
+[values-among-liars](values-among-liars.md#every-site-on-a-cellular-link).
+
+A slow quarter now costs the rest little on scans (138 against 127), but takes their acknowledgment p99 from 436 to 1,497. At `80b0bc6` that was 849. We have not found the cause. The
+suspect is the wait for late owners that `03af306` brought in, which was measured only with no slow links.

@@ -49,5 +49,5 @@ each at `03af306`, on a quiet machine:
 | No spare thread | 27.9 | 141 |
 | Certificates are always checked at once, and only seals, claims and coding are chores | 19.4 | 147 |
 
-The last row is the better design, and less code: `is_ready_to_learn` and `is_ready_for` go. It was found after the audit across machines, which could not be
-repeated, so it is not in the tree. It should matter little at 600 nodes, where waves run back to back and certificates are checked at once already.
+The last row is the better design, and less code: `is_ready_to_learn` and `is_ready_for` go. It went in with `fdf09a3`. Taking turns with `fbbf74b`, scan / acknowledgment
+p99 were 19.8 / 145 and 17.8 / 137, against 18.9 / 163 and 19.8 / 148.
