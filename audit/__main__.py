@@ -23,6 +23,7 @@ from .wire import Address
 QUICK = [
     Scenario(4, 10, cuts=False, plant=True),
     Scenario(7, 10, fleet_paths=True, cuts=False),
+    Scenario(13, 10, fleet_paths=True, cuts=False),
     Scenario(4, 0, cuts=False, only=("beyond_f",)),
     Scenario(4, 0, cuts=False, plant=True, only=("add", "retire", "rekey")),
 ]
@@ -35,6 +36,12 @@ FULL = [
     Scenario(7, 60, fleet_paths=True, lie="mixed", liars=1),
     Scenario(7, 40, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=2),
     Scenario(34, 25),
+    Scenario(13, 120),
+    Scenario(25, 90, fleet_paths=True, three_hops=True),
+    Scenario(25, 60, fleet_paths=True, lie="mixed", liars=8, three_hops=True),
+    Scenario(16, 60, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=5),
+    Scenario(16, 40, lie="censor-scanner+dawdle+hide+swallow", liars=5),
+    Scenario(12, 90, fleet_paths=True, changes=True),  # Heads come and go with the thirteenth member.
     Scenario(4, 120, changes=True),
     Scenario(7, 120, fleet_paths=True, changes=True),
     Scenario(16, 90, fleet_paths=True, lie="mixed", liars=3, changes=True),
@@ -47,13 +54,17 @@ AT_ONCE = 8
 
 
 def each_lie(program: Path, seed: int) -> list[Scenario]:
-    """One short run for each lie, told by f nodes. The seed decides which get the larger cluster."""
-    sizes = [(4, 1), (7, 2)]
+    """Two short runs for each lie, told by f nodes: one with heads and one without. The seed picks sizes."""
     return [
-        Scenario(size, 12, (i + seed) % 3 > 0, lie, liars)
+        Scenario(size, 12, (i + seed) % 3 > 0, lie, (size - 1) // 3)
         for i, lie in enumerate(scenario.lies(program))
-        for size, liars in [sizes[(i + seed) % 2]]
+        for size in [(4, 16), (7, 13)][(i + seed) % 2]
     ]
+
+
+def upgrades(previous: Path | None) -> list[Scenario]:
+    sizes = [(7, True), (16, False), (16, True)] if previous else []
+    return [Scenario(size, 30, paths, previous=previous and previous.resolve()) for size, paths in sizes]
 
 
 def run_one(job: tuple[Scenario, Path]) -> tuple[bool, str]:
@@ -101,7 +112,8 @@ def arguments() -> argparse.Namespace:
     local.add_argument("--program", type=Path, default=Path("target/release/stillframe"))
     local.add_argument("--seed", type=int, default=0, help="picks the faults and the liars")
     commands.add_parser("quick", parents=[local], help="small clusters on loopback")
-    commands.add_parser("full", parents=[local], help="every scenario; needs root and stillframe-liar")
+    full = commands.add_parser("full", parents=[local], help="every scenario; needs root and stillframe-liar")
+    full.add_argument("--previous", type=Path, help="an earlier release's program, to upgrade from")
 
     one = commands.add_parser("one", parents=[local], help="one scenario of your own; needs root")
     one.add_argument("--nodes", type=int, default=4)
@@ -150,7 +162,8 @@ def main() -> bool:
         case "quick":
             return run_all(QUICK, options)
         case _:
-            return run_all(FULL + each_lie(options.program, options.seed), options)
+            plans = FULL + upgrades(options.previous) + each_lie(options.program, options.seed)
+            return run_all(plans, options)
 
 
 if __name__ == "__main__":

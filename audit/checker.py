@@ -85,9 +85,14 @@ class Checker:
         for node, accused, what in self.history.accusations:
             if node not in self.liars and accused not in self.liars:
                 yield "slander", f"node {node} lists correct node {accused} under {what}"
+        for node in self.doers("mute") if not self.liars else ():
+            yield "muted", f"node {node} left a connection unread, though no peer lied"
         for view in self.scans:
             if view.seqs[view.node] < view.own_seq:
                 yield "own-update", f"{show(view)} lacks its own update, at seq {view.own_seq}"
+
+    def doers(self, deed: str) -> list[int]:
+        return sorted(node for node, what in self.history.deeds if what == deed and node not in self.liars)
 
     def values(self) -> Iterator[Violation]:
         held = {(u.node, u.seq): (u.value, show(u)) for u in self.acks if not u.superseded}
@@ -274,11 +279,14 @@ class Checker:
         views = Counter(view.kind for view in self.views)
         gap = max((b.end - a.end for a, b in pairwise(self.scans)), default=0)
         named = sorted({accused for node, accused, _ in self.history.accusations if node not in self.liars})
+        heads, muters = self.doers("certify"), self.doers("mute")
         return (
             f"{len(self.updates)} updates {dict(updates)}, {len(self.views)} views {dict(views)}, "
             f"longest time with no scan {gap / 1e6:.1f} s"
             + f", {len(self.history.rosters)} rosters" * (len(self.history.rosters) > 1)
             + f", caught lying {named}" * bool(named)
+            + f", {len(heads)} made certificates as heads" * bool(heads)
+            + f", {len(muters)} muted a peer" * bool(muters)
         )
 
 

@@ -7,6 +7,7 @@ import shutil
 import signal
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from pathlib import Path
 
 from .fleet import Fleet
 from .record import now
@@ -48,8 +49,10 @@ class Faults:
         await asyncio.sleep(self.rng.uniform(least, most))
 
     async def pick(self, count: int) -> list[int]:
-        """Correct nodes, which more often than not include the lead."""
+        """Correct nodes, which more often than not include the lead, and the heads or the portals."""
         nodes = self.rng.sample(self.correct, len(self.correct))
+        kind = self.rng.choice(["won", "poll", "none"])  # Only heads send the first, and portals most polls.
+        nodes.sort(key=lambda node: -self.recorder.clients[node].sent_lately[kind])
         status = await self.recorder.clients[nodes[0]].status()
         if self.rng.random() < 0.6 and status:
             nodes.sort(key=lambda node: node != status["lead"])
@@ -242,6 +245,31 @@ class Faults:
             self.stop([node], signal.SIGTERM)
             self.fleet.start([node])
             await self.served()
+
+    async def new_release(self, program: Path) -> None:
+        """The runbook's upgrade across wire versions: one site as a trial, and then all at once."""
+        await self.wait(3, 5)
+        [trial], began = await self.pick(1), now()
+        self.stop([trial], signal.SIGTERM)
+        for site in self.fleet.sites.values():
+            site.command = [str(program), "node"]
+        self.fleet.program = program
+        self.fleet.start([trial])
+        await self.served(without=[trial])
+        client, log = self.recorder.clients[trial], self.fleet.log(trial)
+        while client.scanned <= began + 1_000_000 and "it speaks wire version" not in log.read_text():
+            if now() > began + STALL_SECONDS * 1_000_000:
+                self.out.event("complaint", trial, "upgrade", "it neither serves nor names the wire version")
+                break
+            await asyncio.sleep(0.05)
+        self.stop(self.all)
+        self.fleet.start(self.others(absent := self.rng.sample(self.all, self.f)))
+        await self.served(without=absent)
+        self.fleet.start(absent)
+        await self.served()
+        for node in self.all:
+            if (self.fleet.site(node) / "data/log.damaged").exists():
+                self.out.event("complaint", node, "upgrade", "it took the last release's log for damaged")
 
     async def minority(self) -> None:
         nodes = await self.pick(self.f)

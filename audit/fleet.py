@@ -89,7 +89,7 @@ class Network:
 def free_ports(count: int) -> int:
     """The first of a run of free ports, below those that the system hands out."""
     while True:
-        first = random.randrange(12000, 16000 - count)
+        first = random.randrange(12000, 14000 - count)
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
             for port in range(first, first + count):
                 stack.enter_context(socket.create_server(("127.0.0.1", port)))

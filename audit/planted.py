@@ -153,6 +153,11 @@ def correct_node_accused(c: Checker) -> None:
     c.history.accusations.append((0, 1, "equivocators"))
 
 
+@plant("muted")
+def correct_peer_muted(c: Checker) -> None:
+    c.history.deeds = c.history.deeds | {(0, "mute")}
+
+
 @plant("shape")
 def undocumented_error(c: Checker) -> None:
     c.history.errors.append((0, 500, "internal"))

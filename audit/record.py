@@ -131,6 +131,7 @@ class History:
     errors: list[tuple[int, int, str]] = field(default_factory=list)  # node, status, code
     accusations: list[tuple[int, int, str]] = field(default_factory=list)  # accuser, accused, of what
     complaints: list[tuple[int, str, str]] = field(default_factory=list)  # node, rule, what was seen
+    deeds: set[tuple[int, str]] = field(default_factory=set)  # node, and "certify" as a head or "mute" a peer
     last_seen: dict[int, int] = field(default_factory=dict)  # When each node's recorder last ran.
 
 
@@ -170,6 +171,8 @@ def read(paths: Sequence[Path]) -> History:
                     history.errors.append((node, status, code))
                 case ["accusation", node, accused, what]:
                     history.accusations.append((node, accused, what))
+                case ["did", node, what]:
+                    history.deeds.add((node, what))
                 case ["complaint", node, rule, text]:
                     history.complaints.append((node, rule, text))
                 case ["alive", nodes, at]:

@@ -5,6 +5,8 @@ import base64
 import contextlib
 import json
 import random
+import re
+from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +21,8 @@ STALL_SECONDS = 60  # Far beyond any target, so that a busy machine is not taken
 MAX_WAIT = STALL_SECONDS + 5
 REFUSALS = {"too-large": 413, "from-a-page": 403, "foreign-host": 403, "misspelt": 400, "behind-a-fence": 409}
 PROOFS_KEPT = 3  # For each node.
+SENT = re.compile(r'^stillframe_kind_messages_sent_total\{kind="(\w+)"\} (\d+)', re.MULTILINE)
+MUTED = re.compile(r"^stillframe_peer_connections_muted_total [1-9]", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -40,6 +44,9 @@ class Client:
         self.lane = 0
         self.held: tuple[str, list[Entry]] | None = None
         self.accused: set[tuple[int, str]] = set()
+        # Messages by kind: since the process started, and between the last two readings.
+        self.sent: Counter[str] = Counter()
+        self.sent_lately: Counter[str] = Counter()
         # When the newest operations that succeeded began.
         self.updated = self.scanned = 0
         # A new update would hide the loss of an old one. So after a failure, half of the slots are
@@ -236,6 +243,18 @@ class Client:
                     self.accused.add((slot, what))
                     self.out.event("accusation", self.slot, slot, what)
 
+    async def note_metrics(self) -> None:
+        with contextlib.suppress(*LOST):
+            async with self.pool.connection(2) as connection:
+                _, body = await connection.request("GET", "/metrics")
+            text = body.decode()
+            sent = Counter({kind: int(count) for kind, count in SENT.findall(text)})
+            if sent["won"] and not self.sent["won"]:
+                self.out.event("did", self.slot, "certify")
+            self.sent, self.sent_lately = sent, sent - self.sent
+            if MUTED.search(text):
+                self.out.event("did", self.slot, "mute")
+
 
 class Recorder:
     def __init__(self, out: Writer, addresses: dict[int, Address], load: Load, rng: random.Random) -> None:
@@ -275,6 +294,7 @@ class Recorder:
             group.create_task(repeat(client.scan, self.load.scans, MAX_IN_FLIGHT)),
             group.create_task(repeat(client.watch, 4 if self.load.watch_ms else 0, 1)),
             group.create_task(repeat(client.note_accusations, 1, 1)),
+            group.create_task(repeat(client.note_metrics, 1, 1)),
         ]
 
     async def run(self) -> None:

@@ -7,7 +7,7 @@ import random
 import re
 import subprocess
 import time
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 from . import checker, planted, record
@@ -18,7 +18,7 @@ from .recorder import Load, Recorder
 
 # Turns on, at small sizes, the paths that large fleets use.
 FLEET_PATHS = ["tuning.claims_from=1", "tuning.code_from_bytes=0", "tuning.checkpoint_after_bytes=200000"]
-RELAYS_FROM = 13  # Some lies need the roles that only a cluster of this size has.
+RELAYS_FROM = 13  # Smaller clusters have no heads or relays, which some lies need.
 
 
 @dataclass(frozen=True)
@@ -32,11 +32,14 @@ class Scenario:
     changes: bool = False  # Change the roster between the other faults.
     plant: bool = False  # Also test the checker, on this run's record.
     only: tuple[str, ...] = ()  # Faults to use, in place of all that fit.
+    three_hops: bool = False  # Values travel as they do among more than 400 members.
+    previous: Path | None = None  # An earlier release, which makes the cluster and runs it at first.
     seed: int = 0
 
     def __str__(self) -> str:
         lies = f"-{self.liars}-{self.lie}" * bool(self.liars)
         flags = "-fleet-paths" * self.fleet_paths + "-changes" * self.changes
+        flags += "-three-hops" * self.three_hops + "-upgraded" * bool(self.previous)
         flags += "".join(f"-{name}" for name in self.only)
         return f"n{self.nodes}{flags}{lies}-seed{self.seed}"
 
@@ -66,7 +69,7 @@ def lies_told(log: Path) -> int:
     return sum(max(map(int, re.findall(r"lies told: (\d+)", life)), default=0) for life in lives)
 
 
-async def drive(scenario: Scenario, faults: Changes) -> str:
+async def drive(scenario: Scenario, faults: Changes, program: Path) -> str:
     """Runs the faults in shuffled rounds, and says which ran."""
     kinds = [*CRASHES, *DISKS * bool(faults.spare), *CUTS * scenario.cuts, *CHANGES * 2 * scenario.changes]
     kinds = [getattr(Changes, name) for name in scenario.only] or kinds
@@ -76,6 +79,9 @@ async def drive(scenario: Scenario, faults: Changes) -> str:
         try:
             faults.fleet.start(faults.all)
             await faults.served()
+            if scenario.previous:
+                faults.doing = "the upgrade"
+                await faults.new_release(program)
             if scenario.liars:
                 await asyncio.sleep(3)  # The first fault may cost a lying lead its place.
                 deadline += 3
@@ -93,7 +99,7 @@ async def drive(scenario: Scenario, faults: Changes) -> str:
         finally:
             recording.cancel()
             faults.stop(list(faults.fleet.processes))
-    return " ".join(done)
+    return " ".join(["new_release"] * bool(scenario.previous) + done)
 
 
 def verify_proofs(fleet: Fleet, proofs: Path, out: record.Writer) -> int:
@@ -113,16 +119,18 @@ def verify_proofs(fleet: Fleet, proofs: Path, out: record.Writer) -> int:
 
 
 def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
-    fleet = Fleet(program, folder / "fleet", scenario.nodes, scenario.cuts)
+    fleet = Fleet(scenario.previous or program, folder / "fleet", scenario.nodes, scenario.cuts)
     liars = cast_liars(scenario, fleet)
     fleet.settings = [f"--set={setting}" for setting in FLEET_PATHS if scenario.fleet_paths]
+    fleet.settings += ["--set=tuning.grid_levels=3"] * scenario.three_hops
     (proofs := folder / "proofs").mkdir()
     out = record.Writer(folder / "record")
     share = min(1, 16 / scenario.nodes)  # One Python process must keep up with all the answers.
     load = Load(20 * share, 5 * share, int(100 * scenario.nodes / 4), proofs)
     addresses = {node: fleet.address(node) for node in fleet.sites}
     recorder = Recorder(out, addresses, load, random.Random(f"load {scenario}"))
-    done = asyncio.run(drive(scenario, Changes(fleet, recorder, liars, random.Random(f"faults {scenario}"))))
+    faults = Changes(fleet, recorder, liars, random.Random(f"faults {scenario}"))
+    done = asyncio.run(drive(scenario, faults, program))
     verified = verify_proofs(fleet, proofs, out)
     history = record.read([folder / "record"])
     passed, report = checker.verdict(history, liars, 0)
@@ -130,13 +138,11 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     report = f"liars {sorted(liars)} told {told} lies, {verified} proofs, faults: {done}\n{report}"
     if "beyond_f" in scenario.only:
         return "VIOLATION lost" in report, f"this run must lose updates: {report.splitlines()[-1]}"
-    if passed and liars and not told:
-        if scenario.nodes >= RELAYS_FROM:
+    if passed and scenario.nodes >= RELAYS_FROM:
+        if liars and not told:
             return False, f"{report}\nbut no lie was told"
-        larger = replace(scenario, nodes=RELAYS_FROM, liars=(RELAYS_FROM - 1) // 3)
-        (folder / "larger").mkdir()
-        passed, more = run(larger, program, folder / "larger")
-        return passed, f"{report}\nno lie was told, so also {larger}:\n{more}"
+        if not liars and not any(what == "certify" for _, what in history.deeds):
+            return False, f"{report}\nbut no head made a certificate"
     if passed and scenario.plant:
         passed, planting = planted.verdict(history)
         report += f"\n{planting}"
