@@ -19,6 +19,7 @@ from .wire import Address
 CLONE_NEWNET = 0x4000_0000
 PR_SET_PDEATHSIG = 1
 SPARE_HOSTS = 5  # For sites that are added or moved.
+PORTS_A_RUN = 100  # On loopback: two a site, and more for each twin or new key.
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -86,14 +87,17 @@ class Network:
             )
 
 
-def free_ports(count: int) -> int:
-    """The first of a run of free ports, below those that the system hands out."""
+def reserve_ports() -> tuple[int, socket.socket]:
+    """The first of a block of free ports, and a lock that keeps other runs out of it until closed."""
     while True:
-        first = random.randrange(12000, 14000 - count)
+        first = random.randrange(12000, 14000, PORTS_A_RUN)  # Below those that the system hands out.
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for port in range(first, first + count):
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            return first
+            lock = stack.enter_context(socket.socket(socket.AF_UNIX))
+            lock.bind(f"\0stillframe-audit-{first}")
+            for port in range(first, first + PORTS_A_RUN):
+                socket.create_server(("127.0.0.1", port)).close()
+            stack.pop_all()
+            return first, lock
 
 
 @dataclass
@@ -115,8 +119,10 @@ class Fleet:
         self.settings: list[str] = []
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.roster = folder / "roster.toml"
-        self.ports = itertools.count(11401)
-        port = 0 if self.network else free_ports(2 * size)
+        port = 0
+        if not self.network:
+            port, self.port_lock = reserve_ports()
+        self.ports = itertools.count(port + 2 * size if port else 11401)
         self.sites = {
             i: Site(folder / f"node-{i}", i, port + i if port else 7400, [str(program), "node"])
             for i in range(size)
@@ -146,7 +152,7 @@ class Fleet:
         shutil.copy(source or self.roster, path)
 
     def new_port(self) -> int:
-        return next(self.ports) if self.network else free_ports(1)
+        return next(self.ports)
 
     def new_address(self, host: int) -> str:
         return f"{Network.ip(host) if self.network else '127.0.0.1'}:{self.new_port()}"
