@@ -45,6 +45,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [library-assumptions](library-assumptions.md) | What the code assumes about its libraries |
 | **Checking and measuring** | |
 | [checking-the-protocol](checking-the-protocol.md) | Seeds, scripted traces and models |
+| [simulating-large-fleets](simulating-large-fleets.md) | The simulator charges for work, and holds 10,000 members |
 | [recording-a-history](recording-a-history.md) | A fleet's history in little space |
 | [load-generator-cost](load-generator-cost.md) | What the load generator costs |
 | [tuning-the-alternatives](tuning-the-alternatives.md) | How etcd and simplex were set up |
