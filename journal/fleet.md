@@ -97,5 +97,6 @@ With 230 machines, 1,000 nodes came down to 162, so most of the 304 above was th
 A wave needs at least 11 hops between its first owner and the certificate, and at 40 ms each that is 440. The slowest updates wait for two waves. What was tried for the spreading is in
 [values-among-liars](values-among-liars.md#every-site-on-a-cellular-link).
 
-A slow quarter now costs the rest little on scans (138 against 127), but takes their acknowledgment p99 from 436 to 1,497. At `80b0bc6` that was 849. We have not found the cause. The
-suspect is the wait for late owners that `03af306` brought in, which was measured only with no slow links.
+A slow region costs the rest little on scans (138 against 127), but takes their acknowledgment p99 from 436 to 1,497. A slow quarter at `80b0bc6` gave 849. Simulated at 100 members, with the slow
+quarter picked at random, it is 239 against 271. From the code, the likely cause is that a member counts as slow only against its own row, so the lead awaits a row that is slow throughout.
+That is not confirmed, and no fix has been tried.
