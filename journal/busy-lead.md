@@ -17,7 +17,7 @@ handshakes at once, and went the same way. **The wrong guess** had been that the
 | `d0910dd` | A lead that came back from a silence earns slack, and a node takes in at most 64 connections a turn |
 | `81d6b8a` | No second round of claims once they have failed, and rivals wait longer |
 | `746ab44` | Voters stay impatient while a pleader's entry is left out. They had each lost patience at a different time, so a censoring lead never faced a quorum |
-| `730edc5` | Holding ballots back had let `fork` cost scans 6.6x at 100 nodes. A lead now tries again while scans wait |
+| `730edc5` | Holding ballots back had let `fork` cost scans 6.6x at 100 nodes. A lead now tries again while scans wait, which gave 2.9x |
 
 **Operations that missed the deadline**, in one run of each build as these went in: 19,547, 15,120, 11,228, 217, 22, 1,707, 26,633 and 501. The runs vary more than
 most steps do, so we cannot credit single steps. `81d6b8a` had 0, 3,775 and 539 in three seeds, and `730edc5` had 187 in the last of those. No run held a wrong answer.
