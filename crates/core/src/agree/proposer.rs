@@ -15,6 +15,10 @@ use crate::{Node, NodeId, Time};
 
 /// Votes are counted for this many ballots at once.
 const OPEN_MAX: usize = 4;
+/// Between waves, whose own ballots serve scans too, there is one ballot for scans in this time. So
+/// many may be saved up.
+const SCAN_BALLOT_EVERY: Duration = Duration::from_millis(500);
+const SCAN_BALLOTS_SAVED: u32 = 16;
 
 struct OpenBallot {
     ballot: Ballot,
@@ -33,6 +37,8 @@ pub(crate) struct Proposer {
     wanted_round: Round,
     wants_muster: bool,
     proposed_at: Time,
+    /// When the ballots that were only for scans will have been paid for.
+    scans_paid_at: Time,
 }
 
 impl Proposer {
@@ -89,7 +95,9 @@ impl Node {
         let view = self.lock.contents.hash;
         // A new round sets off a new wave, so none begins while one is being sealed. A ballot only
         // for scans stays in the old round, and costs the voters no write.
-        let is_wanted = self.proposer.wanted_round > best.round && !self.sealer.is_mid_wave();
+        let is_wanted = self.proposer.wanted_round > best.round
+            && !self.sealer.is_mid_wave()
+            && self.cx.is_due(self.wave_awaited_until());
         let opened = self.proposer.open.iter().any(|open| open.ballot.round > best.round);
         let goes_on =
             is_wanted || opened || view != best.view || self.lock.voted.round > best.round;
@@ -105,11 +113,16 @@ impl Node {
             // Refusals grow the lock, but time sets the pace, so that liars cannot (R7).
             Some((ballot, at)) if is_stale(&ballot) => Some(at + self.fetch_grace()),
             None if is_stale(&best) => Some(self.cx.now),
-            _ if has_nonces => Some(self.proposer.proposed_at + self.scan_gap(role)),
+            _ if has_nonces => Some(self.scan_ballot_at(role)),
             Some(_) => None,
             None => (role != Role::Alone).then(|| self.proposer.proposed_at + CERTIFY_EVERY),
         };
         if due_at.is_some_and(|at| self.cx.is_due(at)) {
+            if !has_new_seals && has_nonces {
+                let (now, paid_at) = (self.cx.now, &mut self.proposer.scans_paid_at);
+                let debt_max = SCAN_BALLOT_EVERY * (SCAN_BALLOTS_SAVED + 1);
+                *paid_at = (now.max(*paid_at) + SCAN_BALLOT_EVERY).min(now + debt_max);
+            }
             self.propose(round, term, false);
         }
 
@@ -128,6 +141,18 @@ impl Node {
                 self.propose(round, term, true);
             }
         }
+    }
+
+    /// Until then, whoever asks for a ballot can expect the next wave's.
+    fn wave_awaited_until(&self) -> Time {
+        self.sealer.next_wave_at().map_or(Time::ZERO, |at| at + self.fetch_grace() * 3)
+    }
+
+    fn scan_ballot_at(&self, role: Role) -> Time {
+        let saved = SCAN_BALLOT_EVERY * SCAN_BALLOTS_SAVED;
+        let affordable_at = self.proposer.scans_paid_at.saturating_sub(saved);
+        (self.proposer.proposed_at + self.scan_gap(role))
+            .max(affordable_at.min(self.wave_awaited_until()))
     }
 
     /// A ballot for scans costs every voter a signature, and one liar can ask without end. It would

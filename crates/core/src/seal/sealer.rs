@@ -123,6 +123,11 @@ impl Sealer {
         !self.is_stuck && (self.first_entry_at.is_some() || self.is_busy(Track::Wave))
     }
 
+    /// When the next wave should start, unless no owner is busy.
+    pub fn next_wave_at(&self) -> Option<Time> {
+        (!self.awaited.is_empty() && !self.is_stuck).then(|| self.wave_at.max(self.closed_at))
+    }
+
     pub fn wave_in(&self, now: Time) -> Duration {
         self.wave_at.saturating_sub(now)
     }
