@@ -125,8 +125,11 @@ pub struct Status {
     pub unheard: Vec<NodeId>,
     /// One proof for each owner that was caught signing two values for one seq (R5).
     pub equivocations: Vec<Equivocation>,
-    /// Peers that this node ignores for now, because they sent it something provably false.
+    /// Peers that have lately sent this node something provably false.
     pub shunned: Vec<NodeId>,
+    /// Those of them from which it reads only what [`Message::is_read_from_shunned`] allows. The rest
+    /// made false accusations, and only their accusations go unread.
+    pub unread: Vec<NodeId>,
     /// A typical round trip to a peer.
     pub round_trip: Duration,
 }

@@ -328,6 +328,19 @@ impl Message {
         }
     }
 
+    /// A shunned peer is still served, within the limits that hold for all. One that was cut off would
+    /// turn to every voter, which costs more. Others will certify its own entries, so those are read too.
+    pub fn is_read_from_shunned(&self) -> bool {
+        match self {
+            Self::Bundle { level, .. } => *level == 0,
+            Self::Ping { .. } | Self::Subscribe { .. } | Self::Skipping | Self::Ask(..) => true,
+            Self::WantEntries(_) | Self::WantBatch(_) | Self::WantView(_) => true,
+            Self::WantShard(_) | Self::Poll { .. } | Self::PollMore(_) => true,
+            Self::Under(_, enclosed) => enclosed.is_read_from_shunned(),
+            _ => false,
+        }
+    }
+
     /// A short name for logs and metrics.
     pub fn kind(&self) -> &'static str {
         match self {

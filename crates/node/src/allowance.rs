@@ -1,14 +1,15 @@
 //! Limits what a peer can make this node read in vain.
 //!
 //! A correct relay may send more than a flooder does, so bytes as such are not limited. Only those
-//! count that no correct peer keeps sending: replies to no request, and whatever a shunned peer says.
+//! count that no correct peer keeps sending: replies to no request, what the core does not read from a
+//! shunned peer, and the bundles of an owner that has equivocated, which it drops.
 
 use std::collections::HashMap;
 
 use stillframe_core::members::Members;
 use stillframe_core::{Message, NodeId, Roster, Time};
 
-/// Enough for a shunned peer's own entries, which this node still takes.
+/// Enough for a shunned peer's votes and tags, so that its requests behind them are still read.
 const BYTES_PER_SECOND: f64 = 32_000.0;
 /// Requests that were answered with little pay for at most this many later replies of the
 /// largest size, which is more than a peer's queue holds.
@@ -25,12 +26,17 @@ pub struct Allowances {
     /// What a request adds. It is also the most that time alone adds, and the largest debt.
     message_bytes_max: f64,
     shunned: Members,
+    convicted: Members,
 }
 
 impl Allowances {
     pub fn new(roster: &Roster) -> Self {
-        let message_bytes_max = Message::bytes_max(roster) as f64;
-        Self { balances: HashMap::new(), message_bytes_max, shunned: Members::default() }
+        Self::for_messages_of(Message::bytes_max(roster))
+    }
+
+    fn for_messages_of(bytes_max: usize) -> Self {
+        let (shunned, convicted) = Default::default();
+        Self { balances: HashMap::new(), message_bytes_max: bytes_max as f64, shunned, convicted }
     }
 
     pub fn set_roster(&mut self, roster: &Roster) {
@@ -39,6 +45,10 @@ impl Allowances {
 
     pub fn set_shunned(&mut self, peers: &[NodeId]) {
         self.shunned = peers.iter().copied().collect();
+    }
+
+    pub fn set_convicted(&mut self, owners: Members) {
+        self.convicted = owners;
     }
 
     pub fn note_sent(&mut self, now: Time, to: &[NodeId], message: &Message) {
@@ -59,7 +69,10 @@ impl Allowances {
         message: &Message,
         length: usize,
     ) -> Option<Time> {
-        if !is_reply(message) && !self.shunned.contains(from) {
+        let is_counted = is_reply(message)
+            || (self.shunned.contains(from) && !message.is_read_from_shunned())
+            || (self.convicted.contains(from) && is_bundle(message));
+        if !is_counted {
             return None;
         }
         let debt_max = self.message_bytes_max;
@@ -94,6 +107,13 @@ fn is_reply(message: &Message) -> bool {
     }
 }
 
+fn is_bundle(message: &Message) -> bool {
+    match message {
+        Message::Under(_, enclosed) => is_bundle(enclosed),
+        _ => matches!(message, Message::Bundle { .. }),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -101,8 +121,7 @@ mod tests {
     const LARGEST: usize = 1 << 20;
 
     fn allowances() -> Allowances {
-        let message_bytes_max = LARGEST as f64;
-        Allowances { balances: HashMap::new(), message_bytes_max, shunned: Members::default() }
+        Allowances::for_messages_of(LARGEST)
     }
 
     /// The bytes that get through in a minute, from a peer that sends `message` whenever it is read.
@@ -118,12 +137,21 @@ mod tests {
 
     #[test]
     fn replies_to_no_request_and_shunned_peers_get_a_trickle() {
-        let (mut allowances, other) = (allowances(), Message::Subscribe { on: true });
+        let (mut allowances, other) = (allowances(), Message::Crowded);
         assert_eq!(flood(&mut allowances, &other), 60_000 * 16_000);
         assert!(flood(&mut allowances, &Message::Entries(Vec::new()).under(1)) < 3 << 20);
         allowances.balances.clear();
         allowances.set_shunned(&[1]);
         assert!((2 << 20..3 << 20).contains(&flood(&mut allowances, &other)));
+    }
+
+    #[test]
+    fn an_equivocators_bundles_get_a_trickle_and_nothing_else_of_its_does() {
+        let mut allowances = allowances();
+        let bundle = Message::Bundle { level: 0, entries: Vec::new(), deltas: Vec::new() };
+        allowances.set_convicted([1].into_iter().collect());
+        assert!(flood(&mut allowances, &bundle.under(1)) < 3 << 20);
+        assert_eq!(flood(&mut allowances, &Message::Beat), 60_000 * 16_000);
     }
 
     #[test]

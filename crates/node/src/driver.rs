@@ -68,7 +68,9 @@ impl<P: Machine> Driver<P> {
 
             if self.reporter.deadline() <= now {
                 let status = self.core.status(now);
-                self.allowances.set_shunned(&status.shunned);
+                self.allowances.set_shunned(&status.unread);
+                let proofs = status.equivocations.iter();
+                self.allowances.set_convicted(proofs.map(|proof| proof.0.entry.slot).collect());
                 self.reporter.report(now, &status, self.store.busy_for());
             }
             self.transport.wait(self.epoch + self.core.deadline().min(self.reporter.deadline()))?;

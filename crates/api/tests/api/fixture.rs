@@ -89,6 +89,7 @@ pub fn healthy() -> Status {
         unheard: Vec::new(),
         equivocations: Vec::new(),
         shunned: Vec::new(),
+        unread: Vec::new(),
         round_trip: Duration::from_millis(1),
     }
 }

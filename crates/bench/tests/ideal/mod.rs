@@ -90,6 +90,7 @@ fn healthy(round: u64) -> Status {
         unheard: Vec::new(),
         equivocations: Vec::new(),
         shunned: Vec::new(),
+        unread: Vec::new(),
         round_trip: ROUND,
     }
 }

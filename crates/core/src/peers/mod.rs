@@ -1,7 +1,7 @@
 //! What this node believes about each peer.
 //!
-//! Here are who has been heard from, who is shunned, and who has strikes. `pings` measures the round
-//! trip, and `laggards` finds the members that are slower than their rows.
+//! Here are who has been heard from, who has been caught lying, and who has strikes. `pings` measures
+//! the round trip, and `laggards` finds the members that are slower than their rows.
 
 mod laggards;
 mod pings;
@@ -35,6 +35,10 @@ struct Peer {
     /// Since when its link has been down, with no sign of the peer.
     down_at: Option<Time>,
     shunned_until: Time,
+    /// Until then its accusations are not read, since one was false.
+    disbelieved_until: Time,
+    /// It has signed two values for one seq (R5).
+    is_convicted: bool,
     /// When its last strike will be forgiven.
     forgiven_at: Time,
 }
@@ -69,9 +73,8 @@ impl Peers {
     pub fn admit(&mut self, peer: NodeId, message: &Message, now: Time) -> bool {
         let state = &mut self.peers[usize::from(peer)];
         (state.heard_at, state.down_at) = (Some(now), None);
-        // Others will certify a shunned peer's own entries, so this node needs them too.
         match message {
-            Message::Bundle { level: 0, .. } => true,
+            _ if message.is_read_from_shunned() => true,
             // Even a lead's shares are not worth the search for a bad one.
             Message::Share { .. } => state.shunned_until <= now,
             _ => !self.is_shunned(peer, now),
@@ -129,6 +132,22 @@ impl Peers {
         self.peers[usize::from(peer)].shunned_until > now + excused
     }
 
+    /// A false accusation wastes two checks and says nothing about the peer's votes. To shun f peers
+    /// for it would leave a bare quorum, and to shun the lead would stop the waves.
+    pub fn disbelieve(&mut self, peer: NodeId, now: Time) {
+        self.peers[usize::from(peer)].disbelieved_until = now + SHUN_FOR;
+        self.strike(peer, now);
+    }
+
+    pub fn is_disbelieved(&self, peer: NodeId, now: Time) -> bool {
+        self.peers[usize::from(peer)].disbelieved_until > now
+    }
+
+    /// Every node is shown the proof, so all take the peer's posts from it at once.
+    pub fn convict(&mut self, peer: NodeId) {
+        self.peers[usize::from(peer)].is_convicted = true;
+    }
+
     /// `peer` seems to have let this node down. That proves nothing, so it only sends the node to
     /// peers with fewer strikes.
     pub fn strike(&mut self, peer: NodeId, now: Time) {
@@ -150,13 +169,15 @@ impl Peers {
         self.peers[usize::from(peer)].down_at.is_some()
     }
 
+    /// Whether to rely on `peer` as a relay, a head or a portal.
     pub fn is_usable(&self, peer: NodeId, now: Time) -> bool {
-        !self.is_down(peer) && !self.is_shunned(peer, now)
+        let is_convicted = self.peers[usize::from(peer)].is_convicted;
+        !self.is_down(peer) && !self.is_shunned(peer, now) && !is_convicted
     }
 }
 
 impl Node {
-    /// Ignores a peer that sent something that no correct member sends.
+    /// Takes nothing more from a peer that sent something that no correct member sends.
     pub(crate) fn shun(&mut self, peer: NodeId) {
         if peer != self.cx.me {
             self.peers.peers[usize::from(peer)].shunned_until = self.cx.now + SHUN_FOR;

@@ -23,10 +23,14 @@ impl Node {
 
     pub(crate) fn on_evidence(&mut self, from: NodeId, proof: Equivocation) {
         let slot = proof.0.entry.slot;
-        if self.pool.is_proven_liar(slot) && slot != self.cx.me {
+        let is_known = self.pool.is_proven_liar(slot) && slot != self.cx.me;
+        if is_known || self.peers.is_disbelieved(from, self.cx.now) {
             return;
         }
-        if proof.is_valid(&self.cx.roster) { self.convict(proof) } else { self.shun(from) }
+        match proof.is_valid(&self.cx.roster) {
+            true => self.convict(proof),
+            false => self.peers.disbelieve(from, self.cx.now),
+        }
     }
 
     /// `proof` must be valid. It climbs to the lead, who tells everyone.
@@ -37,6 +41,8 @@ impl Node {
         }
         if self.pool.keep_proof(proof) {
             self.sealer.note_unsealable(slot);
+            self.peers.convict(slot);
+            self.leave_source(slot);
             if self.heads_upward() != self.cx.me {
                 self.cx.send(self.heads_upward(), Message::Evidence(Box::new(proof)));
             }

@@ -136,9 +136,13 @@ impl Node {
             subscribers.remove(&from);
             return;
         }
-        subscribers
-            .retain(|id| self.peers.is_usable(*id, self.cx.now) || self.peers.lead == Some(*id));
-        let is_full = subscribers.len() >= SUBSCRIBERS_FACTOR_MAX * siblings.len();
+        let is_lead = |id: &NodeId| self.peers.lead == Some(*id);
+        subscribers.retain(|id| !self.peers.is_down(*id) || is_lead(id));
+        let places = SUBSCRIBERS_FACTOR_MAX * siblings.len();
+        if subscribers.len() >= places {
+            subscribers.retain(|id| self.peers.is_usable(*id, self.cx.now) || is_lead(id));
+        }
+        let is_full = subscribers.len() >= places;
         if (!is_full || is_owed) && subscribers.insert(from) {
             let subscribers = Vec::from_iter(subscribers.iter().copied());
             self.thin_crowd(at, &subscribers);
