@@ -7,15 +7,19 @@ use comfy_table::{CellAlignment, Table, presets};
 use humantime::parse_duration;
 use stillframe_core::Tuning;
 use stillframe_core::io::Standing;
+use stillframe_core::members::Members;
+use stillframe_core::message::Lane;
 use stillframe_liars::{Choice, Liar, Plot, Told};
 
 use crate::clients::Operation;
 use crate::load::{Load, ValueKind};
 use crate::meter::{Meter, Traffic};
-use crate::network::Geography;
+use crate::network::{Cut, Geography};
 use crate::processor::{Processor, Usage};
 use crate::trace::Trace;
-use crate::{Hints, Setup, Violation, World, ms};
+use crate::{Hints, Setup, Verdict, Violation, World, ms};
+
+const CONTROL_STALLS_AFTER: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -46,6 +50,12 @@ pub struct Options {
     /// and carries 20 Mbit/s. Their waits are given apart from the others'
     #[arg(long, default_value_t = 0)]
     cellular: usize,
+    /// Regions whose members add 60 ms and 1% loss to all that they send. Their waits are given apart
+    #[arg(long, value_delimiter = ',', conflicts_with = "cellular")]
+    slow_region: Vec<usize>,
+    /// Before the measured span, the last region cannot be heard for this long. Its waits are given apart
+    #[arg(long, value_parser = parse_duration, conflicts_with_all = ["cellular", "slow_region"])]
+    unheard_for: Option<Duration>,
     /// The mean time that a sync takes
     #[arg(long, default_value = "3ms", value_parser = parse_duration)]
     sync: Duration,
@@ -115,7 +125,7 @@ pub struct Options {
 pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation> {
     let mut world = options.world();
     world.trace = trace;
-    let (mut live, cellular) = options.start(&mut world)?;
+    let (mut live, mut apart) = options.start(&mut world)?;
     let mut report = format!("all voting after {:.2?}\n", world.now());
 
     world.run_for(options.settle)?;
@@ -128,6 +138,10 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     let liars = world.watch.dishonest.clone();
     live.retain(|pid| !liars.contains(world.processes[*pid].id));
     world.run_for(options.warm_up)?;
+    if let Some(span) = options.unheard_for {
+        apart = options.members_of(options.regions - 1).collect();
+        leave_unheard(&mut world, &apart, span)?;
+    }
     world.meter = Meter::new(options.n);
     world.processes.iter_mut().for_each(|process| process.processor.usage = Usage::default());
     world.meter.live = live.iter().map(|pid| world.processes[*pid].id).collect();
@@ -159,12 +173,12 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
         report += &format!("{count} lies were told by {liars:?}, and the last lead was {lead}\n");
     }
     let (slow, operations): (Vec<_>, Vec<_>) =
-        operations.into_iter().partition(|op| cellular.contains(&op.pid));
-    if !cellular.is_empty() {
+        operations.into_iter().partition(|op| apart.contains(&op.pid));
+    if !apart.is_empty() {
         let lead = world.status(live[0]).map(|status| usize::from(status.lead));
-        let (parts, waits) =
-            (parts_played(&cellular, &meter, lead), latencies(&slow, &[], options.n));
-        let _ = writeln!(report, "cellular members: {parts}\n{waits}\n");
+        let (parts, waits) = (parts_played(&apart, &meter, lead), latencies(&slow, &[], options.n));
+        let name = if options.unheard_for.is_some() { "unheard" } else { "cellular" };
+        let _ = writeln!(report, "{name} members: {parts}\n{waits}\n");
     }
     let seconds = options.span.as_secs_f64();
     let messages: u64 = meter.traffic.values().flatten().map(|node| node.messages_out).sum();
@@ -212,11 +226,15 @@ impl Options {
     fn start(&self, world: &mut World) -> Result<(Vec<usize>, Vec<usize>), Violation> {
         let mut live: Vec<_> = (0..self.n).collect();
         world.rng.shuffle(&mut live);
-        let cellular: Vec<_> = live.iter().copied().take(self.cellular).collect();
+        let mut cellular: Vec<_> = live.iter().copied().take(self.cellular).collect();
         for &pid in &cellular {
             world.network.lag[pid] = ms(40);
             world.network.packet_loss[pid] = 0.005;
             world.set_link_rate(pid, Some(20_000_000));
+        }
+        for pid in self.slow_region.iter().flat_map(|region| self.members_of(*region)) {
+            world.network.uplink[pid] = (ms(60), 0.01);
+            cellular.push(pid);
         }
         live.truncate(self.n.saturating_sub(self.dead));
         live.sort_unstable();
@@ -231,6 +249,10 @@ impl Options {
             }
         }
         Ok((live, cellular))
+    }
+
+    fn members_of(&self, region: usize) -> impl Iterator<Item = usize> {
+        (0..self.n).filter(move |pid| pid * self.regions / self.n == region)
     }
 
     fn load(&self) -> Load {
@@ -270,6 +292,25 @@ impl Options {
         }
         victims
     }
+}
+
+/// With no acknowledgments, TCP soon stalls the way in too: bulk at once, and small messages later.
+fn leave_unheard(world: &mut World, pids: &[usize], span: Duration) -> Result<(), Violation> {
+    let inside: Members = pids.iter().map(|pid| world.processes[*pid].id).collect();
+    let outside: Members =
+        world.roster.voters().iter().filter(|id| !inside.contains(*id)).collect();
+    world.cut(Cut { from: inside.clone(), to: outside.clone(), holds: false });
+    let unheard = inside.clone();
+    world.filter(move |parcel, to| {
+        let is_inward = unheard.contains(to) && !unheard.contains(parcel.from);
+        if is_inward && parcel.lane == Lane::Bulk { Verdict::Drop } else { Verdict::Pass }
+    });
+    world.run_for(span.min(CONTROL_STALLS_AFTER))?;
+    world.cut(Cut { from: outside, to: inside, holds: false });
+    world.run_for(span.saturating_sub(CONTROL_STALLS_AFTER))?;
+    world.network.cuts.clear();
+    world.filter(|_, _| Verdict::Pass);
+    Ok(())
 }
 
 fn parts_played(pids: &[usize], meter: &Meter, lead: Option<usize>) -> String {

@@ -89,6 +89,8 @@ pub struct Network {
     pub lag: Vec<Duration>,
     /// Added to the noise's, for all that a member sends or receives.
     pub packet_loss: Vec<f64>,
+    /// Added to only what a member sends: a delay, and a loss of packets.
+    pub uplink: Vec<(Duration, f64)>,
     /// When each lossy connection's last message left, and when it arrives.
     last: BTreeMap<(NodeId, NodeId, Lane), (Time, Time)>,
     rng: Rng,
@@ -103,6 +105,7 @@ impl Network {
             healed: Members::default(),
             lag: vec![Duration::ZERO; members],
             packet_loss: vec![0.0; members],
+            uplink: vec![(Duration::ZERO, 0.0); members],
             last: BTreeMap::new(),
             rng,
         }
@@ -122,7 +125,11 @@ impl Network {
         let Geography { regions, round_trip_near, round_trip_far } = self.geography;
         let region = |id| id * regions / self.lag.len();
         let round_trip = if region(from) == region(to) { round_trip_near } else { round_trip_far };
-        round_trip / 2 + self.lag[from] + self.lag[to]
+        round_trip / 2 + self.lag[from] + self.lag[to] + self.uplink[from].0
+    }
+
+    pub(crate) fn round_trip(&self, a: NodeId, b: NodeId) -> Duration {
+        self.one_way(a, b) + self.one_way(b, a)
     }
 
     /// When the message and its duplicate arrive, given when it left.
@@ -138,11 +145,13 @@ impl Network {
         }
         let mut at = left + one_way + noise.jitter.mul_f64(self.rng.f64());
         let own_loss = |id: NodeId| self.packet_loss[usize::from(id)];
-        let packet_loss = noise.packet_loss + own_loss(from) + own_loss(to);
+        let packet_loss =
+            noise.packet_loss + own_loss(from) + own_loss(to) + self.uplink[usize::from(from)].1;
         if packet_loss > 0.0 {
             let (last_left, last_at) = self.last.get(&connection).copied().unwrap_or_default();
             let gap = left.saturating_sub(last_left);
-            at = last_at.max(at + self.resend_wait(packet_loss, bytes, 2 * one_way, gap));
+            let wait = self.resend_wait(packet_loss, bytes, self.round_trip(from, to), gap);
+            at = last_at.max(at + wait);
             self.last.insert(connection, (left, at));
         }
         let mut late = |chance| {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stillframe_core::members::Members;
-use stillframe_core::{Message, NodeId};
+use stillframe_core::message::Lane;
+use stillframe_core::{Message, NodeId, Time};
 
 use crate::process::{Input, Parcel, Pid, Process};
 use crate::world::{Event, World};
@@ -40,6 +41,9 @@ pub struct Transport {
     pub(crate) twins: BTreeMap<NodeId, (Pid, Members)>,
     filter: Option<Filter>,
     held: Vec<(NodeId, Arc<Parcel>)>,
+    /// Until when the bulk between two members is lost, because one has said that it skips and the
+    /// other resets their connection. The lower id comes first.
+    resets: BTreeMap<(NodeId, NodeId), Time>,
 }
 
 impl World {
@@ -103,8 +107,12 @@ impl World {
         if verdict != Verdict::Pass || !is_open {
             return;
         }
+        if matches!(parcel.message, Message::Skipping) {
+            let until = self.now + self.network.round_trip(from, to);
+            self.transport.resets.insert((from.min(to), from.max(to)), until);
+        }
         let Process { processor, uplink, .. } = &mut self.processes[sender];
-        let opens_at = processor.send(self.now, to, parcel, 2 * self.network.one_way(from, to));
+        let opens_at = processor.send(self.now, to, parcel, self.network.round_trip(from, to));
         let sent_at = processor.free_at(self.now);
         let Some(left) = uplink.pass(sent_at, parcel.lane, parcel.bytes) else { return };
         let left = left.max(opens_at);
@@ -116,6 +124,11 @@ impl World {
 
     pub(crate) fn arrive(&mut self, pid: Pid, parcel: Arc<Parcel>) {
         self.hint(pid, parcel.from, true);
+        let (from, to) = (parcel.from, self.processes[pid].id);
+        let reset = self.transport.resets.get(&(from.min(to), from.max(to)));
+        if parcel.lane == Lane::Bulk && reset.is_some_and(|until| self.now < *until) {
+            return;
+        }
         match self.processes[pid].downlink.pass(self.now, parcel.lane, parcel.bytes) {
             Some(at) if at == self.now => self.feed(pid, Input::Message(parcel)),
             Some(at) => self.schedule(at, pid, Event::Input(Input::Message(parcel))),
@@ -134,7 +147,7 @@ impl World {
         let id = process.id;
         let Some(last) = process.links.get_mut(usize::from(peer)) else { return };
         if last.replace(up) != Some(up) && peer != id {
-            let at = self.now + self.network.one_way(id, peer) * 2 + ms(1);
+            let at = self.now + self.network.round_trip(id, peer) + ms(1);
             self.schedule(at, pid, Event::Input(Input::Link(peer, up)));
         }
     }
