@@ -33,6 +33,8 @@ pub enum Message {
     Pong {
         number: u64,
         certificate: Option<Box<Certificate>>,
+        /// The sender's median round trip across the fleet, or 0 if it has measured none.
+        usual_micros: u32,
     },
 
     /// New entries of the sender's group at this level of the grid.

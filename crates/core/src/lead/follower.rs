@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::aside::Aside;
 use super::greeting::Greeting;
 use super::pace::Pace;
 use crate::lattice::Ballot;
@@ -56,6 +57,7 @@ pub(crate) struct Follower {
     successor_heard_at: Time,
     pub(super) pace: Pace,
     pub(super) greeting: Greeting,
+    pub(super) aside: Aside,
 }
 
 impl Follower {
@@ -75,6 +77,7 @@ impl Follower {
             successor_heard_at: Time::ZERO,
             pace: Pace::default(),
             greeting: Greeting::default(),
+            aside: Aside::default(),
         }
     }
 
@@ -221,6 +224,7 @@ impl Node {
         }
         self.judge_pace();
         self.advance_greeting();
+        self.advance_aside();
         let heard_at = self.chain.quorum_heard_at.unwrap_or_default().max(self.follower.term_at);
         let is_lead_down =
             self.peers.is_down(self.lead()) || self.peers.is_shunned(self.lead(), now);
@@ -234,6 +238,7 @@ impl Node {
         let is_impatient = self.is_lead_silent(self.heartbeat() + slack)
             || now > heard_at + self.quorum_silence_max()
             || now < self.follower.aggrieved_until
+            || self.is_standing_aside()
             || self.follower.pace.is_complaining(now)
             || self.overdue_since().is_some_and(|since| {
                 // A lead that is alive gets about as long as it would take to replace it.
@@ -266,12 +271,13 @@ impl Node {
             return self.has_needs().then_some(Role::Alone);
         }
         if self.lead() == self.cx.me {
-            return Some(Role::Lead);
+            return (!self.is_standing_aside()).then_some(Role::Lead);
         }
         let steps = self.follower.impatience.map_or(0, |(steps, _)| steps);
         let standing =
             (steps.saturating_sub(STANDING_MAX) + 1..=steps).map(|step| self.follower.term + step);
         let own = standing.rev().find(|term| self.cx.grid.lead(*term) == self.cx.me);
+        let own = own.filter(|_| !self.declines_to_stand(steps));
         own.map(Role::Candidate).or(self.pleas.is_alone().then_some(Role::Alone))
     }
 }

@@ -6,8 +6,9 @@
 //!
 //! Those steps are in `asker`, `follower` and `pleas`. A head passes its row's needs on in `row_asks`,
 //! and a voter takes others' part in `pleaders`. `pace` notices a slow lead, and `greeting` keeps
-//! connections ready for the next.
+//! connections ready for the next. In `aside`, a lead on a slow link makes way.
 
+mod aside;
 mod asker;
 mod follower;
 mod greeting;

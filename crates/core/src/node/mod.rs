@@ -145,7 +145,9 @@ impl Node {
     fn dispatch(&mut self, from: NodeId, message: Message) {
         match message {
             Message::Ping { number, above } => self.on_ping(from, number, above),
-            Message::Pong { number, certificate } => self.on_pong(from, number, certificate),
+            Message::Pong { number, certificate, usual_micros } => {
+                self.on_pong(from, number, certificate, usual_micros)
+            }
             Message::Bundle { level, entries, deltas } => {
                 self.on_bundle(from, level, entries, deltas)
             }

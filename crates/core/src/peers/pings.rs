@@ -18,6 +18,10 @@ const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 
 /// A wave's hashing and pairings keep a healthy node from its timers for about this long.
 const STALL_USUAL: Duration = Duration::from_millis(8);
+/// A link is slow if its round trips are half as long again as other members', and this much more.
+const SLOW_MARGIN: Duration = Duration::from_millis(30);
+/// That takes the word of this many peers, or of all in a smaller cluster.
+const WITNESSES_MIN: usize = 7;
 
 struct Pinged {
     peer: NodeId,
@@ -25,6 +29,8 @@ struct Pinged {
     /// The number and time of a ping that has had no pong.
     sent: Option<(u64, Time)>,
     round_trip: Option<Duration>,
+    /// The last round trip that had no handshake in it, and what the peer says is usual for it.
+    compared: Option<(Duration, Duration)>,
 }
 
 #[derive(Default)]
@@ -34,6 +40,9 @@ pub(crate) struct Pings {
     /// The round trips across the fleet and within the row.
     far: Duration,
     pub near: Duration,
+    /// The median round trip across the fleet, for peers to compare theirs with.
+    usual: Duration,
+    is_slower_than_most: bool,
     /// The most by which this node was woken late, in each of the last few spans between pings.
     stalls: [Duration; 24],
     stall: Duration,
@@ -56,6 +65,21 @@ impl Pings {
         self.near > NEAR_MAX && !self.is_strained()
     }
 
+    /// Whether this node's link is much slower than most members'. Where all are slow, none is.
+    pub fn is_link_slow(&self) -> bool {
+        self.is_slower_than_most && !self.is_strained()
+    }
+
+    /// Sets this node's quicker round trips against its peers' medians, so that a fleet whose regions
+    /// are unevenly far apart finds no one slow.
+    fn compare_with_peers(&mut self) {
+        let far = || self.pinged.iter().filter(|pinged| !pinged.is_in_row);
+        let (own, usual): (Vec<_>, Vec<_>) = far().flat_map(|pinged| pinged.compared).unzip();
+        let is_known = own.len() >= WITNESSES_MIN.min(far().count());
+        let both = quartile(own, 1).zip(quartile(usual, 2));
+        self.is_slower_than_most = is_known && both.is_some_and(|(own, usual)| is_slow(own, usual));
+    }
+
     /// From a proposer through a head to a voter, and back.
     fn round_trip(&self) -> Duration {
         self.far + self.near + self.stall
@@ -72,6 +96,15 @@ impl Pings {
     pub fn note_late(&mut self, by: Duration) {
         self.stalls[0] = self.stalls[0].max(by);
     }
+}
+
+fn quartile(mut samples: Vec<Duration>, quarters: usize) -> Option<Duration> {
+    samples.sort_unstable();
+    samples.get(samples.len() * quarters / 4).copied()
+}
+
+fn is_slow(round_trip: Duration, usual: Duration) -> bool {
+    round_trip > usual * 3 / 2 + SLOW_MARGIN
 }
 
 impl Node {
@@ -121,7 +154,8 @@ impl Node {
         let far =
             (beyond < PINGED_PEERS && near.is_none()).then(|| self.pick_unpinged(false)).flatten();
         if let Some(peer) = near.or(far) {
-            let new = Pinged { peer, is_in_row: near.is_some(), sent: None, round_trip: None };
+            let is_in_row = near.is_some();
+            let new = Pinged { peer, is_in_row, sent: None, round_trip: None, compared: None };
             self.peers.pings.pinged.insert(0, new);
         }
     }
@@ -156,10 +190,17 @@ impl Node {
     pub(crate) fn on_ping(&mut self, from: NodeId, number: u64, above: Height) {
         let best = &self.chain.best;
         let certificate = (best.height() > above).then(|| Box::new(best.clone()));
-        self.cx.send(from, Message::Pong { number, certificate });
+        let usual_micros = self.peers.pings.usual.as_micros() as u32;
+        self.cx.send(from, Message::Pong { number, certificate, usual_micros });
     }
 
-    pub(crate) fn on_pong(&mut self, from: NodeId, number: u64, newer: Option<Box<Certificate>>) {
+    pub(crate) fn on_pong(
+        &mut self,
+        from: NodeId,
+        number: u64,
+        newer: Option<Box<Certificate>>,
+        usual_micros: u32,
+    ) {
         if let Some(certificate) = newer {
             self.learn(from, &certificate);
         }
@@ -169,8 +210,12 @@ impl Node {
         };
         let Some((_, sent_at)) = pinged.sent.take_if(|(sent, _)| *sent == number) else { return };
         let sample = self.cx.now.saturating_sub(sent_at).min(ROUND_TRIP_MAX);
+        let usual = Duration::from_micros(usual_micros.into());
+        pinged.compared = pinged.round_trip.and((!usual.is_zero()).then_some((sample, usual)));
+        let has_risen = pinged.round_trip.is_some_and(|old| sample > old * 2 + PING_EVERY / 20);
+        let seems_slow = pinged.compared.is_some() && is_slow(sample, usual);
         // A real rise shows at every peer, so the next is asked at once.
-        if pinged.round_trip.is_some_and(|old| sample > old * 2 + PING_EVERY / 20) {
+        if has_risen || (seems_slow && !pings.is_slower_than_most) {
             pings.ping_at = self.cx.now;
         }
         // The first sample includes a handshake, so a fall counts at once and a rise by halves.
@@ -183,9 +228,10 @@ impl Node {
                 .filter(move |pinged| pinged.is_in_row == is_in_row)
                 .flat_map(|pinged| pinged.round_trip)
         };
-        let (mut far, near): (Vec<_>, _) = (samples(false).collect(), samples(true).min());
-        far.sort_unstable();
-        pings.far = far.get(far.len() / 4).copied().unwrap_or(pings.far);
+        let (far, near): (Vec<_>, _) = (samples(false).collect(), samples(true).min());
+        pings.usual = quartile(far.clone(), 2).unwrap_or(pings.usual);
+        pings.far = quartile(far, 1).unwrap_or(pings.far);
+        pings.compare_with_peers();
         pings.near = near.unwrap_or_default().min(pings.far);
         self.peers.round_trip = pings.round_trip();
     }

@@ -27,6 +27,7 @@ impl Lie for FalseAnswer {
                 }
             }
             Message::Ping { number, .. } => Message::Pong {
+                usual_micros: 1,
                 number: *number,
                 certificate: Some(Box::new(old.certificate.clone())),
             },
