@@ -5,6 +5,9 @@ use std::time::{Duration, Instant};
 
 /// A cellular link drops what would wait longer than this to be sent.
 const QUEUE_MAX: Duration = Duration::from_millis(200);
+/// What a slow host adds to all that it sends, and the share that it loses.
+const SLOW_DELAY: Duration = Duration::from_millis(60);
+const SLOW_LOSS: f64 = 0.01;
 
 #[derive(Clone, clap::Args)]
 pub struct Shape {
@@ -35,13 +38,15 @@ pub struct Links {
     shape: Shape,
     /// From whom to whom nothing passes.
     pub cuts: HashSet<(usize, usize)>,
+    pub slow: HashSet<usize>,
     /// When each host's link will have sent all that it holds: upward, and downward.
     free_at: Vec<[Instant; 2]>,
 }
 
 impl Links {
     pub fn new(shape: Shape, now: Instant) -> Self {
-        Self { free_at: vec![[now; 2]; shape.hosts.into()], cuts: HashSet::new(), shape }
+        let free_at = vec![[now; 2]; shape.hosts.into()];
+        Self { free_at, cuts: HashSet::new(), slow: HashSet::new(), shape }
     }
 
     pub fn arrival(
@@ -51,9 +56,20 @@ impl Links {
         bytes: usize,
         now: Instant,
     ) -> Option<Instant> {
-        if self.cuts.contains(&(from, to)) {
+        let is_slow = self.slow.contains(&from);
+        if self.cuts.contains(&(from, to)) || (is_slow && fastrand::f64() < SLOW_LOSS) {
             return None;
         }
+        Some(self.usual_arrival(from, to, bytes, now)? + SLOW_DELAY * u32::from(is_slow))
+    }
+
+    fn usual_arrival(
+        &mut self,
+        from: usize,
+        to: usize,
+        bytes: usize,
+        now: Instant,
+    ) -> Option<Instant> {
         let Shape { cellular, cellular_loss, cellular_round_trip, .. } = &self.shape;
         if !cellular.contains(&from) && !cellular.contains(&to) {
             let region = |host| host * self.shape.regions / usize::from(self.shape.hosts);
@@ -103,6 +119,15 @@ mod tests {
         assert_eq!(links.arrival(0, 1, 100, now), Some(now));
         assert_eq!(links.arrival(1, 2, 100, now), Some(now + Duration::from_millis(10)));
         assert_eq!(links.arrival(2, 1, 100, now), None);
+    }
+
+    #[test]
+    fn a_slow_host_delays_only_what_it_sends() {
+        let now = Instant::now();
+        let mut links = links(Vec::new(), now);
+        links.slow.insert(0);
+        assert_eq!((0..10).find_map(|_| links.arrival(0, 1, 100, now)), Some(now + SLOW_DELAY));
+        assert_eq!(links.arrival(1, 0, 100, now), Some(now));
     }
 
     #[test]

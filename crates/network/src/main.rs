@@ -18,7 +18,7 @@ use tun_rs::{DeviceBuilder, SyncDevice};
 /// Joins network namespaces named NAME-0, NAME-1 and so on, until its input ends. It needs root.
 ///
 /// The input line `cut 0,1 2,3` loses all that the first hosts send to the second, and `heal` ends
-/// every cut.
+/// every cut. `slow 0,1` has those hosts add 60 ms and 1% loss to all that they send.
 #[derive(Parser)]
 struct Args {
     /// At most ten characters
@@ -69,12 +69,13 @@ fn main() -> Result<()> {
         let hosts = |list: &str| list.split(',').map(str::parse).collect::<Result<Vec<usize>, _>>();
         match line?.split_whitespace().collect::<Vec<_>>()[..] {
             ["heal"] => links.lock().cuts.clear(),
+            ["slow", list] => links.lock().slow.extend(hosts(list)?),
             ["cut", from, to] => {
                 let (from, to) = (hosts(from)?, hosts(to)?);
                 let pairs = from.iter().flat_map(|from| to.iter().map(|to| (*from, *to)));
                 links.lock().cuts.extend(pairs);
             }
-            _ => bail!("the commands are `cut FROM TO` and `heal`"),
+            _ => bail!("the commands are `cut FROM TO`, `slow HOSTS` and `heal`"),
         }
     }
     Ok(())
