@@ -141,6 +141,8 @@ pub enum Message {
     Crowded,
     /// To a relay: an entry that came by the grid was forged, so check those that you pass on.
     Forged,
+    /// The sender no longer skips.
+    Resumed,
 }
 
 /// An entry to fetch. The digest is absent when only a batch's name is known.
@@ -348,7 +350,7 @@ impl Message {
         match self {
             Self::Ping { .. } | Self::Pong { .. } => "ping",
             Self::Bundle { .. } => "bundle",
-            Self::Subscribe { .. } | Self::Crowded | Self::Forged => "subscribe",
+            Self::Subscribe { .. } | Self::Crowded | Self::Forged | Self::Resumed => "subscribe",
             Self::Skipping => SKIPPING,
             Self::Offer(_) => "offer",
             Self::WantShard(_) | Self::Shard(_) => "shard",

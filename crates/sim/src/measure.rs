@@ -53,7 +53,8 @@ pub struct Options {
     /// Regions whose members add 60 ms and 1% loss to all that they send. Their waits are given apart
     #[arg(long, value_delimiter = ',', conflicts_with = "cellular")]
     slow_region: Vec<usize>,
-    /// Before the measured span, the last region cannot be heard for this long. Its waits are given apart
+    /// Before the measured span, a region other than the lead's cannot be heard for this long.
+    /// Its waits are given apart
     #[arg(long, value_parser = parse_duration, conflicts_with_all = ["cellular", "slow_region"])]
     unheard_for: Option<Duration>,
     /// The mean time that a sync takes
@@ -139,7 +140,8 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     live.retain(|pid| !liars.contains(world.processes[*pid].id));
     world.run_for(options.warm_up)?;
     if let Some(span) = options.unheard_for {
-        apart = options.members_of(options.regions - 1).collect();
+        let lead = world.status(live[0]).map_or(0, |status| usize::from(status.lead));
+        apart = options.members_of((options.region_of(lead) + 1) % options.regions).collect();
         leave_unheard(&mut world, &apart, span)?;
     }
     world.meter = Meter::new(options.n);
@@ -251,8 +253,12 @@ impl Options {
         Ok((live, cellular))
     }
 
+    fn region_of(&self, pid: usize) -> usize {
+        pid * self.regions / self.n
+    }
+
     fn members_of(&self, region: usize) -> impl Iterator<Item = usize> {
-        (0..self.n).filter(move |pid| pid * self.regions / self.n == region)
+        (0..self.n).filter(move |pid| self.region_of(*pid) == region)
     }
 
     fn load(&self) -> Load {
@@ -294,8 +300,9 @@ impl Options {
     }
 }
 
-/// With no acknowledgments, TCP soon stalls the way in too: bulk at once, and small messages later.
-fn leave_unheard(world: &mut World, pids: &[usize], span: Duration) -> Result<(), Violation> {
+/// Cuts off what `pids` send to the rest, for `span`. With no acknowledgments, TCP soon stalls the way
+/// in too: bulk at once, and small messages later.
+pub fn leave_unheard(world: &mut World, pids: &[usize], span: Duration) -> Result<(), Violation> {
     let inside: Members = pids.iter().map(|pid| world.processes[*pid].id).collect();
     let outside: Members =
         world.roster.voters().iter().filter(|id| !inside.contains(*id)).collect();

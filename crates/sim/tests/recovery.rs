@@ -1,12 +1,15 @@
 //! How soon every member is served again after a fault. Times are simulated, so runs repeat exactly.
 
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use stillframe_core::Message;
 use stillframe_core::members::Members;
 use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::measure::leave_unheard;
 use stillframe_sim::network::{Cut, Geography};
-use stillframe_sim::{Setup, World, ms};
+use stillframe_sim::{Setup, Verdict, World, ms};
 
 fn busy(members: usize, values: ValueKind) -> World {
     let geography = Geography { regions: 4, ..Geography::default() };
@@ -36,6 +39,46 @@ fn a_region_that_could_not_be_heard_is_soon_served_whenever_that_ends() {
         let took = time_to_serve_all(&mut world);
         assert!(took < ms(2000), "{took:?} after a cut of {seconds} s");
     }
+}
+
+/// While it was not heard, the region found every peer outside it down, and then heard the lead first.
+#[test]
+fn a_region_that_fell_behind_fetches_its_views_from_many_and_not_from_the_lead() {
+    let mut world = busy(48, ValueKind::Random(16 << 10));
+    let lead = world.status(0).unwrap().lead;
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        (0..48).partition(|id| id / 12 == (lead / 12 + 1) % 4);
+    let pids = Vec::from_iter(inside.iter().map(|id| usize::from(*id)));
+    leave_unheard(&mut world, &pids, ms(10_000)).unwrap();
+    let asked = Rc::new(RefCell::new(Members::default()));
+    let seen = asked.clone();
+    world.filter(move |parcel, to| {
+        if matches!(parcel.message, Message::WantView(_)) && inside.contains(&parcel.from) {
+            seen.borrow_mut().insert(to);
+        }
+        Verdict::Pass
+    });
+    let took = time_to_serve_all(&mut world);
+    assert!(took < ms(2000), "{took:?}");
+    assert!(!asked.borrow().contains(lead));
+    assert!(outside.iter().filter(|id| asked.borrow().contains(**id)).count() >= 6);
+}
+
+#[test]
+fn a_subscription_that_was_lost_is_renewed() {
+    let mut world = busy(16, ValueKind::Tiny);
+    // Member 1 is in member 0's own group, so no other source can stand in for it.
+    world.send(0, &[1], Message::Subscribe { on: false });
+    world.run_for(ms(2000)).unwrap();
+    let bundles = Rc::new(Cell::new(0));
+    let counted = bundles.clone();
+    world.filter(move |parcel, to| {
+        let is_it = matches!(parcel.message, Message::Bundle { .. }) && (parcel.from, to) == (1, 0);
+        counted.set(counted.get() + usize::from(is_it));
+        Verdict::Pass
+    });
+    world.run_for(ms(2000)).unwrap();
+    assert!(bundles.get() > 0);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use clap::Parser;
 use stillframe_sim::measure;
 
 #[derive(Parser)]
+#[command(args_override_self = true)]
 struct Arguments {
     #[command(flatten)]
     options: measure::Options,
@@ -28,5 +29,18 @@ fn a_slow_quarter_keeps_up_and_hardly_slows_the_rest() {
         let [slow, rest] = medians(&mixed, operation)[..] else { panic!("{mixed}") };
         assert!(slow < slow_max, "{mixed}");
         assert!(rest < medians(&calm, operation)[0] * 1.25, "{calm}{mixed}");
+    }
+}
+
+#[test]
+fn a_slow_region_hardly_slows_the_rest_even_if_the_lead_was_in_it() {
+    let calm = report("--warm-up 8s");
+    for region in 0..4 {
+        let mixed = report(&format!("--warm-up 8s --slow-region {region}"));
+        assert!(mixed.contains("and not the last lead"), "{mixed}");
+        for operation in ["scan", "update"] {
+            let rest = medians(&mixed, operation)[1];
+            assert!(rest < medians(&calm, operation)[0] * 1.25, "{calm}{mixed}");
+        }
     }
 }

@@ -21,6 +21,9 @@ const WINDOW_MIN: usize = 8;
 /// The window grows and shrinks so that an answer takes about this long.
 const WINDOW_TAKES: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(1200);
 const PASSED_MAX: usize = 4;
+/// The lead and the heads show certificates to all. They could not supply a region that asked at once,
+/// and decline a peer part way through a large view. So this many others are tried first.
+const TRIED_BEFORE_BUSY: usize = 3;
 const LOST_AFTER_FAILURES: u32 = 3;
 /// What a slow link holds takes about this long to drain, once its senders have been stopped.
 const DRAIN_TIME: Duration = Duration::from_millis(300);
@@ -190,8 +193,19 @@ impl Node {
         asked
     }
 
-    /// A near signer spares the one who showed the certificate, who is often a busy head.
+    /// `certificate` has ended a long silence. Whoever failed this node meanwhile, or seemed down, was
+    /// probably only out of reach.
+    pub(super) fn note_silence_ended(&mut self, certificate: &Certificate) {
+        self.peers.note_signers(&certificate.votes.signers, self.cx.now);
+        if self.catch_up.partial.is_none() {
+            self.catch_up.failed = Members::default();
+            self.catch_up.start_over(self.cx.now);
+        }
+    }
+
+    /// Signers in the row and among the sources come first, since they need no new connection.
     fn pick_holder(&mut self) -> Option<NodeId> {
+        let (lead, sources) = (self.lead(), self.sources.current());
         let (voters, failed) = (self.cx.roster.voters(), &mut self.catch_up.failed);
         let is_worth_asking = |id: NodeId| id != self.cx.me && !self.peers.is_down(id);
         if voters.iter().all(|id| failed.contains(id) || !is_worth_asking(id)) {
@@ -200,10 +214,15 @@ impl Node {
         let untried = || voters.iter().filter(|id| !failed.contains(*id) && is_worth_asking(*id));
         let signers = || untried().filter(|id| self.chain.best.votes.signers.contains(*id));
         let is_near = |id: &NodeId| failed.is_empty() && self.cx.grid.row_of(*id) == self.cx.row();
-        let choices: [Vec<_>; 4] = [
-            signers().filter(is_near).collect(),
-            untried().filter(|id| self.catch_up.holder == Some(*id)).collect(),
-            signers().collect(),
+        let is_source = |id: &NodeId| failed.is_empty() && sources.contains(id);
+        let is_busy = |id: NodeId| id == lead || self.heads.is_head(id);
+        let spares_busy = failed.len() < TRIED_BEFORE_BUSY && !self.cx.grid.is_flat();
+        let is_free = |id: &NodeId| !(spares_busy && is_busy(*id));
+        let choices: [Vec<_>; 5] = [
+            signers().filter(is_free).filter(is_near).collect(),
+            signers().filter(is_free).filter(is_source).collect(),
+            untried().filter(is_free).filter(|id| self.catch_up.holder == Some(*id)).collect(),
+            signers().filter(is_free).collect(),
             untried().collect(),
         ];
         choices.iter().find_map(|among| self.pick_peer(among)).or_else(|| self.pick_voter())

@@ -54,10 +54,11 @@ fn identity(certificate: &Certificate) -> Digest {
 }
 
 impl Node {
-    /// When a quorum returns, everyone's needs are long overdue. Until this time, which `luck` of 0 to
+    /// When a quorum or the waves return, needs are long overdue. Until this time, which `luck` of 0 to
     /// 1 spreads out, the node does not take that for a reason to turn to every voter.
     pub(crate) fn calm_until(&self, luck: f64) -> Time {
-        self.chain.resumed_at + self.cx.time_to_reach_all().mul_f64(1.0 + luck)
+        let calm = self.cx.time_to_reach_all().mul_f64(1.0 + luck);
+        (self.chain.resumed_at + calm).max(self.rejoined_at())
     }
 
     /// Takes in a certificate that `from` stands behind, if it is news. False if it is forged.
@@ -102,6 +103,7 @@ impl Node {
             .is_none_or(|at| self.cx.now > at + silence)
         {
             self.chain.resumed_at = self.cx.now;
+            self.note_silence_ended(certificate);
         }
         if ballot.round > best.round {
             self.chain.round_at = self.cx.now;

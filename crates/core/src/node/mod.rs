@@ -155,6 +155,7 @@ impl Node {
             Message::Forged => self.on_forged(from),
             Message::Crowded => self.on_crowded(from),
             Message::Skipping => self.on_skipping(from),
+            Message::Resumed => self.on_resumed(from),
             Message::Offer(entry) => self.on_offer(from, *entry),
             Message::Evidence(proof) => self.on_evidence(from, *proof),
             Message::WantEntries(wanted) => self.on_want_entries(from, wanted),

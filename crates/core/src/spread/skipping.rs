@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::grid::Group;
 use crate::lattice::Round;
 use crate::timing::doubled;
 use crate::{Message, Node, NodeId, Time};
@@ -16,6 +17,7 @@ const FAR_BEHIND_ROUNDS: Round = 4;
 const FAR_BEHIND_PATIENCE: Duration = Duration::from_millis(750);
 /// What fetching a view beside the waves may take, on a link that has little to spare.
 const REJOIN_TIME: Duration = Duration::from_secs(4);
+const RENEW_AFTER_ROUNDS: Round = 2;
 
 #[derive(Default)]
 pub(super) struct Skipping {
@@ -23,7 +25,11 @@ pub(super) struct Skipping {
     /// How many times in a row this node has failed to keep up.
     times: u32,
     told_at: Time,
+    /// Who has been told since this node began to skip.
+    told: BTreeSet<NodeId>,
     resumed_at: Time,
+    /// The snapshot's round when subscriptions were last looked over.
+    renewed_in: Round,
     /// How long this node may be behind, as judged when it last was not.
     patience: Duration,
     /// The snapshot's round at the last review, and the last two times that it was seen to rise.
@@ -40,10 +46,20 @@ impl Node {
         self.sources.skipping.peers.contains(&peer)
     }
 
+    /// By when the waves should have met this node's needs, if it has skipped them.
+    pub(crate) fn rejoined_at(&self) -> Time {
+        let Skipping { times, resumed_at, patience, .. } = self.sources.skipping;
+        if times > 0 { resumed_at + patience } else { Time::ZERO }
+    }
+
     pub(crate) fn on_skipping(&mut self, peer: NodeId) {
         self.sources.skipping.peers.insert(peer);
         self.on_subscribe(peer, false);
         self.leave_source(peer);
+    }
+
+    pub(crate) fn on_resumed(&mut self, peer: NodeId) {
+        self.sources.skipping.peers.remove(&peer);
     }
 
     /// `senders` have sent bundles that this node did not want.
@@ -66,8 +82,29 @@ impl Node {
                     self.sources.skipping.times = 0;
                 }
                 self.cx.send_all(senders.into_iter().collect(), Message::Subscribe { on: false });
+                self.renew_subscriptions();
             }
         }
+    }
+
+    /// Asks again each source that has pushed none of its group's newly certified entries. A reset
+    /// connection may have lost the request, and a member of the node's own group has no stand-in.
+    fn renew_subscriptions(&mut self) {
+        let snapshot = &self.chain.snapshot;
+        let since = self.sources.skipping.renewed_in;
+        if snapshot.round() < since + RENEW_AFTER_ROUNDS {
+            return;
+        }
+        self.sources.skipping.renewed_in = snapshot.round();
+        let groups = self.relay.levels.iter().flat_map(|level| &level.siblings);
+        let is_silent = |group: &Group| {
+            let members = self.cx.grid.members(group);
+            let pushed = members.iter().map(|id| self.pool.pushed(*id)).max().unwrap_or(0);
+            members.iter().any(|id| snapshot.view.seq(*id) > since.max(pushed + 1))
+        };
+        let silent = groups.zip(self.sources.current()).filter(|(group, _)| is_silent(group));
+        let silent = silent.map(|(_, source)| source).collect();
+        self.cx.send_all(silent, Message::Subscribe { on: true });
     }
 
     fn must_skip(&self, patience: Duration) -> bool {
@@ -106,6 +143,8 @@ impl Node {
     fn resume_waves(&mut self) {
         let (now, skipping) = (self.cx.now, &mut self.sources.skipping);
         (skipping.until, skipping.resumed_at) = (None, now);
+        self.cx
+            .send_all(std::mem::take(&mut skipping.told).into_iter().collect(), Message::Resumed);
         self.cx.send_all(self.sources.current(), Message::Subscribe { on: true });
         // Only a view from after the first of them lets the differences be read.
         if self.relay.packer.is_in_use {
@@ -135,6 +174,7 @@ impl Node {
 
     fn say_skipping(&mut self, to: BTreeSet<NodeId>) {
         self.sources.skipping.told_at = self.cx.now;
+        self.sources.skipping.told.extend(&to);
         self.cx.send_all(to.into_iter().collect(), Message::Skipping);
     }
 }
