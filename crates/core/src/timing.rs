@@ -55,6 +55,20 @@ impl Node {
         Duration::from_millis(15) + self.peers.round_trip * 3 / 2
     }
 
+    /// The longest that the lead keeps a wave open. Entries held up by lost packets can trickle in
+    /// for longer than the next wave would take.
+    pub(crate) fn spread_max(&self) -> Duration {
+        let longest = self.fetch_grace() * 2
+            + self.cx.time_for(self.pool.bytes())
+            + self.peers.pings.stall() * 8;
+        longest.min(self.wave_patience() / 3)
+    }
+
+    /// The least time between two side batches, if someone correct may be waiting for the second.
+    pub(crate) fn urgent_side_gap(&self) -> Duration {
+        self.cx.tuning.wave_gap_min * 10
+    }
+
     /// Portals and heads each wait up to this long to gather questions.
     pub(crate) fn poll_gap(&self) -> Duration {
         let voters = self.cx.roster.voters().len() as u32;

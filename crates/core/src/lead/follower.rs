@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::aside::Aside;
 use super::greeting::Greeting;
+use super::neglect::Neglect;
 use super::pace::Pace;
 use crate::lattice::Ballot;
 use crate::message::{Call, Route};
@@ -56,6 +57,7 @@ pub(crate) struct Follower {
     /// When a successor whom it serves last called.
     successor_heard_at: Time,
     pub(super) pace: Pace,
+    pub(super) neglect: Neglect,
     pub(super) greeting: Greeting,
     pub(super) aside: Aside,
 }
@@ -76,6 +78,7 @@ impl Follower {
             aggrieved_until: Time::ZERO,
             successor_heard_at: Time::ZERO,
             pace: Pace::default(),
+            neglect: Neglect::default(),
             greeting: Greeting::default(),
             aside: Aside::default(),
         }
@@ -125,6 +128,7 @@ impl Node {
             (follower.impatience, follower.aggrieved_until) = (None, now);
             follower.proposer = None;
             follower.pace.start_over();
+            follower.neglect.start_over();
             self.ask_again();
         }
     }
@@ -163,6 +167,7 @@ impl Node {
             self.follower.successor_heard_at = now;
             return;
         }
+        self.follower.neglect.note_call(call);
         let silence = now.saturating_sub(std::mem::replace(&mut self.follower.lead_heard_at, now));
         if silence > self.heartbeat() + self.usual_slack() {
             let slack = self.earned_slack().max(silence * 2).min(self.cx.time_to_reach_all());
@@ -176,7 +181,7 @@ impl Node {
     }
 
     /// A lead that has come back from silence is busy, and its successor would be as busy.
-    fn earned_slack(&self) -> Duration {
+    pub(super) fn earned_slack(&self) -> Duration {
         let (slack, until) = self.follower.earned_slack;
         if self.cx.now < until { slack } else { Duration::ZERO }
     }
@@ -223,6 +228,7 @@ impl Node {
             self.on_source_link(lead, true);
         }
         self.judge_pace();
+        self.judge_neglect();
         self.advance_greeting();
         self.advance_aside();
         let heard_at = self.chain.quorum_heard_at.unwrap_or_default().max(self.follower.term_at);
@@ -240,6 +246,7 @@ impl Node {
             || now < self.follower.aggrieved_until
             || self.is_standing_aside()
             || self.follower.pace.is_complaining(now)
+            || self.follower.neglect.is_complaining(now)
             || self.overdue_since().is_some_and(|since| {
                 // A lead that is alive gets about as long as it would take to replace it.
                 let since = (since + self.cx.time_to_reach_all() / 2).max(settled_at);

@@ -5,13 +5,15 @@
 //! proposes for itself.
 //!
 //! Those steps are in `asker`, `follower` and `pleas`. A head passes its row's needs on in `row_asks`,
-//! and a voter takes others' part in `pleaders`. `pace` notices a slow lead, and `greeting` keeps
-//! connections ready for the next. In `aside`, a lead on a slow link makes way.
+//! and a voter takes others' part in `pleaders`. `pace` notices a slow lead, and `neglect` one that
+//! passes entries over. `greeting` keeps connections ready for the next. In `aside`, a lead on a slow
+//! link makes way.
 
 mod aside;
 mod asker;
 mod follower;
 mod greeting;
+mod neglect;
 mod pace;
 mod pleaders;
 mod pleas;

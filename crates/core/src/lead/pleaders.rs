@@ -61,6 +61,16 @@ impl Pleaders {
     pub fn wanted_round(&self) -> Round {
         self.wanted_round
     }
+
+    /// Says whether `id` may make this node impatient again, and notes that it has.
+    pub(super) fn try_to_grieve(&mut self, id: NodeId, now: Time) -> bool {
+        let pleader = self.by_id.entry(id).or_default();
+        let may_grieve = pleader.may_grieve(now);
+        if may_grieve {
+            pleader.note_grieved(now);
+        }
+        may_grieve
+    }
 }
 
 impl Node {
@@ -83,13 +93,13 @@ impl Node {
         let is_own = |entry: &Published| entry.slot == from;
         if let Some(entry) = plea.entry.filter(is_own)
             && !is_watched
-            && self.is_sealable(&entry)
+            && self.is_sealable(entry.slot, entry.seq)
         {
             self.watch(entry);
         }
     }
 
-    fn is_sealable(&self, &Published { slot, seq, .. }: &Published) -> bool {
+    pub(super) fn is_sealable(&self, slot: NodeId, seq: Seq) -> bool {
         (self.lock.contents.view.seq(slot) + 1..=self.chain.current_round()).contains(&seq)
             && self.restart.floor().is_some_and(|floor| seq >= floor)
             && !self.pool.is_proven_liar(slot)
@@ -146,9 +156,7 @@ impl Node {
             // slow the next.
             pleader.watched = Some((seq, now + self.heartbeat()));
         } else if !std::mem::replace(&mut pleader.is_offered, true) {
-            if let Some(held) = self.pool.at(id, seq).filter(|held| held.check == Check::Valid) {
-                self.cx.send(self.lead(), Message::Offer(Box::new(held.published())));
-            }
+            self.offer_held(id, seq);
             pleader.watched = Some((seq, now + patience.min(LOOK_AFTER_MAX)));
             pleader.round = (patience > LOOK_AFTER_MAX).then(|| self.allow_for_slow_fleet());
         } else if now >= self.follower.term_at() + patience + self.cx.time_to_reach_all()

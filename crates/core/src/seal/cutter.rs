@@ -83,7 +83,7 @@ impl Node {
         // Liars stay on a side track, where a correct owner is a newcomer.
         let is_new = |slot: NodeId| self.sealer.slots[usize::from(slot)].is_new_aside(self.cx.now);
         let is_urged = entries.iter().any(|it| self.is_seconded(it.slot) || is_new(it.slot));
-        self.cx.tuning.wave_gap_min * if is_urged { 10 } else { 40 }
+        self.urgent_side_gap() * if is_urged { 1 } else { 4 }
     }
 
     /// Every head has to fetch from here the values that have not spread, and a voter that lacks them

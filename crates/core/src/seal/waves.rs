@@ -33,11 +33,7 @@ impl Node {
             let missing = self.sealer.awaited.iter().filter(|id| !in_time.contains(*id));
             self.glean(missing.map(|slot| Wanted { slot, seq: round, digest: None }).collect());
         }
-        // Entries held up by lost packets can trickle in for longer than the next wave would take.
-        let longest = self.fetch_grace() * 2
-            + self.cx.time_for(self.pool.bytes())
-            + self.peers.pings.stall() * 8;
-        let latest = first_at + longest.min(self.wave_patience() / 3);
+        let latest = first_at + self.spread_max();
         let by_most = self.deadline_by_most(&in_time, started_at, reached_at);
         let latest = by_most.map_or(latest, |at| at.min(latest));
         self.look_at(quiet_at.min(latest))

@@ -12,7 +12,11 @@ impl Lie for Stall {
     fn hear(&mut self, cx: &mut Context, _: NodeId, mut message: Message) -> Option<Message> {
         match &mut message {
             _ if !cx.is_lead() => {}
-            Message::Bundle { .. } | Message::Offer(_) | Message::Plea(_) | Message::Refusal(_) => {
+            Message::Bundle { .. }
+            | Message::Entries(_)
+            | Message::Offer(_)
+            | Message::Plea(_)
+            | Message::Refusal(_) => {
                 cx.told.add();
                 return None;
             }

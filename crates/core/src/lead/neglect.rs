@@ -1,0 +1,154 @@
+//! Notices a wave that the lead does not cut, or an entry that it passes over, before any owner pleads.
+//!
+//! The grid brings each entry to every voter, so all see the same neglect at the same time, and lose
+//! patience together. An entry is first handed to the lead by a few of them.
+
+use std::time::Duration;
+
+use crate::lattice::{Entry, Round, Seq};
+use crate::message::{Body, Call};
+use crate::spread::Check;
+use crate::{Message, Node, NodeId, Time};
+
+/// An entry that has missed this many waves is not merely late.
+const MISSED_WAVES: Round = 2;
+/// Only the oldest few count, so that a lead that is behind with many is not buried in offers.
+const WATCHED_MAX: usize = 4;
+/// About this many voters offer each of those in a round.
+const OFFERS_PER_ROUND: usize = 6;
+/// The lead has this many rounds of offers in which to certify it.
+const OFFERED_ROUNDS: Round = 3;
+
+#[derive(Default)]
+pub(super) struct Neglect {
+    /// The last round whose wave the lead has cut, or this node has complained of.
+    cut: Round,
+    /// The last round of which this node has had a wave, and since when.
+    wave: (Round, Time),
+    /// When the bundle came after which it last counted that wave's entries.
+    counted_at: Time,
+    /// The round of the last look for entries that were passed over.
+    round: Round,
+    /// For each slot, the seq of the oldest entry that came in its own round and is not covered.
+    uncovered: Vec<Option<Seq>>,
+    /// The oldest of those, and the round and time since which this lead has been offered each.
+    watched: Vec<(NodeId, Round, Time)>,
+    complains_until: Time,
+}
+
+impl Neglect {
+    pub fn start_over(&mut self) {
+        *self = Self { uncovered: std::mem::take(&mut self.uncovered), ..Self::default() };
+    }
+
+    /// `call` must be the lead's.
+    pub fn note_call(&mut self, call: &Call) {
+        if matches!(call.body, Body::Claim { .. } | Body::Vouch { wave: true, .. }) {
+            self.cut = call.certificate.ballot.round.saturating_add(1);
+        }
+    }
+
+    pub fn is_complaining(&self, now: Time) -> bool {
+        now < self.complains_until
+    }
+}
+
+impl Node {
+    pub(super) fn judge_neglect(&mut self) {
+        let round = self.chain.current_round();
+        if self.lead() == self.cx.me || !self.chain.is_caught_up() {
+            return;
+        }
+        if self.follower.neglect.cut != round {
+            self.await_cut(round);
+        }
+        if std::mem::replace(&mut self.follower.neglect.round, round) != round {
+            self.watch_passed_over(round);
+        }
+    }
+
+    /// Cutting a wave needs no one's help, so a new lead gets no longer for it than an old one.
+    fn await_cut(&mut self, round: Round) {
+        let (now, neglect) = (self.cx.now, &mut self.follower.neglect);
+        let arrived_at = self.relay.arrived_at;
+        if neglect.wave.0 != round
+            && std::mem::replace(&mut neglect.counted_at, arrived_at) != arrived_at
+        {
+            // Liars alone could make a wave and keep it from the lead.
+            let pushed = self.cx.roster.voters().iter().filter(|id| self.pool.pushed(*id) == round);
+            if pushed.count() > self.cx.roster.faults() {
+                neglect.wave = (round, now);
+            }
+        }
+        let (wave, since) = neglect.wave;
+        let slack =
+            self.peers.round_trip + self.earned_slack().max(self.cx.time_to_reach_all() / 8);
+        // A lead that has fallen silent may be busy, and is judged by its heartbeat.
+        let is_awake = self.follower.lead_heard_at > since + self.spread_max() / 2;
+        if wave == round && is_awake && self.cx.is_due(since + self.spread_max() + slack) {
+            self.follower.neglect.cut = round;
+            self.follower.neglect.complains_until = now + self.wave_patience();
+        }
+    }
+
+    fn watch_passed_over(&mut self, round: Round) {
+        let now = self.cx.now;
+        let before = std::mem::take(&mut self.follower.neglect.watched);
+        for entry in self.oldest_passed_over() {
+            let known = before.iter().find(|(slot, ..)| *slot == entry.slot);
+            let (slot, since, since_at) = known.copied().unwrap_or((entry.slot, round, now));
+            self.follower.neglect.watched.push((slot, since, since_at));
+            if self.cx.below(self.cx.roster.voters().len()) < OFFERS_PER_ROUND {
+                self.offer_held(slot, entry.seq);
+            }
+            let is_due = round >= since + OFFERED_ROUNDS && now >= since_at + self.time_to_serve();
+            if is_due && !self.follower.neglect.is_complaining(now) && self.is_signed(&entry) {
+                let until = now + self.wave_patience() * 2;
+                if self.pleaders.try_to_grieve(slot, now) {
+                    self.follower.neglect.complains_until = until;
+                }
+            }
+        }
+    }
+
+    /// What a correct lead may need for an entry that it is offered: a side batch, and then a wave.
+    fn time_to_serve(&self) -> Duration {
+        self.urgent_side_gap() + self.patience() * 3 / 2
+    }
+
+    /// The newest entries of the slots that have waited longest.
+    fn oldest_passed_over(&mut self) -> Vec<Entry> {
+        let round = self.chain.current_round();
+        let mut uncovered = std::mem::take(&mut self.follower.neglect.uncovered);
+        uncovered.resize(self.cx.roster.slots(), None);
+        let mut passed_over = Vec::new();
+        for (slot, oldest) in (0..).zip(&mut uncovered) {
+            let newest = self.pool.newest(slot, round).map(|held| held.signed.entry);
+            let Some(entry) = newest.filter(|it| self.is_sealable(slot, it.seq)) else {
+                *oldest = None;
+                continue;
+            };
+            // An old entry would otherwise let a liar jump the queue.
+            let fresh = Some(entry.seq).filter(|seq| seq + MISSED_WAVES >= round);
+            *oldest = oldest.filter(|seq| *seq > self.lock.contents.view.seq(slot)).or(fresh);
+            let waiting = oldest.filter(|seq| seq + MISSED_WAVES <= round);
+            passed_over.extend(waiting.map(|seq| (seq, entry)));
+        }
+        self.follower.neglect.uncovered = uncovered;
+        passed_over.sort_unstable();
+        passed_over.into_iter().map(|(_, entry)| entry).take(WATCHED_MAX).collect()
+    }
+
+    /// Hands the lead another's entry, if its owner has signed it.
+    pub(super) fn offer_held(&mut self, slot: NodeId, seq: Seq) {
+        let Some(held) = self.pool.at(slot, seq).cloned() else { return };
+        if self.is_signed(&held.signed.entry) {
+            self.cx.send(self.lead(), Message::Offer(Box::new(held.published())));
+        }
+    }
+
+    fn is_signed(&mut self, entry: &Entry) -> bool {
+        self.check_signatures(&[*entry]);
+        self.pool.get(entry).is_some_and(|held| held.check == Check::Valid)
+    }
+}
