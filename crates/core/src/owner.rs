@@ -118,10 +118,7 @@ impl Node {
         // Waves save messages, but a lead that keeps closing them early must not starve the owner.
         let (ready_in, ready_at) = *self.owner.ready.get_or_insert((round, self.cx.now));
         let latest = ready_at + self.wave_patience();
-        // The lead cannot hold a wave back for longer than its bytes justify.
-        let longest =
-            self.cx.time_for(self.chain.wave_bytes) + self.cx.wave_gap(self.cx.roster.slots());
-        let wave_at = self.owner.wave_at.clamp(self.chain.round_at, self.chain.round_at + longest);
+        let wave_at = self.wave_start();
         match ready_in == round {
             true if self.owner.closed_round >= round => latest,
             // Alone it would cost a message to every node, and keep the wave open for all.
@@ -132,6 +129,13 @@ impl Node {
             }
             _ => wave_at.min(latest),
         }
+    }
+
+    /// When this round's wave may start. The lead cannot hold it back for longer than its bytes justify.
+    pub(crate) fn wave_start(&self) -> Time {
+        let longest =
+            self.cx.time_for(self.chain.wave_bytes) + self.cx.wave_gap(self.cx.roster.slots());
+        self.owner.wave_at.clamp(self.chain.round_at, self.chain.round_at + longest)
     }
 
     /// R1: one entry a seq, for the newest update.

@@ -25,8 +25,8 @@ pub(super) struct Neglect {
     cut: Round,
     /// The last round of which this node has had a wave, and since when.
     wave: (Round, Time),
-    /// When the bundle came after which it last counted that wave's entries.
-    counted_at: Time,
+    /// The round, and the last bundle's arrival, when it last counted the waiting entries.
+    counted: (Round, Time),
     /// The round of the last look for entries that were passed over.
     round: Round,
     /// For each slot, the seq of the oldest entry that came in its own round and is not covered.
@@ -69,25 +69,26 @@ impl Node {
 
     /// Cutting a wave needs no one's help, so a new lead gets no longer for it than an old one.
     fn await_cut(&mut self, round: Round) {
-        let (now, neglect) = (self.cx.now, &mut self.follower.neglect);
-        let arrived_at = self.relay.arrived_at;
-        if neglect.wave.0 != round
-            && std::mem::replace(&mut neglect.counted_at, arrived_at) != arrived_at
-        {
-            // Liars alone could make a wave and keep it from the lead.
-            let pushed = self.cx.roster.voters().iter().filter(|id| self.pool.pushed(*id) == round);
-            if pushed.count() > self.cx.roster.faults() {
-                neglect.wave = (round, now);
+        let news = (round, self.relay.arrived_at);
+        let neglect = &mut self.follower.neglect;
+        if neglect.wave.0 != round && std::mem::replace(&mut neglect.counted, news) != news {
+            // Liars could make a smaller wave by themselves, and keep it from the lead.
+            let (voters, view) = (self.cx.roster.voters(), &self.lock.contents.view);
+            let waiting = voters.iter().filter(|id| self.pool.pushed(*id) > view.seq(*id));
+            if waiting.count() * 2 > voters.len() {
+                self.follower.neglect.wave = (round, self.cx.now.max(self.wave_start()));
             }
         }
-        let (wave, since) = neglect.wave;
-        let slack =
-            self.peers.round_trip + self.earned_slack().max(self.cx.time_to_reach_all() / 8);
+        let (wave, since) = self.follower.neglect.wave;
+        if wave != round || self.owner.uncovered().is_none() {
+            return;
+        }
+        let slack = self.earned_slack().max(self.cx.time_to_reach_all() / 8);
         // A lead that has fallen silent may be busy, and is judged by its heartbeat.
         let is_awake = self.follower.lead_heard_at > since + self.spread_max() / 2;
-        if wave == round && is_awake && self.cx.is_due(since + self.spread_max() + slack) {
+        if is_awake && self.cx.is_due(since + self.spread_max() + self.peers.round_trip + slack) {
             self.follower.neglect.cut = round;
-            self.follower.neglect.complains_until = now + self.wave_patience();
+            self.follower.neglect.complains_until = self.cx.now + self.wave_patience();
         }
     }
 

@@ -34,6 +34,8 @@ impl Node {
         let direct = self.worth_calling(tally);
         self.cx.send_all(direct, Message::Call(tally.call.clone(), Route::Direct));
         if tally.repeats > 1 {
+            // A head's small sum can overlap more single shares than are spare, so now and then
+            // the total is tried without any.
             tally.parts.retain(|sender, _| !sender.is_head() || tally.repeats % 4 != 3);
             tally.has_news = true;
         }
