@@ -215,8 +215,9 @@ fn a_lead_that_censors_is_replaced_though_voters_hear_the_pleas_at_different_tim
     let mut fleet = Fleet::busy();
     let victim = fleet.corrupt("censor-slot").dupes()[0];
     let lead = fleet.lead();
-    // Half of the voters hear only the first plea, and that late.
+    // Only pleas show the entry. Half of the voters hear only the first, and that late.
     fleet.world.filter(move |parcel, to| match parcel.message {
+        Message::Bundle { .. } if parcel.from == victim => Verdict::Drop,
         Message::Plea(_) if parcel.from == victim && to % 2 == 0 => Verdict::Hold,
         _ => Verdict::Pass,
     });
@@ -230,6 +231,51 @@ fn a_lead_that_censors_is_replaced_though_voters_hear_the_pleas_at_different_tim
     assert_eq!(fleet.lead(), lead);
     fleet.watch(1200);
     assert_ne!(fleet.lead(), lead);
+}
+
+#[test]
+fn leads_that_censor_are_replaced_though_no_plea_is_heard() {
+    let mut fleet = Fleet::busy();
+    let plot = fleet.corrupt("censor-slot");
+    fleet.drop_if(|_, _, message| matches!(message, Message::Plea(_)));
+    fleet.watch(5000);
+    assert!(!plot.liars().contains(fleet.lead()));
+    fleet.finish();
+}
+
+#[test]
+fn a_lead_that_cuts_no_wave_is_replaced_before_any_update_is_overdue() {
+    let mut fleet = Fleet::busy();
+    let lead = fleet.lead();
+    fleet.corrupt("stall");
+    let log = fleet.watch(250);
+    assert!(calls(&log).any(|call| call.proposer != lead && call.certificate.ballot.term > 0));
+}
+
+#[test]
+fn an_entry_that_only_the_lead_lacks_is_handed_to_it_and_it_stays() {
+    let mut fleet = Fleet::busy();
+    let (lead, x) = (fleet.lead(), fleet.bystander());
+    fleet.drop_if(move |from, to, message| {
+        let has_entry = wire::entries(message).iter().any(|entry| entry.slot == x);
+        to == lead && has_entry && (from == x || !matches!(message, Message::Offer(_)))
+            || matches!(message, Message::Plea(_))
+    });
+    let before = fleet.world.status(0).unwrap().round;
+    assert!(count(&fleet.watch(4000), None, "Offer") > 0);
+    assert!(fleet.world.status(0).unwrap().round > before + 20);
+    assert_eq!(fleet.lead(), lead);
+    fleet.finish();
+}
+
+#[test]
+fn lying_owners_and_relays_do_not_turn_voters_against_the_lead() {
+    let mut fleet = Fleet::busy();
+    let lead = fleet.lead();
+    fleet.corrupt("bad-signature+bad-delta+withhold+stale-seq+bloat+swallow+skim+corrupt");
+    fleet.watch(8000);
+    assert_eq!(fleet.lead(), lead);
+    fleet.finish();
 }
 
 #[test]

@@ -10,8 +10,6 @@ use crate::message::{Body, Call};
 use crate::spread::Check;
 use crate::{Message, Node, NodeId, Time};
 
-/// An entry that has missed this many waves is not merely late.
-const MISSED_WAVES: Round = 2;
 /// Only the oldest few count, so that a lead that is behind with many is not buried in offers.
 const WATCHED_MAX: usize = 4;
 /// About this many voters offer each of those in a round.
@@ -29,8 +27,8 @@ pub(super) struct Neglect {
     counted: (Round, Time),
     /// The round of the last look for entries that were passed over.
     round: Round,
-    /// For each slot, the seq of the oldest entry that came in its own round and is not covered.
-    uncovered: Vec<Option<Seq>>,
+    /// For each slot, the first round that began with an entry of it waiting here, and that seq.
+    uncovered: Vec<Option<(Round, Seq)>>,
     /// The oldest of those, and the round and time since which this lead has been offered each.
     watched: Vec<(NodeId, Round, Time)>,
     complains_until: Time,
@@ -117,23 +115,23 @@ impl Node {
         self.urgent_side_gap() + self.patience() * 3 / 2
     }
 
-    /// The newest entries of the slots that have waited longest.
+    /// The newest entries of the slots that have waited longest, and here for a whole round at least.
     fn oldest_passed_over(&mut self) -> Vec<Entry> {
         let round = self.chain.current_round();
         let mut uncovered = std::mem::take(&mut self.follower.neglect.uncovered);
         uncovered.resize(self.cx.roster.slots(), None);
         let mut passed_over = Vec::new();
         for (slot, oldest) in (0..).zip(&mut uncovered) {
-            let newest = self.pool.newest(slot, round).map(|held| held.signed.entry);
+            // An entry that was fetched may be this node's alone.
+            let pushed = self.pool.pushed(slot).min(round);
+            let newest = self.pool.newest(slot, pushed).map(|held| held.signed.entry);
             let Some(entry) = newest.filter(|it| self.is_sealable(slot, it.seq)) else {
                 *oldest = None;
                 continue;
             };
-            // An old entry would otherwise let a liar jump the queue.
-            let fresh = Some(entry.seq).filter(|seq| seq + MISSED_WAVES >= round);
-            *oldest = oldest.filter(|seq| *seq > self.lock.contents.view.seq(slot)).or(fresh);
-            let waiting = oldest.filter(|seq| seq + MISSED_WAVES <= round);
-            passed_over.extend(waiting.map(|seq| (seq, entry)));
+            oldest.take_if(|(_, seq)| *seq <= self.lock.contents.view.seq(slot));
+            passed_over.extend(oldest.map(|(since, _)| (since, entry)));
+            oldest.get_or_insert((round, entry.seq));
         }
         self.follower.neglect.uncovered = uncovered;
         passed_over.sort_unstable();
