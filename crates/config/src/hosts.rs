@@ -98,8 +98,9 @@ enum Column {
 
 impl Column {
     fn named(heading: &str) -> Option<Self> {
-        let letters = heading.chars().filter(char::is_ascii_alphabetic).collect::<String>();
-        match letters.to_ascii_lowercase().as_str() {
+        // Digits are kept, since `host1` and `ip-10-0-0-1` are hosts.
+        let word = heading.chars().filter(char::is_ascii_alphanumeric).collect::<String>();
+        match word.to_ascii_lowercase().as_str() {
             "host" | "hosts" | "hostname" | "address" | "ip" | "ipaddress" => Some(Self::Host),
             "region" | "zone" => Some(Self::Region),
             "nodes" | "nodesperhost" | "count" => Some(Self::Nodes),

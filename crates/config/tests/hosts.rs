@@ -52,3 +52,10 @@ fn mistakes_are_named() {
         assert!(error.contains(cause), "{text:?}: {error}");
     }
 }
+
+#[test]
+fn a_numbered_host_is_no_heading() {
+    assert_eq!(read("host1,north\nhost2,south").unwrap(), ["host1:100 north", "host2:100 south"]);
+    assert_eq!(read("ip-10-0-0-1\nip-10-0-0-2").unwrap().len(), 2);
+    assert_eq!(read("host,site\nhost1,zone1\nhost2,zone1").unwrap().len(), 2);
+}
