@@ -1,16 +1,19 @@
-//! Clients that hog a node which may open only 1,024 files.
+//! Clients that hog a node.
 #![cfg(target_os = "linux")]
 
 use std::io::Write;
 use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::task::JoinSet;
 
 use crate::common::{Cluster, PROGRAM, Process};
 
 const GROWTH_MIB_MAX: u64 = 48;
 
+/// Node 0 may open only 1,024 files.
 async fn cramped_cluster() -> Cluster {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
@@ -74,4 +77,22 @@ async fn two_hundred_scanners_that_never_read() {
 #[tokio::test]
 async fn two_hundred_watchers_that_never_read() {
     withstands(200, "GET /v1/watch HTTP/1.1\r\nHost: localhost\r\n\r\n").await;
+}
+
+#[tokio::test]
+async fn a_hundred_connections_of_a_thousand_idle_watches() {
+    let cluster = Cluster::running(1).await;
+    let (before, mut watches) = (peak_mib(&cluster), Vec::new());
+    for _ in 0..100 {
+        let client = cluster.client(0);
+        let mut opening = JoinSet::new();
+        for client in vec![client; 1000] {
+            opening.spawn(async move { client.watch(Duration::ZERO).await });
+        }
+        watches.push(opening.join_all().await);
+    }
+    cluster.update(0, "still serving").await;
+    let growth = peak_mib(&cluster) - before;
+    println!("grew by {growth} MiB");
+    assert!(growth <= 2 * GROWTH_MIB_MAX, "the node grew by {growth} MiB");
 }

@@ -21,7 +21,7 @@ const STUCK: Duration = Duration::from_secs(1);
 
 /// A view counts for no more than this, so that even the largest can be sent to a few slow readers.
 const VIEW_BYTES_MAX: usize = HELD_BYTES_SOFT / 4;
-/// About what the server keeps for a request that awaits its answer.
+/// About what the server keeps for a request that awaits its answer, or for a watch.
 const REQUEST_BYTES: usize = 4096;
 
 /// How many answers one connection is sent at a time, so that a burst of them stays under the caps.
@@ -202,8 +202,8 @@ impl Ledger {
             views: Vec::new(),
         };
         book.balances.insert(id, balance);
-        let answers = Arc::new(Semaphore::new(ANSWERS_MAX));
-        Some(Account { ledger: self.clone(), id, evicted, answers })
+        let [answers, free_watch] = [ANSWERS_MAX, 1].map(Semaphore::new).map(Arc::new);
+        Some(Account { ledger: self.clone(), id, evicted, answers, free_watch })
     }
 }
 
@@ -214,6 +214,7 @@ pub(crate) struct Account {
     id: u64,
     evicted: Arc<Notify>,
     answers: Arc<Semaphore>,
+    free_watch: Arc<Semaphore>,
 }
 
 impl Account {
@@ -238,6 +239,11 @@ impl Account {
 
     pub fn charge_request(&self) -> Charge {
         self.charge(Item::Request)
+    }
+
+    /// One watch a connection is free, so that a quiet one is not closed for others' views.
+    pub fn charge_watch(&self) -> impl Send + use<> {
+        self.free_watch.clone().try_acquire_owned().map_err(|_| self.charge_bytes(REQUEST_BYTES))
     }
 
     pub fn charge_bytes(&self, bytes: usize) -> Charge {

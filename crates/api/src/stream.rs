@@ -62,18 +62,13 @@ impl Reader {
     /// One view, without the slots whose seqs are those in `held`.
     pub fn answer(self, head: &Head, snapshot: Arc<Snapshot>, held: Option<&[Seq]>) -> Response {
         let (length, chunks) = self.chunks(head, snapshot, held);
-        let chunks = self.account.turn_to_answer().map(|turn| {
-            chunks.inspect(move |_| {
-                let _until_the_last_chunk = &turn;
-            })
-        });
-        let chunks = chunks.flatten_stream();
+        let chunks = self.account.turn_to_answer().map(|turn| holding(turn, chunks)).flatten_stream();
         ([(CONTENT_LENGTH, length)], respond(self.format.media_type(), chunks)).into_response()
     }
 
     /// The newest view each time that the reader has taken the last, until the node stops.
     pub fn follow(self, handle: Handle, interval: Duration) -> Response {
-        let newest = handle.newest();
+        let (newest, charge) = (handle.newest(), self.account.charge_watch());
         let (content_type, heartbeat) = match self.format {
             Format::Json => (JSON_LINES, b'\n'),
             Format::Cbor => (CBOR_SEQUENCE, 0xf6),
@@ -101,7 +96,8 @@ impl Reader {
             }
             None => stream::iter([self.account.charged(vec![heartbeat])]).right_stream(),
         };
-        respond(content_type, stream::unfold((newest, Instant::now(), None), next).flat_map(send))
+        let views = stream::unfold((newest, Instant::now(), None), next);
+        respond(content_type, holding(charge, views.flat_map(send)))
     }
 
     fn chunks(
@@ -114,12 +110,16 @@ impl Reader {
         let view_charge = account.charge_view(&snapshot);
         let mut chunks = Chunks::new(self.format, head, snapshot, held);
         let length = chunks.remaining();
-        let charged = std::iter::from_fn(move || {
-            let _until_the_last_chunk = &view_charge;
-            Some(account.charged(chunks.next(account.chunk_bytes())?))
-        });
-        (length, stream::iter(charged))
+        let charged = move || Some(account.charged(chunks.next(account.chunk_bytes())?));
+        (length, holding(view_charge, stream::iter(std::iter::from_fn(charged))))
     }
+}
+
+/// Keeps `held` until the last chunk has been taken.
+fn holding<T, S: Stream<Item = Bytes>>(held: T, chunks: S) -> impl Stream<Item = Bytes> {
+    chunks.inspect(move |_| {
+        let _captured = &held;
+    })
 }
 
 fn respond(
