@@ -1,3 +1,4 @@
+use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
@@ -43,6 +44,23 @@ async fn lines_are_published_in_order_and_a_bad_one_stops_nothing() {
     assert_eq!(acks.len(), 1999);
     assert!(acks.is_sorted_by_key(|ack| ack.seq));
     assert_eq!(cluster.scan(2).await[1], "2000");
+}
+
+#[tokio::test]
+async fn an_update_that_cannot_be_reported_is_not_said_to_have_had_no_effect() {
+    let cluster = Cluster::running(1).await;
+    let run = |words: &[&str], output: Stdio| {
+        let mut command = command(&cluster, 0, words);
+        command.stdout(output);
+        with_input(command, b"line\n")
+    };
+    let closed = || Stdio::from(std::io::pipe().unwrap().1);
+    let full = || Stdio::from(File::create("/dev/full").unwrap());
+    assert_fails(&run(&["update", "full"], full()), 3, "No space left");
+    assert_eq!(cluster.scan(0).await, ["full"]);
+    printed(run(&["update", "--scan", "closed"], closed()));
+    assert_eq!(cluster.scan(0).await, ["closed"]);
+    assert_fails(&run(&["update", "--lines"], closed()), 3, "Broken pipe");
 }
 
 #[tokio::test]

@@ -40,10 +40,11 @@ pub async fn run(command: ClientCommand) -> Result<()> {
     }
 }
 
-/// 3 if `error` leaves an update's outcome unknown, and otherwise 1.
+/// 3 if an update may have taken effect in spite of `error`, and otherwise 1.
 pub fn exit_code(error: &anyhow::Error) -> ExitCode {
     match error.downcast_ref() {
         Some(stillframe_client::Error::OutcomeUnknown(_)) => ExitCode::from(3),
+        _ if error.is::<update::Unreported>() => ExitCode::from(3),
         _ => ExitCode::FAILURE,
     }
 }

@@ -1,21 +1,32 @@
 //! `stillframe update`.
 
 use std::ffi::OsString;
+use std::fmt;
 use std::io::{self, BufRead, IsTerminal, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use stillframe_client::wire::{Answer, VALUE_BYTES_MAX};
-use stillframe_client::{Ack, Client, Error};
+use stillframe_client::{Ack, Client, Error, View};
 use tokio::sync::mpsc;
 
 use crate::connection::Connection;
-use crate::{display, print, print_json};
+use crate::{display, print, print_json, until_output_closes};
 
 /// With this many lines unacknowledged, the input waits.
 const LINES_IN_FLIGHT_MAX: usize = 512;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// Printing failed after an update was sent, so the exit status must not say that it had no effect.
+#[derive(Debug)]
+pub struct Unreported;
+
+impl fmt::Display for Unreported {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an update is saved, but its acknowledgment cannot be printed")
+    }
+}
 
 #[derive(Debug, clap::Args)]
 pub struct Update {
@@ -42,10 +53,15 @@ impl Update {
             Some(value) => value.into_encoded_bytes(),
             None => read_whole_input()?,
         };
-        if !self.scan {
-            return self.report(client.update(value).await?);
-        }
-        let (ack, view) = client.update_then_scan(value).await?;
+        let printed = if self.scan {
+            self.report_with_view(client.update_then_scan(value).await?)
+        } else {
+            self.report(client.update(value).await?)
+        };
+        until_output_closes(printed).context(Unreported)
+    }
+
+    fn report_with_view(&self, (ack, view): (Ack, View)) -> Result<()> {
         if self.connection.json {
             return print_json(&Answer { view, since: None, update: Some(ack) });
         }
@@ -71,7 +87,7 @@ impl Update {
         let (mut failures, mut worst) = (0u64, None);
         while let Some((number, outcome)) = outcomes.next().await {
             match outcome {
-                Ok(ack) => self.report(ack)?,
+                Ok(ack) => self.report(ack).context(Unreported)?,
                 Err(error @ Error::Refused { status: 401 | 403, .. }) => bail!(error),
                 Err(error) => {
                     eprintln!("line {number}: {error}");
