@@ -123,7 +123,9 @@ async fn sites_come_and_go_and_no_value_is_lost() {
     assert_eq!(cluster.scan(2).await, ["", "one", "", "three", "four", "five"]);
 
     let saved = cluster.operate(&format!("scan --proof {first} --timeout-ms=30000")).unwrap();
-    fs::write(cluster.dir.path().join("new.json"), saved).unwrap();
+    fs::write(cluster.dir.path().join("new.json"), &saved).unwrap();
+    fs::write(cluster.dir.path().join("cut.json"), saved.replace("retired", "other")).unwrap();
+    assert_says(cluster.operate("verify cut.json --roster=roster.toml").unwrap_err(), "retired");
     assert_says(cluster.operate("verify old.json --roster=roster.toml").unwrap(), "number 0");
     assert_says(cluster.operate("verify new.json --roster=roster.toml").unwrap(), "number 3");
 }

@@ -62,7 +62,8 @@ impl Reader {
     /// One view, without the slots whose seqs are those in `held`.
     pub fn answer(self, head: &Head, snapshot: Arc<Snapshot>, held: Option<&[Seq]>) -> Response {
         let (length, chunks) = self.chunks(head, snapshot, held);
-        let chunks = self.account.turn_to_answer().map(|turn| holding(turn, chunks)).flatten_stream();
+        let chunks =
+            self.account.turn_to_answer().map(|turn| holding(turn, chunks)).flatten_stream();
         ([(CONTENT_LENGTH, length)], respond(self.format.media_type(), chunks)).into_response()
     }
 

@@ -79,10 +79,7 @@ pub fn signers_of(view: &View, roster: &Roster) -> Result<usize> {
     ensure!(slots == members, "it has {slots} slots, and this roster has {members}");
     ensure!(hash(view)? == ballot.view, "its values or seqs are not the ones that were certified");
     ensure!(view.id == hex::encode(ballot.view.0), "its id is not the one that was certified");
-    ensure!(
-        view.retired.is_empty() || view.retired == roster.retired_by(number),
-        "its retired slots are not the roster's"
-    );
+    ensure!(view.retired == roster.retired_by(number), "its retired slots are not the roster's");
     ensure!(view.round == ballot.round, "its certificate is of round {}", ballot.round);
 
     // That includes round 0, whose empty view has a certificate that anyone can make.
