@@ -12,6 +12,10 @@ mod report;
 mod value;
 mod workload;
 
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use stillframe_history::{Assumptions, History};
 
@@ -26,9 +30,7 @@ use report::Report;
 pub fn bench(args: BenchArgs) -> Result<()> {
     args.workload.validate()?;
     // Better to learn of a bad path now than after the run.
-    let create =
-        |path| std::fs::File::create(path).with_context(|| format!("cannot create {path:?}"));
-    let out = args.out.as_ref().map(create).transpose()?;
+    let out = args.out.as_deref().map(create).transpose()?;
     let recording = load::run(&args)?;
     if let Some(out) = out {
         recording.write(out).context("cannot write the recording")?;
@@ -67,8 +69,14 @@ fn conclude(recording: &Recording, args: &ReportArgs) -> Result<()> {
     println!("{report}");
     if let Some(path) = &args.json {
         let json = serde_json::to_vec(&report)?;
-        std::fs::write(path, json).with_context(|| format!("cannot write {path:?}"))?;
+        create(path)?.write_all(&json).with_context(|| format!("cannot write {path:?}"))?;
     }
     ensure!(report.check.passed, "the history breaks a promise");
     Ok(())
+}
+
+/// Makes the file's folder too.
+fn create(path: &Path) -> Result<File> {
+    let made = path.parent().map_or(Ok(()), fs::create_dir_all);
+    made.and_then(|()| File::create(path)).with_context(|| format!("cannot create {path:?}"))
 }
