@@ -66,7 +66,7 @@ impl Folder {
             (fs::create_dir_all(&self.0).and_then(|()| text::sync_name(&self.0)))
                 .with_context(|| format!("cannot create {}", self.0.display()))?;
         }
-        for path in [self.secret_key(), self.data()] {
+        for path in [self.secret_key(), self.public_key(), self.data()] {
             ensure!(!path.exists(), "{} exists, and will not be overwritten", path.display());
         }
         let public = keys::create_secret(&self.secret_key())?.public();
