@@ -15,7 +15,7 @@ use stillframe_core::{NodeId, Roster, Snapshot};
 
 /// All of an answer but its slots.
 #[derive(Serialize)]
-pub(crate) struct Head {
+pub(crate) struct Preamble {
     pub round: u64,
     pub id: String,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -26,11 +26,11 @@ pub(crate) struct Head {
     pub proof: Option<Proof>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     retired: Vec<NodeId>,
-    /// Comes last, so that the encoded head ends with an empty list that can be reopened.
+    /// Comes last, so that the encoded preamble ends with an empty list that can be reopened.
     slots: [(); 0],
 }
 
-impl Head {
+impl Preamble {
     pub fn of(snapshot: &Snapshot, roster: &Roster) -> Self {
         let id = hex::encode(snapshot.certificate.ballot.view.0);
         let retired = roster.retired_by(number_at(snapshot.round()));
@@ -57,12 +57,17 @@ pub(crate) struct Chunks {
 
 impl Chunks {
     /// Leaves out the slots whose seqs are those in `held`.
-    pub fn new(format: Format, head: &Head, snapshot: Arc<Snapshot>, held: Option<&[Seq]>) -> Self {
+    pub fn new(
+        format: Format,
+        preamble: &Preamble,
+        snapshot: Arc<Snapshot>,
+        held: Option<&[Seq]>,
+    ) -> Self {
         let differs = |slot: NodeId, seq| held.is_none_or(|held| held[usize::from(slot)] != seq);
         let listed = snapshot.slots().filter(|(slot, seq, _)| differs(*slot, *seq));
         let (slots, sizes): (Vec<_>, Vec<_>) =
             listed.map(|(slot, seq, value)| (slot, slot_length(format, slot, seq, value))).unzip();
-        let opening = opening(format, head, slots.len());
+        let opening = opening(format, preamble, slots.len());
         let punctuation = match format {
             Format::Json => slots.len().saturating_sub(1) + JSON_CLOSING.len(),
             Format::Cbor => 0,
@@ -111,15 +116,15 @@ const JSON_CLOSING: &[u8] = b"]}\n";
 const IN_MEMORY: &str = "writing to memory cannot fail";
 
 /// Everything before the first of `slots` slots.
-fn opening(format: Format, head: &Head, slots: usize) -> Vec<u8> {
+fn opening(format: Format, preamble: &Preamble, slots: usize) -> Vec<u8> {
     match format {
         Format::Json => {
-            let mut opening = serde_json::to_vec(head).expect(IN_MEMORY);
+            let mut opening = serde_json::to_vec(preamble).expect(IN_MEMORY);
             opening.truncate(opening.len() - "]}".len());
             opening
         }
         Format::Cbor => {
-            let mut opening = minicbor_serde::to_vec(head).expect(IN_MEMORY);
+            let mut opening = minicbor_serde::to_vec(preamble).expect(IN_MEMORY);
             opening.pop();
             minicbor::Encoder::new(&mut opening).array(slots as u64).expect(IN_MEMORY);
             opening

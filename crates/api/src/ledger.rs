@@ -133,9 +133,9 @@ impl Book {
     fn trim(&mut self) {
         while self.held > HELD_BYTES_SOFT {
             let now = Instant::now();
-            let patience = if self.held > HELD_BYTES_MAX { Duration::ZERO } else { STUCK };
+            let grace = if self.held > HELD_BYTES_MAX { Duration::ZERO } else { STUCK };
             let stuck =
-                self.balances.iter().filter(|(_, balance)| now - balance.progressed >= patience);
+                self.balances.iter().filter(|(_, balance)| now - balance.progressed >= grace);
             let cost = |balance: &Balance| {
                 balance.held() as u128 * (now - balance.progressed + STUCK).as_millis()
             };

@@ -17,9 +17,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::app::App;
-use crate::encode::Head;
+use crate::encode::Preamble;
 use crate::failure::Failure;
-use crate::request::{FenceKey, Millis, Params, Upload, ViewId};
+use crate::request::{FenceNumber, Millis, Params, Upload, ViewId};
 use crate::status::diagnosis;
 use crate::stream::Reader;
 
@@ -40,7 +40,7 @@ pub(crate) struct UpdateQuery {
     timeout_ms: Millis<1>,
     /// Refuses the update unless this is above the fence of every update that the node has taken.
     #[param(value_type = Option<u64>)]
-    fence: Option<FenceKey>,
+    fence: Option<FenceNumber>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -65,7 +65,7 @@ pub(crate) struct ScanQuery {
 pub(crate) struct UpdateThenScanQuery {
     #[serde(default = "default_timeout")]
     timeout_ms: Millis<1>,
-    fence: Option<FenceKey>,
+    fence: Option<FenceNumber>,
     since: Option<ViewId>,
     #[serde(default)]
     proof: bool,
@@ -124,12 +124,12 @@ pub(crate) async fn scan(
     Params(query): Params<ScanQuery>,
     reader: Reader,
 ) -> Result<Response, Failure> {
-    let (start, patience) = (Instant::now(), query.timeout_ms.0);
-    let scanned = timeout(patience, app.handle.scan()).await;
+    let (start, limit) = (Instant::now(), query.timeout_ms.0);
+    let scanned = timeout(limit, app.handle.scan()).await;
     app.scans.record(start.elapsed());
     match scanned {
         Ok(snapshot) => Ok(answer(&app, reader, &query, snapshot?, None)),
-        Err(_) => Err(late(&app, format!("The scan did not finish in {patience:?}.")).await),
+        Err(_) => Err(late(&app, format!("The scan did not finish in {limit:?}.")).await),
     }
 }
 
@@ -180,21 +180,20 @@ pub(crate) async fn watch(
 async fn save(
     app: &App,
     upload: Upload,
-    patience: Duration,
-    fence: Option<FenceKey>,
+    limit: Duration,
+    fence: Option<FenceNumber>,
 ) -> Result<(Ack, Arc<Snapshot>), Failure> {
     let start = Instant::now();
-    let deadline = start + patience;
+    let deadline = start + limit;
     let (value, ticket) = timeout_at(deadline, upload.receive()).await.map_err(|_| {
-        let message = format!(
-            "the value, or an earlier one on this connection, did not arrive in {patience:?}"
-        );
+        let message =
+            format!("the value, or an earlier one on this connection, did not arrive in {limit:?}");
         Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
     })??;
     let queue =
-        app.fence.pass(fence.map(|key| key.0), async { Ok(app.handle.update(value).await?) });
+        app.fence.pass(fence.map(|fence| fence.0), async { Ok(app.handle.update(value).await?) });
     let pending = timeout_at(deadline, queue).await.map_err(|_| {
-        let message = format!("the node's queue stayed full for {patience:?}");
+        let message = format!("the node's queue stayed full for {limit:?}");
         Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
     })??;
     drop(ticket);
@@ -212,7 +211,7 @@ async fn save(
             Err(Failure::new(StatusCode::GATEWAY_TIMEOUT, "stopped", message))
         }
         Err(_) => {
-            let what = format!("The update was not saved in {patience:?}, but still may be.");
+            let what = format!("The update was not saved in {limit:?}, but still may be.");
             Err(late(app, what).await)
         }
     }
@@ -235,12 +234,12 @@ fn answer(
 ) -> Response {
     let since = query.since.map(|id| id.0);
     let held = app.sent.exchange(&snapshot, since);
-    let mut head = Head::of(&snapshot, &app.handle.roster());
-    head.since = since.filter(|_| held.is_some()).map(|id| hex::encode(id.0));
-    head.update = update;
-    head.proof = query.proof.then(|| Proof {
+    let mut preamble = Preamble::of(&snapshot, &app.handle.roster());
+    preamble.since = since.filter(|_| held.is_some()).map(|id| hex::encode(id.0));
+    preamble.update = update;
+    preamble.proof = query.proof.then(|| Proof {
         roster: number_at(snapshot.round()),
         certificate: base64_simd::STANDARD.encode_to_string(encode(&snapshot.certificate)),
     });
-    reader.answer(&head, snapshot, held.as_deref())
+    reader.answer(&preamble, snapshot, held.as_deref())
 }

@@ -57,9 +57,9 @@ impl<const MIN: u64> TryFrom<u64> for Millis<MIN> {
 /// An update's fence, in the range of the OpenAPI description's `int64`.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(try_from = "i64")]
-pub(crate) struct FenceKey(pub u64);
+pub(crate) struct FenceNumber(pub u64);
 
-impl TryFrom<i64> for FenceKey {
+impl TryFrom<i64> for FenceNumber {
     type Error = &'static str;
 
     fn try_from(fence: i64) -> Result<Self, Self::Error> {

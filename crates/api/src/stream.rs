@@ -17,7 +17,7 @@ use stillframe_core::lattice::Seq;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::encode::{Chunks, Head};
+use crate::encode::{Chunks, Preamble};
 use crate::handle::{Handle, Newest};
 use crate::ledger::Account;
 
@@ -60,8 +60,13 @@ fn preferred<'a>(ranges: impl Iterator<Item = &'a str>) -> Format {
 
 impl Reader {
     /// One view, without the slots whose seqs are those in `held`.
-    pub fn answer(self, head: &Head, snapshot: Arc<Snapshot>, held: Option<&[Seq]>) -> Response {
-        let (length, chunks) = self.chunks(head, snapshot, held);
+    pub fn answer(
+        self,
+        preamble: &Preamble,
+        snapshot: Arc<Snapshot>,
+        held: Option<&[Seq]>,
+    ) -> Response {
+        let (length, chunks) = self.chunks(preamble, snapshot, held);
         let chunks =
             self.account.turn_to_answer().map(|turn| holding(turn, chunks)).flatten_stream();
         ([(CONTENT_LENGTH, length)], respond(self.format.media_type(), chunks)).into_response()
@@ -92,9 +97,10 @@ impl Reader {
             }
         };
         let send = move |snapshot: Option<Arc<Snapshot>>| match snapshot {
-            Some(snapshot) => {
-                self.chunks(&Head::of(&snapshot, &handle.roster()), snapshot, None).1.left_stream()
-            }
+            Some(snapshot) => self
+                .chunks(&Preamble::of(&snapshot, &handle.roster()), snapshot, None)
+                .1
+                .left_stream(),
             None => stream::iter([self.account.charged(vec![heartbeat])]).right_stream(),
         };
         let views = stream::unfold((newest, Instant::now(), None), next);
@@ -103,13 +109,13 @@ impl Reader {
 
     fn chunks(
         &self,
-        head: &Head,
+        preamble: &Preamble,
         snapshot: Arc<Snapshot>,
         held: Option<&[Seq]>,
     ) -> (usize, impl Stream<Item = Bytes> + use<>) {
         let account = self.account.clone();
         let view_charge = account.charge_view(&snapshot);
-        let mut chunks = Chunks::new(self.format, head, snapshot, held);
+        let mut chunks = Chunks::new(self.format, preamble, snapshot, held);
         let length = chunks.remaining();
         let charged = move || Some(account.charged(chunks.next(account.chunk_bytes())?));
         (length, holding(view_charge, stream::iter(std::iter::from_fn(charged))))

@@ -20,7 +20,7 @@ use tokio::runtime::Runtime;
 /// Below the ports that the kernel gives to outgoing connections.
 const PORTS: std::ops::Range<u16> = 16_000..20_000;
 /// How long anything may take before the run calls it stuck.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const WAIT_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Process {
@@ -136,7 +136,7 @@ impl Cluster {
 
     /// Puts a request to one node.
     pub fn ask<T>(&self, id: NodeId, request: impl AsyncFnOnce(Client) -> T) -> Result<T> {
-        let client = || Client::new(&self.url(id)).map(|client| client.with_timeout(PATIENCE));
+        let client = || Client::new(&self.url(id)).map(|client| client.with_timeout(WAIT_MAX));
         self.runtime.block_on(async { Ok(request(client()?).await) })
     }
 
@@ -148,7 +148,7 @@ impl Cluster {
         self.runtime.block_on(async {
             let mut requests = tokio::task::JoinSet::new();
             for &id in ids {
-                let asked = request(id, Client::new(&self.url(id))?.with_timeout(PATIENCE));
+                let asked = request(id, Client::new(&self.url(id))?.with_timeout(WAIT_MAX));
                 requests.spawn(async move {
                     asked.await.with_context(|| format!("node {id} does not serve"))
                 });
@@ -169,7 +169,7 @@ impl Cluster {
         for &id in ids {
             while !self.ask(id, async |client| client.is_ready().await)? {
                 self.check_running()?;
-                ensure!(began.elapsed() < PATIENCE, "node {id} is not ready after {PATIENCE:?}");
+                ensure!(began.elapsed() < WAIT_MAX, "node {id} is not ready after {WAIT_MAX:?}");
                 std::thread::sleep(Duration::from_millis(20));
             }
         }

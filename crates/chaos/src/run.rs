@@ -11,7 +11,7 @@ use serde_json::Value;
 use stillframe_core::{NodeId, Tuning};
 use stillframe_liars::{Choice, Plot, Role};
 
-use crate::cluster::{Cluster, PATIENCE, part};
+use crate::cluster::{Cluster, WAIT_MAX, part};
 use crate::fault::Nemesis;
 use crate::largest;
 use crate::member::{TOLD, list};
@@ -210,7 +210,7 @@ fn seat_liar(cluster: &mut Cluster, plot: &Plot) -> Result<()> {
         }
         cluster.signal(&[old], Signal::STOP)?;
         while lead(cluster)? == old {
-            ensure!(began.elapsed() < PATIENCE, "no liar leads after {PATIENCE:?}");
+            ensure!(began.elapsed() < WAIT_MAX, "no liar leads after {WAIT_MAX:?}");
             std::thread::sleep(Duration::from_millis(20));
         }
         cluster.signal(&[old], Signal::CONT)?;

@@ -16,12 +16,12 @@ const PACKET_BYTES: usize = 1448;
 const BUFFER_BYTES: u32 = 8 << 10;
 
 /// One direction: its rate in bytes a second, if it has one, and when it is next free.
-type Lane = Arc<Mutex<(Option<f64>, Instant)>>;
+type Direction = Arc<Mutex<(Option<f64>, Instant)>>;
 
 pub(crate) struct Throttle {
     runtime: Runtime,
     /// Towards the slow node, and away from it.
-    lanes: [Lane; 2],
+    directions: [Direction; 2],
 }
 
 impl Throttle {
@@ -31,13 +31,13 @@ impl Throttle {
                 .worker_threads(1)
                 .enable_all()
                 .build()?,
-            lanes: std::array::from_fn(|_| Arc::new(Mutex::new((None, Instant::now())))),
+            directions: std::array::from_fn(|_| Arc::new(Mutex::new((None, Instant::now())))),
         })
     }
 
     pub fn set_rate(&self, bytes_per_second: Option<f64>) {
-        for lane in &self.lanes {
-            *lane.lock().expect("no holder panics") = (bytes_per_second, Instant::now());
+        for direction in &self.directions {
+            *direction.lock().expect("no holder panics") = (bytes_per_second, Instant::now());
         }
     }
 
@@ -47,9 +47,9 @@ impl Throttle {
         let socket = socket()?;
         socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let listener = socket.listen(1024)?;
-        let (address, mut lanes) = (listener.local_addr()?, self.lanes.clone());
-        lanes.rotate_left(usize::from(!is_slow_node));
-        tokio::spawn(serve(listener, target, lanes));
+        let (address, mut directions) = (listener.local_addr()?, self.directions.clone());
+        directions.rotate_left(usize::from(!is_slow_node));
+        tokio::spawn(serve(listener, target, directions));
         Ok(address)
     }
 }
@@ -61,9 +61,9 @@ fn socket() -> std::io::Result<TcpSocket> {
     Ok(socket)
 }
 
-async fn serve(listener: TcpListener, target: SocketAddr, lanes: [Lane; 2]) {
+async fn serve(listener: TcpListener, target: SocketAddr, directions: [Direction; 2]) {
     while let Ok((caller, _)) = listener.accept().await {
-        let [there, back] = lanes.clone();
+        let [there, back] = directions.clone();
         tokio::spawn(async move {
             let (callee, caller) =
                 (socket()?.connect(target).await?.into_split(), caller.into_split());
@@ -72,11 +72,15 @@ async fn serve(listener: TcpListener, target: SocketAddr, lanes: [Lane; 2]) {
     }
 }
 
-async fn carry(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, lane: Lane) -> std::io::Result<()> {
+async fn carry(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    direction: Direction,
+) -> std::io::Result<()> {
     let mut packet = [0; PACKET_BYTES];
     while let length @ 1.. = from.read(&mut packet).await? {
         let arrives_at = {
-            let (rate, free_at) = &mut *lane.lock().expect("no holder panics");
+            let (rate, free_at) = &mut *direction.lock().expect("no holder panics");
             rate.map(|rate| {
                 *free_at =
                     Instant::now().max(*free_at) + Duration::from_secs_f64(length as f64 / rate);

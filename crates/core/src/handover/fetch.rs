@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::news::Chore;
+use super::news::Favour;
 use super::node::Whole;
 use super::site::Ground;
 use super::{Note, Site};
@@ -137,7 +137,8 @@ impl Site {
 
     pub(super) fn on_want_values(&mut self, from: NodeId, view: Digest, seqs: &[Seq]) {
         let held = self.hand_over().filter(|whole| whole.certificate.ballot.view == view);
-        let Some(Whole { contents, .. }) = held.filter(|_| self.allows(from, Chore::Supply)) else {
+        let Some(Whole { contents, .. }) = held.filter(|_| self.allows(from, Favour::Supply))
+        else {
             // It has something better by now.
             return self.tell(from, self.roster().number().saturating_sub(1));
         };

@@ -18,7 +18,7 @@ const EARLY_MAX: usize = 64;
 const EARLY_BYTES_MAX: usize = 128 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Chore {
+pub(super) enum Favour {
     Tell,
     Ask,
     CheckNext,
@@ -32,7 +32,7 @@ pub(super) struct News {
     built: Option<Arc<Roster>>,
     /// Messages of the next roster, from peers that reached it a moment sooner.
     early: VecDeque<(NodeId, Message)>,
-    allowed_at: BTreeMap<(NodeId, Chore), Time>,
+    allowed_at: BTreeMap<(NodeId, Favour), Time>,
     gossip_at: Time,
 }
 
@@ -44,9 +44,9 @@ impl News {
 }
 
 impl Site {
-    /// Whether `peer` may put this node to that trouble now.
-    pub(super) fn allows(&mut self, peer: NodeId, chore: Chore) -> bool {
-        let (now, at) = (self.node.cx.now, self.news.allowed_at.entry((peer, chore)).or_default());
+    /// Whether this node will do `peer` that favour now.
+    pub(super) fn allows(&mut self, peer: NodeId, favour: Favour) -> bool {
+        let (now, at) = (self.node.cx.now, self.news.allowed_at.entry((peer, favour)).or_default());
         let is_allowed = now >= *at;
         if is_allowed {
             *at = now + NOTE_GAP;
@@ -87,7 +87,7 @@ impl Site {
     }
 
     fn ask(&mut self, peer: NodeId) {
-        if self.retirement.is_none() && self.allows(peer, Chore::Ask) {
+        if self.retirement.is_none() && self.allows(peer, Favour::Ask) {
             self.send(vec![peer], Note::Behind(self.roster().number()));
         }
     }
@@ -129,7 +129,7 @@ impl Site {
     /// Shows `peer`, who is under roster number `theirs`, that a later one is in force.
     pub(super) fn tell(&mut self, peer: NodeId, theirs: u32) {
         let roster = self.retirement.as_ref().map_or(self.roster(), |it| &it.roster).clone();
-        if theirs >= roster.number() || !self.allows(peer, Chore::Tell) {
+        if theirs >= roster.number() || !self.allows(peer, Favour::Tell) {
             return;
         }
         let best = &self.node.chain.best;
@@ -155,7 +155,7 @@ impl Site {
         // A node cannot write while it rebuilds its lock. It will be told again.
         if self.header.next.is_some()
             || self.node.rebuild.is_some()
-            || !(is_submitted || self.allows(from, Chore::CheckNext))
+            || !(is_submitted || self.allows(from, Favour::CheckNext))
         {
             return;
         }
@@ -176,7 +176,7 @@ impl Site {
         if first.change.number > number + 1 {
             return self.ask(from);
         }
-        if !self.allows(from, Chore::CheckProof) {
+        if !self.allows(from, Favour::CheckProof) {
             return;
         }
         let Some(roster) = self.build(changes) else { return self.node.shun(from) };

@@ -117,7 +117,7 @@ impl Roster {
     /// The roster that `changes` make of this one, each in turn. The proofs of their keys are
     /// checked too.
     pub fn follow(&self, changes: &[SignedChange]) -> Result<Self, RosterError> {
-        let roster = self.rebuild(self.edition.clone(), changes)?;
+        let roster = self.derive(self.edition.clone(), changes)?;
         if matches!(roster.verifier, Verifier::Real { .. }) {
             roster.check_proofs_where(|slot, keys| self.keys(slot) != Some(keys))?;
         }
@@ -126,7 +126,7 @@ impl Roster {
 
     /// The roster that `changes` make of this cluster's first. No proof is checked.
     pub fn replay(&self, changes: &[SignedChange]) -> Result<Self, RosterError> {
-        self.rebuild(Edition::new(self.first().clone(), self.operator()), changes)
+        self.derive(Edition::new(self.first().clone(), self.operator()), changes)
     }
 
     /// This roster's ancestor with that number, or itself.
@@ -134,7 +134,7 @@ impl Roster {
         self.replay(self.changes().get(..number as usize)?).ok()
     }
 
-    fn rebuild(&self, from: Edition, changes: &[SignedChange]) -> Result<Self, RosterError> {
+    fn derive(&self, from: Edition, changes: &[SignedChange]) -> Result<Self, RosterError> {
         match self.verifier {
             Verifier::Real { .. } => {
                 Self::build(from, changes, |listing| parse_keys(listing, Some(self)))
