@@ -53,6 +53,5 @@ fn serve(args: &Args) -> Result<()> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(std::os::unix::process::parent_id() == parent, "the parent process has ended");
     }
-    let overrides: Vec<_> = args.set.iter().filter(|set| !set.is_empty()).cloned().collect();
-    stillframe_node::run(Folder(args.dir.clone()).load(&overrides)?)
+    stillframe_node::run(Folder(args.dir.clone()).load(&args.set)?)
 }

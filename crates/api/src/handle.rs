@@ -205,6 +205,11 @@ struct Shared {
 }
 
 impl Shared {
+    /// Waits for a place in the queue.
+    async fn place(&self) -> Result<OwnedSemaphorePermit, Stopped> {
+        self.places.clone().acquire_owned().await.map_err(|_| self.stopped())
+    }
+
     fn stopped(&self) -> Stopped {
         Stopped(self.halted.get().map_or("it is shutting down", String::as_str).into())
     }
@@ -245,7 +250,7 @@ impl Handle {
         reply: fn(oneshot::Sender<T>) -> Reply,
     ) -> Result<Pending<'_, T>, Stopped> {
         let shared = &*self.0;
-        let place = shared.places.clone().acquire_owned().await.map_err(|_| shared.stopped())?;
+        let place = shared.place().await?;
         let request = shared.next_request.fetch_add(1, Ordering::Relaxed);
         let (sender, answer) = oneshot::channel();
         let letter = Letter::Ask(request, command(request), (reply(sender), place));
@@ -269,9 +274,8 @@ impl Handle {
     }
 
     pub(crate) async fn submit(&self, next: SignedChange) -> Result<(), Stopped> {
-        let shared = &*self.0;
-        let place = shared.places.clone().acquire_owned().await.map_err(|_| shared.stopped())?;
-        shared.outbox.send(Letter::Submit(next, place)).map_err(|_| shared.stopped())
+        let letter = Letter::Submit(next, self.0.place().await?);
+        self.0.outbox.send(letter).map_err(|_| self.0.stopped())
     }
 
     /// Waits until this node holds a view of the roster with that number, or has been retired.

@@ -1,7 +1,6 @@
 //! Everything that a run leaves behind. Every wait is kept, so merged percentiles are exact, and
 //! nodes or seconds can be set apart after the run.
 
-use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
@@ -81,8 +80,7 @@ impl Recording {
     }
 
     pub fn read(path: &Path) -> Result<Self> {
-        let mut bytes = Vec::new();
-        std::io::copy(&mut File::open(path)?, &mut bytes)?;
+        let bytes = std::fs::read(path)?;
         ensure!(!bytes.is_empty(), "it is empty: the run that made it did not finish");
         let bytes = (bytes.strip_prefix(HEADER))
             .context("it was not saved by this version of `stillframe bench --out`")?;

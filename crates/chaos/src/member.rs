@@ -55,13 +55,12 @@ pub(crate) fn list(nodes: impl IntoIterator<Item = NodeId>) -> String {
     nodes.into_iter().map(|node| node.to_string()).collect::<Vec<_>>().join(",")
 }
 
-pub fn run(mut args: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
     if let Some(parent) = args.parent {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(std::os::unix::process::parent_id() == parent, "the parent process has ended");
     }
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).init();
-    args.set.retain(|set| !set.is_empty());
     let mut config = Folder(args.dir).load(&args.set)?;
     for (peer, address) in args.route {
         config.routes.insert(peer, address.to_string().parse()?);

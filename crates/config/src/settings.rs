@@ -64,7 +64,8 @@ impl Settings {
     pub(crate) fn read(path: &Path, overrides: &[String]) -> Result<Self> {
         let mut settings: Self = text::read_toml(path)?;
         let mut table = text::read_toml(path)?;
-        for assignment in overrides {
+        // An empty STILLFRAME_SET gives one empty assignment.
+        for assignment in overrides.iter().filter(|assignment| !assignment.is_empty()) {
             settings = assign(&mut table, assignment)
                 .with_context(|| format!("cannot set {assignment:?}"))?;
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use stillframe_client::Client;
+use stillframe_client::{Client, Status};
 use stillframe_history::{History, Node, Time};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -93,8 +93,7 @@ async fn locate(args: &BenchArgs) -> Result<Vec<(Node, Url)>> {
     if sites.is_empty() {
         let status = (Client::new(args.node.as_str())?.status().await)
             .context("no cluster answers (start one with `stillframe up`, or use --node)")?;
-        let slots = (status.members + status.retired.len()) as Node;
-        sites = Drive::around(status.slot.into(), &args.node, 0..slots)?.0;
+        sites = Drive::around(status.slot.into(), &args.node, 0..slots_in(&status))?.0;
         sites.retain(|(node, _)| !status.retired.contains(&(*node as u16)));
     }
     sites.sort();
@@ -102,6 +101,10 @@ async fn locate(args: &BenchArgs) -> Result<Vec<(Node, Url)>> {
         bail!("--drive names node {} twice", pair[0].0);
     }
     Ok(sites)
+}
+
+fn slots_in(status: &Status) -> Node {
+    (status.members + status.retired.len()) as Node
 }
 
 /// Waits for the nodes, fixes the start time and notes what the slots hold already.
@@ -144,7 +147,7 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
         let Ok(status) = client.status().await else { continue };
         let slot = Node::from(status.slot);
         ensure!(slot == *node, "the URL given for node {node} leads to node {slot}");
-        slots = Some(args.slots.unwrap_or((status.members + status.retired.len()) as Node));
+        slots = Some(args.slots.unwrap_or(slots_in(&status)));
         break;
     }
     let slots = slots.context("none of the nodes to drive answers")?;

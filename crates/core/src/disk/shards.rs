@@ -7,7 +7,6 @@ use super::record::Record;
 use crate::calls::Lack;
 use crate::crypto::Digest;
 use crate::lattice::{Coding, Round};
-
 use crate::{Node, NodeId};
 
 /// A proposer that has used up its share can still open a new round, which frees it.
@@ -67,12 +66,12 @@ impl Node {
         if coding.round > self.chain.current_round() {
             return Err(Lack::Hope);
         }
-        let held = &self.shards.held;
-        if held.iter().any(|(held, ..)| *held == coding) {
+        if self.shards.get(coding).is_some() {
             // The root is known to be that of some batch's values, but perhaps not this one's.
             let is_same = self.own_shard(batch, values)?.claimed_root() == coding.root;
             return if is_same { Ok(()) } else { Err(Lack::Hope) };
         }
+        let held = &self.shards.held;
         let is_full = held.iter().filter(|(_, by, _)| *by == proposer).count()
             >= HELD_PER_PROPOSER_MAX
             || held.iter().map(|(.., shard)| shard.bytes.len()).sum::<usize>() >= HELD_BYTES_MAX;

@@ -92,6 +92,7 @@ impl BatchName {
     pub fn topic(&self, roster: &Roster) -> Digest {
         Statement::Vouch(self.id, self.coding).topic(roster)
     }
+
     /// The slots and their seqs in slot order, or `None` if they do not fit among `slots` slots.
     pub fn places(&self, slots: usize) -> Option<Vec<(NodeId, Seq)>> {
         let groups = self.slots_by_seq.iter();
