@@ -55,12 +55,11 @@ impl Node {
         Duration::from_millis(15) + self.peers.round_trip * 3 / 2
     }
 
-    /// The longest that the lead keeps a wave open. Entries held up by lost packets can trickle in
-    /// for longer than the next wave would take.
-    pub(crate) fn spread_max(&self) -> Duration {
-        let longest = self.fetch_grace() * 2
-            + self.cx.time_for(self.pool.bytes())
-            + self.peers.pings.stall() * 8;
+    /// The longest that the lead keeps a wave open for `bytes`. Entries held up by lost packets can
+    /// trickle in for longer than the next wave would take.
+    pub(crate) fn spread_max(&self, bytes: usize) -> Duration {
+        let longest =
+            self.fetch_grace() * 2 + self.cx.time_for(bytes) + self.peers.pings.stall() * 8;
         longest.min(self.wave_patience() / 3)
     }
 

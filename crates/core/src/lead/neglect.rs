@@ -78,13 +78,17 @@ impl Node {
             }
         }
         let (wave, since) = self.follower.neglect.wave;
-        if wave != round || self.owner.uncovered().is_none() {
+        // Entries are not checked yet, so it takes one's own to be sure. The successor risks less.
+        let is_next = self.cx.grid.lead(self.follower.term.saturating_add(1)) == self.cx.me;
+        if wave != round || (self.owner.uncovered().is_none() && !is_next) {
             return;
         }
+        // Half of the wave had come by then.
+        let spread = self.spread_max(self.pool.bytes() / 2);
         let slack = self.earned_slack().max(self.cx.time_to_reach_all() / 8);
         // A lead that has fallen silent may be busy, and is judged by its heartbeat.
-        let is_awake = self.follower.lead_heard_at > since + self.spread_max() / 2;
-        if is_awake && self.cx.is_due(since + self.spread_max() + self.peers.round_trip + slack) {
+        let is_awake = self.follower.lead_heard_at > since + spread / 2;
+        if is_awake && self.cx.is_due(since + spread + self.peers.round_trip + slack) {
             self.follower.neglect.cut = round;
             self.follower.neglect.complains_until = self.cx.now + self.wave_patience();
         }

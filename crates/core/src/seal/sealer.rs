@@ -178,6 +178,8 @@ impl Node {
     pub(crate) fn advance_sealer(&mut self, role: Role) -> bool {
         if self.sealer.seen_changes.is_none() {
             self.sealer.awaited = self.last_wave();
+            // A successor's first wave may have been waiting for it.
+            self.sealer.first_entry_at = Some(self.relay.arrived_at);
         }
         self.advance_batches();
         self.blame_for_missed();

@@ -33,7 +33,7 @@ impl Node {
             let missing = self.sealer.awaited.iter().filter(|id| !in_time.contains(*id));
             self.glean(missing.map(|slot| Wanted { slot, seq: round, digest: None }).collect());
         }
-        let latest = first_at + self.spread_max();
+        let latest = first_at + self.spread_max(self.pool.bytes());
         let by_most = self.deadline_by_most(&in_time, started_at, reached_at);
         let latest = by_most.map_or(latest, |at| at.min(latest));
         self.look_at(quiet_at.min(latest))
