@@ -150,6 +150,7 @@ impl Node {
         let id = identity(&snapshot.certificate);
         self.chain.snapshot = self.cx.roster.share(id, || Arc::new(snapshot));
         self.acknowledge_updates();
+        self.look_for_fork();
         self.cx.outputs.push_back(Output::Advanced(self.chain.snapshot.clone()));
         self.jobs.retry();
     }

@@ -5,13 +5,14 @@
 //! proposes for itself.
 //!
 //! Those steps are in `asker`, `follower` and `pleas`. A head passes its row's needs on in `row_asks`,
-//! and a voter takes others' part in `pleaders`. `pace` notices a slow lead, and `neglect` one that
-//! passes entries over. `greeting` keeps connections ready for the next. In `aside`, a lead on a slow
-//! link makes way.
+//! and a voter takes others' part in `pleaders`. `pace` notices a slow lead, `neglect` one that passes
+//! entries over, and `forks` one that splits the voters. `greeting` keeps connections ready for the
+//! next. In `aside`, a lead on a slow link makes way.
 
 mod aside;
 mod asker;
 mod follower;
+mod forks;
 mod greeting;
 mod neglect;
 mod pace;
@@ -21,6 +22,7 @@ mod row_asks;
 
 pub(crate) use asker::Asker;
 pub(crate) use follower::{Follower, Role};
+pub(crate) use forks::Forks;
 pub(crate) use pleaders::Pleaders;
 pub(crate) use pleas::Pleas;
 pub(crate) use row_asks::RowAsks;
