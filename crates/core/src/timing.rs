@@ -79,6 +79,11 @@ impl Node {
         paced.max((self.peers.pings.near / 3).min(gap * 4))
     }
 
+    /// How long a portal's question takes while all is well.
+    pub(crate) fn usual_question(&self) -> Duration {
+        self.peers.round_trip + self.poll_gap() * 5 / 4 + self.row_linger()
+    }
+
     /// How long a poll may take: its own round trip, and a ballot's if one is under way.
     pub(crate) fn poll_wait(&self) -> Duration {
         Duration::from_millis(25)

@@ -1,9 +1,10 @@
 //! A portal goes around heads that fail its polls, which the lead may not know or may have meant.
 //!
 //! Each row has a few deputies, which no lead picks. A portal counts the answers to some of its
-//! questions. When they run short it puts a trial question to a deputy, and turns to one that brings
-//! more.
+//! questions. When they run short it puts a trial question to the deputies, and turns to one that
+//! brings more.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Question, Tags};
@@ -18,7 +19,7 @@ const SHIFT_ROUNDS: u64 = 256;
 const RETURN_AFTER: Duration = Duration::from_secs(5);
 const RETURN_AFTER_MAX: Duration = Duration::from_secs(300);
 /// A row for which no deputy does better is itself short of voters, and is tried ever more rarely.
-const TRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(125);
 const TRY_AGAIN_AFTER_MAX: Duration = Duration::from_secs(30);
 
 /// Who puts this portal's questions to one row.
@@ -35,14 +36,18 @@ struct Questioner {
     try_at: Time,
     /// The row's answers when the last was decided on.
     answers: usize,
+    /// What each of the last samples lacked of the most that any brought, weighted to the newest.
+    /// It shows a questioner that fails only at times.
+    shortfall: f32,
+    most: usize,
     /// Who is to be tried.
-    tried: Option<NodeId>,
+    tried: Vec<NodeId>,
 }
 
-/// A question whose answers are being counted, by row.
+/// A question whose answers are being counted, by questioner.
 struct Counted {
     question: Question,
-    answers: Vec<usize>,
+    answers: BTreeMap<NodeId, usize>,
 }
 
 struct Sample {
@@ -89,38 +94,31 @@ impl Node {
     }
 
     /// Starts to count the answers to `question`, unless another's are being counted.
-    pub(super) fn sample(&mut self, question: &mut Question) {
-        let rows = self.cx.grid.rows().len();
+    pub(super) fn sample(&mut self, question: &Question) {
         if self.polls.deputies.sample.is_some() || self.cx.grid.is_flat() {
             return;
         }
-        // Tags have been spoilt, and a portal can check only those that are for itself.
-        if question.singly && !question.scanners.contains(&self.cx.me) {
-            question.scanners.push(self.cx.me);
-        }
         let trial = Question { root: self.cx.nonce(), scanners: vec![self.cx.me], singly: true };
-        let on_trial = self.polls.deputies.rows.iter().flat_map(|row| row.tried).collect();
+        let on_trial = self.polls.deputies.rows.iter().flat_map(|row| row.tried.clone()).collect();
         self.cx.send_all(on_trial, Message::PollRow(trial.clone()));
-        let [real, trial] =
-            [question.clone(), trial].map(|question| Counted { question, answers: vec![0; rows] });
-        let ends_at = self.cx.after(self.poll_wait() * 3 / 5);
+        let [real, trial] = [question.clone(), trial]
+            .map(|question| Counted { question, answers: BTreeMap::new() });
+        let ends_at = self.cx.after(self.sample_time());
         self.polls.deputies.sample = Some(Sample { real, trial, ends_at });
+    }
+
+    fn sample_time(&self) -> Duration {
+        let (longest, usual) = (self.poll_wait() * 3 / 5, self.usual_poll());
+        let is_calm = !self.peers.pings.is_strained();
+        if is_calm { longest.min(usual + self.peers.round_trip / 4) } else { longest }
     }
 
     pub(super) fn count_sampled(&mut self, from: NodeId, root: Digest, part: &Tags) {
         let Some(mut sample) = self.polls.deputies.sample.take() else { return };
         for Counted { question, answers } in [&mut sample.real, &mut sample.trial] {
-            if question.root != root || !part.fits(question) {
-                continue;
+            if question.root == root && part.fits(question) {
+                *answers.entry(from).or_default() += self.check_own_tags(question, part).len();
             }
-            let (own, width) = (
-                question.scanners.iter().position(|id| *id == self.cx.me),
-                question.scanners.len(),
-            );
-            answers[self.cx.grid.row_of(from)] += match own.filter(|_| question.singly) {
-                Some(own) => self.check_tags(root, &part.for_scanner(own, width)).len(),
-                None => part.voters.len(),
-            };
         }
         self.polls.deputies.sample = Some(sample);
     }
@@ -129,7 +127,7 @@ impl Node {
         let ended = self.polls.deputies.sample.take_if(|sample| self.cx.is_due(sample.ends_at));
         let Some(Sample { real, trial, .. }) = ended else { return };
         let (now, roster) = (self.cx.now, &self.cx.roster);
-        let total: usize = real.answers.iter().sum();
+        let total: usize = real.answers.values().sum();
         // Deputies cost messages, so they are no cure for a fleet that is short of processor.
         let is_swamped = self.peers.pings.is_strained() && total < roster.faults();
         let is_short = total < roster.quorum() + roster.faults() / 2 && !is_swamped;
@@ -139,13 +137,16 @@ impl Node {
             if row.head != head || row.deputy.is_some_and(|deputy| !self.may_question_row(deputy)) {
                 *row = Questioner { head, ..Questioner::default() };
             }
-            let answers = row.settle(real.answers[at], trial.answers[at], now);
+            let in_row = real.answers.iter().filter(|(id, _)| self.cx.grid.row_of(**id) == at);
+            let answers = row.settle(in_row.map(|(_, count)| count).sum(), &trial.answers, now);
             if row.deputy.is_some() && now >= row.return_at {
                 row.return_at = now + doubled(RETURN_AFTER, row.departures, RETURN_AFTER_MAX);
-                row.tried = Some(head);
+                row.tried = vec![head];
             } else if is_short && 4 * answers < 3 * size && row.is_worth_a_trial(answers, now) {
-                let next = self.deputy(at, row.trials as usize % DEPUTIES);
-                row.tried = Some(next).filter(|next| *next != row.deputy.unwrap_or(head));
+                // Of those that do equally well the last is taken, and each trial ends with another.
+                let deputy = |rank| self.deputy(at, (rank + row.trials as usize) % DEPUTIES);
+                row.tried = (0..DEPUTIES).map(deputy).collect();
+                row.tried.retain(|next| *next != row.deputy.unwrap_or(head));
             }
         }
         self.polls.deputies.rows = rows;
@@ -154,17 +155,23 @@ impl Node {
 
 impl Questioner {
     /// Ends a trial, and returns the answers of whoever is asked from now on.
-    fn settle(&mut self, answers: usize, in_trial: usize, now: Time) -> usize {
-        match self.tried.take() {
-            Some(tried) if tried == self.head && in_trial >= answers => self.deputy = None,
-            Some(tried) if tried != self.head && in_trial > answers + answers / 8 + 1 => {
-                if self.deputy.replace(tried).is_none() {
-                    self.return_at = now + doubled(RETURN_AFTER, self.departures, RETURN_AFTER_MAX);
-                    self.departures += 1;
-                }
-            }
-            _ => return answers,
+    fn settle(&mut self, answers: usize, trial: &BTreeMap<NodeId, usize>, now: Time) -> usize {
+        self.most = self.most.max(answers);
+        self.shortfall += ((self.most - answers) as f32 - self.shortfall) / 8.0;
+        let usual = answers.min(self.most - self.shortfall as usize);
+        let tried = self.tried.drain(..).map(|id| (id, trial.get(&id).copied().unwrap_or(0)));
+        let Some((best, in_trial)) = tried.max_by_key(|(_, answers)| *answers) else {
+            return answers;
+        };
+        if best == self.head && in_trial >= answers {
+            self.deputy = None;
+        } else if best == self.head || in_trial <= usual + usual / 8 + 1 {
+            return answers;
+        } else if self.deputy.replace(best).is_none() {
+            self.return_at = now + doubled(RETURN_AFTER, self.departures, RETURN_AFTER_MAX);
+            self.departures += 1;
         }
+        (self.most, self.shortfall) = (in_trial, 0.0);
         in_trial
     }
 
@@ -174,11 +181,8 @@ impl Questioner {
         }
         let is_due = now >= self.try_at;
         if is_due {
+            self.try_at = now + doubled(TRY_AGAIN_AFTER, self.trials, TRY_AGAIN_AFTER_MAX);
             (self.trials, self.answers) = (self.trials + 1, answers);
-            let passes = self.trials / DEPUTIES as u32;
-            if self.trials.is_multiple_of(DEPUTIES as u32) {
-                self.try_at = now + doubled(TRY_AGAIN_AFTER, 2 * (passes - 1), TRY_AGAIN_AFTER_MAX);
-            }
         }
         is_due
     }

@@ -6,8 +6,10 @@
 //! and a scan that a poll fails falls back on R9.
 
 mod deputies;
+mod direct;
 mod portal;
 mod portals;
+mod records;
 mod row;
 mod scanner;
 mod tags;
@@ -20,7 +22,9 @@ use crate::node::Context;
 pub(crate) struct Polls {
     keys: tags::Keys,
     scanner: scanner::Scanner,
+    records: records::Records,
     portal: portal::Portal,
+    direct: direct::Direct,
     deputies: deputies::Deputies,
     row: row::RowPolls,
 }
@@ -30,7 +34,9 @@ impl Polls {
         Self {
             keys: tags::Keys::new(cx),
             scanner: Default::default(),
+            records: Default::default(),
             portal: Default::default(),
+            direct: Default::default(),
             deputies: deputies::Deputies::new(cx.grid.rows().len()),
             row: Default::default(),
         }

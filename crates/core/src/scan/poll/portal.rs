@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::tags::add_up;
+use super::tags::{SINGLY_FOR, add_up};
 use super::{Question, Tags};
 use crate::crypto::Digest;
 use crate::members::Members;
@@ -22,6 +22,8 @@ struct OpenQuestion {
     question: Question,
     nonces: Vec<Digest>,
     asked_at: Time,
+    /// When to turn to the voters that have not answered, unless that has been done.
+    short_at: Option<Time>,
     answered: Members,
     /// Answers above the best certificate, which are of no use to a scanner yet.
     early: Vec<Tags>,
@@ -36,6 +38,10 @@ struct OpenQuestion {
 pub(super) struct Portal {
     waiting: BTreeMap<NodeId, Digest>,
     singly: bool,
+    /// This portal has met a spoilt sum itself, and asks for single tags until then.
+    singly_until: Time,
+    /// How long the last few questions took to get a quorum's answers.
+    took: [Duration; 8],
     asked_at: Time,
     ask_at: Time,
     open: Vec<OpenQuestion>,
@@ -67,12 +73,30 @@ impl Node {
         }
         for (root, part) in answers {
             self.count_sampled(from, root, &part);
-            let open = self.polls.portal.open.iter_mut().find(|open| open.question.root == root);
-            if let Some(open) = open.filter(|open| part.fits(&open.question))
-                && part.voters.is_disjoint(&open.answered)
-            {
-                open.answered.extend(part.voters.iter());
-                open.early.push(part);
+            self.take_answers(root, part);
+        }
+    }
+
+    /// Keeps the answers whose tags for this portal are right. It can check no others,
+    /// but so one bad voter or head seldom spoils what the scanners get.
+    pub(super) fn take_answers(&mut self, root: Digest, mut part: Tags) {
+        let (now, quorum, open) = (self.cx.now, self.cx.roster.quorum(), &self.polls.portal.open);
+        let is_its = |open: &OpenQuestion| open.question.root == root && part.fits(&open.question);
+        let Some(at) = open.iter().position(is_its) else { return };
+        let right = self.check_own_tags(&open[at].question, &part);
+        let portal = &mut self.polls.portal;
+        if right.len() < part.voters.len() {
+            portal.singly_until = now + SINGLY_FOR;
+        }
+        let open = &mut portal.open[at];
+        part.retain(&open.question, |id| right.contains(&id) && !open.answered.contains(id));
+        if !part.voters.is_empty() {
+            let before = open.answered.len();
+            open.answered.extend(part.voters.iter());
+            open.early.push(part);
+            if (before + 1..=open.answered.len()).contains(&quorum) {
+                portal.took.rotate_right(1);
+                portal.took[0] = now.saturating_sub(open.asked_at);
             }
         }
     }
@@ -100,7 +124,35 @@ impl Node {
         }
         let (now, mut open) = (self.cx.now, std::mem::take(&mut self.polls.portal.open));
         open.retain_mut(|open| !self.give_answers(open) && now < open.asked_at + OPEN_FOR);
+        self.mend_short(&mut open);
         self.polls.portal.open = open;
+    }
+
+    fn mend_short(&mut self, open: &mut [OpenQuestion]) {
+        let (quorum, round) = (self.cx.roster.quorum(), self.chain.current_round());
+        let mut short = Vec::new();
+        for open in open {
+            // Votes of rounds that are far off will not be certified in time.
+            let far_off = open.early.iter().filter(|part| part.voted.round > round + 1);
+            let count = open.answered.len() - far_off.map(|part| part.voters.len()).sum::<usize>();
+            if count < quorum
+                && open.short_at.is_some_and(|at| self.cx.is_due(at))
+                && self.may_ask_directly()
+            {
+                open.short_at = None;
+                short.push((open.question.clone(), open.answered.clone()));
+            }
+        }
+        if !short.is_empty() {
+            self.ask_directly(short);
+        }
+    }
+
+    /// When a question is overdue. In a fleet that is slow throughout, that follows its pace.
+    fn question_wait(&self) -> Duration {
+        let mut took = self.polls.portal.took;
+        took.sort_unstable();
+        self.usual_question().max(took[took.len() / 4] * 4 / 3)
     }
 
     fn is_worth_asking(&mut self) -> bool {
@@ -116,19 +168,23 @@ impl Node {
 
     fn ask_rows(&mut self) {
         let (now, gap) = (self.cx.now, self.poll_gap());
+        let short_at = Some(self.cx.after(self.question_wait()));
         let portal = &mut self.polls.portal;
-        let (scanners, mut nonces): (Vec<_>, Vec<_>) =
+        let (mut scanners, mut nonces): (Vec<_>, Vec<_>) =
             std::mem::take(&mut portal.waiting).into_iter().unzip();
         nonces.push(self.cx.nonce());
         portal.asked_at = now;
         portal.ask_at = now + gap.max(TIME_PER_SCANNER * scanners.len() as u32);
-        let singly = std::mem::take(&mut portal.singly);
-        let mut question = Question { root: root(&nonces), scanners, singly };
+        let singly = std::mem::take(&mut portal.singly) || now < portal.singly_until;
+        if !scanners.contains(&self.cx.me) {
+            scanners.push(self.cx.me);
+        }
+        let question = Question { root: root(&nonces), scanners, singly };
         if self.first_portal(0) == Some(self.cx.me) && !self.cx.grid.is_flat() {
             let others = (1..self.cx.grid.blocks().len()).flat_map(|at| self.first_portal(at));
             self.cx.send_all(others.collect(), Message::Beat);
         }
-        self.sample(&mut question);
+        self.sample(&question);
         self.cx.send_all(self.questioners(), Message::PollRow(question.clone()));
         let open = &mut self.polls.portal.open;
         if open.len() == OPEN_MAX {
@@ -136,6 +192,7 @@ impl Node {
         }
         open.push(OpenQuestion {
             asked_at: now,
+            short_at,
             answered: Members::default(),
             early: Vec::new(),
             usable: Vec::new(),

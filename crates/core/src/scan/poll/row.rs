@@ -71,11 +71,14 @@ impl Node {
         let are_sane = questions.iter().all(|question| is_sane(question, self.cx.roster.voters()));
         let is_head = self.cx.grid.row_of(from) == self.cx.row()
             && (self.may_question_row(from) || from == self.cx.me);
-        if !self.may_answer() || !are_sane || !is_head {
+        if !self.may_answer() || !are_sane || !(is_head || self.cx.grid.is_portal(from)) {
             return;
         }
         let count: usize = questions.iter().map(|question| question.scanners.len()).sum();
-        let cost = TIME_PER_SCANNER * count as u32 / self.cx.grid.rows().len() as u32 / 2;
+        let cost = match is_head {
+            true => TIME_PER_SCANNER * count as u32 / self.cx.grid.rows().len() as u32 / 2,
+            false => (TIME_PER_SCANNER * count as u32).max(self.poll_gap() / 2),
+        };
         if !self.polls.row.questioners.charge(from, cost, self.cx.now) {
             return;
         }
@@ -90,7 +93,9 @@ impl Node {
     pub(crate) fn on_tagged(&mut self, from: NodeId, number: u64, voted: Height, tags: &[u64]) {
         let (now, linger, gap) = (self.cx.now, self.row_linger(), self.poll_gap());
         let row = &mut self.polls.row;
-        let Some(asked) = row.asked.iter_mut().find(|asked| asked.number == number) else { return };
+        let Some(asked) = row.asked.iter_mut().find(|asked| asked.number == number) else {
+            return self.take_direct_tags(from, number, voted, tags);
+        };
         let sizes = || asked.questions.iter().map(|(_, question)| question.scanners.len());
         if asked.answered.contains(from)
             || self.cx.grid.row_of(from) != self.cx.row()

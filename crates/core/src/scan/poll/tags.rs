@@ -1,5 +1,7 @@
 //! A voter's statement of its last vote, authenticated for each scanner.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Digest, Statement};
@@ -7,6 +9,9 @@ use crate::lattice::Height;
 use crate::members::Members;
 use crate::node::Context;
 use crate::{Node, NodeId};
+
+/// Whoever meets a spoilt tag asks for single ones for this long.
+pub(super) const SINGLY_FOR: Duration = Duration::from_secs(60);
 
 /// Asks each voter for its last vote, on behalf of some scanners.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +36,17 @@ impl Tags {
     pub(super) fn fits(&self, question: &Question) -> bool {
         let lines = if question.singly { self.voters.len() } else { 1 };
         !self.voters.is_empty() && self.tags.len() == lines * question.scanners.len()
+    }
+
+    /// Leaves only the voters that `keeps` picks. A sum cannot be split, so it keeps all or none.
+    pub(super) fn retain(&mut self, question: &Question, keeps: impl Fn(NodeId) -> bool) {
+        if self.voters.iter().all(&keeps) {
+            return;
+        }
+        let lines = self.voters.iter().zip(self.tags.chunks(question.scanners.len()));
+        let (voters, lines): (Members, Vec<_>) =
+            lines.filter(|(id, _)| question.singly && keeps(*id)).unzip();
+        (self.voters, self.tags) = (voters, lines.concat());
     }
 
     /// Only the tags for the scanner at `index` of `scanners`.
@@ -92,6 +108,13 @@ impl Node {
         }
         let sum = expected.fold(0, |sum, (_, tag)| sum ^ tag);
         part.voters.iter().filter(|_| part.tags == [sum]).collect()
+    }
+
+    /// The same for the portal of `question`, which is always among its scanners. `part` must fit it.
+    pub(super) fn check_own_tags(&self, question: &Question, part: &Tags) -> Vec<NodeId> {
+        let Question { root, scanners, .. } = question;
+        let own = scanners.iter().position(|id| *id == self.cx.me);
+        own.map_or(Vec::new(), |own| self.check_tags(*root, &part.for_scanner(own, scanners.len())))
     }
 
     /// `voter`'s tag on `topic`, under the key that this node shares with `peer`. Naming the voter
