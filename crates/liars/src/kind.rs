@@ -41,6 +41,7 @@ impl Kind {
         Self::of::<leads::Hide>("hide", Role::Lead),
         Self::of::<leads::Hoard>("hoard", Role::Lead),
         Self::of::<leads::Stall>("stall", Role::Lead),
+        Self::of::<leads::Abandon>("abandon", Role::Lead),
         Self::of::<leads::Dawdle>("dawdle", Role::Lead),
         Self::of::<relays::Swallow>("swallow", Role::Relay),
         Self::of::<relays::Skim>("skim", Role::Relay),

@@ -1,5 +1,6 @@
 //! Lies that only the lead can tell.
 
+mod abandon;
 mod censor_scanner;
 mod censor_slot;
 mod dawdle;
@@ -10,6 +11,7 @@ mod hoard;
 mod miscode;
 mod stall;
 
+pub(crate) use abandon::Abandon;
 pub(crate) use censor_scanner::CensorScanner;
 pub(crate) use censor_slot::CensorSlot;
 pub(crate) use dawdle::Dawdle;
