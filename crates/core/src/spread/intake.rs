@@ -26,10 +26,11 @@ impl Node {
         };
         let parcels =
             entries.into_iter().map(Parcel::Whole).chain(deltas.into_iter().map(Parcel::Packed));
-        let mut opened = Vec::new();
+        let (mut opened, mut places) = (Vec::new(), Vec::new());
         for parcel in parcels.take(2 * group.len()) {
             let (slot, seq) = parcel.place();
             if self.cx.grid.contains(&group, slot) {
+                places.push((slot, seq));
                 self.note_arrival(slot, seq);
                 self.note_if_ahead(from, slot, seq);
                 if self.is_worth_taking(&parcel) {
@@ -48,6 +49,9 @@ impl Node {
                 self.pass_on(at + 1, &parcel);
                 held.into_iter().for_each(|held| self.hold_pushed(held));
             }
+        }
+        if level > 0 && self.sources.is_current(from, at, sibling) {
+            self.time_source(at, sibling, &places);
         }
     }
 

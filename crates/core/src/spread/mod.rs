@@ -4,8 +4,8 @@
 //! waiting picks another source, and fetches what it lacks from whoever named it.
 //!
 //! A bundle comes from one of the `sources`, through `intake` into the `pool`, and leaves by `relay`.
-//! `gaps` and `forgeries` judge the sources, and `crowding` evens out their load. `fetch` and `supply`
-//! are the two ends of a fetch. `delta`, `turns` and `skipping` spare slow links. `evidence` and
+//! `gaps`, `lateness` and `forgeries` judge the sources, and `crowding` evens out their load. `fetch` and
+//! `supply` are the two ends of a fetch. `delta`, `turns` and `skipping` spare slow links. `evidence` and
 //! `ahead` draw conclusions from what arrives: that an owner lies, or that a round has been missed.
 
 mod ahead;
@@ -16,6 +16,7 @@ mod fetch;
 mod forgeries;
 mod gaps;
 mod intake;
+mod lateness;
 mod pool;
 mod relay;
 mod skipping;

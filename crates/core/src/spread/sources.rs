@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::ahead::Ahead;
 use super::crowding::Crowding;
 use super::gaps::Gaps;
+use super::lateness::Lateness;
 use super::skipping::Skipping;
 use crate::grid::{Group, Level};
 use crate::node::Context;
@@ -40,6 +41,7 @@ pub(crate) struct Sources {
     unwanted: BTreeSet<NodeId>,
     pub(super) skipping: Skipping,
     pub(super) gaps: Gaps,
+    pub(super) lateness: Lateness,
     pub(super) ahead: Ahead,
     pub(super) crowding: Crowding,
     review_at: Time,
@@ -64,6 +66,7 @@ impl Sources {
             unwanted: BTreeSet::new(),
             skipping: Skipping::default(),
             gaps: Gaps::default(),
+            lateness: Lateness::default(),
             ahead: Ahead::default(),
             crowding: Crowding::default(),
             review_at: cx.now,
@@ -72,6 +75,10 @@ impl Sources {
 
     pub fn is_skipping(&self) -> bool {
         self.skipping.is_on()
+    }
+
+    pub(super) fn is_current(&self, peer: NodeId, level: usize, sibling: usize) -> bool {
+        self.sources[level][sibling].current == peer
     }
 
     pub fn current(&self) -> Vec<NodeId> {
