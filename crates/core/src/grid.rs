@@ -171,6 +171,15 @@ impl Grid {
         self.members(group)[(column + shift) % group.len()]
     }
 
+    /// Those who hear from `id` by default, at one of its levels.
+    pub fn subscribers(&self, id: NodeId, Level { own, siblings }: &Level) -> Vec<NodeId> {
+        let of_group = |group| {
+            let members = self.members(group).iter().copied();
+            members.filter(move |member| self.source(*member, group, own) == id)
+        };
+        siblings.iter().flat_map(of_group).collect()
+    }
+
     /// Cuts `group` for a tree with `levels` levels to go, along the edges of regions where it can.
     fn split(&self, group: Group, levels: usize) -> Vec<Group> {
         if levels == 1 {

@@ -158,15 +158,8 @@ impl Context {
 
     /// For each level of the grid, those who expect this member's bundles.
     pub fn subscribers(&self) -> Vec<(u8, Vec<NodeId>)> {
-        let (grid, levels) = (&self.grid, self.grid.levels(self.me, self.tuning.grid_levels));
-        let subscribers = levels.iter().map(|level| {
-            let of_group = level.siblings.iter().flat_map(|group| {
-                let members = grid.members(group).iter().copied();
-                members.filter(|id| grid.source(*id, group, &level.own) == self.me)
-            });
-            of_group.collect()
-        });
-        (0..).zip(subscribers).collect()
+        let levels = self.grid.levels(self.me, self.tuning.grid_levels);
+        (0..).zip(levels.iter().map(|level| self.grid.subscribers(self.me, level))).collect()
     }
 
     /// Starts `entry` along the grid, by way of those whom `passes` picks.

@@ -47,6 +47,7 @@ impl Kind {
         Self::of::<relays::Skim>("skim", Role::Relay),
         Self::of::<relays::Corrupt>("corrupt", Role::Relay),
         Self::of::<relays::Delay>("delay", Role::Relay),
+        Self::of::<relays::FalseAlarm>("false-alarm", Role::Relay),
         Self::of::<voters::Silent>("silent", Role::Member),
         Self::of::<voters::SignAnything>("sign-anything", Role::Member),
         Self::of::<voters::BadShare>("bad-share", Role::Member),

@@ -66,20 +66,14 @@ pub(crate) struct Relay {
 impl Relay {
     pub fn new(cx: &Context) -> Self {
         let levels = cx.grid.levels(cx.me, cx.tuning.grid_levels);
-        let outlet = |level: &Level| {
-            let subscribers = level.siblings.iter().flat_map(|group| {
-                let members = cx.grid.members(group).iter().copied();
-                members.filter(|id| cx.grid.source(*id, group, &level.own) == cx.me)
-            });
-            Outlet {
-                subscribers: subscribers.collect(),
-                waiting: BTreeMap::new(),
-                waiting_since: None,
-                sent_at: cx.now,
-                nearly_at: None,
-                has_gone_ahead: false,
-                has_news: false,
-            }
+        let outlet = |level: &Level| Outlet {
+            subscribers: cx.grid.subscribers(cx.me, level).into_iter().collect(),
+            waiting: BTreeMap::new(),
+            waiting_since: None,
+            sent_at: cx.now,
+            nearly_at: None,
+            has_gone_ahead: false,
+            has_news: false,
         };
         Self {
             outlets: levels.iter().map(outlet).collect(),

@@ -2,11 +2,13 @@
 
 mod corrupt;
 mod delay;
+mod false_alarm;
 mod skim;
 mod swallow;
 
 pub(crate) use corrupt::Corrupt;
 pub(crate) use delay::Delay;
+pub(crate) use false_alarm::FalseAlarm;
 pub(crate) use skim::Skim;
 pub(crate) use swallow::Swallow;
 
