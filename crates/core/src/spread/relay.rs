@@ -13,8 +13,6 @@ use crate::{Message, Node, NodeId, Time};
 const SUBSCRIBERS_FACTOR_MAX: usize = 3;
 /// The lead receives such entries twice, on a link that is probably slow.
 const SHORTCUT_BYTES_MAX: usize = 512;
-/// A wave is nearly complete while it lacks no more than one of its group's entries in this many.
-const LACKING_ONE_IN: usize = 5;
 
 /// An entry in the form in which its owner sent it.
 #[derive(Clone)]
@@ -44,12 +42,8 @@ struct Outlet {
     subscribers: BTreeSet<NodeId>,
     /// Only the newest entry of each slot waits, so a slow relay skips.
     waiting: BTreeMap<NodeId, Parcel>,
-    /// When the first entry came that has not had its full wait.
-    waiting_since: Option<Time>,
+    waiting_since: Time,
     sent_at: Time,
-    /// When the wave was nearly complete, and whether what was here then has gone ahead.
-    nearly_at: Option<Time>,
-    has_gone_ahead: bool,
     has_news: bool,
 }
 
@@ -69,10 +63,8 @@ impl Relay {
         let outlet = |level: &Level| Outlet {
             subscribers: cx.grid.subscribers(cx.me, level).into_iter().collect(),
             waiting: BTreeMap::new(),
-            waiting_since: None,
+            waiting_since: cx.now,
             sent_at: cx.now,
-            nearly_at: None,
-            has_gone_ahead: false,
             has_news: false,
         };
         Self {
@@ -103,7 +95,9 @@ impl Relay {
     pub(super) fn enqueue(&mut self, first_level: usize, parcel: &Parcel, now: Time) {
         let (slot, seq) = parcel.place();
         for outlet in self.outlets.iter_mut().skip(first_level) {
-            outlet.waiting_since.get_or_insert(now);
+            if outlet.waiting.is_empty() {
+                outlet.waiting_since = now;
+            }
             if outlet.waiting.get(&slot).is_none_or(|old| old.place().1 < seq) {
                 outlet.waiting.insert(slot, parcel.clone());
                 outlet.has_news = true;
@@ -160,55 +154,42 @@ impl Node {
 
     pub(crate) fn advance_relay(&mut self) {
         self.retry_deltas();
-        (0..self.relay.outlets.len()).for_each(|level| self.advance_outlet(level));
-    }
-
-    fn advance_outlet(&mut self, level: usize) {
-        let (now, outlet) = (self.cx.now, &mut self.relay.outlets[level]);
-        let Some(since) = outlet.waiting_since else { return };
-        let (has_news, sent_at) = (std::mem::take(&mut outlet.has_news), outlet.sent_at);
-        let skew = match self.cx.grid.is_in_one_region(&self.relay.levels[level].own) {
-            true => self.peers.pings.near / 2,
-            false => self.peers.round_trip,
-        };
-        let [linger, calm_linger] =
-            [self.linger(), self.calm_linger()].map(|linger| (linger + skew) * level as u32);
-        let lacking = has_news.then(|| self.count_lacking(level));
-        let members = self.relay.levels[level].own.len();
-        let outlet = &mut self.relay.outlets[level];
-        if (lacking == Some(0) && now >= sent_at + linger) || self.cx.is_due(since + linger) {
-            (outlet.waiting_since, outlet.nearly_at, outlet.has_gone_ahead) = (None, None, false);
-            if !outlet.waiting.is_empty() {
-                outlet.sent_at = now;
+        for level in 0..self.relay.outlets.len() {
+            let outlet = &mut self.relay.outlets[level];
+            if outlet.waiting.is_empty() {
+                continue;
+            }
+            let (since, sent_at) = (outlet.waiting_since, outlet.sent_at);
+            let has_news = std::mem::take(&mut outlet.has_news);
+            let own = &self.relay.levels[level].own;
+            let skew = if self.cx.grid.is_in_one_region(own) {
+                self.peers.pings.near / 2
+            } else {
+                self.peers.round_trip
+            };
+            let linger = (self.linger() + skew) * level as u32;
+            let is_rested = self.cx.now >= sent_at + linger;
+            if (has_news && is_rested && self.is_wave_complete(level))
+                || self.cx.is_due(since + linger)
+            {
                 self.send_bundle(level);
             }
-            return;
-        }
-        // A busy relay lingers long, and among liars some entry never comes. So most go ahead in a
-        // bundle of their own, and the rest leave no later for that.
-        let is_nearly_complete = lacking.is_some_and(|count| count * LACKING_ONE_IN <= members);
-        if is_nearly_complete && outlet.waiting.len() * 2 > members && linger > calm_linger * 2 {
-            outlet.nearly_at.get_or_insert(now);
-        }
-        let ahead_at = outlet.nearly_at.map(|at| at.max(since + calm_linger));
-        if !outlet.has_gone_ahead && ahead_at.is_some_and(|at| self.cx.is_due(at)) {
-            outlet.has_gone_ahead = true;
-            self.send_bundle(level);
         }
     }
 
-    /// How many members of the group took part in the last wave and are not in this one, nor lag.
-    fn count_lacking(&self, level: usize) -> usize {
+    /// Whether every member of the group that took part in the last wave is in this one, or lags.
+    fn is_wave_complete(&self, level: usize) -> bool {
         let seqs = self.relay.outlets[level].waiting.values().map(|parcel| parcel.place().1);
         let wave = seqs.min().unwrap_or(0).max(self.chain.current_round());
         let members = self.cx.grid.members(&self.relay.levels[level].own);
         let awaited = members.iter().filter(|id| !self.peers.laggards.contains(**id));
-        awaited.map(|id| self.pool.pushed(*id)).filter(|seq| *seq != 0 && seq + 1 == wave).count()
+        awaited.map(|id| self.pool.pushed(*id)).all(|seq| seq == 0 || seq + 1 != wave)
     }
 
     fn send_bundle(&mut self, level: usize) {
-        let (me, lead) = (self.cx.me, self.lead());
+        let (me, lead, now) = (self.cx.me, self.lead(), self.cx.now);
         let outlet = &mut self.relay.outlets[level];
+        outlet.sent_at = now;
         let mut to: Vec<_> = outlet.subscribers.iter().copied().collect();
         // Where every hop is slow, the lead can call for vouchers while the wave still travels.
         let is_small = outlet.waiting.values().all(|parcel| parcel.len() <= SHORTCUT_BYTES_MAX);
