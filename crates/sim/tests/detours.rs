@@ -531,6 +531,35 @@ fn a_source_is_left_even_if_its_gaps_are_filled_for_the_claims() {
 }
 
 #[test]
+fn a_source_that_is_later_than_the_rest_is_left_though_nothing_is_lacking() {
+    let mut fleet = Fleet::busy();
+    fleet.world.clients.loads.iter_mut().for_each(|load| load.updates_per_second = 50.0);
+    let x = fleet.bystander();
+    let source = fleet.grid.source(x, fleet.grid.rows().last().unwrap(), &fleet.grid.rows()[0]);
+    assert_eq!(count(&fleet.watch(1000), None, "Subscribe"), 0);
+    let is_relayed = |it: &Arc<Parcel>| {
+        it.from == source && matches!(it.message, Message::Bundle { level: 1, .. })
+    };
+    let mut log = Vec::new();
+    for _ in 0..10 {
+        fleet.world.filter(move |parcel, to| match (parcel.from, to, &parcel.message) {
+            (from, to, Message::Bundle { .. }) if (from, to) == (source, x) => Verdict::Hold,
+            _ => Verdict::Pass,
+        });
+        let start = log.len();
+        while !log[start..].iter().any(is_relayed) {
+            log.extend(fleet.watch(1));
+        }
+        log.extend(fleet.watch(13));
+        fleet.drop_if(|_, _, _| false);
+        fleet.world.release();
+    }
+    assert_eq!(count(&log, Some(x), "WantEntries"), 0);
+    assert_eq!(count(&log, Some(x), "Subscribe"), 2, "it leaves one and joins another");
+    fleet.finish();
+}
+
+#[test]
 fn a_relay_that_liars_have_filled_still_takes_those_it_owes() {
     let mut fleet = Fleet::busy();
     let (relays, x) = (fleet.grid.row_members(0).to_vec(), fleet.bystander());
