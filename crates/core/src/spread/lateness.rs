@@ -16,13 +16,14 @@ const CLEARED_AFTER_WAVES: Seq = 2;
 /// A group that is far or slow is late through any source. So each move takes four times as many late
 /// waves as the last, until the group has been in time for so many.
 const MOVES_FORGOTTEN_AFTER_WAVES: Seq = 64;
+const BUSY_WITHIN_WAVES: Seq = 3;
 
 /// How one wave has come at one level.
 #[derive(Default)]
 struct Arrivals {
-    /// By group, how many entries have been pushed.
-    entries: BTreeMap<usize, usize>,
-    /// How many groups have half of theirs here, and when that came to half of the groups.
+    /// By group, how many more entries would make half of those of its busy, quick members.
+    lacking: BTreeMap<usize, usize>,
+    /// How many groups have that half here, and when that came to half of the groups.
     groups: usize,
     most_at: Option<Time>,
 }
@@ -59,7 +60,7 @@ impl Node {
         }
     }
 
-    /// If these entries complete half of their group: how long after most groups that is.
+    /// If these entries complete their group's half: how long after most groups that is.
     fn note_arrivals(
         &mut self,
         level: usize,
@@ -67,12 +68,22 @@ impl Node {
         wave: Seq,
         count: usize,
     ) -> Option<Duration> {
+        if count == 0 {
+            return None;
+        }
         let (now, groups) = (self.cx.now, &self.relay.levels[level].siblings);
+        let is_prompt = |id: &&NodeId| {
+            self.chain.snapshot.view.seq(**id) + BUSY_WITHIN_WAVES >= wave
+                && !self.peers.laggards.contains(**id)
+        };
+        let half = || {
+            let members = self.cx.grid.members(&groups[sibling]);
+            members.iter().filter(is_prompt).count().div_ceil(2).max(members.len().div_ceil(4))
+        };
         let arrivals = self.sources.lateness.arrivals.entry((wave, level)).or_default();
-        let (entries, half) =
-            (arrivals.entries.entry(sibling).or_default(), groups[sibling].len().div_ceil(2));
-        let before = std::mem::replace(entries, entries.saturating_add(count));
-        if before >= half || *entries < half {
+        let lacking = arrivals.lacking.entry(sibling).or_insert_with(half);
+        let before = std::mem::replace(lacking, lacking.saturating_sub(count));
+        if before == 0 || *lacking > 0 {
             return None;
         }
         arrivals.groups += 1;
