@@ -38,6 +38,7 @@ impl Node {
         look_at.into_iter().for_each(|at| _ = self.look_at(at));
         self.glean(unknown);
         let [wave, slow, old, proven] = tracks;
+        self.await_near_misses(&wave);
         let term = role.term(self.follower.term);
         // Several successors may stand at once, and a wave from each would swamp the voters.
         let is_next = term <= self.follower.term + 1;
@@ -59,6 +60,14 @@ impl Node {
                 let entries = self.ration(entries);
                 self.cut(term, track, &entries, false);
             }
+        }
+    }
+
+    /// An owner that only just missed the wave would otherwise miss every later one too.
+    fn await_near_misses(&mut self, uncut: &[Entry]) {
+        if self.cx.now < self.sealer.closed_at + self.calm_linger() * 2 {
+            let in_round = uncut.iter().filter(|entry| entry.seq == self.chain.current_round());
+            self.sealer.awaited.extend(in_round.map(|entry| entry.slot));
         }
     }
 
