@@ -1,4 +1,4 @@
-//! Notices a wave that the lead does not cut, or an entry that it passes over, before any owner pleads.
+//! Notices a wave that the lead leaves waiting, or an entry that it passes over, before any owner pleads.
 //!
 //! The grid brings each entry to every voter, so all see the same neglect at the same time, and lose
 //! patience together. An entry is first handed to the lead by a few of them.
@@ -19,8 +19,9 @@ const OFFERED_ROUNDS: Round = 3;
 
 #[derive(Default)]
 pub(super) struct Neglect {
-    /// The last round whose wave the lead has cut, or this node has complained of.
+    /// The last round whose wave the lead has cut, and the last that this node has complained of.
     cut: Round,
+    complained: Round,
     /// The last round of which this node has had a wave, and since when.
     wave: (Round, Time),
     /// The round, and the last bundle's arrival, when it last counted the waiting entries.
@@ -57,16 +58,15 @@ impl Node {
         if self.lead() == self.cx.me || !self.chain.is_caught_up() {
             return;
         }
-        if self.follower.neglect.cut != round {
-            self.await_cut(round);
+        if self.follower.neglect.complained != round {
+            self.await_wave(round);
         }
         if std::mem::replace(&mut self.follower.neglect.round, round) != round {
             self.watch_passed_over(round);
         }
     }
 
-    /// Cutting a wave needs no one's help, so a new lead gets no longer for it than an old one.
-    fn await_cut(&mut self, round: Round) {
+    fn await_wave(&mut self, round: Round) {
         let news = (round, self.relay.arrived_at);
         let neglect = &mut self.follower.neglect;
         if neglect.wave.0 != round && std::mem::replace(&mut neglect.counted, news) != news {
@@ -85,11 +85,16 @@ impl Node {
         }
         // Half of the wave had come by then.
         let spread = self.spread_max(self.pool.bytes() / 2);
-        let slack = self.earned_slack().max(self.cx.time_to_reach_all() / 8);
+        // Cutting a wave needs no one's help. Finishing it may need a way around liars.
+        let reach_all = self.cx.time_to_reach_all();
+        let slack = match self.follower.neglect.cut == round {
+            false => self.earned_slack().max(reach_all / 8),
+            true => self.earned_slack() + self.patience() + reach_all / 2,
+        };
         // A lead that has fallen silent may be busy, and is judged by its heartbeat.
         let is_awake = self.follower.lead_heard_at > since + spread / 2;
         if is_awake && self.cx.is_due(since + spread + self.peers.round_trip + slack) {
-            self.follower.neglect.cut = round;
+            self.follower.neglect.complained = round;
             self.follower.neglect.complains_until = self.cx.now + self.wave_patience();
         }
     }
