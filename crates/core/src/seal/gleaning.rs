@@ -6,8 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::lattice::{Entry, Published, Round, Seq, SignedEntry};
-use crate::members::Members;
+use crate::lattice::{Entry, Published, Seq, SignedEntry};
 use crate::message::Wanted;
 use crate::spread::{Check, Held};
 use crate::{Message, Node, NodeId, Time};
@@ -25,8 +24,6 @@ pub(crate) struct Gleaning {
     seconded: BTreeMap<NodeId, Seq>,
     pub(super) asked: VecDeque<NodeId>,
     ask_at: Time,
-    /// The last round in which a wave was held back for a neighbour's answer, and until when.
-    held_back: (Round, Time),
     /// Owners whose entries spread, but did not come by the grid in time.
     missed: BTreeMap<NodeId, Seq>,
     blame_at: Option<Time>,
@@ -102,29 +99,6 @@ impl Node {
         gleaning.asked.truncate(ASKED_MAX - 1);
         gleaning.asked.push_front(neighbour);
         gleaning.ask_at = ask_at;
-    }
-
-    /// A row's worth of owners that were all in time for the last wave have probably lost a relay.
-    /// A cut that is due `at` then waits for one neighbour's answer, which saves them a whole wave.
-    pub(super) fn is_cut_due(&mut self, at: Time, in_time: &Members) -> bool {
-        let round = self.chain.current_round();
-        if self.sealer.gleaning.held_back.0 != round {
-            if !self.look_at(at) {
-                return false;
-            }
-            let is_lost = |id: &NodeId| {
-                !in_time.contains(*id) && self.sealer.slots[usize::from(*id)].batched + 1 == round
-            };
-            let lost = self.sealer.awaited.iter().filter(is_lost);
-            let wanted: Vec<_> =
-                lost.map(|slot| Wanted { slot, seq: round, digest: None }).collect();
-            if self.cx.grid.is_flat() || wanted.len() < self.cx.grid.rows().len() {
-                return true;
-            }
-            self.glean(wanted);
-            self.sealer.gleaning.held_back = (round, self.sealer.gleaning.ask_at);
-        }
-        self.look_at(self.sealer.gleaning.held_back.1)
     }
 
     pub(crate) fn on_gleaned(&mut self, from: NodeId, entries: &[Held]) {

@@ -36,7 +36,7 @@ impl Node {
         let latest = first_at + self.spread_max(self.pool.bytes());
         let by_most = self.deadline_by_most(&in_time, started_at, reached_at);
         let latest = by_most.map_or(latest, |at| at.min(latest));
-        self.is_cut_due(quiet_at.min(latest), &in_time)
+        self.look_at(quiet_at.min(latest))
     }
 
     fn is_every_row_heard(&self, in_time: &Members) -> bool {
