@@ -28,8 +28,9 @@ const NONCES_MAX: usize = 64;
 struct Record {
     losses: u32,
     rests_until: Time,
-    /// Polls since the last loss.
+    /// Polls since the last loss, or the last result with a wrong tag.
     prompt: u32,
+    has_spoilt: bool,
 }
 
 struct Runner {
@@ -63,9 +64,9 @@ impl Records {
 
     /// One loss may be a busy moment's. After more, even a portal with none has to prove itself.
     fn is_trusted(&self, portal: NodeId, now: Time) -> bool {
-        let Record { losses, rests_until, prompt } = self.of(portal);
+        let Record { losses, rests_until, prompt, has_spoilt } = self.of(portal);
         let owed = match losses {
-            0 if self.by_portal.values().map(|it| it.losses).sum::<u32>() <= 1 => 0,
+            0 if !has_spoilt && self.by_portal.values().map(|it| it.losses).sum::<u32>() <= 1 => 0,
             _ => OWED_MAX.min(OWED << losses.min(8)),
         };
         now >= rests_until && prompt >= owed
@@ -79,6 +80,13 @@ impl Records {
         record.rests_until = now + doubled(REST, 2 * (record.losses.max(1) - 1), REST_MAX);
         record.prompt = 0;
         (self.challenges, self.challenge_at) = (0, now);
+    }
+
+    /// A correct portal passes on a wrong tag only if a liar got its own right, so this is no loss,
+    /// but it is a reason to poll another as well.
+    pub fn note_spoilt(&mut self, portal: NodeId) {
+        let record = self.by_portal.entry(portal).or_default();
+        (record.prompt, record.has_spoilt) = (0, true);
     }
 
     /// Those polled `is_late` join the race that is under way. Others only start one.

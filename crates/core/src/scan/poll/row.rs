@@ -77,7 +77,7 @@ impl Node {
         let count: usize = questions.iter().map(|question| question.scanners.len()).sum();
         let cost = match is_head {
             true => TIME_PER_SCANNER * count as u32 / self.cx.grid.rows().len() as u32 / 2,
-            false => (TIME_PER_SCANNER * count as u32).max(self.poll_gap() / 2),
+            false => (TIME_PER_SCANNER * count as u32).max(self.poll_gap()),
         };
         if !self.polls.row.questioners.charge(from, cost, self.cx.now) {
             return;

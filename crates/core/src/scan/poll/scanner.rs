@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::Tags;
 use super::tags::SINGLY_FOR;
 use crate::crypto::Digest;
+use crate::lattice::Height;
 use crate::members::Members;
 use crate::message::Plea;
 use crate::scan::gathering::root;
@@ -49,6 +50,8 @@ pub(super) struct Scanner {
     hedged_at: Time,
     /// No portal answers, so each scan asks every voter (R10).
     asks_everyone: bool,
+    /// A portal whose answers show that it has a newer certificate, and when to ask it for that.
+    ahead: Option<(NodeId, Height, Time)>,
     wary: Guard,
     singly_until: Time,
 }
@@ -72,6 +75,7 @@ impl Node {
 
     pub(super) fn advance_scanner(&mut self) {
         self.judge_portals(self.polls.scanner.asks_everyone);
+        self.ask_for_certificate();
         let (now, wait) = (self.cx.now, self.poll_wait());
         let waiting = self.scans.newest_nonce().zip(self.scans.oldest_nonce_at());
         let Some((nonce, oldest_at)) = waiting.filter(|_| self.uses_polls()) else {
@@ -115,6 +119,15 @@ impl Node {
         }
         if is_new {
             self.poll(nonce);
+        }
+    }
+
+    /// This node's head should bring the certificate at about the time that the portal's does.
+    fn ask_for_certificate(&mut self) {
+        let (above, ahead) = (self.chain.best.height(), &mut self.polls.scanner.ahead);
+        ahead.take_if(|(_, height, _)| *height <= above);
+        if let Some((portal, ..)) = ahead.take_if(|(.., at)| self.cx.is_due(*at)) {
+            self.cx.send(portal, Message::Ping { number: 0, above });
         }
     }
 
@@ -188,6 +201,7 @@ impl Node {
             return self.shun(from);
         }
         let (root, best, mut right) = (root(nonces), self.chain.best.height(), Members::default());
+        let highest = parts.iter().map(|part| part.voted).max().unwrap_or_default();
         for part in parts {
             let voters = self.check_tags(root, &part);
             right.extend(voters.iter().copied());
@@ -195,6 +209,8 @@ impl Node {
         }
         if nonce.is_some_and(|nonce| !self.scans.has_quorum(nonce, best, quorum)) {
             self.cx.send(from, Message::PollMore(root));
+            let ask_at = now + self.linger();
+            self.polls.scanner.ahead.get_or_insert((from, highest, ask_at));
         }
         let scanner = &mut self.polls.scanner;
         if right.len() < claimed {
@@ -202,6 +218,7 @@ impl Node {
                 scanner.polled = None;
             }
             scanner.singly_until = now + SINGLY_FOR;
+            self.polls.records.note_spoilt(from);
         }
         if is_awaited && self.polls.records.note_result(from, &right, quorum, now) {
             scanner.asks_everyone = false;
