@@ -202,3 +202,23 @@ fn a_correct_leads_ballots_prove_no_fork() {
     assert!(ballots.len() > 3);
     assert_eq!(fleet.lead(), lead);
 }
+
+#[test]
+fn a_scanner_whose_head_keeps_certificates_back_gets_them_from_its_portal() {
+    let mut fleet = Fleet::new();
+    let (portals, lead) = (fleet.portals(), fleet.lead());
+    let log = fleet.watch(200);
+    let heads = log.iter().rev().find_map(|it| wire::call(&it.message)).unwrap().heads.clone();
+    let is_plain = |id: &NodeId| !portals.contains(*id) && *id != lead && !heads.contains(id);
+    let x = (0..MEMBERS as NodeId).rfind(is_plain).unwrap();
+    fleet.world.filter(move |parcel, to| {
+        let is_news = parcel.kind == "Won" || parcel.kind == "CallNotice";
+        if to == x && is_news { Verdict::Drop } else { Verdict::Pass }
+    });
+    let first = fleet.world.clients.operations.len();
+    fleet.scans(5000);
+    let scans = fleet.world.clients.operations[first..].iter();
+    let scans = scans.filter(|op| op.node == x && op.value.is_none());
+    let longest = scans.filter_map(|op| Some(op.answer.as_ref()?.at - op.start)).max().unwrap();
+    assert!(longest < fleet.calm * 3 / 2, "{longest:?} against {:?}", fleet.calm);
+}

@@ -15,6 +15,8 @@ const WORK_TIME: Duration = Duration::from_millis(30);
 /// The lead is judged by this many ballots, of which a few may be slow.
 const JUDGED: u32 = 16;
 const SLOW_MAX: u32 = 3;
+/// A lead that stays just inside that limit has one with half the time for work, which most must meet.
+const TARDY_MAX: u32 = 8;
 /// A fleet that has turned slow shows in this node's polls by the time that so many more have passed.
 const VERDICT_AFTER: usize = 3;
 /// One complaint is forgotten in this time.
@@ -37,6 +39,7 @@ pub(super) struct Pace {
     pending: VecDeque<Duration>,
     /// A bit for each of the last ballots that was slow.
     slow: u32,
+    tardy: u32,
     complaints: u32,
     complained_at: Time,
     complains_until: Time,
@@ -46,6 +49,7 @@ impl Pace {
     pub fn start_over(&mut self) {
         (self.uncertified, self.shown_at, self.slow, self.complains_until) =
             (None, None, 0, Time::ZERO);
+        self.tardy = 0;
         self.pending.clear();
     }
 
@@ -79,6 +83,12 @@ impl Pace {
 }
 
 impl Node {
+    /// Whether this node stands in `term` against a lead that it finds slow. That lead picked the heads,
+    /// and goes on outdating a successor's ballots before any call is repeated.
+    pub(crate) fn stands_against_slow_lead(&self, term: u64) -> bool {
+        term > self.follower.term && self.follower.pace.is_complaining(self.cx.now)
+    }
+
     /// A lead whose certificate turns out to be forged is shunned.
     pub(crate) fn note_shown(&mut self, height: Height) {
         let pace = &mut self.follower.pace;
@@ -97,21 +107,24 @@ impl Node {
         let Some((_, voted_at)) = pace.uncertified.take_if(|(voted, _)| *voted <= best) else {
             return;
         };
-        let by_pings = WORK_TIME + self.peers.round_trip * 3 / 2 + self.disk.sync_time;
-        let limit = by_pings.max(pace.limit_by_polls());
+        let by_pings = self.peers.round_trip * 3 / 2 + self.disk.sync_time;
+        let [limit, tight] =
+            [WORK_TIME, WORK_TIME / 2].map(|work| (work + by_pings).max(pace.limit_by_polls()));
         let took = pace.shown_at.take().unwrap_or(now).saturating_sub(voted_at);
         let is_calm = !self.peers.pings.is_strained();
-        pace.pending.push_front(if took > limit && is_calm { took } else { Duration::ZERO });
+        pace.pending.push_front(if took > tight && is_calm { took } else { Duration::ZERO });
         pace.pending.truncate(VERDICT_AFTER + 1);
-        let is_slow = is_calm && pace.pending.get(VERDICT_AFTER).is_some_and(|took| *took > limit);
-        pace.slow = (pace.slow << 1 | u32::from(is_slow)) % (1 << JUDGED);
+        let judged = pace.pending.get(VERDICT_AFTER).copied().filter(|_| is_calm);
+        for (bits, limit) in [(&mut pace.slow, limit), (&mut pace.tardy, tight)] {
+            *bits = (*bits << 1 | u32::from(judged > Some(limit))) % (1 << JUDGED);
+        }
         if pace.complaints > 0 && now > pace.complained_at + COMPLAINT_FOR {
             (pace.complaints, pace.complained_at) = (pace.complaints - 1, now);
         }
         // The fleet itself may be slow, so complaints grow rare. They fall in rounds that are
         // multiples of a power of two, so that voters with different counts still complain together.
         let is_due = best.round.is_multiple_of(1 << pace.complaints << 1);
-        if is_due && pace.slow.count_ones() > SLOW_MAX {
+        if is_due && (pace.slow.count_ones() > SLOW_MAX || pace.tardy.count_ones() > TARDY_MAX) {
             (pace.complaints, pace.complained_at) = (COMPLAINTS_MAX.min(pace.complaints + 1), now);
             pace.complains_until = now + patience * 2;
         }
