@@ -12,6 +12,8 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [going-around-liars](going-around-liars.md) | How nodes find and avoid peers that slow them |
 | [gaps](gaps.md) | Neighbours supply what a wave lacks |
 | [values-among-liars](values-among-liars.md) | Forgeries are traced to their source, and liars' entries get little of a wave |
+| [late-sources](late-sources.md) | A source is judged against the other sources |
+| [penalties](penalties.md) | Each penalty fits its lie, and liars are still served |
 | [bad-shares-and-heads](bad-shares-and-heads.md) | Heads search for bad shares, and are replaced only on their voters' word |
 | [busy-lead](busy-lead.md) | Voters bear with a lead that is busy and not gone |
 | [recovery](recovery.md) | Why service was slow to return after a cut or a blackout |

@@ -28,3 +28,20 @@ two runs before, and 83 in one after: the figure depends on whether the lead is 
 No connection was muted in clusters of 4 and 16 with values of 64 KiB, in which one node was paused and another wiped three times.
 
 **Not covered.** Offers and bundles are read at any rate, and they are what is left of this flood. Nor can a reader stop a host that ignores TCP.
+
+## Asks that were granted
+
+`flood-asks` cost real scans 1.7x, and not by its messages. The lead granted what they asked for: 100 simulated members ran 43 rounds a second in place of 12, and each node made 63 pairings a second in place of 36.
+
+A limit for each peer was not built. Heads ask for their whole row, and f liars would share any limit among them. Instead, while waves are running, a round that is asked for waits for the next wave's.
+Ballots that are only for scans get two a second, and 16 may be saved up (`fe9095c`). With no waves nothing changes. Rounds went back to 12 a second, a node's processor from 0.27 core to 0.17,
+and p99 from 17 / 164 ms to 13 / 137, as with no liars. The price is that during a flood, a scan whose polls have failed may wait for a wave.
+
+## An equivocator's bundles
+
+`flood-entries` liars soon prove themselves equivocators, and the core then drops their entries. Those entries still had each node ask for certificates that did not exist, with 53 pings a second.
+They no longer do, and an equivocator's bundles now count against its allowance. Its offers do not: they share a connection with its votes, and to lose f votes costs more than to read the offers.
+For a like reason a shunned peer's requests and own entries no longer count ([penalties](penalties.md)). A flooder that never equivocates is read as before.
+
+**Not built:** muting peers that send the lead many requests. With all six floods among 100 real nodes, the busiest correct node used 0.19 core, against 0.16 in a calm run.
+Correct heads may ask as often as these liars do, and f liars would stay just under any limit that spares them.

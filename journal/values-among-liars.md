@@ -63,7 +63,7 @@ The median hardly moved: the lead cuts sooner, and the voters then wait for the 
 ## Still open
 
 - In the first of those `mixed` runs, the fourth lead made 600 connections in 1.3 s, in turns of up to 170 ms. A stall counts for 4.8 s, so it then waited 300 to 430 ms for each wave.
-- `delay` at 216 gives 497 to 527, against 286. The lead waits for late entries, so no voter finds them late. Nodes could compare their sources with each other.
+- `delay` at 216 gives 497 to 527, against 286. The lead waits for late entries, so no voter finds them late. Nodes now [compare their sources](late-sources.md), which recovers a part of that.
 - When many relays lie, the correct ones are all crowded, and their subscribers keep trying liars until the moves have grown rare.
 - f liars that fetch evenly never count as greedy, so 33 among 100 still draw 16 MB/s from the lead.
 - A node reads all that a liar sends. `flood-entries` brings the lead of 100 nodes 250 Mbit/s, and only the transport could stop that.
