@@ -61,27 +61,28 @@ impl Node {
     /// Sets the lead's ballots against a new snapshot.
     pub(crate) fn look_for_fork(&mut self) {
         let ballots = std::mem::take(&mut self.forks.ballots);
-        if let Some((_, signed)) = ballots.iter().find(|(_, it)| self.is_new_fork(&it.call)) {
+        let is_proof = |call| self.is_unproven(call) && is_fork(call, &self.chain.snapshot);
+        if let Some((_, signed)) = ballots.iter().find(|(_, it)| is_proof(&it.call)) {
             self.turn_from_fork(signed.clone());
         }
     }
 
     pub(crate) fn on_fork(&mut self, from: NodeId, signed: Arc<SignedCall>) {
         let (SignedCall { call, signature }, roster) = (&*signed, &self.cx.roster);
-        if !self.is_new_fork(call) {
+        if !self.is_unproven(call) {
             return;
         }
-        match roster.is_signed(call.proposer, call.topic(roster), signature) {
-            true => self.turn_from_fork(signed),
-            false => self.shun(from),
+        if !roster.is_signed(call.proposer, call.topic(roster), signature) {
+            self.shun(from);
+        } else if is_fork(call, &self.chain.snapshot) {
+            self.turn_from_fork(signed);
         }
     }
 
-    fn is_new_fork(&self, call: &Call) -> bool {
+    /// Whether `call` is the lead's, against whom this node holds no proof.
+    fn is_unproven(&self, call: &Call) -> bool {
         let is_known = |(term, until)| term == call.term && self.cx.now < until;
-        self.is_leads(call)
-            && !self.forks.proven.is_some_and(is_known)
-            && is_fork(call, &self.chain.snapshot)
+        self.is_leads(call) && !self.forks.proven.is_some_and(is_known)
     }
 
     /// The proof travels back along the grid, whose connections are open already.

@@ -4,6 +4,9 @@
 //! their nonces to every row's head. Each voter states its last vote under the key that it shares
 //! with each scanner. Heads and portals add these tags up. They can spoil a tag, but not forge one,
 //! and a scan that a poll fails falls back on R9.
+//!
+//! A portal goes around failing heads by `direct` and `deputies`, and a scanner around failing portals
+//! by its `records`.
 
 mod deputies;
 mod direct;

@@ -77,8 +77,8 @@ impl Node {
         }
     }
 
-    /// Keeps the answers whose tags for this portal are right. It can check no others,
-    /// but so one bad voter or head seldom spoils what the scanners get.
+    /// Keeps the answers whose tags for this portal are right. It cannot check the scanners' tags, but
+    /// this stops a liar that spoils them all.
     pub(super) fn take_answers(&mut self, root: Digest, mut part: Tags) {
         let (now, quorum, open) = (self.cx.now, self.cx.roster.quorum(), &self.polls.portal.open);
         let is_its = |open: &OpenQuestion| open.question.root == root && part.fits(&open.question);

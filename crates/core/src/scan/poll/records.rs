@@ -13,10 +13,11 @@ use crate::members::Members;
 use crate::timing::doubled;
 use crate::{Node, NodeId, Time};
 
-/// Each further loss makes the rest four times as long, and doubles the prompt polls that are owed.
+/// Each further loss makes the rest four times as long.
 const REST: Duration = Duration::from_secs(2);
 const REST_MAX: Duration = Duration::from_secs(300);
-/// A portal that fails one poll in four would pass a first trial once in a hundred.
+/// Each loss doubles the prompt polls that are owed. After the first, a portal that fails one poll in
+/// four regains trust once in a hundred tries.
 const OWED: u32 = 8;
 const OWED_MAX: u32 = 64;
 /// A portal that is slow time after time is raced against another, ever more rarely while it holds its own.
@@ -164,8 +165,8 @@ impl Node {
         ranked
     }
 
-    /// Ends the race once each runner has had its time. If none has finished and the scans have
-    /// been served in another way, all lose or none does, as `must_finish` says.
+    /// Ends the race once each runner has had its time. If none has finished, all lose or none does,
+    /// as `must_finish` says.
     pub(super) fn judge_portals(&mut self, must_finish: bool) {
         let Some(race) = self.polls.records.race.take() else { return };
         let now = self.cx.now;
@@ -174,7 +175,7 @@ impl Node {
         let allowed = |node: &Self, id| best.map_or(node.poll_wait(), |it| node.allowed(id, it));
         let running = race.runners.iter().filter(|(_, runner)| runner.took.is_none());
         let ends_at = running.map(|(id, runner)| runner.asked_at + allowed(self, *id)).max();
-        let is_waiting = best.is_none() && self.scans.find(&race.nonces).is_some();
+        let is_waiting = best.is_none() && !must_finish && self.scans.find(&race.nonces).is_some();
         if is_waiting || ends_at.is_some_and(|at| !self.cx.is_due(at)) {
             self.polls.records.race = Some(race);
             return;
