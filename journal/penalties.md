@@ -9,8 +9,8 @@ Simulated figures are scan / acknowledgment p99 in ms, from `measure --regions 1
 567 and 668 over 8 s, and in the one that we looked into, the first lead was a liar. Each round it gave two more nodes a reason to ignore it, so the waves stopped
 well before a quorum would turn to its successor.
 
-The message counts showed a second cost in every seed. A shunned liar is still a running node, and once it is refused service it does what any node would: it pleads with
-every voter and proposes for itself. Each correct node received 224 pleas a second.
+The message counts showed a second cost. A shunned liar is still a running node, and once it is refused service it does what any node would: it pleads with
+every voter and proposes for itself. In seed 0, each correct node received 224 pleas a second.
 
 | Option | |
 |---|---|
@@ -38,6 +38,7 @@ change, as scan / acknowledgment p99 against their own batch's run without liars
 | 30 | 95 / 383 | 0.3 / 0.4 | 1.4 / 1.3 | 1.3 / 1.3 | |
 | 30 | 55 / 227 | | **2.0** / **2.0** | 1.5 / 1.4 | 1.4 / 1.3 |
 | 30 | 38 / 170 | 1.2 / 1.0 | **2.6** / 1.9 | 1.7 / 1.5 | |
+| 30 | 34 / 165 | | 1.9 / 1.4 | 1.8 / 1.4 | |
 
 Processor time is steadier. In the first batch, 100 correct nodes used 0.091 core each. Among liars a correct node used 0.087 to 0.099, and a liar 0.097 under
 `slander`, 0.115 under `flood-entries` and 0.142 under `twins`. So nearly all of the machine's extra load under `twins` is the liars' own second node.
