@@ -70,6 +70,11 @@ impl Pings {
         self.is_slower_than_most && !self.is_strained()
     }
 
+    /// Whether every hop is slow, and not only this node's.
+    pub fn is_fleet_far(&self) -> bool {
+        self.is_row_far() && !self.is_slower_than_most
+    }
+
     /// Sets this node's quicker round trips against its peers' medians, so that a fleet whose regions
     /// are unevenly far apart finds no one slow.
     fn compare_with_peers(&mut self) {

@@ -134,7 +134,8 @@ impl Node {
     /// While bundles still come, the rest of the wave is probably behind them.
     fn wave_over_at(&self, job: &Job) -> Time {
         let is_few = matches!(&job.lack, Lack::Entries(wanted) if wanted.len() <= FEW);
-        if is_few && (self.expects_gaps() || self.peers.laggards.contains(self.cx.me)) {
+        let is_slow = self.peers.laggards.contains(self.cx.me) || self.peers.pings.is_row_far();
+        if is_few && (self.expects_gaps() || is_slow) {
             return job.started_at;
         }
         let grace = match self.expects_wide_gaps() && !job.lacks_nearly_all() {
