@@ -34,6 +34,8 @@ pub(crate) struct Owner {
     certified_seq: Seq,
     /// The wave of this round is closed, so an entry signed now would only wait for the next.
     closed_round: Round,
+    /// The last round for which the lead has called for votes, and when.
+    voting: (Round, Time),
     /// The round and time since which the owner has had something to sign.
     ready: Option<(Round, Time)>,
     /// When the lead says that the next wave may start.
@@ -64,6 +66,12 @@ impl Owner {
     pub fn take_updates(&mut self, old: &mut Self) {
         let Self { waiting, newest, .. } = std::mem::take(old);
         (self.waiting, self.newest) = (waiting, newest);
+    }
+
+    pub fn note_ballot(&mut self, round: Round, now: Time) {
+        if self.voting.0 != round {
+            self.voting = (round, now);
+        }
     }
 
     pub fn wanted_round(&self) -> Round {
@@ -107,9 +115,11 @@ impl Node {
     fn must_wait_to_sign(&mut self) -> bool {
         let owner = &self.owner;
         let is_new = owner.waiting.last() > owner.last_signed_update;
-        let has_room = is_new && owner.uncovered.len() < IN_FLIGHT_MAX;
+        // In a far fleet two waves overlap, even if none is missed.
+        let most = IN_FLIGHT_MAX + usize::from(self.peers.pings.is_fleet_far());
+        let has_room = is_new && owner.uncovered.len() < most;
         let Some(last) = owner.uncovered.last().filter(|_| !has_room) else { return false };
-        let tries = owner.uncovered.len().saturating_sub(IN_FLIGHT_MAX) as u32;
+        let tries = owner.uncovered.len().saturating_sub(most) as u32;
         !self.cx.is_due(last.at + doubled(self.wave_patience(), tries, SIGN_AGAIN_AFTER_MAX))
     }
 
@@ -120,6 +130,7 @@ impl Node {
         let latest = ready_at + self.wave_patience();
         let wave_at = self.wave_start();
         match ready_in == round {
+            true if self.signs_during_votes(round) => self.votes_due_at(round).min(latest),
             true if self.owner.closed_round >= round => latest,
             // Alone it would cost a message to every node, and keep the wave open for all.
             true if self.relay.wave >= round
@@ -136,6 +147,22 @@ impl Node {
         let longest =
             self.cx.time_for(self.chain.wave_bytes) + self.cx.wave_gap(self.cx.roster.slots());
         self.owner.wave_at.clamp(self.chain.round_at, self.chain.round_at + longest)
+    }
+
+    /// Where every hop is slow, a wave spreads while the one before it is voted on.
+    fn signs_during_votes(&self, round: Round) -> bool {
+        let is_under_way = self.owner.closed_round >= round
+            || self.owner.uncovered.last().is_some_and(|last| last.version.seq + 1 == round);
+        is_under_way && self.peers.pings.is_fleet_far()
+    }
+
+    /// The call for votes may be held up by a lost packet, so it is awaited only as long as is usual.
+    fn votes_due_at(&self, round: Round) -> Time {
+        let usual = self.chain.round_at + self.peers.round_trip * 7 / 4;
+        match self.owner.voting {
+            (voting_in, at) if voting_in == round => usual.min(at),
+            _ => usual,
+        }
     }
 
     /// R1: one entry a seq, for the newest update.

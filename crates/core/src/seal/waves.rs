@@ -16,6 +16,10 @@ impl Node {
         let (now, round) = (self.cx.now, self.chain.current_round());
         let started_at = self.sealer.wave_at.max(self.chain.round_at);
         let first_at = started_at.max(*self.sealer.first_entry_at.get_or_insert(now));
+        // Owners that miss this cut sign during the votes from then on, and so are here before the next.
+        if self.peers.pings.is_fleet_far() {
+            return self.look_at(started_at);
+        }
         let in_time: Members = wave.iter().filter(|e| e.seq == round).map(|e| e.slot).collect();
         if self.sealer.awaited.is_subset(&in_time)
             && (!in_time.is_empty() || now >= started_at + self.fetch_grace())

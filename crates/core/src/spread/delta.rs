@@ -54,17 +54,23 @@ impl Node {
     /// `None` unless it saves at least an eighth.
     pub(super) fn pack(&mut self, entry: &Published) -> Option<Delta> {
         let (snapshot, packer) = (&self.chain.snapshot, &mut self.relay.packer);
-        let base = Some(snapshot.view.seq(entry.slot)).filter(|base| *base > 0)?;
-        let back = u8::try_from(entry.seq - base).ok()?;
+        let certified = (snapshot.view.seq(entry.slot), &snapshot.values[usize::from(entry.slot)]);
+        // Where waves overlap, the voters hold a newer value than that by the time this one comes.
+        let batched = self.pool.at(entry.slot, self.owner.batched);
+        let batched = batched.filter(|_| self.peers.pings.is_fleet_far());
+        let (base, value) = match batched.filter(|_| self.owner.batched > certified.0) {
+            Some(held) => (self.owner.batched, &held.value),
+            None => certified,
+        };
+        let back = u8::try_from(entry.seq - base).ok().filter(|_| base > 0)?;
         if packer.rest > 0 {
             packer.rest -= 1;
             return None;
         }
         let mut packed = vec![0; entry.value.len() * 7 / 8];
-        let (context, base) =
-            (packer.packing.get_or_insert_default(), &snapshot.values[usize::from(entry.slot)]);
+        let context = packer.packing.get_or_insert_default();
         let Ok(length) =
-            context.compress_using_dict(&mut packed[..], &entry.value, base, ZSTD_LEVEL)
+            context.compress_using_dict(&mut packed[..], &entry.value, value, ZSTD_LEVEL)
         else {
             packer.rest = 7;
             return None;

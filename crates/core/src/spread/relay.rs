@@ -180,7 +180,9 @@ impl Node {
     /// Whether every member of the group that took part in the last wave is in this one, or lags.
     fn is_wave_complete(&self, level: usize) -> bool {
         let seqs = self.relay.outlets[level].waiting.values().map(|parcel| parcel.place().1);
-        let wave = seqs.min().unwrap_or(0).max(self.chain.current_round());
+        // In a far fleet, a round may end while its wave still travels.
+        let round = self.chain.current_round() - Seq::from(self.peers.pings.is_fleet_far());
+        let wave = seqs.min().unwrap_or(0).max(round);
         let members = self.cx.grid.members(&self.relay.levels[level].own);
         let awaited = members.iter().filter(|id| !self.peers.laggards.contains(**id));
         awaited.map(|id| self.pool.pushed(*id)).all(|seq| seq == 0 || seq + 1 != wave)

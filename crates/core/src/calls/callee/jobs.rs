@@ -162,6 +162,11 @@ impl Node {
         let Some(topic) = call.body.topic(&self.cx.roster) else { return };
         match &call.body {
             Body::Propose { ballot, .. } if !self.may_certify(call, ballot) => return,
+            Body::Propose { ballot, .. }
+                if self.is_followed(call) && ballot.round == self.chain.current_round() =>
+            {
+                self.owner.note_ballot(ballot.round, self.cx.now);
+            }
             Body::Vouch { batch, wave: true, .. } | Body::Claim { batch, .. }
                 if self.is_followed(call)
                     && call.certificate.ballot.round >= self.chain.best.ballot.round =>
