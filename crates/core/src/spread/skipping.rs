@@ -46,6 +46,10 @@ impl Node {
         self.sources.skipping.peers.contains(&peer)
     }
 
+    pub(crate) fn waves_resumed_at(&self) -> Time {
+        self.sources.skipping.resumed_at
+    }
+
     /// By when the waves should have met this node's needs, if it has skipped them.
     pub(crate) fn rejoined_at(&self) -> Time {
         let Skipping { times, resumed_at, patience, .. } = self.sources.skipping;
