@@ -126,13 +126,6 @@ impl Node {
         if matches!(call.body, Body::Propose { .. }) && self.stands_against_slow_lead(call.term) {
             return self.cx.roster.voters().clone();
         }
-        // Where every hop is slow, two are quicker than four, while the proposer's link can carry that.
-        let voters = self.cx.roster.voters();
-        let is_asked =
-            call.body.topic(&self.cx.roster).is_some() || call.body.certificate().is_some();
-        if self.peers.pings.is_fleet_far() && is_asked {
-            direct.extend(voters.iter().filter(|id| !call.heads.contains(id)));
-        }
         // The others can complete a muster without its proposer, whose own head may be dead.
         if call.body.is_muster() && !self.heads.is_head(self.cx.me) {
             direct.insert(self.cx.me);
