@@ -158,9 +158,10 @@ impl Node {
         is_under_way && self.peers.pings.is_fleet_far()
     }
 
-    /// The call for votes may be held up by a lost packet, so it is awaited only as long as is usual.
+    /// Lost packets may hold up the seal or the call for votes, which is awaited only as long as it takes
+    /// without them.
     fn votes_due_at(&self, round: Round) -> Time {
-        let usual = self.chain.round_at + self.peers.round_trip * 7 / 4;
+        let usual = self.chain.round_at + self.peers.round_trip * 5 / 4;
         match self.owner.voting {
             (voting_in, at) if voting_in == round => usual.min(at),
             _ => usual,

@@ -11,7 +11,7 @@ const PING_EVERY: Duration = Duration::from_millis(200);
 /// The estimate is the lower quartile over this many peers. With a third of all members lying, they
 /// hold it at about one node in 600.
 const PINGED_PEERS: usize = 13;
-/// As many more are in this node's own row. The quickest of them counts.
+/// As many more are in this node's own row. The quickest of them counts, unless most are far.
 const PINGED_IN_ROW: usize = 3;
 const NEAR_MAX: Duration = Duration::from_millis(25);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
@@ -233,11 +233,14 @@ impl Node {
                 .filter(move |pinged| pinged.is_in_row == is_in_row)
                 .flat_map(|pinged| pinged.round_trip)
         };
-        let (far, near): (Vec<_>, _) = (samples(false).collect(), samples(true).min());
+        let (far, near): (Vec<_>, Vec<_>) = (samples(false).collect(), samples(true).collect());
         pings.usual = quartile(far.clone(), 2).unwrap_or(pings.usual);
         pings.far = quartile(far, 1).unwrap_or(pings.far);
         pings.compare_with_peers();
-        pings.near = near.unwrap_or_default().min(pings.far);
+        let [quickest, median] =
+            [0, 2].map(|at| quartile(near.clone(), at).unwrap_or_default().min(pings.far));
+        // One neighbour on the same machine does not make a row near.
+        pings.near = if median > NEAR_MAX * 2 && !pings.is_strained() { median } else { quickest };
         self.peers.round_trip = pings.round_trip();
     }
 }

@@ -167,7 +167,11 @@ impl Node {
             } else {
                 self.peers.round_trip
             };
-            let linger = (self.linger() + skew) * level as u32;
+            // Where packets are lost, a group is seldom complete, and voters fetch what comes late.
+            let linger = match self.peers.pings.is_fleet_far() {
+                true => self.linger() * level.min(1) as u32,
+                false => (self.linger() + skew) * level as u32,
+            };
             let is_rested = self.cx.now >= sent_at + linger;
             if (has_news && is_rested && self.is_wave_complete(level))
                 || self.cx.is_due(since + linger)
