@@ -132,7 +132,7 @@ impl Node {
         let latest = ready_at + self.wave_patience();
         let wave_at = self.wave_start();
         match ready_in == round {
-            true if self.signs_during_votes(round) => self.votes_due_at(round).min(self.cx.now),
+            true if self.signs_during_votes(round) => self.votes_due_at(round).min(latest),
             true if self.owner.closed_round >= round => latest,
             // Alone it would cost a message to every node, and keep the wave open for all.
             true if self.relay.wave >= round

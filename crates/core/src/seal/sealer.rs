@@ -184,14 +184,13 @@ impl Node {
         self.advance_batches();
         self.blame_for_missed();
         let has_wave = self.sealer.sealed.iter().any(|sealed| sealed.track == Some(Track::Wave));
-        let overlaps = self.peers.pings.is_fleet_far();
-        let is_settled = overlaps || (self.lock.seals.is_empty() && !has_wave);
+        let is_settled = self.lock.seals.is_empty() && !has_wave;
         let seen_changes = self.sealer.seen_changes.replace(self.pool.changes);
         if seen_changes != Some(self.pool.changes) || self.cx.is_due(self.sealer.look_again_at) {
             self.sealer.look_again_at = self.cx.now + self.heartbeat();
             self.cut_batches(role, is_settled);
         }
-        if self.sealer.sealed.is_empty() || (self.sealer.is_mid_wave() && !(overlaps && has_wave)) {
+        if self.sealer.sealed.is_empty() || self.sealer.is_mid_wave() {
             return false;
         }
         // A ballot of their own would begin a new round, and break the waves' step.

@@ -18,16 +18,7 @@ impl Node {
         let first_at = started_at.max(*self.sealer.first_entry_at.get_or_insert(now));
         // Owners that miss this cut sign during the votes from then on, and so are here before the next.
         if self.peers.pings.is_fleet_far() {
-            let busy = self
-                .sealer
-                .slots
-                .iter()
-                .filter(|slot| slot.waved + BUSY_WITHIN_ROUNDS > round)
-                .count();
-            let is_first = self.sealer.awaited.is_empty();
-            return is_first
-                || wave.len() * 2 >= busy
-                || self.look_at(first_at + self.peers.pings.near);
+            return self.look_at(started_at);
         }
         let in_time: Members = wave.iter().filter(|e| e.seq == round).map(|e| e.slot).collect();
         if self.sealer.awaited.is_subset(&in_time)
