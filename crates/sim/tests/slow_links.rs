@@ -44,3 +44,12 @@ fn a_slow_region_hardly_slows_the_rest_even_if_the_lead_was_in_it() {
         }
     }
 }
+
+/// An update waits for half a round on average, and a round that did not overlap the last took 600 ms.
+#[test]
+fn where_every_hop_is_slow_a_wave_spreads_during_the_last_ones_votes() {
+    let report = report("--regions 1 --round-trip-near 80ms --loss 0.5 --link-mbit 20 --span 4s");
+    let rounds: f64 = report.lines().nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
+    assert!(rounds > 2.3, "{report}");
+    assert!(medians(&report, "update")[0] < 750.0, "{report}");
+}

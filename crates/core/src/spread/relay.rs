@@ -168,7 +168,7 @@ impl Node {
                 self.peers.round_trip
             };
             // Where packets are lost, a group is seldom complete, and voters fetch what comes late.
-            let linger = match self.peers.pings.is_fleet_far() {
+            let linger = match self.peers.pings.is_row_far() {
                 true => self.linger() * level.min(1) as u32,
                 false => (self.linger() + skew) * level as u32,
             };

@@ -199,7 +199,10 @@ impl Node {
 
     /// A peer that this node has a connection with: if it can be, in its own region and not `tried`.
     pub(crate) fn pick_neighbour(&mut self, tried: &[NodeId]) -> Option<NodeId> {
-        let rank = |id: &NodeId| (!tried.contains(id), self.cx.grid.share_region(*id, self.cx.me));
+        // A slow link is often its whole region's, and the others are then nearer and better supplied.
+        let is_slow = self.peers.pings.is_link_slow();
+        let is_near = |id: NodeId| self.cx.grid.share_region(id, self.cx.me) != is_slow;
+        let rank = |id: &NodeId| (!tried.contains(id), is_near(*id));
         let mut sources = self.sources.current();
         sources.retain(|id| self.peers.is_usable(*id, self.cx.now));
         let top = sources.iter().map(rank).max()?;
