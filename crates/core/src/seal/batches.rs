@@ -151,7 +151,9 @@ impl Node {
         let mut coding = None;
         let tally = if is_claimed {
             let body = Body::Claim { batch: batch.name(), parts: batch.parts() };
-            self.open_tally(term, body, held.len() - held.len() / 16)
+            let quick = batch.entries().iter().filter(|it| !self.is_in_slow_row(it.slot)).count();
+            let needed = quick.max(held.len() * 2 / 3);
+            self.open_tally(term, body, needed - needed / 16)
         } else {
             // A side track's seal often waits for a later round, and then saves nothing by its coding.
             coding = (track == Track::Wave).then(|| self.code(&batch, &held)).flatten();

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::batches::{OpenBatch, SealedBatch};
 use super::gleaning::Gleaning;
+use super::waves::SlowRows;
 use crate::calls::Tally;
 use crate::lattice::{Entry, Round, Seq, SignedEntry};
 use crate::lead::Role;
@@ -60,6 +61,7 @@ pub(crate) struct Sealer {
     pub(super) lacking: BTreeMap<NodeId, Members>,
     /// Owners that were in time for the last wave.
     pub(super) awaited: Members,
+    pub(super) slow_rows: SlowRows,
     /// When the next wave may start, and when its first entry was here.
     pub(super) wave_at: Time,
     pub(super) first_entry_at: Option<Time>,
@@ -84,6 +86,7 @@ impl Sealer {
             gleaning: Gleaning::default(),
             lacking: BTreeMap::new(),
             awaited: Members::default(),
+            slow_rows: SlowRows::default(),
             wave_at: Time::ZERO,
             first_entry_at: None,
             most_here_at: None,

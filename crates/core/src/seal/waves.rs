@@ -9,6 +9,29 @@ use crate::spread::ENTRY_OVERHEAD_BYTES;
 use crate::{Node, NodeId, Time};
 
 const BUSY_WITHIN_ROUNDS: Round = 4;
+/// A row is slow once it has been late for this many waves on end, and is then awaited only now and then.
+const SLOW_AFTER_WAVES: u8 = 6;
+const RETRY_EVERY_ROUNDS: Round = 64;
+
+/// For each row, how many waves it has missed as a whole since it was last in time for one.
+#[derive(Default)]
+pub(super) struct SlowRows(Vec<u8>);
+
+impl SlowRows {
+    /// `balance` is each row's owners in time, less those that were late. A wave that lacked most
+    /// owners was cut too soon, and shows no row to be slow.
+    fn note_wave(&mut self, balance: &[i32], has_most: bool) {
+        self.0.resize(balance.len(), 0);
+        for (missed, balance) in self.0.iter_mut().zip(balance) {
+            let has_missed = *balance < 0 && has_most;
+            *missed = if *balance > 0 { 0 } else { missed.saturating_add(has_missed.into()) };
+        }
+    }
+
+    fn contains(&self, row: usize) -> bool {
+        self.0.get(row).is_some_and(|missed| *missed >= SLOW_AFTER_WAVES)
+    }
+}
 
 impl Node {
     /// Whether the wave's entries have all come, or the rest are not worth waiting for.
@@ -82,16 +105,29 @@ impl Node {
         view.entries().filter(is_recent).map(|entry| entry.slot).collect()
     }
 
-    /// An owner that was late is slow, unless most of its row were too. Then the last wave was cut too
-    /// soon for them, and so would every later one be.
-    fn worth_awaiting(&self, wave: &[Entry]) -> Members {
-        let is_in_time = |entry: &Entry| entry.seq == self.chain.current_round();
-        let mut balance = vec![0; self.cx.grid.rows().len()];
+    /// An owner that was late is slow, unless most of its row were too. Then the last wave may have been
+    /// cut too soon for them, and so would every later one be.
+    fn worth_awaiting(&mut self, wave: &[Entry]) -> Members {
+        let (round, grid) = (self.chain.current_round(), &self.cx.grid);
+        let is_in_time = |entry: &&Entry| entry.seq == round;
+        let mut balance = vec![0; grid.rows().len()];
         for entry in wave.iter().filter(|entry| !self.peers.laggards.contains(entry.slot)) {
-            balance[self.cx.grid.row_of(entry.slot)] += if is_in_time(entry) { 1 } else { -1 };
+            balance[grid.row_of(entry.slot)] += if is_in_time(&entry) { 1 } else { -1 };
         }
-        let is_awaited = |it: &&Entry| is_in_time(it) || balance[self.cx.grid.row_of(it.slot)] < 0;
+        let has_most = wave.iter().filter(is_in_time).count() * 3 >= wave.len() * 2;
+        let slow_rows = &mut self.sealer.slow_rows;
+        slow_rows.note_wave(&balance, has_most);
+        let is_awaited = |entry: &&Entry| {
+            let row = grid.row_of(entry.slot);
+            let is_tried = !slow_rows.contains(row) || round.is_multiple_of(RETRY_EVERY_ROUNDS);
+            is_in_time(entry) || (balance[row] < 0 && is_tried)
+        };
         wave.iter().filter(is_awaited).map(|entry| entry.slot).collect()
+    }
+
+    /// Whether `owner`'s row is too slow to be waited for.
+    pub(super) fn is_in_slow_row(&self, owner: NodeId) -> bool {
+        self.sealer.slow_rows.contains(self.cx.grid.row_of(owner))
     }
 
     /// How many entries the wave would have if no owner were dead or set apart. With fewer, waves
