@@ -35,11 +35,13 @@ pub(super) struct Direct {
 }
 
 impl Node {
-    /// Whether to look for short questions now. A fleet that is short of processor needs no more work.
+    /// Whether to look for short questions now. A fleet that is short of processor needs no more work,
+    /// and a slow link could not carry the answers.
     pub(super) fn may_ask_directly(&mut self) -> bool {
         let Direct { ask_at, paid_at, .. } = self.polls.direct;
         !self.cx.grid.is_flat()
             && !self.peers.pings.is_strained()
+            && !self.peers.pings.is_row_far()
             && self.cx.is_due(ask_at.max(paid_at.saturating_sub(SAVED_MAX)))
     }
 

@@ -200,8 +200,12 @@ impl Node {
         }
     }
 
+    /// On a slow link lost packets are usual, and the portals' links have no room for needless polls.
     pub(super) fn usual_poll(&self) -> Duration {
-        self.usual_question() + self.poll_gap()
+        match self.peers.pings.is_row_far() {
+            true => self.poll_wait(),
+            false => self.usual_question() + self.poll_gap(),
+        }
     }
 
     /// A poll that takes this long at `portal` is unlike all of the last but one.
