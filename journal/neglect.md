@@ -41,14 +41,16 @@ Figures are the acknowledgment p99 under `stall`, in ms. Simulated runs are of 1
 
 ## A lead that cuts, and does not finish
 
-That rule stops only the laziest stall, so we wrote `abandon`, which calls for each wave and ignores the vouchers. It gets the ladder's full timeout.
+That rule stops only the laziest stall, so we wrote `abandon`, which calls for each wave and ignores the vouchers. It got the ladder's full timeout.
 
-| Limit after the cut | Longest update at 100 members | At 600 |
+| Limit after the cut | Longest update, simulated at 100 members | At 600 |
 |---|---|---|
-| The ladder's (kept) | 839 | 1,295 |
+| The ladder's | 839 | 1,295 |
 | Patience and half the time to reach all (`5af5184`) | 736 | 1,295 |
 
-To stay within twice the calm p99 under three such leads in a row, each would have to be gone in about 110 ms. On the fleet, a correct lead took up to 107 ms for one step while it found the liars,
-on fast machines. A limit that tight deposes correct leads, and that is what made [operations miss their deadline](busy-lead.md).
+On those figures we took the shorter limit out again (`8a0abdc`). **The simulator had misled us.** On the fleet, voters' patience had grown with their load, and a new lead was owed 1.2 s more. One
+`abandon` lead then held every update for 2 s, and the longest took 4.0 s against a deadline of 5. So the limit is back (`8ba7549`).
+
+To stay within twice the calm p99 under three such leads in a row, each would have to be gone in about 110 ms. On the fleet, a correct lead took up to 465 ms for one step while it found the liars. A limit that tight deposes correct leads, and that is what made [operations miss their deadline](busy-lead.md).
 
 Heads could form seals as they do certificates, and so prove that a lead is sitting on one. But a lying lead appoints liars as heads, and then there is no proof. Not built.
