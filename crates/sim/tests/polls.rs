@@ -212,9 +212,13 @@ fn a_scanner_whose_head_keeps_certificates_back_gets_them_from_its_portal() {
     let is_plain = |id: &NodeId| !portals.contains(*id) && *id != lead && !heads.contains(id);
     let x = (0..MEMBERS as NodeId).rfind(is_plain).unwrap();
     fleet.world.filter(move |parcel, to| {
-        let is_news = parcel.kind == "Won" || parcel.kind == "CallNotice";
+        let is_news = match &parcel.message {
+            Message::Pong { certificate: Some(_), .. } => !portals.contains(parcel.from),
+            _ => parcel.kind == "Won" || parcel.kind == "CallNotice",
+        };
         if to == x && is_news { Verdict::Drop } else { Verdict::Pass }
     });
+    fleet.world.clients.loads[usize::from(x)].scans_per_second = 200.0;
     let first = fleet.world.clients.operations.len();
     fleet.scans(5000);
     let scans = fleet.world.clients.operations[first..].iter();
