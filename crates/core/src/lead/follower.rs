@@ -117,6 +117,13 @@ impl Node {
         self.lead() != self.cx.me && self.cx.is_due(self.follower.lead_heard_at + patience)
     }
 
+    /// Whether a call in `term` is a successor's, while the lead is still calling. That lead picked the
+    /// heads, and goes on outdating the successor's ballots before any call is repeated.
+    pub(crate) fn stands_against_live_lead(&self, term: u64) -> bool {
+        term > self.follower.term
+            && self.cx.now < self.follower.lead_heard_at + self.heartbeat() * 2
+    }
+
     /// A quorum has served the lead of `term`.
     pub(crate) fn follow(&mut self, term: u64) {
         let calm_at = self.follower.term_at + CALM_AFTER.max(self.patience() * 16);

@@ -83,12 +83,6 @@ impl Pace {
 }
 
 impl Node {
-    /// Whether this node stands in `term` against a lead that it finds slow. That lead picked the heads,
-    /// and goes on outdating a successor's ballots before any call is repeated.
-    pub(crate) fn stands_against_slow_lead(&self, term: u64) -> bool {
-        term > self.follower.term && self.follower.pace.is_complaining(self.cx.now)
-    }
-
     /// A lead whose certificate turns out to be forged is shunned.
     pub(crate) fn note_shown(&mut self, height: Height) {
         let pace = &mut self.follower.pace;

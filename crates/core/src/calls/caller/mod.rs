@@ -123,7 +123,7 @@ impl Node {
                 direct.extend(self.pick_probes(topic, matches!(call.body, Body::Propose { .. })));
             }
         }
-        if matches!(call.body, Body::Propose { .. }) && self.stands_against_slow_lead(call.term) {
+        if matches!(call.body, Body::Propose { .. }) && self.stands_against_live_lead(call.term) {
             return self.cx.roster.voters().clone();
         }
         // The others can complete a muster without its proposer, whose own head may be dead.
