@@ -29,6 +29,8 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [shards](shards.md) | A voter stores one shard of each wave |
 | [differences](differences.md) | Values travel as differences |
 | [slow-links](slow-links.md) | A poll takes two routes only on a slow link |
+| [slow-region](slow-region.md) | A lead on a slow link stands aside |
+| [far-waves](far-waves.md) | Where every hop is slow, a wave spreads during the last one's votes |
 | [pacing-and-levels](pacing-and-levels.md) | Waves are spaced out, and take three hops in a large fleet |
 | [waves-in-flight](waves-in-flight.md) | One wave at a time |
 | [overload](overload.md) | Timeouts grow when a node is short of processor |

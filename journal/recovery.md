@@ -55,3 +55,32 @@ And it asked new peers for shards while the first were only busy, at a handshake
 The machine's other work moved these times by a second or more. The last three runs each followed one of the first row's: 4.3, 4.1 and 5.1.
 `regions` with 100 nodes on eight cores gave 7.2 s at first, 7.4 and 8.5 with only the capped wait, and 4.1 with all of this.
 In the simulator, with work charged and 300 members, the like changes saved a quarter of the connections and at most 0.4 s of 4. It does not model resets.
+
+## A region that fell behind while it could not be heard
+
+**The problem.** On the real fleet, 7 of a region's 148 sites were still unserved 9 s after a one-way cut had healed.
+
+**Why no test had shown it.** `regions one-way` cuts the lead's region, and so, by chance, did our first simulation at 600, which recovered in 1 s. That region sees no
+newer certificate, so it is never behind. Any other region hears a few more certificates before TCP stalls, lacks their views, and begins to skip.
+`measure --unheard-for` and `regions other-one-way` now do that.
+
+**The wrong guess** was a state that a node could not leave. Reading the code found two, and both are mended: a reset could lose a subscription within a node's own group for
+good, and a peer that had been told of skipping was told of its end only if it was still a source. Neither showed as the cause of the long wait.
+
+**The cause** was a queue. During the cut each node had found every outside peer down, and after it heard the lead first. So the whole region fetched its views from the lead, which
+supplies 16 MB/s: 11 s for 150 views. The lead also declines a peer part way through so large a view, and the peer then waits up to 4 s before it starts again.
+
+The longest scan / acknowledgment in the region after the healing, simulated, in seconds. At 600: `--work 2.5 --updates 10 --scans 2`, two seeds. At 216: three levels, and views as large.
+
+| | 600 | 216 |
+|---|---|---|
+| Before | 14 / 16, and in the other seed some had not finished after 16 | 5.2 to 5.5 / 5.6 to 5.9 |
+| A certificate that ends a silence clears its signers, and the lead and the heads are asked last (`75095d7`) | 0.8 / 3.2 | 0.2 / 1.2 to 1.3 |
+| Entries signed while skipping do not lengthen the wait to sign again (`f0b3914`) | 0.4 to 0.5 / 1.4 to 1.8 | 0.2 to 0.3 / 1.2 to 1.4 |
+| With later changes to waves and polls, one seed | 1.0 / 1.8 | |
+
+Nodes that had just rejoined also pleaded with every voter, since their needs were 10 s old. Excusing all their detours for a while held back their offers too, and
+a test of 16 members took 2.1 s where 2 are allowed. So only pleas and R10 wait.
+
+Real processes on one busy machine showed less, at any site and in one run each. With 208 nodes the longest acknowledgment went from 5.7 s to 3.7. With 100, too few to
+swamp the lead, it was 2.0 before and 2.1 after. We have no logs of the seven real sites, so this is a cause that fits them, and not proof that it was theirs.

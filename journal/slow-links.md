@@ -68,6 +68,7 @@ packet headers. A real link of 20 Mbit/s would be full.
 **What remains.** The target for acknowledgments is 750 ms. A round at 600 nodes takes about 910: 520 until the wave is cut, 200 for the seal and 190 for the
 vote. An update waits for one round and rides the next, and more than one in a hundred loses a packet and needs a third. Even with no loss and no waiting
 a round is 13 hops, or 520 ms. Owners would have to sign before their round's certificate, which R1 and R11 forbid. We did not build that, nor a UDP lane.
+[far-waves](far-waves.md) has what was tried later.
 
 ## A quarter of the sites on cellular links
 
