@@ -22,6 +22,9 @@ Simulated scan p99 in ms, `mixed` at 600 with seed 0, whose lead appoints liars.
 
 Turning blindly was dropped because with 199 dead every answer is needed, and one deputy in three is dead too.
 
+Deputies were tried one at a time, and a head was judged by one sample. A portal now tries all three at once, and goes by the head's last several samples, which shows one that fails
+half of the time. Until it has found a deputy it [asks the voters itself](portal-records.md). The two were not measured apart.
+
 **A scanner that every portal ignores** asks every voter at once. That took `censor-scanner` at 100 members from 374 to 42. On real machines, honest but slow scanners
 took the same route, and paid a second of handshakes for it. It now waits as long as those would take ([fleet](fleet.md)).
 

@@ -21,5 +21,5 @@ The last two changes went to the fleet together, so we cannot say how the gain d
 - Blocks are kept to about 400 voters (`8279a02`), since a portal's bytes grow with its block.
 
 **The price.** A lying portal keeps its place. Simulated at 100, scan p99 under `skim` went from 37 to 102, under `delay` from 37 to 65, and under `garble` from 48 to 90,
-probably for that reason. Liars also know the portals in advance, though a lying lead can no longer appoint them. `censor-scanner` got its strength from that, and now meets its victim only by chance. Two scripted
+for that reason among [others, since mended](portal-records.md). Liars also know the portals in advance, though a lying lead can no longer appoint them. `censor-scanner` got its strength from that, and now meets its victim only by chance. Two scripted
 tests cover a scanner that its first portals, or all of them, ignore.

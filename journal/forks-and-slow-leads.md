@@ -1,0 +1,39 @@
+# Leads that make scans wait
+
+## A lead that forks
+
+**The problem.** `fork` cost real scans 2.9x for as long as it led, and it was never replaced. Half of the correct voters were shown the losing view, and had to fetch the certified one.
+
+| Option | Verdict |
+|---|---|
+| Those voters complain | They are a third of the fleet, which is no quorum. Not built |
+| Shun the lead on two ballots that conflict | A correct lead that restarts can sign such a pair. Not built |
+| Pass on the one losing ballot, which any holder of the certified view can check, and only turn from the lead | Chosen (`e250fdb`) |
+
+A correct proposer's lock only grows, so the join of two of its views weighs no more than the heavier. A ballot's seals name their slots and seqs, so the check needs no batch and no pairing.
+
+Simulated in four regions, 6 s after the lies begin, scan p99 went from 94 ms to 30. Over the first 10 s, with three forking leads in turn, it was 34 to 60. Real processes gave 28 against 20
+without liars over 15 s, and 43 against 34 over 30 s on a busier machine.
+
+**What it leaves.** A lead that only withholds a ballot from a third of the voters costs them the same fetch, and leaves no proof. No liar does that.
+
+## A lead that dawdles behind its own heads
+
+[Heads make certificates](certificates-at-heads.md), but the lead appoints them. A liar that did both held each certificate until its next heartbeat. Simulated in one region, scan p99 was 53 against 12.
+
+| Step | Result |
+|---|---|
+| As it was | Its ballots took about 35 ms, just inside the limit of `pace.rs` |
+| A second limit, with 15 ms for work in place of 30, which half of the ballots must meet | All 67 correct voters complained, and the lead stayed |
+| Complaints last longer | No change. Not kept |
+| A successor calls every voter directly | Replaced after 1.3 to 1.9 s, in three seeds (`ce7ffcd`) |
+
+**The wrong guess** was that voters did not complain together. They did. But the successor inherited the lying heads, and the lead outdated each of its ballots before the call was repeated.
+
+Among 199 mixed liars of 600, successors failed in the same way after other complaints, and scans waited behind their ballots. So a successor now goes direct whenever the lead is alive (`8c59ed5`).
+Over the first 5 s, two seeds went from 112 and 293 to 61 and 142.
+
+Seven simulated fleets without liars, slow or short of processor, made no complaint under the second limit.
+
+**Still open.** In its one real run, on a busy machine, that liar cost 72 against 29, and 69 in the second half. We did not find out why. Every correct voter has to complain, and one that is
+short of processor does not.
