@@ -39,6 +39,7 @@ Over 30 s `garble` gave 37 against 29, and in a noisier run 102 against 34.
 - **Four prompt polls to regain trust.** A portal that loses a quarter passes that one time in three.
 - **A race that began at the hedge** took the late portal and its rival for equals.
 - **Hedging by the longest of the last polls.** One poll from start-up kept the hedge late for 3 s.
+- **Spare portals went direct too.** In a calm fleet of 600, one that was polled for the first time connected to 400 voters, and its own scan took 392 ms. It now connects to at most 100.
 - **Slow links.** With 600 members on cellular links, direct questions and early hedges filled the portals' links. Both are off there (`7ed5147`).
 
 ## What it leaves
@@ -46,4 +47,4 @@ Over 30 s `garble` gave 37 against 29, and in a noisier run 102 against 34.
 - Each scanner still pays one slow scan for a lying portal: about 100 ms at 600 members, where calm p99 is 41. Over 3 s that is more than 1% of scans.
 - A spare portal knows nothing of bad heads until it is polled, and asks for the same scanner only once in five gaps.
 - With 199 mixed liars of 600, three seeds gave 58, 110 and 149 over the first 3 s, and 52, 56 and 126 over the first 10 s. In the last, the lead lies.
-- Calm and simulated at 600, p99 is 41 as before. With `--work 2.5` it was 54 at `ec0a9d6` and 56 to 58 at `8c59ed5`, with the longest scan up from 159 to 383. Other changes lie between the two.
+- Calm and simulated at 600, p99 is 41 as before. With `--work 2.5` it was 54 at `ec0a9d6` and 56 to 58 at `8c59ed5`. Other changes lie between the two.

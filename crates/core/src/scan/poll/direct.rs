@@ -17,6 +17,8 @@ const TIME_PER_VOTER: Duration = Duration::from_micros(500);
 const SAVED_MAX: Duration = Duration::from_secs(1);
 /// A voter to whom it has to connect first costs as much as this many more.
 const HANDSHAKE_COST: usize = 4;
+/// More handshakes at once would stall it for longer than any head keeps it waiting.
+const STRANGERS_MAX: usize = 100;
 const ASKED_MAX: usize = 16;
 
 /// Questions that went out together: the root of each, and its number of scanners.
@@ -58,6 +60,9 @@ impl Node {
         let (number, gap) = (self.cx.below(usize::MAX / 2) as u64, self.poll_gap());
         let direct = &mut self.polls.direct;
         let strangers = to.iter().filter(|id| !is_connected && !direct.met.contains(**id)).count();
+        if strangers > STRANGERS_MAX {
+            return;
+        }
         let cost = TIME_PER_VOTER * (to.len() + strangers * HANDSHAKE_COST) as u32;
         direct.paid_at = direct.paid_at.max(now) + cost;
         direct.met.extend(to.iter().copied());
