@@ -65,7 +65,7 @@ pub(crate) struct CatchUp {
     asked_for: usize,
     /// How long the last answer with values took.
     took: Duration,
-    /// Values fetched so far, one a slot. They outlive a peer that fails half way.
+    /// Values found or fetched so far, one a slot. They outlive a peer that fails half way.
     values: BTreeMap<NodeId, (Entry, Bytes)>,
     gained: Gained,
 }
@@ -307,6 +307,15 @@ impl Node {
         };
     }
 
+    /// Later waves push these out of the pool. Each answer would then show a few more to be missing.
+    fn keep_held_values(&mut self, view: &View) {
+        for entry in view.entries() {
+            if let Some(value) = self.find_value(&entry) {
+                self.catch_up.values.insert(entry.slot, (entry, value));
+            }
+        }
+    }
+
     fn continue_view(&mut self, peer: NodeId) {
         let Some(Partial { certificate, view }) = self.catch_up.partial.take() else { return };
         let fetched = |entry: &Entry| {
@@ -322,6 +331,7 @@ impl Node {
                 self.adopt(Snapshot { certificate, view, values });
             }
             Err(missing) => {
+                self.keep_held_values(&view);
                 self.catch_up.partial = Some(Partial { certificate, view });
                 let wanted: Vec<_> = missing.iter().take(self.window()).map(Wanted::from).collect();
                 self.catch_up.asked_for = wanted.len();
