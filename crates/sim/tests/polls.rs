@@ -17,7 +17,7 @@ use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
 const MEMBERS: usize = 49;
 
-/// Two regions 20 ms apart, under load.
+/// Under load, and usually in two regions 20 ms apart.
 struct Fleet {
     world: World,
     grid: Grid,
@@ -27,7 +27,11 @@ struct Fleet {
 
 impl Fleet {
     fn new() -> Self {
-        let geography = Geography { regions: 2, round_trip_far: ms(20), ..Geography::default() };
+        Self::in_regions(2)
+    }
+
+    fn in_regions(regions: usize) -> Self {
+        let geography = Geography { regions, round_trip_far: ms(20), ..Geography::default() };
         let mut world = World::new(Setup { geography, ..Setup::new(MEMBERS) });
         world.start_all();
         let is_voting =
@@ -201,6 +205,15 @@ fn a_correct_leads_ballots_prove_no_fork() {
     }
     assert!(ballots.len() > 3);
     assert_eq!(fleet.lead(), lead);
+}
+
+#[test]
+fn a_lead_that_dawdles_behind_lying_heads_is_replaced() {
+    let mut fleet = Fleet::in_regions(1);
+    let liars = fleet.corrupt("stifle");
+    assert!(liars.contains(fleet.lead()));
+    fleet.watch(6000);
+    assert!(!liars.contains(fleet.lead()));
 }
 
 #[test]

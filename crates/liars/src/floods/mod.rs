@@ -4,6 +4,7 @@ mod asks;
 mod calls;
 mod entries;
 mod fetches;
+mod more;
 mod pleas;
 mod polls;
 
@@ -11,6 +12,7 @@ pub(crate) use asks::Asks;
 pub(crate) use calls::Calls;
 pub(crate) use entries::Entries;
 pub(crate) use fetches::Fetches;
+pub(crate) use more::More;
 pub(crate) use pleas::Pleas;
 pub(crate) use polls::Polls;
 

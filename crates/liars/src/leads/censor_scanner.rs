@@ -1,10 +1,9 @@
 //! Makes liars the heads wherever it can, and has one member's polls and nonces dropped.
 
-use std::sync::Arc;
-
-use stillframe_core::message::{Addressee, Route};
+use stillframe_core::message::Addressee;
 use stillframe_core::{Message, NodeId};
 
+use super::with_lying_heads;
 use crate::context::Context;
 use crate::liar::Lie;
 
@@ -29,18 +28,9 @@ impl Lie for CensorScanner {
     }
 
     fn say(&mut self, cx: &mut Context, to: Vec<NodeId>, message: Message) {
-        let Message::Call(signed, route @ (Route::ToHead { .. } | Route::Direct)) = &message else {
-            return cx.send(to, message);
-        };
-        let liar_in = |row| cx.grid.row_members(row).iter().find(|id| cx.liars.contains(**id));
-        let mut call = signed.call.clone();
-        for (row, head) in call.heads.iter_mut().enumerate() {
-            *head = *liar_in(row).filter(|liar| **liar != cx.me).unwrap_or(head);
+        match with_lying_heads(cx, &to, &message) {
+            Some((to, message)) => cx.tell(to, message),
+            None => cx.send(to, message),
         }
-        let to = match route {
-            Route::Direct => to,
-            _ => to.iter().map(|head| call.heads[cx.grid.row_of(*head)]).collect(),
-        };
-        cx.tell(to, Message::Call(Arc::new(call.sign(&cx.roster, &cx.keys)), route.clone()));
     }
 }

@@ -3,12 +3,14 @@
 mod corrupt;
 mod delay;
 mod false_alarm;
+mod offbeat;
 mod skim;
 mod swallow;
 
 pub(crate) use corrupt::Corrupt;
 pub(crate) use delay::Delay;
 pub(crate) use false_alarm::FalseAlarm;
+pub(crate) use offbeat::Offbeat;
 pub(crate) use skim::Skim;
 pub(crate) use swallow::Swallow;
 
