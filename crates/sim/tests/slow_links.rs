@@ -15,10 +15,22 @@ fn report(flags: &str) -> String {
     measure::run(&Arguments::parse_from(line.split_whitespace()).options, None).unwrap()
 }
 
-/// The median wait in each of the report's tables.
-fn medians(report: &str, operation: &str) -> Vec<f64> {
+/// One column of the operation's row in each of the report's tables.
+fn figures(report: &str, operation: &str, column: usize) -> Vec<f64> {
     let rows = report.lines().map(|line| Vec::from_iter(line.split_whitespace()));
-    rows.filter(|row| row.first() == Some(&operation)).map(|row| row[2].parse().unwrap()).collect()
+    let rows = rows.filter(|row| row.first() == Some(&operation));
+    rows.map(|row| row[column].parse().unwrap()).collect()
+}
+
+fn medians(report: &str, operation: &str) -> Vec<f64> {
+    figures(report, operation, 2)
+}
+
+#[test]
+fn a_slow_regions_members_soon_catch_up_when_they_miss_a_wave() {
+    let report = report("-n 81 --slow-region 1 --span 4s");
+    let longest = |operation| figures(&report, operation, 5)[0];
+    assert!(longest("scan") < 800.0 && longest("update") < 1300.0, "{report}");
 }
 
 #[test]
