@@ -16,6 +16,8 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [penalties](penalties.md) | Each penalty fits its lie, and liars are still served |
 | [bad-shares-and-heads](bad-shares-and-heads.md) | Heads search for bad shares, and are replaced only on their voters' word |
 | [busy-lead](busy-lead.md) | Voters bear with a lead that is busy and not gone |
+| [neglect](neglect.md) | Voters see for themselves what a lead leaves out |
+| [longest-update](longest-update.md) | Why an update waits over 500 ms when a machine fails, and what was tried |
 | [recovery](recovery.md) | Why service was slow to return after a cut or a blackout |
 | [deputies](deputies.md) | Polls go around lying heads |
 | [portal-records](portal-records.md) | Scanners remember which portals failed them, and portals ask missing voters directly |

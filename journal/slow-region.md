@@ -50,8 +50,21 @@ They asked their own region for the entries that all of it lacked, and relayed a
 Simulated, they are unchanged: 46 / 270 before and 46 / 271 after at 600. Real runs of 100 nodes were made only on a machine that was full, and with other changes included. In two alternating pairs the
 median acknowledgment was 609 and 615 against 562 and 536 before. Two runs before those gave 211 and 893, against 363. That settles nothing.
 
+## A fetch that never ended
+
+On the fleet the others were then well served, but **882 of the slow sites' operations passed their deadline.** We had seen their p99 of 2 to 4 s in the simulator, and had put it down to the link.
+
+One node's trace showed otherwise. It had missed a wave, and asked for the view. It lacked one value of that view, and asked for it. When the answer came it lacked two others, then seven. The values
+that it had held at first were being pushed out of its pool, which keeps four entries a slot, while it waited. So a fetch that needs two round trips took twenty. On a fast link the pool outlasts a fetch, which is why no test had shown it.
+
+A fetch now keeps what it finds at hand. The slow sites' p99, simulated:
+
+| Members | Before | After |
+|---|---|---|
+| 100 | 780 / 1,259 | 327 / 710 |
+| 600 | 2,100 / 2,800 to 3,200 | 455 / 1,029 |
+
 ## What remains
 
-At 600 the others' scan p99 is 26 to 28% up, where 25 is allowed, and their acknowledgments 11 to 13%. We did not look into the scans. The slow sites have 2,100 / 2,800 to 3,200 there, down from
-3,750 to 4,200 / 4,700 to 5,200. With 150 cellular sites scattered among 600, the rest have 51 / 293, but the slow sites 2,941 / 3,937, and some of their updates had not finished 4 s after the
-span. Before these changes over 1% had not. The lead also keeps replacing the heads of slow rows, to no purpose.
+Simulated at 600, the others' scan p99 is 21 to 28% up, where 25 is allowed, and their acknowledgments 11 to 13%. [docs/fleet.md](../docs/fleet.md#slow-links) has the real figures. We did not look into the scans.
+The lead also keeps replacing the heads of slow rows, to no purpose.
