@@ -39,6 +39,12 @@ fn every_operation_finishes_when_all_nodes_propose_at_once() {
     run(1000..1100, |plan| plan.setup.tuning.leaderless = true);
 }
 
+/// A liar shows its certificate of a later term to one member only, whose ballots are then needed.
+#[test]
+fn a_member_that_alone_knows_of_a_later_term_can_still_propose() {
+    passes(&Plan::new(15357, None));
+}
+
 /// Clocks jump and race, and messages straggle, from the first moment to the last.
 #[test]
 fn every_operation_finishes_when_timers_fire_at_arbitrary_moments() {

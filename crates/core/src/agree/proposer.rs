@@ -102,7 +102,7 @@ impl Node {
         let goes_on =
             is_wanted || opened || view != best.view || self.lock.voted.round > best.round;
         let round = best.round + u64::from(goes_on);
-        let term = role.term(self.follower.term);
+        let term = self.term_as(role);
         let wanted = (view, round, term, self.closing.successor);
         let is_stale = |b: &Ballot| (b.view, b.round, b.term, b.successor) != wanted;
 
@@ -112,7 +112,7 @@ impl Node {
             _ if has_new_seals => Some(self.cx.now),
             // Refusals grow the lock, but time sets the pace, so that liars cannot (R7).
             Some((ballot, at)) if is_stale(&ballot) => Some(at + self.fetch_grace()),
-            None if is_stale(&best) => Some(self.cx.now),
+            None if is_stale(&Ballot { term: best.term.min(term), ..best }) => Some(self.cx.now),
             _ if has_nonces => Some(self.scan_ballot_at(role)),
             Some(_) => None,
             None => (role != Role::Alone).then(|| self.proposer.proposed_at + CERTIFY_EVERY),
@@ -235,7 +235,7 @@ impl Node {
             heard: self.peers.heard(self.cx.now),
             evidence: self.pool.take_unannounced(),
         };
-        self.call(role.term(self.follower.term), Body::Notice(notice));
+        self.call(self.term_as(role), Body::Notice(notice));
     }
 
     pub(crate) fn on_refusal(&mut self, from: NodeId, refusal: Refusal) {

@@ -27,12 +27,6 @@ pub(crate) enum Role {
     Alone,
 }
 
-impl Role {
-    pub fn term(self, current: u64) -> u64 {
-        if let Self::Candidate(term) = self { term } else { current }
-    }
-}
-
 pub(crate) struct Follower {
     /// The highest term in any certificate.
     pub term: u64,
@@ -106,6 +100,17 @@ impl Follower {
 impl Node {
     pub(crate) fn lead(&self) -> NodeId {
         self.cx.grid.lead(self.follower.term)
+    }
+
+    /// The term in which this node calls.
+    pub(crate) fn term_as(&self, role: Role) -> u64 {
+        match role {
+            Role::Lead => self.follower.term,
+            Role::Candidate(term) => term,
+            // It may know of a later one from a certificate that no one else has seen. Voters would
+            // sign no ballot of that term, so it goes by the certificate that its calls show.
+            Role::Alone => self.chain.snapshot.certificate.ballot.term,
+        }
     }
 
     /// Whether this node has lately heard too little to trust that it has the newest certificate.

@@ -39,7 +39,7 @@ impl Node {
         self.glean(unknown);
         let [wave, slow, old, proven] = tracks;
         self.await_near_misses(&wave);
-        let term = role.term(self.follower.term);
+        let term = self.term_as(role);
         // Several successors may stand at once, and a wave from each would swamp the voters.
         let is_next = term <= self.follower.term + 1;
         if wave.is_empty() || !is_settled || !is_next || self.sealer.is_busy(Track::Wave) {
