@@ -48,6 +48,18 @@ FULL = [
     Scenario(
         7, 60, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=2, changes=True
     ),
+    Scenario(16, 150, round_trip_ms=80),
+    Scenario(25, 120, fleet_paths=True, three_hops=True, round_trip_ms=80),
+    Scenario(7, 120, fleet_paths=True, round_trip_ms=80),
+    Scenario(13, 120, fleet_paths=True, changes=True, round_trip_ms=80),
+    Scenario(16, 90, fleet_paths=True, lie="mixed", liars=4, round_trip_ms=80),
+    Scenario(16, 60, lie="equivocate+fork+sign-anything+false-answer", liars=5, round_trip_ms=80),
+    Scenario(16, 60, fleet_paths=True, lie="abandon+censor-slot+stall", liars=4, round_trip_ms=80),
+    Scenario(25, 60, lie="false-vote+bad-tag+stifle+offbeat+censor-scanner", liars=8, round_trip_ms=80),
+    Scenario(25, 60, lie="false-vote+bad-tag+stifle+offbeat+flood-more", liars=8),
+    Scenario(19, 60, fleet_paths=True, lie="slander+twins+false-alarm+equivocate", liars=6),
+    Scenario(16, 120, round_trip_ms=0),
+    Scenario(25, 90, fleet_paths=True, lie="mixed", liars=4, round_trip_ms=0),
     *QUICK,
 ]
 AT_ONCE = 8
@@ -120,6 +132,7 @@ def arguments() -> argparse.Namespace:
     one.add_argument("--seconds", type=float, default=60)
     one.add_argument("--fleet-paths", action="store_true", help="use claims, shards and frequent checkpoints")
     one.add_argument("--changes", action="store_true", help="also change the roster")
+    one.add_argument("--round-trip-ms", type=int, help="slow every link, and at times some of them further")
     one.add_argument("--lie", default="mixed")
     one.add_argument("--liars", type=int, default=0)
     one.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="such as amnesia or rekey")
@@ -158,7 +171,8 @@ def main() -> bool:
             return passed
         case "one":
             plan = Scenario(options.nodes, options.seconds, options.fleet_paths, options.lie, options.liars)
-            return run_all([replace(plan, changes=options.changes, only=tuple(options.only))], options)
+            plan = replace(plan, changes=options.changes, round_trip_ms=options.round_trip_ms)
+            return run_all([replace(plan, only=tuple(options.only))], options)
         case "quick":
             return run_all(QUICK, options)
         case _:

@@ -9,8 +9,8 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from .fleet import Fleet
-from .record import now
+from .fleet import Fleet, SlowNetwork
+from .record import NO_ANSWER, now
 from .recorder import STALL_SECONDS, Recorder
 
 
@@ -271,6 +271,37 @@ class Faults:
             if (self.fleet.site(node) / "data/log.damaged").exists():
                 self.out.event("complaint", node, "upgrade", "it took the last release's log for damaged")
 
+    async def unprintable(self) -> None:
+        """`stillframe update` writes to a full device. Exit status 1 would say that it had no effect."""
+        [node], value = await self.pick(1), self.rng.randbytes(12).hex()
+        client, url = self.recorder.clients[node], f"http://127.0.0.1:{self.fleet.sites[node].api_port}"
+        script = f'echo {value} | tr -d "\\n" | "$0" update --node {url} "$@" >/dev/full'
+        for_output = self.rng.choice([[], ["--json"], ["--scan"], ["--lines"]])
+        self.recorder.resting = True  # So that no newer update hides this one.
+        number = self.out.update(node, client.key, value.encode())
+        command = ["sh", "-c", script, str(self.fleet.program), *for_output]
+        process = self.fleet.spawn(node, command, self.fleet.folder / "update.log")
+        while process.poll() is None:
+            await asyncio.sleep(0.005)
+        self.out.event("outcome", number, now(), 503 if process.returncode == 1 else NO_ANSWER, 0, False)
+        if process.returncode not in (1, 3):
+            self.out.event("complaint", node, "shape", f"`update` gave status {process.returncode} unprinted")
+        await client.scan()
+        self.recorder.resting = False
+
+    async def slow_few(self) -> None:
+        """Links slow down, most often the lead's, so that it stands aside. Then another fault strikes."""
+        network = self.fleet.network
+        assert isinstance(network, SlowNetwork)
+        hosts = [self.fleet.sites[node].host for node in await self.pick(self.rng.randint(1, self.f))]
+        network.slow_down({host: 4 * network.usual + self.rng.uniform(0.08, 0.2) for host in hosts})
+        await self.wait(1, 5)
+        fault = self.rng.choice([Faults.calm, Faults.kill, Faults.pause, Faults.minority, Faults.blackouts])
+        self.doing += f", with {fault.__name__}"
+        await fault(self)
+        await self.served()
+        network.slow_down({})
+
     async def minority(self) -> None:
         nodes = await self.pick(self.f)
         self.cut(between(nodes, self.others(nodes)))
@@ -303,6 +334,7 @@ CRASHES = [
     Faults.blackouts,
     Faults.upgrade,
     Faults.full_disk,
+    Faults.unprintable,
 ]
 DISKS = [
     Faults.empty_disk,

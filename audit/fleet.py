@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import functools
 import itertools
 import os
@@ -9,7 +10,9 @@ import random
 import shutil
 import signal
 import socket
+import struct
 import subprocess
+import sys
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,6 +21,7 @@ from .wire import Address
 
 CLONE_NEWNET = 0x4000_0000
 PR_SET_PDEATHSIG = 1
+TUNSETIFF, IFF_TAP, IFF_NO_PI = 0x4004_54CA, 0x0002, 0x1000
 SPARE_HOSTS = 5  # For sites that are added or moved.
 PORTS_A_RUN = 100  # On loopback: two a site, and more for each twin or new key.
 libc = ctypes.CDLL(None, use_errno=True)
@@ -49,6 +53,12 @@ class Namespace:
         with self.entered():
             return socket.socket()
 
+    def make_tap(self, name: str) -> int:
+        with self.entered():
+            tap = os.open("/dev/net/tun", os.O_RDWR)
+            fcntl.ioctl(tap, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TAP | IFF_NO_PI))
+        return tap
+
     def ip(self, commands: Iterable[str]) -> None:
         with self.entered():
             subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
@@ -59,14 +69,18 @@ class Network:
 
     def __init__(self, size: int) -> None:
         self.hosts = [Namespace() for _ in range(size)]
+        self.join()
+        for i, host in enumerate(self.hosts):
+            host.ip(["link set lo up", f"addr add {self.ip(i)}/24 dev eth0", "link set eth0 up"])
+        self.cut_links = {(a, b) for a in range(size) for b in range(size) if a != b}
+        self.cut(set())
+
+    def join(self) -> None:
         self.bridge = Namespace()
         self.bridge.ip(["link add hub type bridge", "link set hub up"])
         for i, host in enumerate(self.hosts):
             far_end = f"name eth0 address {self.mac(i)} netns /proc/{os.getpid()}/fd/{host.fd}"
             self.bridge.ip([f"link add v{i} type veth peer {far_end}", f"link set v{i} master hub up"])
-            host.ip(["link set lo up", f"addr add {self.ip(i)}/24 dev eth0", "link set eth0 up"])
-        self.cut_links = {(a, b) for a in range(size) for b in range(size) if a != b}
-        self.cut(set())
 
     @staticmethod
     def ip(host: int) -> str:
@@ -85,6 +99,23 @@ class Network:
                 for a, b in changed
                 if a == sender
             )
+
+
+class SlowNetwork(Network):
+    """Hosts on `switch.py`, which ends when this process does."""
+
+    def join(self) -> None:
+        taps = [host.make_tap("eth0") for host in self.hosts]
+        for i, host in enumerate(self.hosts):
+            host.ip([f"link set eth0 address {self.mac(i)} mtu 9000"])
+        command = [sys.executable, str(Path(__file__).with_name("switch.py")), *map(str, taps)]
+        self.switch = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=taps, text=True)
+        self.usual = 0.0
+
+    def slow_down(self, round_trips: dict[int, float]) -> None:
+        """Gives these hosts' links their own round trips, in seconds, and all others the usual one."""
+        line = [round_trips.get(host, self.usual) for host in range(len(self.hosts))]
+        print(line, file=self.switch.stdin, flush=True)
 
 
 def reserve_ports() -> tuple[int, socket.socket]:
@@ -113,9 +144,9 @@ class Site:
 class Fleet:
     """Sites go by their slots. One whose key has been shut out goes by a negative number."""
 
-    def __init__(self, program: Path, folder: Path, size: int, namespaces: bool) -> None:
+    def __init__(self, program: Path, folder: Path, size: int, network: type[Network] | None) -> None:
         self.program, self.folder, self.size = program, folder, size
-        self.network = Network(size + SPARE_HOSTS) if namespaces else None
+        self.network = network(size + SPARE_HOSTS) if network else None
         self.settings: list[str] = []
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.roster = folder / "roster.toml"

@@ -13,7 +13,7 @@ from pathlib import Path
 from . import checker, planted, record
 from .changes import CHANGES, Changes
 from .faults import CRASHES, CUTS, DISKS, StallError
-from .fleet import Fleet
+from .fleet import Fleet, Network, SlowNetwork
 from .recorder import Load, Recorder
 
 # Turns on, at small sizes, the paths that large fleets use.
@@ -33,6 +33,7 @@ class Scenario:
     plant: bool = False  # Also test the checker, on this run's record.
     only: tuple[str, ...] = ()  # Faults to use, in place of all that fit.
     three_hops: bool = False  # Values travel as they do among more than 400 members.
+    round_trip_ms: int | None = None  # Of every link. If it is given, even as 0, some slow down further.
     previous: Path | None = None  # An earlier release, which makes the cluster and runs it at first.
     seed: int = 0
 
@@ -40,6 +41,7 @@ class Scenario:
         lies = f"-{self.liars}-{self.lie}" * bool(self.liars)
         flags = "-fleet-paths" * self.fleet_paths + "-changes" * self.changes
         flags += "-three-hops" * self.three_hops + "-upgraded" * bool(self.previous)
+        flags += f"-{self.round_trip_ms}ms" * (self.round_trip_ms is not None)
         flags += "".join(f"-{name}" for name in self.only)
         return f"n{self.nodes}{flags}{lies}-seed{self.seed}"
 
@@ -72,6 +74,7 @@ def lies_told(log: Path) -> int:
 async def drive(scenario: Scenario, faults: Changes, program: Path) -> str:
     """Runs the faults in shuffled rounds, and says which ran."""
     kinds = [*CRASHES, *DISKS * bool(faults.spare), *CUTS * scenario.cuts, *CHANGES * 2 * scenario.changes]
+    kinds += [Changes.slow_few] * {None: 0, 0: 12}.get(scenario.round_trip_ms, 2)
     kinds = [getattr(Changes, name) for name in scenario.only] or kinds
     deadline, done = time.monotonic() + scenario.seconds, list[str]()
     async with asyncio.TaskGroup() as group:
@@ -103,13 +106,17 @@ async def drive(scenario: Scenario, faults: Changes, program: Path) -> str:
 
 
 def verify_proofs(fleet: Fleet, proofs: Path, out: record.Writer) -> int:
-    """Each saved proof must verify, and must not once a value is changed."""
+    """Each saved proof must verify, and must not once a value or its list of retired slots is changed."""
     paths = sorted(proofs.iterdir())
     for path in random.sample(paths, min(len(paths), 12)):
         scan = json.loads(path.read_text())
+        # With none retired, it claims one. Otherwise it leaves the list out.
+        rest = {key: item for key, item in scan.items() if key != "retired"}
+        rest |= {} if scan.get("retired") else {"retired": [0]}
+        (relisted := path.with_suffix(".relisted")).write_text(json.dumps(rest))
         random.choice(scan["slots"])["value"] = base64.b64encode(b"forged").decode()
         (forged := path.with_suffix(".forged")).write_text(json.dumps(scan))
-        for file, expected in (path, 0), (forged, 1):
+        for file, expected in (path, 0), (forged, 1), (relisted, 1):
             result = subprocess.run(
                 [fleet.program, "verify", file, "--roster", fleet.roster], capture_output=True
             )
@@ -119,7 +126,11 @@ def verify_proofs(fleet: Fleet, proofs: Path, out: record.Writer) -> int:
 
 
 def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
-    fleet = Fleet(scenario.previous or program, folder / "fleet", scenario.nodes, scenario.cuts)
+    network = SlowNetwork if scenario.round_trip_ms is not None else Network if scenario.cuts else None
+    fleet = Fleet(scenario.previous or program, folder / "fleet", scenario.nodes, network)
+    if isinstance(fleet.network, SlowNetwork):
+        fleet.network.usual = (scenario.round_trip_ms or 0) / 1000
+        fleet.network.slow_down({})
     liars = cast_liars(scenario, fleet)
     fleet.settings = [f"--set={setting}" for setting in FLEET_PATHS if scenario.fleet_paths]
     fleet.settings += ["--set=tuning.grid_levels=3"] * scenario.three_hops
