@@ -17,6 +17,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from . import switch
 from .wire import Address
 
 CLONE_NEWNET = 0x4000_0000
@@ -108,14 +109,17 @@ class SlowNetwork(Network):
         taps = [host.make_tap("eth0") for host in self.hosts]
         for i, host in enumerate(self.hosts):
             host.ip([f"link set eth0 address {self.mac(i)} mtu 9000"])
-        command = [sys.executable, str(Path(__file__).with_name("switch.py")), *map(str, taps)]
-        self.switch = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=taps, text=True)
+        commands = [[sys.executable, switch.__file__, *map(str, (i, *taps))] for i in range(switch.PROCESSES)]
+        self.switches = [
+            subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=taps, text=True) for command in commands
+        ]
         self.usual = 0.0
 
     def slow_down(self, round_trips: dict[int, float]) -> None:
         """Gives these hosts' links their own round trips, in seconds, and all others the usual one."""
         line = [round_trips.get(host, self.usual) for host in range(len(self.hosts))]
-        print(line, file=self.switch.stdin, flush=True)
+        for process in self.switches:
+            print(line, file=process.stdin, flush=True)
 
 
 def reserve_ports() -> tuple[int, socket.socket]:

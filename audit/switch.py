@@ -1,7 +1,7 @@
-"""A switch that delays and loses frames, for kernels without netem. It runs as a process of its own.
+"""A switch that delays and loses frames, for kernels without netem. It runs as several processes.
 
-Its arguments are one open TAP device for each host. Each line of its input lists, in JSON, the seconds
-that each host's link adds to a round trip. A frame takes half of the slower end's.
+The arguments of each are its number, and one open TAP device for each host. Each line of its input lists,
+in JSON, the seconds that each host's link adds to a round trip. A frame takes half of the slower end's.
 """
 
 import heapq
@@ -13,16 +13,17 @@ import select
 import sys
 import time
 
+PROCESSES = 6  # Each carries what some hosts send. One alone falls behind 25 nodes.
 LOSS = 0.005  # Of the frames that are delayed.
 
 
-def main(taps: list[int]) -> None:
+def main(number: int, *taps: int) -> None:
     round_trips = [0.0] * len(taps)
     queue: list[tuple[float, int, int, bytes]] = []
     order, pending = itertools.count(), b""
     while True:
         wait = max(0, queue[0][0] - time.monotonic()) if queue else None
-        for ready in select.select([0, *taps], [], [], wait)[0]:
+        for ready in select.select([0, *taps[number::PROCESSES]], [], [], wait)[0]:
             data = os.read(ready, 1 << 16)
             if ready == 0:
                 if not data:
@@ -38,4 +39,4 @@ def main(taps: list[int]) -> None:
 
 
 if __name__ == "__main__":
-    main([int(tap) for tap in sys.argv[1:]])
+    main(*map(int, sys.argv[1:]))
