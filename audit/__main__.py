@@ -57,6 +57,8 @@ FULL = [
     Scenario(16, 60, fleet_paths=True, lie="abandon+censor-slot+stall", liars=4, round_trip_ms=80),
     Scenario(25, 60, lie="false-vote+bad-tag+hide+dawdle+censor-scanner", liars=8, round_trip_ms=80),
     Scenario(25, 60, lie="false-vote+bad-tag+swallow+skim+flood-polls", liars=8),
+    Scenario(25, 60, lie="false-vote+stifle+offbeat+flood-more", liars=8, round_trip_ms=80),
+    Scenario(25, 60, fleet_paths=True, lie="false-vote+stifle+offbeat+flood-more", liars=8),
     Scenario(19, 60, fleet_paths=True, lie="slander+twins+false-alarm+equivocate", liars=6),
     Scenario(16, 120, round_trip_ms=0),
     Scenario(25, 90, fleet_paths=True, lie="mixed", liars=4, round_trip_ms=0),
