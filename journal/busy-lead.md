@@ -22,7 +22,7 @@ handshakes at once, and went the same way. **The wrong guess** had been that the
 **Operations that missed the deadline**, in one run of each build as these went in: 19,547, 15,120, 11,228, 217, 22, 1,707, 26,633 and 501. The runs vary more than
 most steps do, so we cannot credit single steps. `81d6b8a` had 0, 3,775 and 539 in three seeds, and `730edc5` had 187 in the last of those. No run held a wrong answer.
 
-**That did not solve it.** [neglect](neglect.md) has the next step, after which no operation missed its deadline in eight runs. The release's one full run, on faster machines, had none, and we did not run it with liars on these. So we cannot say that the fleet is better off among liars than it was.
+**That did not solve it.** [neglect](neglect.md) has the next step, after which nine runs of ten had no failed operation. In the tenth, our script killed the nodes while nine updates were still in flight. The release's one full run, on faster machines, had none, and we did not run it with liars on these. So we cannot say that the fleet is better off among liars than it was.
 
 - A run of lying or starved leads still costs seconds, since each takes its own timeout.
 - Giving a busy lead longer also gives a censoring one longer. In the last run its victim waited 12 s.

@@ -35,3 +35,5 @@ and scan p99 from 363 to 361 to 367. With 100 real processes, one run each, ackn
 With the old wait before a hedge as well, it was as above (`7ed5147`). Only a run of 600 with the full load shows this, and no test is that large.
 
 **750 ms is still out of reach.** A round is now eight hops and one fetch, and the slowest updates wait for two rounds and for their spreading.
+
+**The fleet did not confirm the gain.** With all 600 real nodes on such links, acknowledgments had 1,427 / 2,533, and the last release 1,395 / 2,023 on other machines. A round took 800 ms. We did not find out why.

@@ -90,13 +90,11 @@ fails with 50 ms. It passes with 10 ms on the 13 machines whose clocks stayed to
 On a later day's 150 machines the same release had a scan p99 of 188 to 345, where it had had 95 to 104, and its median went from 52 to 70 or more. We lost time looking for
 a regression before we ran it again. Since then every fleet figure has taken turns with the release.
 
-With 230 machines, 1,000 nodes came down to 162, so most of the 304 above was the machines. 2,000 nodes, at 3.2 a core, had 664.
+With 230 machines, 1,000 nodes came down to 162, so most of the 304 above was the machines. 2,000 nodes, at 3.2 a core, had 664. A later build on 250 machines had 123 and 1,120. We did not run the two builds on one set at 2,000, so the second may be a regression.
 
 ## Slow links: why 750 ms is out of reach
 
 A wave needs at least 11 hops between its first owner and the certificate, and at 40 ms each that is 440. The slowest updates wait for two waves. What was tried for the spreading is in
 [values-among-liars](values-among-liars.md#every-site-on-a-cellular-link).
 
-A slow region costs the rest little on scans (138 against 127), but takes their acknowledgment p99 from 436 to 1,497. A slow quarter at `80b0bc6` gave 849. Simulated at 100 members, with the slow
-quarter picked at random, it is 239 against 271. From the code, the likely cause is that a member counts as slow only against its own row, so the lead awaits a row that is slow throughout.
-That is not confirmed, and no fix has been tried.
+A slow region took the others' acknowledgment p99 from 436 to 1,497. [slow-region](slow-region.md) has the cause, which was not the one that we guessed.

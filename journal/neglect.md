@@ -39,6 +39,12 @@ Figures are the acknowledgment p99 under `stall`, in ms. Simulated runs are of 1
 - Ageing an entry by its seq. Entries from a slow region arrive rounds late, so voters offered them at once, and the others' median update went from 126 to 170. An entry now ages from its arrival.
 - Taking the wave's start from the last call. Each heartbeat said "now", and moved it on.
 
+## What remains at 600
+
+Among 199 mixed liars the acknowledgment p99 is still 1.7 to 2.4 s, against a goal of 600 ms. The lead's log shows two causes. Each of the first leads lies, and costs 0.3 to 2 s, which in a run of 25 s is the whole
+slowest 1%. And a lying lead that keeps its place, by appointing lying heads, makes each wave take 300 ms in place of 160. Voters' polls take 60 ms meanwhile, so its waves are 5.5 polls long, and a correct lead's among liars 3.2. We did not
+trust a limit between the two. Having a strained lead stand aside would have improved the figure, but only because our liars wrap a correct node.
+
 ## A lead that cuts, and does not finish
 
 That rule stops only the laziest stall, so we wrote `abandon`, which calls for each wave and ignores the vouchers. It got the ladder's full timeout.
