@@ -52,5 +52,5 @@ the checks that only a forgery reaches.
 ## A term that only one member knows
 
 Adding three lies changed what each seed picks, and seed 15357 then stalled. A liar had shown its certificate of term 1 to one member only, and the chain had gone on in term 0. That member proposed for itself in
-term 1, and no voter signs a ballot of a term that it has not seen. The cluster needed that member's muster, and had no lead to ask for one. The fault was old, and 200,000 seeds had missed it. A node that
+term 1, and no voter signs a ballot of a term that it has not seen. The cluster needed that member's muster, and had no lead to ask for one. The fault was old, and earlier runs of 100,000 seeds had missed it. A node that
 proposes alone now uses the term of the certificate in its call.
