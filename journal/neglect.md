@@ -39,6 +39,11 @@ Figures are the acknowledgment p99 under `stall`, in ms. Simulated runs are of 1
 - Ageing an entry by its seq. Entries from a slow region arrive rounds late, so voters offered them at once, and the others' median update went from 126 to 170. An entry now ages from its arrival.
 - Taking the wave's start from the last call. Each heartbeat said "now", and moved it on.
 
+## A cost that we suspect
+
+With 33 of 100 real nodes spoiling their shares, two runs of four now had a bad first second: scan p99 3.8x and 6.2x, where the last release never passed 1.9x in three. These limits may depose a correct lead while it searches for the
+liars. The polls changed at the same time, and we have not told the two apart.
+
 ## What remains at 600
 
 Among 199 mixed liars the acknowledgment p99 is still 1.7 to 2.4 s, against a goal of 600 ms. The lead's log shows two causes. Each of the first leads lies, and costs 0.3 to 2 s, which in a run of 25 s is the whole

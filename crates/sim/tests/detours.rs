@@ -227,7 +227,9 @@ fn a_lead_that_censors_is_replaced_though_voters_hear_the_pleas_at_different_tim
         from == victim && to % 2 == 1 && matches!(message, Message::Plea(_))
     });
     fleet.world.release();
-    fleet.drop_if(move |from, _, message| from == victim && matches!(message, Message::Plea(_)));
+    fleet.drop_if(move |from, _, message| {
+        from == victim && matches!(message, Message::Plea(_) | Message::Bundle { .. })
+    });
     assert_eq!(fleet.lead(), lead);
     fleet.watch(1200);
     assert_ne!(fleet.lead(), lead);
