@@ -177,7 +177,7 @@ impl Peers {
 }
 
 impl Node {
-    /// Takes nothing more from a peer that sent something that no correct member sends.
+    /// Reads only requests and its own entries from a peer that sent what no correct member sends.
     pub(crate) fn shun(&mut self, peer: NodeId) {
         if peer != self.cx.me {
             self.peers.peers[usize::from(peer)].shunned_until = self.cx.now + SHUN_FOR;
