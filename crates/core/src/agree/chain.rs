@@ -148,7 +148,7 @@ impl Node {
         self.lock.rebase(&snapshot);
         self.pool.forget_below(&snapshot.view);
         let id = identity(&snapshot.certificate);
-        self.chain.snapshot = self.cx.roster.share(id, || Arc::new(snapshot));
+        self.chain.snapshot = self.cx.roster.intern(id, || Arc::new(snapshot));
         self.acknowledge_updates();
         self.look_for_fork();
         self.cx.outputs.push_back(Output::Advanced(self.chain.snapshot.clone()));

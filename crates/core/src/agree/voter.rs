@@ -106,7 +106,7 @@ impl Node {
         let joined = self.lock.joined(&seals, |entry| self.find_value(entry));
         let joined =
             joined.map_err(|lacking| Lack::Entries(lacking.iter().map(Wanted::from).collect()))?;
-        let joined = self.cx.roster.share(joined.hash, || joined);
+        let joined = self.cx.roster.intern(joined.hash, || joined);
         self.lock.accept(joined, seals, &self.chain.snapshot.view);
         Ok(())
     }

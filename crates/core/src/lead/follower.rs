@@ -46,7 +46,9 @@ pub(crate) struct Follower {
     serial: u64,
     /// How many of the lead's successors this node would serve, and when it added the last.
     impatience: Option<(u64, Time)>,
-    /// Until then the node is impatient on another's behalf.
+    /// Until then it is impatient with a lead that is slow, or neglects entries.
+    complains_until: Time,
+    /// Until then it also holds back the lead's calls, once a successor is calling.
     pub(super) aggrieved_until: Time,
     /// When a successor whom it serves last called.
     successor_heard_at: Time,
@@ -69,6 +71,7 @@ impl Follower {
             head: None,
             serial: 0,
             impatience: None,
+            complains_until: Time::ZERO,
             aggrieved_until: Time::ZERO,
             successor_heard_at: Time::ZERO,
             pace: Pace::default(),
@@ -90,6 +93,14 @@ impl Follower {
     pub fn calls_since(&self, call: &Call) -> u32 {
         let since = self.serial.wrapping_sub(call.serial).try_into().ok();
         since.filter(|_| self.proposer == Some(call.proposer)).unwrap_or(0)
+    }
+
+    pub(super) fn complain(&mut self, until: Time) {
+        self.complains_until = self.complains_until.max(until);
+    }
+
+    pub(super) fn is_complaining(&self, now: Time) -> bool {
+        now < self.complains_until
     }
 
     pub(super) fn term_at(&self) -> Time {
@@ -137,8 +148,8 @@ impl Node {
             let is_quick = std::mem::replace(&mut follower.has_changed, true) && now < calm_at;
             follower.unrest = (follower.unrest + u32::from(is_quick)).min(UNREST_MAX);
             (follower.term, follower.term_at, follower.lead_heard_at) = (term, now, now);
-            (follower.impatience, follower.aggrieved_until) = (None, now);
-            follower.proposer = None;
+            (follower.complains_until, follower.aggrieved_until) = (now, now);
+            (follower.impatience, follower.proposer) = (None, None);
             follower.pace.start_over();
             follower.neglect.start_over();
             self.ask_again();
@@ -158,10 +169,14 @@ impl Node {
             && ahead.is_some_and(|ahead| ahead <= ahead_max)
     }
 
+    pub(super) fn is_from_lead(&self, call: &Call) -> bool {
+        (call.term, call.proposer) == (self.follower.term, self.lead())
+    }
+
     /// A lead that censors is otherwise well, and would beat its successor to every round.
     pub(crate) fn is_spurned(&self, call: &Call) -> bool {
-        let Follower { term, aggrieved_until, successor_heard_at, .. } = self.follower;
-        (call.term, call.proposer) == (term, self.lead())
+        let Follower { aggrieved_until, successor_heard_at, .. } = self.follower;
+        self.is_from_lead(call)
             && self.cx.now < aggrieved_until.min(successor_heard_at + self.patience())
     }
 
@@ -255,10 +270,8 @@ impl Node {
         };
         let is_impatient = self.is_lead_silent(self.heartbeat() + slack)
             || now > heard_at + self.quorum_silence_max()
-            || now < self.follower.aggrieved_until
+            || now < self.follower.complains_until.max(self.follower.aggrieved_until)
             || self.is_standing_aside()
-            || self.follower.pace.is_complaining(now)
-            || self.follower.neglect.is_complaining(now)
             || self.overdue_since().is_some_and(|since| {
                 // A lead that is alive gets about as long as it would take to replace it.
                 let since = (since + self.cx.time_to_reach_all() / 2).max(settled_at);

@@ -44,15 +44,10 @@ fn joined_weight(view: &View, slots: usize, places: impl Iterator<Item = (NodeId
 }
 
 impl Node {
-    fn is_leads(&self, call: &Call) -> bool {
-        (call.proposer, call.term) == (self.lead(), self.follower.term)
-            && !self.cx.tuning.leaderless
-    }
-
     /// `signed` must have a valid signature.
-    pub(crate) fn note_ballot(&mut self, signed: &Arc<SignedCall>) {
+    pub(crate) fn keep_ballot(&mut self, signed: &Arc<SignedCall>) {
         if let Body::Propose { ballot, .. } = &signed.call.body
-            && self.is_leads(&signed.call)
+            && self.is_unproven(&signed.call)
         {
             self.forks.ballots.insert(ballot.view, signed.clone());
         }
@@ -82,7 +77,9 @@ impl Node {
     /// Whether `call` is the lead's, against whom this node holds no proof.
     fn is_unproven(&self, call: &Call) -> bool {
         let is_known = |(term, until)| term == call.term && self.cx.now < until;
-        self.is_leads(call) && !self.forks.proven.is_some_and(is_known)
+        self.is_from_lead(call)
+            && !self.cx.tuning.leaderless
+            && !self.forks.proven.is_some_and(is_known)
     }
 
     /// The proof travels back along the grid, whose connections are open already.

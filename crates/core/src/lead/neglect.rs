@@ -32,7 +32,6 @@ pub(super) struct Neglect {
     uncovered: Vec<Option<(Round, Seq)>>,
     /// The oldest of those, and the round and time since which this lead has been offered each.
     watched: Vec<(NodeId, Round, Time)>,
-    complains_until: Time,
 }
 
 impl Neglect {
@@ -45,10 +44,6 @@ impl Neglect {
         if matches!(call.body, Body::Claim { .. } | Body::Vouch { wave: true, .. }) {
             self.cut = call.certificate.ballot.round.saturating_add(1);
         }
-    }
-
-    pub fn is_complaining(&self, now: Time) -> bool {
-        now < self.complains_until
     }
 }
 
@@ -95,7 +90,7 @@ impl Node {
         let is_awake = self.follower.lead_heard_at > since + spread / 2;
         if is_awake && self.cx.is_due(since + spread + self.peers.round_trip + slack) {
             self.follower.neglect.complained = round;
-            self.follower.neglect.complains_until = self.cx.now + self.wave_patience();
+            self.follower.complain(self.cx.now + self.wave_patience());
         }
     }
 
@@ -110,11 +105,12 @@ impl Node {
                 self.offer_held(slot, entry.seq);
             }
             let is_due = round >= since + OFFERED_ROUNDS && now >= since_at + self.time_to_serve();
-            if is_due && !self.follower.neglect.is_complaining(now) && self.is_signed(&entry) {
-                let until = now + self.wave_patience() * 2;
-                if self.pleaders.try_to_grieve(slot, now) {
-                    self.follower.neglect.complains_until = until;
-                }
+            if is_due
+                && !self.follower.is_complaining(now)
+                && self.is_signed(&entry)
+                && self.pleaders.try_to_grieve(slot, now)
+            {
+                self.follower.complain(now + self.wave_patience() * 2);
             }
         }
     }

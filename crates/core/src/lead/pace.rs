@@ -42,14 +42,11 @@ pub(super) struct Pace {
     tardy: u32,
     complaints: u32,
     complained_at: Time,
-    complains_until: Time,
 }
 
 impl Pace {
     pub fn start_over(&mut self) {
-        (self.uncertified, self.shown_at, self.slow, self.complains_until) =
-            (None, None, 0, Time::ZERO);
-        self.tardy = 0;
+        (self.uncertified, self.shown_at, self.slow, self.tardy) = (None, None, 0, 0);
         self.pending.clear();
     }
 
@@ -75,10 +72,6 @@ impl Pace {
         // In a slow fleet nearly every scan meets a ballot.
         let quickest = self.scans.into_iter().min().unwrap_or_default();
         quickest.max(polls[polls.len() - 2]) * 3 / 2
-    }
-
-    pub fn is_complaining(&self, now: Time) -> bool {
-        now < self.complains_until
     }
 }
 
@@ -120,7 +113,7 @@ impl Node {
         let is_due = best.round.is_multiple_of(1 << pace.complaints << 1);
         if is_due && (pace.slow.count_ones() > SLOW_MAX || pace.tardy.count_ones() > TARDY_MAX) {
             (pace.complaints, pace.complained_at) = (COMPLAINTS_MAX.min(pace.complaints + 1), now);
-            pace.complains_until = now + patience * 2;
+            self.follower.complain(now + patience * 2);
         }
     }
 }

@@ -91,7 +91,7 @@ impl Node {
     ) -> Self {
         let stored = disk::recover(&roster, records);
         let mut cx = Context {
-            grid: roster.share(roster.digest(), || Arc::new(Grid::new(&roster))),
+            grid: roster.intern(roster.digest(), || Arc::new(Grid::new(&roster))),
             roster,
             me,
             keys,

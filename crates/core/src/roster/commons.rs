@@ -29,7 +29,7 @@ impl Roster {
     }
 
     /// What `make` gives, or another node's copy. `id` must determine it, under this roster.
-    pub(crate) fn share<T: Any + Send + Sync>(
+    pub(crate) fn intern<T: Any + Send + Sync>(
         &self,
         id: Digest,
         make: impl FnOnce() -> Arc<T>,
@@ -47,7 +47,7 @@ impl Roster {
     }
 
     /// `entry`, or another node's copy. Its slot must be in this roster.
-    pub(crate) fn share_entry(&self, entry: Hashed) -> Arc<Hashed> {
+    pub(crate) fn intern_entry(&self, entry: Hashed) -> Arc<Hashed> {
         let Some(commons) = &self.commons else { return Arc::new(entry) };
         let slot = &commons.entries[usize::from(entry.signed.entry.slot)];
         let mut last = slot.lock().unwrap_or_else(PoisonError::into_inner);
@@ -69,10 +69,10 @@ mod tests {
         for is_shared in [false, true] {
             let roster = Roster::stand_in(4, 1).0;
             let roster = if is_shared { roster.with_commons() } else { roster };
-            let item = |id: u8| roster.share(Digest([id; 32]), || Arc::new(id));
+            let item = |id: u8| roster.intern(Digest([id; 32]), || Arc::new(id));
             let entry = |signature, value: &'static str| {
                 let (signature, value) = ([signature; 64], value.into());
-                roster.share_entry(Published { slot: 3, seq: 1, signature, value }.hashed())
+                roster.intern_entry(Published { slot: 3, seq: 1, signature, value }.hashed())
             };
             let (first_item, first_entry) = (item(1), entry(1, "a"));
             assert_eq!(*item(2), 2);

@@ -45,7 +45,7 @@ impl Node {
                 false => Err(Lack::Batch(name.id)),
             };
         }
-        let batch = self.cx.roster.share(name.id, || batch);
+        let batch = self.cx.roster.intern(name.id, || batch);
         self.voucher.batches.insert(name.id, batch.clone());
         Ok(batch)
     }

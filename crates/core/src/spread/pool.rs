@@ -181,7 +181,7 @@ impl Node {
             && entry.seq > 0;
         let check = if entry.signature == NO_SIGNATURE { Check::Invalid } else { Check::Unchecked };
         fits.then(|| Held {
-            hashed: self.cx.roster.share_entry(entry.hashed()),
+            hashed: self.cx.roster.intern_entry(entry.hashed()),
             check,
             source: None,
         })

@@ -147,7 +147,7 @@ impl Node {
         let is_latest = self.is_followed(call) && self.follower.calls_since(call) == 0;
         if is_new && self.is_followed(call) {
             self.note_lead_alive(call);
-            self.note_ballot(signed);
+            self.keep_ballot(signed);
         }
         if is_new && is_latest {
             self.owner.wave_at = self.cx.now + Duration::from_micros(call.wave_in_micros.into());
