@@ -94,14 +94,14 @@ impl Node {
         let Some((_, voted_at)) = pace.uncertified.take_if(|(voted, _)| *voted <= best) else {
             return;
         };
-        let by_pings = self.peers.round_trip * 3 / 2 + self.disk.sync_time;
+        let by_pings =
+            self.peers.round_trip * 3 / 2 + self.disk.sync_time + self.peers.pings.stall() * 4;
         let [limit, tight] =
             [WORK_TIME, WORK_TIME / 2].map(|work| (work + by_pings).max(pace.limit_by_polls()));
         let took = pace.shown_at.take().unwrap_or(now).saturating_sub(voted_at);
-        let is_calm = !self.peers.pings.is_strained();
-        pace.pending.push_front(if took > tight && is_calm { took } else { Duration::ZERO });
+        pace.pending.push_front(if took > tight { took } else { Duration::ZERO });
         pace.pending.truncate(VERDICT_AFTER + 1);
-        let judged = pace.pending.get(VERDICT_AFTER).copied().filter(|_| is_calm);
+        let judged = pace.pending.get(VERDICT_AFTER).copied();
         for (bits, limit) in [(&mut pace.slow, limit), (&mut pace.tardy, tight)] {
             *bits = (*bits << 1 | u32::from(judged > Some(limit))) % (1 << JUDGED);
         }
