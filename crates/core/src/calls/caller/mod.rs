@@ -34,6 +34,8 @@ const STRICT_FOR: Duration = Duration::from_secs(2);
 pub(crate) struct Caller {
     /// When each voter was last found to need direct calls.
     direct: BTreeMap<NodeId, Time>,
+    /// When a tally was last won by voters that only a repeat had reached.
+    detoured_at: Time,
     /// When each voter was last in its head's sum.
     delivered_at: Vec<Time>,
     pub called_at: Time,
@@ -55,6 +57,7 @@ impl Caller {
     pub fn new(cx: &mut Context) -> Self {
         Self {
             direct: BTreeMap::new(),
+            detoured_at: Time::ZERO,
             delivered_at: vec![Time::ZERO; cx.roster.slots()],
             called_at: Time::ZERO,
             asked_at: [Time::ZERO; 2],

@@ -18,6 +18,9 @@ impl Node {
         let ids = senders.iter().map(|sender| sender.id());
         for voter in ids.filter(|id| !tally.call.call.heads.contains(id)) {
             let was_missed = tally.repeats > 0 && !self.caller.is_direct(voter);
+            if was_missed {
+                self.caller.detoured_at = self.cx.now;
+            }
             if was_missed || !self.caller.is_delivered(voter, lately) {
                 self.caller.call_directly(voter, self.cx.now);
             }
@@ -47,6 +50,8 @@ impl Node {
         // Liars and the rows that they head may be over a third. The first third may all be near.
         let by_some = tally.some_took.map(|took| took * 3 / 2 + self.peers.round_trip);
         match tally.most_took.or(by_some) {
+            // The heads that failed another call meanwhile will have failed this one.
+            _ if tally.repeats == 0 && self.caller.detoured_at > tally.sent_at => Duration::ZERO,
             Some(took) if tally.repeats == 0 => {
                 (took * 2 + self.linger() + self.peers.pings.stall() * 2).min(longest)
             }
