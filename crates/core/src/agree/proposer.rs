@@ -95,9 +95,10 @@ impl Node {
         let view = self.lock.contents.hash;
         // A new round sets off a new wave, so none begins while one is being sealed. A ballot only
         // for scans stays in the old round, and costs the voters no write.
+        // But a successor can win no round that the voters have left, and scans wait for it meanwhile.
         let is_wanted = self.proposer.wanted_round > best.round
-            && !self.sealer.is_mid_wave()
-            && self.cx.is_due(self.wave_awaited_until());
+            && (matches!(role, Role::Candidate(_))
+                || (!self.sealer.is_mid_wave() && self.cx.is_due(self.wave_awaited_until())));
         let opened = self.proposer.open.iter().any(|open| open.ballot.round > best.round);
         let goes_on =
             is_wanted || opened || view != best.view || self.lock.voted.round > best.round;
