@@ -151,7 +151,7 @@ impl Node {
             (follower.complains_until, follower.aggrieved_until) = (now, now);
             (follower.impatience, follower.proposer) = (None, None);
             follower.pace.start_over();
-            follower.neglect.start_over();
+            follower.neglect.start_over(term);
             self.ask_again();
         }
     }
@@ -190,11 +190,11 @@ impl Node {
 
     pub(crate) fn note_lead_alive(&mut self, call: &Call) {
         let now = self.cx.now;
+        self.follower.neglect.note_call(call, self.follower.term);
         if call.term != self.follower.term {
             self.follower.successor_heard_at = now;
             return;
         }
-        self.follower.neglect.note_call(call);
         let silence = now.saturating_sub(std::mem::replace(&mut self.follower.lead_heard_at, now));
         if silence > self.heartbeat() + self.usual_slack() {
             let slack = self.earned_slack().max(silence * 2).min(self.cx.time_to_reach_all());

@@ -22,6 +22,8 @@ pub(super) struct Neglect {
     /// The last round whose wave the lead has cut, and the last that this node has complained of.
     cut: Round,
     complained: Round,
+    /// The term and round of the last wave that a successor has cut while it stood.
+    cut_ahead: (u64, Round),
     /// The last round of which this node has had a wave, and since when.
     wave: (Round, Time),
     /// The round, and the last bundle's arrival, when it last counted the waiting entries.
@@ -35,14 +37,19 @@ pub(super) struct Neglect {
 }
 
 impl Neglect {
-    pub fn start_over(&mut self) {
-        *self = Self { uncovered: std::mem::take(&mut self.uncovered), ..Self::default() };
+    pub fn start_over(&mut self, term: u64) {
+        let cut = if self.cut_ahead.0 == term { self.cut_ahead.1 } else { 0 };
+        *self = Self { cut, uncovered: std::mem::take(&mut self.uncovered), ..Self::default() };
     }
 
-    /// `call` must be the lead's.
-    pub fn note_call(&mut self, call: &Call) {
+    /// `call` must be of the lead of `term`, or of a successor.
+    pub fn note_call(&mut self, call: &Call, term: u64) {
         if matches!(call.body, Body::Claim { .. } | Body::Vouch { wave: true, .. }) {
-            self.cut = call.certificate.ballot.round.saturating_add(1);
+            let round = call.certificate.ballot.round.saturating_add(1);
+            match call.term == term {
+                true => self.cut = round,
+                false => self.cut_ahead = (call.term, round),
+            }
         }
     }
 }
