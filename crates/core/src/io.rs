@@ -128,7 +128,7 @@ pub struct Status {
     /// Peers that have lately sent this node something provably false.
     pub shunned: Vec<NodeId>,
     /// Those of them from which it reads only what [`Message::is_read_from_shunned`] allows. The rest
-    /// made false accusations, and only their accusations go unread.
+    /// lead, or made false accusations, and only their shares or accusations go unread.
     pub unread: Vec<NodeId>,
     /// A typical round trip to a peer.
     pub round_trip: Duration,

@@ -123,7 +123,7 @@ impl Node {
                 has_most = 2 * shares.len() > row_shares.heard.len();
                 row_shares.checked.extend(shares.into_iter().map(|(_, share)| share));
             }
-            Some(Finding::Bad(liar)) => self.shun(liar),
+            Some(Finding::Bad(liar)) => self.shun_for_share(liar),
             None => {}
         }
         if row_shares.is_owed && (has_most || row_shares.search.is_done()) {

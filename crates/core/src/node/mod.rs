@@ -310,9 +310,7 @@ impl Machine for Node {
                 && quorum_heard_ago.is_some_and(|ago| ago < self.quorum_silence_max()),
             unheard: others().filter(|id| !self.peers.seems_alive(*id, now)).collect(),
             equivocations: self.pool.equivocations().collect(),
-            shunned: others()
-                .filter(|id| self.peers.is_shunned(*id, now) || self.peers.is_disbelieved(*id, now))
-                .collect(),
+            shunned: others().filter(|id| self.peers.is_caught(*id, now)).collect(),
             unread: others().filter(|id| self.peers.is_shunned(*id, now)).collect(),
             round_trip: self.peers.round_trip,
         }

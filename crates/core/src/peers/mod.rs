@@ -143,6 +143,11 @@ impl Peers {
         self.peers[usize::from(peer)].disbelieved_until > now
     }
 
+    /// Whether `peer` has lately sent anything false, even if it is still read.
+    pub fn is_caught(&self, peer: NodeId, now: Time) -> bool {
+        self.peers[usize::from(peer)].shunned_until > now || self.is_disbelieved(peer, now)
+    }
+
     /// Every node is shown the proof, so all take the peer's posts from it at once.
     pub fn convict(&mut self, peer: NodeId) {
         self.peers[usize::from(peer)].is_convicted = true;
@@ -182,6 +187,16 @@ impl Node {
         if peer != self.cx.me {
             self.peers.peers[usize::from(peer)].shunned_until = self.cx.now + SHUN_FOR;
             self.on_source_link(peer, false);
+        }
+    }
+
+    /// Only its head sees a bad share. That could not replace a lead, and would only cut the row off.
+    pub(crate) fn shun_for_share(&mut self, peer: NodeId) {
+        if peer == self.lead() && peer != self.cx.me {
+            self.peers.peers[usize::from(peer)].shunned_until =
+                self.cx.now + SHUN_FOR - SHUN_LEAD_FOR;
+        } else {
+            self.shun(peer);
         }
     }
 

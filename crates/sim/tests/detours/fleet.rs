@@ -79,15 +79,29 @@ impl Fleet {
     }
 
     pub fn corrupt(&mut self, lies: &str) -> Plot {
-        let world = &mut self.world;
-        let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
-        let plot = Plot::new(roster, tuning, &lies.parse().unwrap(), world.faults_max, 0);
-        for &id in plot.cast.keys() {
-            let keys = world.keys[usize::from(id)].clone();
-            let wrap = |node| Box::new(Liar::new(node, id, keys, &plot, Told::default())) as _;
-            world.turn_liar(id.into(), wrap);
-        }
+        let plot = self.plot(lies);
+        self.enact(&plot);
         plot
+    }
+
+    /// Only `id` lies.
+    pub fn corrupt_one(&mut self, id: NodeId, lie: &str) {
+        let mut plot = self.plot(lie);
+        plot.cast = [(id, plot.cast.pop_first().unwrap().1)].into();
+        self.enact(&plot);
+    }
+
+    fn plot(&self, lies: &str) -> Plot {
+        let (roster, tuning) = (self.world.roster.clone(), self.world.setup.tuning.clone());
+        Plot::new(roster, tuning, &lies.parse().unwrap(), self.world.faults_max, 0)
+    }
+
+    fn enact(&mut self, plot: &Plot) {
+        for &id in plot.cast.keys() {
+            let keys = self.world.keys[usize::from(id)].clone();
+            let wrap = |node| Box::new(Liar::new(node, id, keys, plot, Told::default())) as _;
+            self.world.turn_liar(id.into(), wrap);
+        }
     }
 
     /// From now on, the seqs of the forged entries in bundles, by sender and recipient.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use stillframe_core::message::Body;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::{Verdict, ms, wire};
 
@@ -129,6 +130,45 @@ fn a_member_that_alone_has_caught_the_lead_lying_is_not_cut_off() {
     assert_eq!(fleet.lead(), lead);
     assert!(count(&log, Some(x), "Share") > 0 && count(&log, Some(x), "WantView") == 0);
     fleet.finish();
+}
+
+#[test]
+fn a_lead_whose_own_shares_are_bad_does_not_lose_its_row() {
+    let mut fleet = Fleet::busy();
+    let (lead, heads) = (fleet.lead(), fleet.heads());
+    assert!(!heads.contains(&lead));
+    fleet.corrupt_one(lead, "bad-share");
+    let log = fleet.watch(3000);
+    let is_checked = |message: &Message| matches!(message, Message::Sum { sum, checked: true, .. } if sum.signers.len() > 1);
+    assert!(log.iter().any(|parcel| is_checked(&parcel.message)));
+    assert!(calls(&log).all(|call| call.proposer == lead && call.heads == heads));
+    fleet.finish();
+}
+
+#[test]
+fn a_successor_is_given_time_for_the_wave_that_it_cut_while_it_stood() {
+    let mut fleet = Fleet::busy();
+    // A wave that has every owner is cut at once.
+    fleet.world.clients.loads.iter_mut().for_each(|load| load.updates_per_second = 200.0);
+    let (lead, roster) = (fleet.lead(), fleet.world.roster.clone());
+    let term = calls(&fleet.watch(1000)).last().unwrap().term;
+    fleet.corrupt_one(lead, "stall");
+    let mut waves = Vec::new();
+    fleet.world.filter(move |parcel, to| {
+        let call = wire::call(&parcel.message).filter(|it| matches!(it.body, Body::Vouch { .. }));
+        waves.extend(call.and_then(|call| call.body.topic(&roster)));
+        match &parcel.message {
+            Message::Sum { topic, .. } if to != lead && waves.contains(topic) => Verdict::Hold,
+            _ => Verdict::Pass,
+        }
+    });
+    while fleet.lead() == lead {
+        fleet.watch(5);
+    }
+    let successor = fleet.lead();
+    assert_eq!(successor, fleet.grid.lead(term + 1));
+    fleet.watch(150);
+    assert_eq!(fleet.lead(), successor);
 }
 
 #[test]
