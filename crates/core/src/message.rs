@@ -84,8 +84,8 @@ pub enum Message {
     Refusal(Box<Refusal>),
     /// The batch holds this slot at a seq below the voter's floor; here is a newer entry (R4).
     Outdated(Box<crate::lattice::SignedEntry>),
-    /// A ballot of the lead's whose view is not comparable with the one that it has had certified.
-    Fork(Arc<SignedCall>),
+    /// A call of the lead's that is false, or whose view is not comparable with its certified one.
+    Misdeed(Arc<SignedCall>),
 
     Ask(Ask, Addressee),
     /// From a node that the lead does not serve, to every voter (R10).
@@ -323,7 +323,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Bundle { .. } | Self::Subscribe { .. } => Lane::Bulk,
-            Self::Crowded | Self::Forged | Self::Fork(_) => Lane::Bulk,
+            Self::Crowded | Self::Forged | Self::Misdeed(_) => Lane::Bulk,
             Self::WantEntries(_) | Self::Entries(_) | Self::WantView(_) | Self::View(..) => {
                 Lane::Bulk
             }
@@ -356,7 +356,7 @@ impl Message {
             Self::Skipping => SKIPPING,
             Self::Offer(_) => "offer",
             Self::WantShard(_) | Self::Shard(_) => "shard",
-            Self::Evidence(_) | Self::Fork(_) => "evidence",
+            Self::Evidence(_) | Self::Misdeed(_) => "evidence",
             Self::WantEntries(_)
             | Self::WantBatch(_)
             | Self::WantView(_)

@@ -6,14 +6,14 @@
 //!
 //! Those steps are in `asker`, `follower` and `pleas`. A head passes its row's needs on in `row_asks`,
 //! and a voter takes others' part in `pleaders`. `pace` notices a slow lead, `neglect` one that passes
-//! entries over, and `forks` one that splits the voters. `greeting` keeps connections ready for the
-//! next. In `aside`, a lead on a slow link makes way.
+//! entries over, and `misdeeds` one that signs what it should not. `greeting` keeps connections
+//! ready for the next. In `aside`, a lead on a slow link makes way.
 
 mod aside;
 mod asker;
 mod follower;
-mod forks;
 mod greeting;
+mod misdeeds;
 mod neglect;
 mod pace;
 mod pleaders;
@@ -22,7 +22,7 @@ mod row_asks;
 
 pub(crate) use asker::Asker;
 pub(crate) use follower::{Follower, Role};
-pub(crate) use forks::Forks;
+pub(crate) use misdeeds::Misdeeds;
 pub(crate) use pleaders::Pleaders;
 pub(crate) use pleas::Pleas;
 pub(crate) use row_asks::RowAsks;

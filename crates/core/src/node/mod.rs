@@ -18,7 +18,7 @@ use crate::disk::{self, Disk, Rebuild, Shards};
 use crate::grid::Grid;
 use crate::handover::Closing;
 use crate::io::{Machine, Standing};
-use crate::lead::{Asker, Follower, Forks, Pleaders, Pleas, RowAsks};
+use crate::lead::{Asker, Follower, Misdeeds, Pleaders, Pleas, RowAsks};
 use crate::owner::Owner;
 use crate::peers::Peers;
 use crate::restart::Restart;
@@ -63,7 +63,7 @@ pub struct Node {
     pub(crate) heads: Heads,
     pub(crate) caller: Caller,
     pub(crate) follower: Follower,
-    pub(crate) forks: Forks,
+    pub(crate) misdeeds: Misdeeds,
     pub(crate) asker: Asker,
     pub(crate) row_asks: RowAsks,
     pub(crate) pleas: Pleas,
@@ -133,7 +133,7 @@ impl Node {
             heads: Heads::new(&cx),
             caller: Caller::new(&mut cx),
             follower: Follower::new(chain.best.ballot.term, now),
-            forks: Forks::default(),
+            misdeeds: Misdeeds::default(),
             asker: Asker::default(),
             row_asks: RowAsks::default(),
             pleas: Pleas::default(),
@@ -176,7 +176,7 @@ impl Node {
             Message::Sum { topic, sum, checked } => self.on_sum(from, topic, sum, checked),
             Message::Refusal(refusal) => self.on_refusal(from, *refusal),
             Message::Outdated(newer) => self.on_outdated(from, *newer),
-            Message::Fork(call) => self.on_fork(from, call),
+            Message::Misdeed(call) => self.on_misdeed(from, call),
             Message::Ask(ask, addressee) => self.on_ask(from, ask, addressee),
             Message::Plea(plea) => self.on_plea(from, *plea),
             Message::Present { nonce, voted } => self.scans.note_present(from, nonce, voted),

@@ -88,7 +88,7 @@ impl Relay {
         level + 1 < self.levels.len()
     }
 
-    pub(super) fn serves(&self, peer: NodeId) -> bool {
+    pub(crate) fn serves(&self, peer: NodeId) -> bool {
         self.outlets.iter().any(|outlet| outlet.subscribers.contains(&peer))
     }
 

@@ -1,8 +1,9 @@
 //! Voters replace a lead that fails them, and keep one that does not.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use stillframe_core::message::Body;
+use stillframe_core::message::{Body, Route};
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::{Verdict, ms, wire};
 
@@ -129,6 +130,21 @@ fn a_member_that_alone_has_caught_the_lead_lying_is_not_cut_off() {
     let log = fleet.watch(1000);
     assert_eq!(fleet.lead(), lead);
     assert!(count(&log, Some(x), "Share") > 0 && count(&log, Some(x), "WantView") == 0);
+    fleet.finish();
+}
+
+#[test]
+fn a_lead_that_signs_a_false_call_to_one_member_is_replaced() {
+    let mut fleet = Fleet::busy();
+    let (x, lead) = (fleet.bystander(), fleet.lead());
+    let mut call = calls(&fleet.watch(100)).last().unwrap().clone();
+    call.certificate.ballot.round += 100;
+    let signed = call.sign(&fleet.world.roster, &fleet.world.keys[usize::from(lead)]);
+    fleet.world.watch.dishonest.insert(lead);
+    fleet.world.send(lead.into(), &[x], Message::Call(Arc::new(signed), Route::Direct));
+    fleet.watch(100);
+    assert_ne!(fleet.lead(), lead);
+    fleet.watch(1000);
     fleet.finish();
 }
 

@@ -132,7 +132,7 @@ fn a_correct_leads_ballots_prove_no_fork() {
     let mut ballots = Vec::new();
     for _ in 0..100 {
         for parcel in fleet.watch(10) {
-            assert!(parcel.kind != "Fork" || parcel.from == accuser);
+            assert!(parcel.kind != "Misdeed" || parcel.from == accuser);
             if let Message::Call(signed, _) = &parcel.message
                 && wire::proposal(&parcel.message).is_some()
                 && !ballots.contains(signed)
@@ -141,7 +141,7 @@ fn a_correct_leads_ballots_prove_no_fork() {
             }
         }
         for signed in &ballots {
-            fleet.world.send(accuser.into(), &others, Message::Fork(signed.clone()));
+            fleet.world.send(accuser.into(), &others, Message::Misdeed(signed.clone()));
         }
     }
     assert!(ballots.len() > 3);

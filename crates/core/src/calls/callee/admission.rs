@@ -129,10 +129,11 @@ impl Node {
         let Admitted { from, ref signed, route, has_waited, is_new, is_relayed } = admitted;
         let call = &signed.call;
         if !self.learn(call.proposer, &call.certificate) {
-            return;
+            return self.expose_if_false(signed);
         }
         if let Body::Notice(Notice { outcome: Some(outcome), .. }) = &call.body {
             self.on_outcome(call.proposer, outcome, &route);
+            self.expose_if_false(signed);
         }
         if !self.is_served(call, has_waited) {
             // Its news is in, so this time it waits its turn.

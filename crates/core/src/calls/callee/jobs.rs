@@ -221,7 +221,13 @@ impl Node {
         jobs.retain_mut(|job| {
             if is_stale {
                 match self.attempt(job) {
-                    Ok(()) | Err(Lack::Hope) => return false,
+                    Ok(()) => return false,
+                    Err(Lack::Hope) => {
+                        if let Work::Call { call, .. } = &job.work {
+                            self.expose_if_false(call);
+                        }
+                        return false;
+                    }
                     Err(lack) => {
                         // The list shows which entries were wrong, and no others are on their way.
                         if let (Lack::Batch(_), Lack::Entries(_)) = (&job.lack, &lack) {
