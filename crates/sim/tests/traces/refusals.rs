@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use stillframe_core::NodeId;
-use stillframe_core::lattice::Published;
+use stillframe_core::lattice::{Ballot, Published};
 use stillframe_sim::{Verdict, World, ms, wire};
 
 use crate::lies;
@@ -97,7 +97,9 @@ fn a_seal_that_no_quorum_signed() {
     lies::recall(&mut script, b, &[y], lies::outweighs(weight), |_| {});
     lies::recall(&mut script, b, &[x], lies::outweighs(weight), lies::spoil_seals);
     script.wait(ms(20));
-    let has_voted = |pid| votes_of(&script, pid).any(|it| it.weight > weight);
+    // X may go on to vote for B's successor, who has the true seal from Y.
+    let is_bs = |it: &Ballot| it.weight > weight && usize::from(it.proposer) == b;
+    let has_voted = |pid| votes_of(&script, pid).any(|it| is_bs(&it));
     assert!(has_voted(y) && !has_voted(x));
 }
 
