@@ -101,8 +101,8 @@ impl Node {
     /// How long a small thing may take. It follows pings and this node's own disk, never the
     /// lead's pace, which a lead could ratchet up.
     pub(crate) fn patience(&self) -> Duration {
-        let measured =
-            self.peers.round_trip * 3 + self.disk.sync_time + self.peers.pings.stall() * 8;
+        let round_trip = self.peers.round_trip.max(self.peers.roll.round_trip());
+        let measured = round_trip * 3 + self.disk.sync_time + self.peers.pings.stall() * 8;
         (self.cx.tuning.patience_min + measured) * (4 + self.follower.unrest) / 4
     }
 

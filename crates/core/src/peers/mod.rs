@@ -1,16 +1,19 @@
 //! What this node believes about each peer.
 //!
 //! Here are who has been heard from, who has been caught lying, and who has strikes. `pings` measures
-//! the round trip, and `laggards` finds the members that are slower than their rows.
+//! the round trip, `roll` that of a slow quorum, and `laggards` finds the members that are slower
+//! than their rows.
 
 mod laggards;
 mod pings;
+mod roll;
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use self::laggards::Laggards;
 use self::pings::Pings;
+use self::roll::Roll;
 use crate::members::Members;
 use crate::node::Context;
 use crate::{Message, Node, NodeId, Time};
@@ -50,6 +53,7 @@ pub(crate) struct Peers {
     /// The lead as of the follower's last step. A new one is excused from shunning only from then.
     pub lead: Option<NodeId>,
     pub pings: Pings,
+    pub roll: Roll,
     pub laggards: Laggards,
     /// It passes through the peers' event loops, so it grows with load.
     pub round_trip: Duration,
@@ -65,6 +69,7 @@ impl Peers {
             lead: None,
             laggards,
             pings: Pings::default(),
+            roll: Roll::default(),
             round_trip: Duration::ZERO,
         }
     }

@@ -14,14 +14,14 @@ const PINGED_PEERS: usize = 13;
 /// As many more are in this node's own row. The quickest of them counts, unless most are far.
 const PINGED_IN_ROW: usize = 3;
 const NEAR_MAX: Duration = Duration::from_millis(25);
-const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
+pub(super) const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 
 /// A wave's hashing and pairings keep a healthy node from its timers for about this long.
 const STALL_USUAL: Duration = Duration::from_millis(8);
 /// Stalls are over once so many spans between pings have had none as long.
 const STALL_ENDS_AFTER: usize = 5;
 /// A link is slow if its round trips are half as long again as other members', and this much more.
-const SLOW_MARGIN: Duration = Duration::from_millis(30);
+pub(super) const SLOW_MARGIN: Duration = Duration::from_millis(30);
 /// That takes the word of this many peers, or of all in a smaller cluster.
 const WITNESSES_MIN: usize = 7;
 
@@ -40,7 +40,7 @@ pub(crate) struct Pings {
     pinged: Vec<Pinged>,
     ping_at: Time,
     /// The round trips across the fleet and within the row.
-    far: Duration,
+    pub(super) far: Duration,
     pub near: Duration,
     /// The median round trip across the fleet, for peers to compare theirs with.
     usual: Duration,
@@ -131,6 +131,7 @@ impl Node {
         self.drop_pinged();
         self.add_pinged();
         self.ping_next();
+        self.advance_roll();
     }
 
     /// Makes room for other peers, in place of those that may give a false picture.
@@ -213,6 +214,7 @@ impl Node {
         if let Some(certificate) = newer {
             self.learn(from, &certificate);
         }
+        self.note_present(from, number);
         let pings = &mut self.peers.pings;
         let Some(pinged) = pings.pinged.iter_mut().find(|pinged| pinged.peer == from) else {
             return;

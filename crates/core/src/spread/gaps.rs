@@ -123,6 +123,8 @@ impl Node {
             return;
         }
         let now = self.cx.now;
+        // A slow quorum's waves are so far apart that failures would not add up in the usual time.
+        let within = FAILURES_WITHIN + self.peers.roll.round_trip() * 4;
         if gaps.values().any(|gap| *gap != Gap::Late) {
             self.sources.gaps.few_until = now + EXPECTED_FOR;
         }
@@ -146,7 +148,7 @@ impl Node {
             };
             let state = &mut self.sources.gaps;
             let (failures, at) = state.failures.entry((level, sibling)).or_default();
-            let earlier = if now < *at + FAILURES_WITHIN { *failures } else { 0 };
+            let earlier = if now < *at + within { *failures } else { 0 };
             (*failures, *at) = (earlier + weight, now);
             if *failures >= FAILURES_MAX {
                 *failures = 0;

@@ -58,7 +58,8 @@ impl Node {
     /// Whether owners may send their entries straight here. That lets one keep its entry from the
     /// voters, so it is allowed only where it saves much.
     fn takes_shortcuts(&self) -> bool {
-        self.lead() == self.cx.me && self.peers.pings.is_row_far()
+        self.peers.roll.is_quorum_slow()
+            || (self.lead() == self.cx.me && self.peers.pings.is_row_far())
     }
 
     fn is_worth_taking(&self, parcel: &Parcel) -> bool {

@@ -13,6 +13,8 @@ use crate::{Message, Node, NodeId, Time};
 const SUBSCRIBERS_FACTOR_MAX: usize = 3;
 /// The lead receives such entries twice, on a link that is probably slow.
 const SHORTCUT_BYTES_MAX: usize = 512;
+/// Every voter receives such entries twice, while the quorum is slow.
+const SCATTERED_BYTES_MAX: usize = 4 << 10;
 
 /// An entry in the form in which its owner sent it.
 #[derive(Clone)]
@@ -192,16 +194,27 @@ impl Node {
         awaited.map(|id| self.pool.pushed(*id)).all(|seq| seq == 0 || seq + 1 != wave)
     }
 
+    /// Who gets this node's waiting entry straight from it, as well as by the grid.
+    fn shortcuts(&self) -> Vec<NodeId> {
+        let fits = |most| self.relay.outlets[0].waiting.values().all(|it| it.len() <= most);
+        if self.goes_direct() && fits(SCATTERED_BYTES_MAX) {
+            let voters = self.cx.roster.voters().iter();
+            voters.filter(|id| !self.is_skipping_neighbour(*id)).collect()
+        } else if self.peers.pings.is_row_far() && fits(SHORTCUT_BYTES_MAX) {
+            // The lead can then call for vouchers while the wave still travels.
+            vec![self.lead()]
+        } else {
+            Vec::new()
+        }
+    }
+
     fn send_bundle(&mut self, level: usize) {
         let (me, lead, now) = (self.cx.me, self.lead(), self.cx.now);
+        let mut to = if level == 0 { self.shortcuts() } else { Vec::new() };
         let outlet = &mut self.relay.outlets[level];
         outlet.sent_at = now;
-        let mut to: Vec<_> = outlet.subscribers.iter().copied().collect();
-        // Where every hop is slow, the lead can call for vouchers while the wave still travels.
-        let is_small = outlet.waiting.values().all(|parcel| parcel.len() <= SHORTCUT_BYTES_MAX);
-        if level == 0 && is_small && self.peers.pings.is_row_far() && !to.contains(&lead) {
-            to.extend(Some(lead).filter(|lead| *lead != me));
-        }
+        to.retain(|id| *id != me && !outlet.subscribers.contains(id));
+        to.extend(&outlet.subscribers);
         // The lead first, since everyone waits for its batch; then each relay in its own order.
         to.sort_by_key(|id| (*id != lead, id.wrapping_sub(me)));
         for chunk in chunks(std::mem::take(&mut outlet.waiting).into_values(), Parcel::len) {

@@ -126,7 +126,10 @@ impl Node {
                 direct.extend(self.pick_probes(topic, matches!(call.body, Body::Propose { .. })));
             }
         }
-        if matches!(call.body, Body::Propose { .. }) && self.stands_against_live_lead(call.term) {
+        // Through a slow head, a call would cross slow links four times and not twice.
+        if self.goes_direct()
+            || matches!(call.body, Body::Propose { .. }) && self.stands_against_live_lead(call.term)
+        {
             return self.cx.roster.voters().clone();
         }
         // The others can complete a muster without its proposer, whose own head may be dead.

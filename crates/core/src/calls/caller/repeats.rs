@@ -34,6 +34,7 @@ impl Node {
             return;
         }
         (tally.repeats, tally.sent_at) = (tally.repeats + 1, self.cx.now);
+        self.call_roll_if_due();
         let direct = self.worth_calling(tally);
         self.cx.send_all(direct, Message::Call(tally.call.clone(), Route::Direct));
         if tally.repeats > 1 {
