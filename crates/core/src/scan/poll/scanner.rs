@@ -181,7 +181,7 @@ impl Node {
         (scanner.polled, scanner.picked) = (Some(nonce), picked);
         self.polls.records.note_poll(&to, nonce, is_late, now);
         self.cx.send_all(to, Message::Poll { nonce, singly: scanner.knows_of_liars(now) });
-        if scanner.asks_everyone {
+        if scanner.asks_everyone || self.goes_direct() {
             let plea = Plea { nonce: Some(nonce), round: 0, entry: None };
             self.cx
                 .send_all(self.cx.roster.voters().iter().collect(), Message::Plea(Box::new(plea)));
