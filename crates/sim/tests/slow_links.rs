@@ -1,7 +1,18 @@
 //! Members on cellular links, among members on fast ones. Times are simulated, so runs repeat exactly.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
 use clap::Parser;
-use stillframe_sim::measure;
+use stillframe_core::members::Members;
+use stillframe_core::{Message, NodeId};
+use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::network::Geography;
+use stillframe_sim::{Setup, Verdict, World, measure, ms};
+
+const SLOW_ROUND_TRIP: Duration = ms(500);
 
 #[derive(Parser)]
 #[command(args_override_self = true)]
@@ -64,4 +75,63 @@ fn where_every_hop_is_slow_a_wave_spreads_during_the_last_ones_votes() {
     let rounds: f64 = report.lines().nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
     assert!(rounds > 2.3, "{report}");
     assert!(medians(&report, "update")[0] < 750.0, "{report}");
+}
+
+/// 16 busy members, of whom the first five in the list have come to be on very slow links.
+fn with_a_slow_third(seed: u64) -> (World, Vec<usize>) {
+    let geography = Geography { round_trip_near: ms(80), ..Geography::default() };
+    let mut world = World::new(Setup { geography, seed, ..Setup::new(16) });
+    let values = ValueKind::Random(2048);
+    let load = Load { updates_per_second: 5.0, scans_per_second: 2.0, values, impatience: 0.0 };
+    world.clients.loads.fill(load);
+    world.start_all();
+    world.run_for(ms(5000)).unwrap();
+    let mut pids = Vec::from_iter(0..16);
+    fastrand::Rng::with_seed(seed).shuffle(&mut pids);
+    pids[..5].iter().for_each(|pid| world.network.lag[*pid] = (SLOW_ROUND_TRIP - ms(80)) / 2);
+    world.run_for(ms(4000)).unwrap();
+    (world, pids)
+}
+
+#[test]
+fn a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips() {
+    for seed in 0..4 {
+        let (mut world, pids) = with_a_slow_third(seed);
+        let paused = &pids[5..10];
+        paused.iter().for_each(|pid| world.set_paused(*pid, true));
+        let span = world.now() + ms(10_000)..world.now() + ms(20_000);
+        world.run_for(ms(25_000)).unwrap();
+        let operations = world.clients.operations.iter();
+        for op in operations.filter(|op| span.contains(&op.start) && !paused.contains(&op.pid)) {
+            let wait = op.answer.as_ref().map_or(world.now(), |answer| answer.at) - op.start;
+            let trips = if op.value.is_some() { 10 } else { 5 };
+            assert!(wait < SLOW_ROUND_TRIP * trips, "seed {seed}: {wait:?} at member {}", op.pid);
+        }
+        world.check_history().unwrap();
+    }
+}
+
+/// They might as well be liars. A node that found the quorum slow would send its entries to all.
+#[test]
+fn a_roll_call_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members() {
+    let (mut world, pids) = with_a_slow_third(0);
+    let lead = world.status(0).unwrap().lead;
+    let caller = pids[5..].iter().map(|pid| *pid as NodeId).find(|id| *id != lead).unwrap();
+    let (pinged, supplied) = <(Rc<RefCell<BTreeMap<_, usize>>>, Rc<RefCell<Members>>)>::default();
+    let seen = (pinged.clone(), supplied.clone());
+    // Its entries are lost, which makes it impatient.
+    world.filter(move |parcel, to| match parcel.message {
+        Message::Ping { number, .. } if parcel.from == caller => {
+            *seen.0.borrow_mut().entry(number).or_default() += 1;
+            Verdict::Pass
+        }
+        Message::Bundle { level, .. } if parcel.from == caller => {
+            seen.1.borrow_mut().extend((level == 0).then_some(to));
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.run_for(ms(10_000)).unwrap();
+    assert!(pinged.borrow().values().filter(|peers| **peers == 15).count() >= 2);
+    assert_eq!(supplied.borrow().len(), 3, "the rest of its row");
 }
