@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand_chacha::rand_core::Rng;
 
 use super::pings::{ROUND_TRIP_MAX, SLOW_MARGIN};
+use crate::lattice::{Height, Round};
 use crate::members::Members;
 use crate::{Message, Node, NodeId, Time};
 
@@ -42,7 +43,6 @@ impl Node {
         self.peers.roll.is_quorum_slow()
             && self.chain.best.votes.signers.contains(self.cx.me)
             && !self.peers.pings.is_strained()
-            && !self.sources.is_skipping()
     }
 
     pub(super) fn advance_roll(&mut self) {
@@ -56,7 +56,10 @@ impl Node {
     pub(crate) fn call_roll_if_due(&mut self) {
         let roll = &mut self.peers.roll;
         let is_due = self.cx.now > roll.called_at + ROUND_TRIP_MAX;
-        if is_due && self.cx.roster.voters().len() <= VOTERS_MAX {
+        if self.sources.is_skipping() {
+            // Its link is full, and the pongs would show only that.
+            *roll = Roll::default();
+        } else if is_due && self.cx.roster.voters().len() <= VOTERS_MAX {
             if roll.open.is_some() {
                 roll.took = Default::default();
             }
@@ -67,8 +70,8 @@ impl Node {
     fn call_roll(&mut self) {
         let (roll, number) = (&mut self.peers.roll, self.cx.rng.next_u64());
         (roll.open, roll.called_at, roll.present) = (Some(number), self.cx.now, Members::default());
-        let mut above = self.chain.best.height();
-        above.round += 2;
+        // A node that is behind would otherwise get a certificate from each.
+        let above = Height { round: Round::MAX, ..Height::default() };
         self.cx.send_all(self.cx.roster.voters().iter().collect(), Message::Ping { number, above });
     }
 
