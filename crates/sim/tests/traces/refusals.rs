@@ -99,7 +99,7 @@ fn a_seal_that_no_quorum_signed() {
     script.wait(ms(20));
     // X may go on to vote for B's successor, who has the true seal from Y.
     let is_bs = |it: &Ballot| it.weight > weight && usize::from(it.proposer) == b;
-    let has_voted = |pid| votes_of(&script, pid).any(|it| is_bs(&it));
+    let has_voted = |pid| votes_of(&script, pid).any(is_bs);
     assert!(has_voted(y) && !has_voted(x));
 }
 
