@@ -38,7 +38,10 @@ acknowledgment, from 8 to 30 s after the pause. As it was, that gave 6.0 / 11.0,
 | Without the longer patience | 3.2 / 5.4 | 13.2 / 24.4 |
 | All of it, and slow nodes take part if they are in the last certificate (kept) | 3.1 / 5.1 | 3.6 / 6.8 |
 
-Until that last change, a node that knew its link to be slow took no part. With three slow members the longest scan was then 5.4 s, and is now 1.8.
+A change of lead could still take 15 s, as quick successors stood and gave up before the slow voters would serve them. Those now serve any successor once they are impatient. Without loss, the longest
+update of 40 seeds went from 15.8 s to 8.9, and with loss from 12.9 to 11.2.
+
+Until the table's last change, a node that knew its link to be slow took no part. With three slow members the longest scan was then 5.4 s, and is now 1.8.
 Fewer ballots for scans, longer waits before a fetch, and fetching from the proposer at once each changed nothing, and were taken out.
 
 Real processes, with the audit's load, five links at 400 to 500 ms and five other nodes paused, in three runs each:
@@ -56,5 +59,5 @@ With 8 of 25 dead and up to six of the rest on cellular links, acknowledgment p5
 ## What remains
 
 - The slowest updates still take about 5 s. With no loss they took 3.5: every call waits for every slow member, and one lost packet costs 0.7 s.
-- In the first 8 s after the pause the longest takes 8 s, against 13 before, and 13 in the worst seed. If the lead is among the paused, the quick successors stand and give up before the slow voters miss it.
+- In the first 8 s after the pause the longest takes 8 s, against 13 before, and 11 in the worst seed.
 - Beyond 36 voters nothing has changed. With 33 of 100 dead and 25 on cellular links, acknowledgments take 1.6 / 2.8 s.
