@@ -49,12 +49,15 @@ Real processes, with the audit's load, five links at 400 to 500 ms and five othe
 | | Before | After |
 |---|---|---|
 | Until an acknowledgment, from 8 to 28 s after the pause: median | 4.8 to 6.7 | 2.6 to 3.1 |
-| The longest of those | 14.5 to 18.6 | 4.9 to 5.8 |
-| The longest in the first 8 s | 15.7 to 23.4 | 6.3 to 9.5 |
-| Updates acknowledged in time, from 8 to 28 s. Three in ten have deadlines of 1 s or less | 13 to 44% | 74% |
+| The longest of those | 14.5 to 18.6 | 4.2 to 5.2 |
+| The longest in the first 8 s | 15.7 to 23.4 | 7.1 to 10.0 |
+| Updates acknowledged in time, from 8 to 28 s. Three in ten have deadlines of 1 s or less | 13 to 44% | 73 to 74% |
 
-Simulated runs of 16 and 34 members, calm or with `slow-pong`, `stall`, `abandon`, `dawdle`, `silent` or `mixed`, kept their waits, and sent up to 6% more messages. Runs of 100 were identical.
-With 8 of 25 dead and up to six of the rest on cellular links, acknowledgment p50 / p99 went from 1,915 / 3,148 ms to 483 / 816.
+Six runs of earlier drafts had medians of 2.6 to 3.2, and longest waits of 4.9 to 5.8.
+
+Simulated runs of 16 and 34 members, calm or with `slow-pong`, `stall`, `abandon`, `dawdle`, `silent` or `mixed`, kept their waits, and sent up to 6% more messages.
+The exception is `silent` at 34, where over nine seeds the acknowledgment p99 rose by 7% on average, and messages by up to 12%. Runs of 100 were identical.
+With 8 of 25 dead and up to six of the rest on cellular links, acknowledgment p50 / p99 went from 1,915 / 3,148 ms to 481 / 883.
 
 ## What remains
 
