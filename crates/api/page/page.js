@@ -10,6 +10,7 @@ const STATES = {
   unheard: "Unheard",
   shunned: "Ignored",
   lying: "Caught lying",
+  retired: "Retired",
 };
 
 const $ = (id) => document.getElementById(id);
@@ -82,8 +83,8 @@ function drawTiles(status) {
 function statesOf({ status, slots }) {
   const byAge = (age) => (age < 1000 ? "fresh" : age < 10_000 ? "recent" : "old");
   const states = slots.map((slot) => (slot.seq ? byAge(slot.age_ms ?? Infinity) : "empty"));
-  const troubles = { unheard: status.unheard, shunned: status.shunned, lying: status.equivocators };
-  for (const [state, ids] of Object.entries(troubles)) ids.forEach((id) => (states[id] = state));
+  const { unheard, shunned, equivocators: lying, retired } = status;
+  for (const [state, ids] of Object.entries({ unheard, shunned, lying, retired })) ids.forEach((id) => (states[id] = state));
   return states;
 }
 
@@ -149,7 +150,7 @@ function readable(base64) {
 function drawSlot({ status, slots, chosen: { slot: id, value } }, states) {
   const slot = slots[id];
   const roles = [id === status.slot && "this node", id === status.lead && "the lead"];
-  const heard = ["unheard", "shunned", "lying"].includes(states[id]) ? STATES[states[id]] : "Heard";
+  const heard = ["unheard", "shunned", "lying", "retired"].includes(states[id]) ? STATES[states[id]] : "Heard";
   const unseen = slot.seq ? "Before this node started" : "Never";
   write("slot-name", [`Slot ${id}`, ...roles.filter(Boolean)].join(" · "));
   write("slot-state", heard);
