@@ -16,8 +16,6 @@ const WATCHED_MAX: usize = 4;
 const OFFERS_PER_ROUND: usize = 6;
 /// The lead has this many rounds of offers in which to certify it.
 const OFFERED_ROUNDS: Round = 3;
-/// The time to reach all, at a hundred voters.
-const SMALL_FLEETS_REACH: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Neglect {
@@ -90,9 +88,10 @@ impl Node {
         // Half of the wave had come by then.
         let spread = self.spread_max(self.pool.bytes() / 2);
         // Cutting a wave needs no one's help. Finishing it may need a way around liars.
+        let reach_all = self.cx.time_to_reach_all();
         let slack = match self.follower.neglect.cut == round {
-            false => self.earned_slack().max(self.cx.time_to_reach_all() / 8),
-            true => self.earned_slack() + self.time_to_finish(),
+            false => self.earned_slack().max(reach_all / 8),
+            true => self.earned_slack() + self.patience() + reach_all / 2,
         };
         // A lead that has fallen silent may be busy, and is judged by its heartbeat.
         let is_awake = self.follower.lead_heard_at > since + spread / 2;
@@ -100,13 +99,6 @@ impl Node {
             self.follower.neglect.complained = round;
             self.follower.complain(self.cx.now + self.wave_patience());
         }
-    }
-
-    /// What the lead has for a wave that it has cut. In a small fleet a successor takes over so quickly
-    /// that it is better to turn from a correct lead now and then than to wait for a lying one.
-    fn time_to_finish(&self) -> Duration {
-        let if_large = self.cx.time_to_reach_all().saturating_sub(SMALL_FLEETS_REACH) * 2 / 3;
-        self.patience() - self.heartbeat() * 2 + if_large
     }
 
     fn watch_passed_over(&mut self, round: Round) {
