@@ -310,7 +310,8 @@ impl Node {
     /// Later waves push these out of the pool. Each answer would then show a few more to be missing.
     fn keep_held_values(&mut self, view: &View) {
         for entry in view.entries() {
-            if let Some(value) = self.find_value(&entry) {
+            let is_kept = self.catch_up.values.get(&entry.slot).is_some_and(|(it, _)| *it == entry);
+            if !is_kept && let Some(value) = self.find_value(&entry) {
                 self.catch_up.values.insert(entry.slot, (entry, value));
             }
         }

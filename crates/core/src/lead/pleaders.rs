@@ -102,7 +102,7 @@ impl Node {
     pub(super) fn is_sealable(&self, slot: NodeId, seq: Seq) -> bool {
         (self.lock.contents.view.seq(slot) + 1..=self.chain.current_round()).contains(&seq)
             && self.restart.floor().is_some_and(|floor| seq >= floor)
-            && !self.pool.is_proven_liar(slot)
+            && !self.peers.is_proven_liar(slot)
     }
 
     /// `entry` must have come from its owner.
@@ -135,7 +135,7 @@ impl Node {
         for (id, pleader) in &mut by_id {
             if let Some((seq, _)) = pleader.watched.take_if(|(_, at)| *at <= now)
                 && self.lock.contents.view.seq(*id) < seq
-                && !self.pool.is_proven_liar(*id)
+                && !self.peers.is_proven_liar(*id)
                 && pleader.may_grieve(now)
             {
                 self.stand_up_for(*id, seq, pleader);

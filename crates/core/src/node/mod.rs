@@ -309,7 +309,7 @@ impl Machine for Node {
             ready: standing == Standing::Voting
                 && quorum_heard_ago.is_some_and(|ago| ago < self.quorum_silence_max()),
             unheard: others().filter(|id| !self.peers.seems_alive(*id, now)).collect(),
-            equivocations: self.pool.equivocations().collect(),
+            equivocations: self.peers.proofs.all(),
             shunned: others().filter(|id| self.peers.is_caught(*id, now)).collect(),
             unread: others().filter(|id| self.peers.is_shunned(*id, now)).collect(),
             round_trip: self.peers.round_trip,

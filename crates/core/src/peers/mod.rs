@@ -2,17 +2,21 @@
 //!
 //! Here are who has been heard from, who has been caught lying, and who has strikes. `pings` measures
 //! the round trip, `roll` that of a slow quorum, and `laggards` finds the members that are slower
-//! than their rows.
+//! than their rows. `proofs` keeps the evidence against equivocators.
 
 mod laggards;
 mod pings;
+mod proofs;
 mod roll;
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
+pub(crate) use proofs::PROOFS_PER_NOTICE_MAX;
+
 use self::laggards::Laggards;
 use self::pings::Pings;
+use self::proofs::Proofs;
 use self::roll::Roll;
 use crate::members::Members;
 use crate::node::Context;
@@ -40,8 +44,6 @@ struct Peer {
     shunned_until: Time,
     /// Until then its accusations are not read, since one was false.
     disbelieved_until: Time,
-    /// It has signed two values for one seq (R5).
-    is_convicted: bool,
     /// When its last strike will be forgiven.
     forgiven_at: Time,
 }
@@ -53,6 +55,7 @@ pub(crate) struct Peers {
     /// The lead as of the follower's last step. A new one is excused from shunning only from then.
     pub lead: Option<NodeId>,
     pub pings: Pings,
+    pub proofs: Proofs,
     pub roll: Roll,
     pub laggards: Laggards,
     /// It passes through the peers' event loops, so it grows with load.
@@ -69,6 +72,7 @@ impl Peers {
             lead: None,
             laggards,
             pings: Pings::default(),
+            proofs: Proofs::default(),
             roll: Roll::default(),
             round_trip: Duration::ZERO,
         }
@@ -154,8 +158,8 @@ impl Peers {
     }
 
     /// Every node is shown the proof, so all take the peer's posts from it at once.
-    pub fn convict(&mut self, peer: NodeId) {
-        self.peers[usize::from(peer)].is_convicted = true;
+    pub fn is_proven_liar(&self, peer: NodeId) -> bool {
+        self.proofs.against(peer).is_some()
     }
 
     /// `peer` seems to have let this node down. That proves nothing, so it only sends the node to
@@ -181,8 +185,7 @@ impl Peers {
 
     /// Whether to rely on `peer` as a relay, a head or a portal.
     pub fn is_usable(&self, peer: NodeId, now: Time) -> bool {
-        let is_convicted = self.peers[usize::from(peer)].is_convicted;
-        !self.is_down(peer) && !self.is_shunned(peer, now) && !is_convicted
+        !self.is_down(peer) && !self.is_shunned(peer, now) && !self.is_proven_liar(peer)
     }
 }
 

@@ -76,7 +76,7 @@ impl Node {
         let round = self.chain.current_round();
         let is_apart = self.cx.now < self.sealer.slots[usize::from(entry.slot)].apart_until;
         Ok(match self.spread_of(entry) {
-            _ if self.pool.is_proven_liar(entry.slot) => Track::Proven,
+            _ if self.peers.is_proven_liar(entry.slot) => Track::Proven,
             _ if is_outdated(entry.seq, round) => Track::Old,
             // Voters that have just restarted would refuse the whole batch (R11).
             _ if self.restart.floor().is_some_and(|floor| entry.seq < floor) => Track::Slow,

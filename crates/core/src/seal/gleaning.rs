@@ -54,7 +54,7 @@ impl Node {
     pub(crate) fn on_offer(&mut self, from: NodeId, entry: Published) {
         let seqs = self.lock.contents.view.seq(entry.slot) + 1..=self.chain.current_round();
         let is_rival =
-            self.pool.is_proven_liar(entry.slot) && self.pool.at(entry.slot, entry.seq).is_some();
+            self.peers.is_proven_liar(entry.slot) && self.pool.at(entry.slot, entry.seq).is_some();
         let is_wanted = self.role().is_some() && seqs.contains(&entry.seq) && !is_rival;
         let Some(mut held) = is_wanted.then(|| self.unpack(entry)).flatten() else { return };
         let (signed, Entry { slot, seq, .. }) = (held.signed, held.signed.entry);
@@ -74,13 +74,13 @@ impl Node {
         held.check = Check::Valid;
         self.hold(held);
         self.note_seconded(from, signed.entry);
-        if !self.pool.is_proven_liar(slot) {
+        if !self.peers.is_proven_liar(slot) {
             self.sealer.gleaning.offered.insert(slot, (signed, now + grace / 2 + linger));
         }
     }
 
     fn note_seconded(&mut self, by: NodeId, entry: Entry) {
-        if by != entry.slot && !self.pool.is_proven_liar(entry.slot) {
+        if by != entry.slot && !self.peers.is_proven_liar(entry.slot) {
             self.sealer.gleaning.seconded.insert(entry.slot, entry.seq);
         }
     }

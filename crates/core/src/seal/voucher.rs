@@ -88,7 +88,7 @@ impl Node {
 
     /// R4: shows the owner's rival or much newer entry, if this node still has it.
     fn refuse_entry(&self, entry: &Entry) -> Option<Message> {
-        if let Some(proof) = self.pool.proof(entry.slot) {
+        if let Some(proof) = self.peers.proofs.against(entry.slot) {
             return Some(Message::Evidence(Box::new(*proof)));
         }
         let valid = self.pool.held(entry.slot).iter().filter(|held| held.check == Check::Valid);

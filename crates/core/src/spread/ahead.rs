@@ -21,7 +21,7 @@ pub(super) struct Ahead {
 impl Node {
     pub(super) fn note_if_ahead(&mut self, from: NodeId, slot: NodeId, seq: Seq) {
         // Liars can sign any seq, and should not keep the node from asking those who do not.
-        let is_new = seq > self.pool.pushed(slot) && !self.pool.is_proven_liar(slot);
+        let is_new = seq > self.pool.pushed(slot) && !self.peers.is_proven_liar(slot);
         if seq == self.chain.current_round() + 1 && is_new {
             let earlier = self.sources.ahead.hint.take().filter(|hint| hint.seq == seq);
             let ask_at = earlier.map_or(self.cx.now + self.linger(), |hint| hint.ask_at);

@@ -6,7 +6,7 @@ use crate::{Message, Node, NodeId};
 
 impl Node {
     pub(super) fn look_for_equivocation(&mut self, slot: NodeId, seq: Seq) {
-        if self.pool.is_proven_liar(slot) || self.rivals(slot, seq).nth(1).is_none() {
+        if self.peers.is_proven_liar(slot) || self.rivals(slot, seq).nth(1).is_none() {
             return;
         }
         let entries: Vec<_> = self.rivals(slot, seq).map(|signed| signed.entry).collect();
@@ -23,7 +23,7 @@ impl Node {
 
     pub(crate) fn on_evidence(&mut self, from: NodeId, proof: Equivocation) {
         let slot = proof.0.entry.slot;
-        let is_known = self.pool.is_proven_liar(slot) && slot != self.cx.me;
+        let is_known = self.peers.is_proven_liar(slot) && slot != self.cx.me;
         if is_known || self.peers.is_disbelieved(from, self.cx.now) {
             return;
         }
@@ -39,9 +39,8 @@ impl Node {
         if slot == self.cx.me {
             self.halt_if_twin(seq);
         }
-        if self.pool.keep_proof(proof) {
+        if self.peers.proofs.keep(proof) {
             self.sealer.note_unsealable(slot);
-            self.peers.convict(slot);
             self.leave_source(slot);
             if self.heads_upward() != self.cx.me {
                 self.cx.send(self.heads_upward(), Message::Evidence(Box::new(proof)));

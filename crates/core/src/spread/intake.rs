@@ -69,7 +69,7 @@ impl Node {
             && parcel.len() <= VALUE_BYTES_MAX
             && self.may_spread(slot, seq, parcel.len())
             // Its rivals would crowd out the one that the lead batches, which it must offer (R5).
-            && !self.pool.is_proven_liar(slot)
+            && !self.peers.is_proven_liar(slot)
     }
 
     /// `None` for a difference that this node cannot read. Its subscribers may be able to.

@@ -27,7 +27,7 @@ mod turns;
 pub use delta::Delta;
 pub(crate) use forgeries::Forgeries;
 pub(crate) use gaps::lacks_nearly_all;
-pub(crate) use pool::{Check, Held, PROOFS_PER_NOTICE_MAX, Pool};
+pub(crate) use pool::{Check, Held, Pool};
 pub(crate) use relay::Relay;
 pub(crate) use sources::Sources;
 pub(crate) use supply::Supply;

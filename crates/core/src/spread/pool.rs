@@ -1,13 +1,11 @@
 //! The few entries a slot that this node has received and no snapshot of its covers yet.
 
-use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use crate::lattice::{Entry, Equivocation, Hashed, Published, Seq, View};
+use crate::lattice::{Entry, Hashed, Published, Seq, View};
 use crate::{Node, NodeId, VALUE_BYTES_MAX};
 
-pub(crate) const PROOFS_PER_NOTICE_MAX: usize = 8;
 const HELD_PER_SLOT_MAX: usize = 4;
 /// What an entry carries if it is supplied from a view, which keeps no signatures.
 pub(super) const NO_SIGNATURE: [u8; 64] = [0; 64];
@@ -52,9 +50,6 @@ struct Slot {
 
 pub(crate) struct Pool {
     slots: Vec<Slot>,
-    /// One proof for each owner that has equivocated (R5).
-    proofs: BTreeMap<NodeId, Equivocation>,
-    unannounced: Vec<Equivocation>,
     /// Rises whenever there may be something new to batch.
     pub changes: u64,
     bytes: usize,
@@ -63,7 +58,7 @@ pub(crate) struct Pool {
 impl Pool {
     pub fn new(slots: usize) -> Self {
         let slots = vec![Slot::default(); slots];
-        Self { slots, proofs: BTreeMap::new(), unannounced: Vec::new(), changes: 0, bytes: 0 }
+        Self { slots, changes: 0, bytes: 0 }
     }
 
     /// The size of all values held.
@@ -113,30 +108,6 @@ impl Pool {
             self.bytes += above.map(|held| held.value.len()).sum::<usize>();
         }
         self.note_change();
-    }
-
-    pub fn is_proven_liar(&self, slot: NodeId) -> bool {
-        self.proofs.contains_key(&slot)
-    }
-
-    pub fn proof(&self, slot: NodeId) -> Option<&Equivocation> {
-        self.proofs.get(&slot)
-    }
-
-    pub fn equivocations(&self) -> impl Iterator<Item = Equivocation> + '_ {
-        self.proofs.values().copied()
-    }
-
-    /// Says whether it is the first against its owner.
-    pub(super) fn keep_proof(&mut self, proof: Equivocation) -> bool {
-        let is_first = self.proofs.insert(proof.0.entry.slot, proof).is_none();
-        self.unannounced.extend(is_first.then_some(proof));
-        is_first
-    }
-
-    /// A few proofs that this node has not yet told everyone of.
-    pub fn take_unannounced(&mut self) -> Vec<Equivocation> {
-        self.unannounced.split_off(self.unannounced.len().saturating_sub(PROOFS_PER_NOTICE_MAX))
     }
 
     /// Says whether the entry, or its signature, is new.

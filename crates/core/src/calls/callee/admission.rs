@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use super::rivals::Rivals;
 use crate::message::{Body, Call, Notice, Route, SignedCall};
+use crate::peers::PROOFS_PER_NOTICE_MAX;
 use crate::recent::Recent;
-use crate::spread::PROOFS_PER_NOTICE_MAX;
 use crate::{Node, NodeId};
 
 const ADMITTED_MAX: usize = 16;
