@@ -164,6 +164,7 @@ impl Node {
             Some(_) if self.peers.roll.is_quorum_slow() => u64::from(u32::MAX),
             // Nodes that started at different times have counted different numbers of steps.
             Some((steps, _)) if steps > 2 * STANDING_MAX => u64::from(u32::MAX),
+            Some(_) if self.peers.is_proven_liar(call.proposer) => 0,
             Some((steps, _)) => steps + 1,
         };
         let ahead = call.term.checked_sub(self.follower.term);
@@ -256,6 +257,7 @@ impl Node {
         if self.peers.lead.replace(lead) != Some(lead) && !self.peers.is_down(lead) {
             self.on_source_link(lead, true);
         }
+        self.judge_leads_record();
         self.judge_pace();
         self.judge_neglect();
         self.advance_greeting();

@@ -1,8 +1,9 @@
-//! Turns all voters from a lead that has wronged some of them, by passing on the call that proves it.
+//! Turns all voters from a lead that has wronged some of them, by passing on the proof.
 //!
-//! Those voters may be too few to replace the lead, and too many for it to get a quorum. There are two
-//! kinds of proof. A **fork** is a view that is not comparable with the lead's certified one, which
-//! its voters then have to fetch. A **false call** holds a multi-signature that does not check.
+//! Those voters may be too few to replace the lead, and too many for it to get a quorum. Besides its
+//! equivocation, a call can be a proof. A **fork** is a view that is not comparable with the lead's
+//! certified one, which its voters then have to fetch. A **false call** holds a multi-signature that
+//! does not check.
 //!
 //! A lead that has restarted can fork in good faith. It loses its place, and is not shunned.
 
@@ -73,7 +74,7 @@ impl Node {
             && self.is_unproven(&signed.call)
             && is_false(&signed.call, &self.cx.roster)
         {
-            self.turn_from_lead(signed.clone());
+            self.turn_from_lead(Message::Misdeed(signed.clone()));
         }
     }
 
@@ -106,7 +107,7 @@ impl Node {
         let ballots = std::mem::take(&mut self.misdeeds.ballots);
         let is_proof = |call| self.is_unproven(call) && is_fork(call, &self.chain.snapshot);
         if let Some((_, signed)) = ballots.iter().find(|(_, it)| is_proof(&it.call)) {
-            self.turn_from_lead(signed.clone());
+            self.turn_from_lead(Message::Misdeed(signed.clone()));
         }
     }
 
@@ -118,7 +119,7 @@ impl Node {
         if !roster.is_signed(call.proposer, call.topic(roster), signature) {
             self.shun(from);
         } else if is_fork(call, &self.chain.snapshot) || self.is_shown_false(from, call) {
-            self.turn_from_lead(signed);
+            self.turn_from_lead(Message::Misdeed(signed));
         }
     }
 
@@ -130,11 +131,19 @@ impl Node {
             && !self.misdeeds.proven.is_some_and(is_known)
     }
 
+    /// R5: two processes that lead under one key split the voters in every round.
+    pub(super) fn judge_leads_record(&mut self) {
+        let is_new = self.misdeeds.proven.is_none_or(|(term, _)| term != self.follower.term);
+        if let Some(proof) = self.peers.proofs.against(self.lead()).filter(|_| is_new) {
+            self.turn_from_lead(Message::Evidence(Box::new(*proof)));
+        }
+    }
+
     /// The proof travels back along the grid, whose connections are open already.
-    fn turn_from_lead(&mut self, signed: Arc<SignedCall>) {
+    fn turn_from_lead(&mut self, proof: Message) {
         let until = self.cx.now + self.wave_patience() + self.cx.time_to_reach_all() * 3;
-        self.misdeeds.proven = Some((signed.call.term, until));
+        self.misdeeds.proven = Some((self.follower.term, until));
         self.follower.aggrieved_until = until;
-        self.cx.send_all(self.sources.current(), Message::Misdeed(signed));
+        self.cx.send_all(self.sources.current(), proof);
     }
 }

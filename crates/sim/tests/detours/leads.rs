@@ -149,6 +149,21 @@ fn a_lead_that_signs_a_false_call_to_one_member_is_replaced() {
 }
 
 #[test]
+fn no_proven_equivocator_leads_for_long() {
+    let mut fleet = Fleet::busy();
+    let (lead, term) = (fleet.lead(), calls(&fleet.watch(100)).last().unwrap().term);
+    let next = fleet.grid.lead(term + 1);
+    fleet.corrupt_one(next, "equivocate");
+    fleet.watch(1000);
+    assert_eq!(fleet.lead(), lead);
+    fleet.corrupt_one(lead, "equivocate");
+    let log = fleet.watch(1000);
+    assert!(calls(&log).all(|call| call.certificate.ballot.term != term + 1));
+    assert_eq!(fleet.lead(), fleet.grid.lead(term + 2));
+    fleet.finish();
+}
+
+#[test]
 fn a_lead_whose_own_shares_are_bad_does_not_lose_its_row() {
     let mut fleet = Fleet::busy();
     let (lead, heads) = (fleet.lead(), fleet.heads());
