@@ -35,5 +35,10 @@ Over the first 5 s, two seeds went from 112 and 293 to 61 and 142.
 
 Seven simulated fleets without liars, slow or short of processor, made no complaint under the second limit.
 
-**Still open.** In its one real run, on a busy machine, that liar cost 72 against 29, and 69 in the second half. We did not find out why. Every correct voter has to complain, and one that is
-short of processor does not.
+### Real voters did not complain
+
+Among real processes that liar still cost scans 3.6x, for the whole run. Every correct voter has to complain, and one that was short of processor did not, even by a millisecond. On a shared machine
+one of 67 nearly always is, and a stall was remembered for 4.8 s. The simulator's nodes are never woken late, so it did not show.
+
+A stall now lengthens the limit by four times itself and no longer lifts it, and is forgotten after a second without one (`9a4e5bf`). Scan p99 in three runs of 30 s, in turn with
+the release: 73, 74 and 75 ms before, and 34, 32 and 34 after, where no liars give 20.

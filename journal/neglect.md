@@ -39,10 +39,12 @@ Figures are the acknowledgment p99 under `stall`, in ms. Simulated runs are of 1
 - Ageing an entry by its seq. Entries from a slow region arrive rounds late, so voters offered them at once, and the others' median update went from 126 to 170. An entry now ages from its arrival.
 - Taking the wave's start from the last call. Each heartbeat said "now", and moved it on.
 
-## A cost that we suspect
+## A cost that we suspected
 
-With 33 of 100 real nodes spoiling their shares, two runs of four now had a bad first second: scan p99 3.8x and 6.2x, where the last release never passed 1.9x in three. These limits may depose a correct lead while it searches for the
-liars. The polls changed at the same time, and we have not told the two apart.
+With 33 of 100 real nodes spoiling their shares, some runs had a bad first second, and we blamed these limits. The cause was [elsewhere](proofs-against-leads.md#a-penalty-that-only-one-voter-applies).
+
+But the search did find a fault here. A successor cuts its wave while it still stands, and voters forgot that cut when they began to follow it. So they held it to the short limit for cutting,
+and complained 70 ms after it had won. They now remember the cut (`ba0c3e2`).
 
 ## What remains at 600
 
@@ -63,5 +65,16 @@ On those figures we took the shorter limit out again (`8a0abdc`). **The simulato
 `abandon` lead then held every update for 2 s, and the longest took 4.0 s against a deadline of 5. So the limit is back (`8ba7549`).
 
 To stay within twice the calm p99 under three such leads in a row, each would have to be gone in about 110 ms. On the fleet, a correct lead took up to 465 ms for one step while it found the liars. A limit that tight deposes correct leads, and that is what made [operations miss their deadline](busy-lead.md).
+
+We then tried it in small fleets only, where a change of lead takes 25 ms and a wrong complaint should be cheap (`8a067a1`, removed in `ddc9032`). At 100 voters the lead had 50 ms
+and three round trips, in place of 250 ms.
+
+| Under `abandon` | As it is | With 50 ms |
+|---|---|---|
+| Simulated in one region, the longest update of three seeds, in ms | 715 to 791 | 468 to 494 |
+| Real, on a busy machine, acknowledgment p99 of two runs | 399, 803 | 328, 387 |
+
+Twelve simulated fleets with other lies, losses, slow disks or slow processors kept their figures exactly. But when two members in five turned 10 ms slower, which pings do not show, it deposed a
+correct lead, and a test says that must not happen. An update can still wait out two lying leads, so the p99 would have been near twice the calm one at best.
 
 Heads could form seals as they do certificates, and so prove that a lead is sitting on one. But a lying lead appoints liars as heads, and then there is no proof. Not built.
