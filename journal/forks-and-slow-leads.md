@@ -38,7 +38,7 @@ Seven simulated fleets without liars, slow or short of processor, made no compla
 ### Real voters did not complain
 
 Among real processes that liar still cost scans 3.6x, for the whole run. Every correct voter has to complain, and one that was short of processor did not, even by a millisecond. On a shared machine
-one of 67 nearly always is, and a stall was remembered for 4.8 s. The simulator's nodes are never woken late, so it did not show.
+one of 67 often is, and a stall was remembered for 4.8 s. The simulator did not show it.
 
 A stall now lengthens the limit by four times itself and no longer lifts it, and is forgotten after a second without one (`9a4e5bf`). Scan p99 in three runs of 30 s, in turn with
 the release: 73, 74 and 75 ms before, and 34, 32 and 34 after, where no liars give 20.

@@ -1,7 +1,7 @@
 # A lead that only some voters have caught
 
 **The problem.** Among 100 real processes, `bad-share`, `garble` and `twins` were each within twice the calm p99 in some runs, and at three to six times in others. We took that for the host's noise, and
-then for a regression. A log of every call showed one difference: **in the bad runs the first lead was a liar.** These lies are not a lead's, so it is one by chance, in a run of three.
+then for a regression. A log of every call showed one difference: **in most bad runs the first lead was a liar.** These lies are not a lead's, so it is one by chance, in a run of three.
 
 With f liars every correct voter is needed, both by the lead and by its successor. So the worst state is a split, in which some voters have caught the lead and no longer read it, while the rest still
 follow it. Each of the three lies led there by another way.
@@ -56,4 +56,4 @@ the heads (`1e89970`), which we did not measure alone. The release's first runs 
 `garble`'s scans are no better, and acknowledgments under `silent` and `mixed` may be a tenth worse.
 
 **Why `garble` and `twins` have no margin.** Their scans take 1.6 to 1.8 times the calm p99 even once the liars are known. Calm nodes already use 14 of the machine's 32 virtual cores, in bursts. Under these two lies
-each correct node sends twice the messages and uses a quarter to a third more processor, and the liars' own work falls on the same cores. A profile showed no one cost to remove.
+each correct node sent twice the messages and used a quarter to a third more processor, in one run each on a busy host, and the liars' own work falls on the same cores. A profile showed no one cost to remove.
