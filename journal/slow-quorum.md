@@ -38,8 +38,9 @@ acknowledgment, from 8 to 30 s after the pause. As it was, that gave 6.0 / 11.0,
 | Without the longer patience | 3.2 / 5.4 | 13.2 / 24.4 |
 | All of it, and slow nodes take part if they are in the last certificate (kept) | 3.1 / 5.1 | 3.6 / 6.8 |
 
-A change of lead could still take 15 s, as quick successors stood and gave up before the slow voters would serve them. Those now serve any successor once they are impatient. Without loss, the longest
-update of 40 seeds went from 15.8 s to 8.9, and with loss from 12.9 to 11.2.
+A change of lead could still take 15 s, as quick successors stood and gave up before the slow voters would serve them. We had those serve any successor once they were impatient (`ff57d09`). Without loss, the longest
+update of 40 seeds went from 15.8 s to 8.9, and with loss from 12.9 to 11.2. **We took that out again.** An independent reading showed that one liar could then stand for its own next term whenever voters were impatient, so that no
+correct successor need ever get a turn. The real runs below still had it. Six without it had medians of 2.6 to 3.2 s and longest waits of 4.9 to 5.8 s, and the three whose first 8 s we noted had 6.3 to 9.5 s there.
 
 Until the table's last change, a node that knew its link to be slow took no part. With three slow members the longest scan was then 5.4 s, and is now 1.8.
 Fewer ballots for scans, longer waits before a fetch, and fetching from the proposer at once each changed nothing, and were taken out.
@@ -53,8 +54,6 @@ Real processes, with the audit's load, five links at 400 to 500 ms and five othe
 | The longest in the first 8 s | 15.7 to 23.4 | 7.1 to 10.0 |
 | Updates acknowledged in time, from 8 to 28 s. Three in ten have deadlines of 1 s or less | 13 to 44% | 73 to 74% |
 
-Six runs of earlier drafts had medians of 2.6 to 3.2, and longest waits of 4.9 to 5.8.
-
 Simulated runs of 16 and 34 members, calm or with `slow-pong`, `stall`, `abandon`, `dawdle`, `silent` or `mixed`, kept their waits, and sent up to 6% more messages.
 The exception is `silent` at 34, where over nine seeds the acknowledgment p99 rose by 7% on average, and messages by up to 12%. Runs of 100 were identical.
 With 8 of 25 dead and up to six of the rest on cellular links, acknowledgment p50 / p99 went from 1,915 / 3,148 ms to 481 / 883.
@@ -62,5 +61,5 @@ With 8 of 25 dead and up to six of the rest on cellular links, acknowledgment p5
 ## What remains
 
 - The slowest updates still take about 5 s. With no loss they took 3.5: every call waits for every slow member, and one lost packet costs 0.7 s.
-- In the first 8 s after the pause the longest takes 8 s, against 13 before, and 11 in the worst seed.
+- In the first 8 s after the pause the longest takes 8 s, against 13 before, and 13 in the worst seed. If the lead is among the paused, the quick successors stand and give up before the slow voters miss it.
 - Beyond 36 voters nothing has changed. With 33 of 100 dead and 25 on cellular links, acknowledgments take 1.6 / 2.8 s.

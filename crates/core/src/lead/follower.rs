@@ -160,8 +160,6 @@ impl Node {
     pub(crate) fn is_followed(&self, call: &Call) -> bool {
         let ahead_max = match self.follower.impatience {
             None => 0,
-            // Quick successors have taken many steps by the time that a slow voter takes its first.
-            Some(_) if self.peers.roll.is_quorum_slow() => u64::from(u32::MAX),
             // Nodes that started at different times have counted different numbers of steps.
             Some((steps, _)) if steps > 2 * STANDING_MAX => u64::from(u32::MAX),
             Some(_) if self.peers.is_proven_liar(call.proposer) => 0,
