@@ -62,6 +62,11 @@ FULL = [
     Scenario(19, 60, fleet_paths=True, lie="slander+twins+false-alarm+equivocate", liars=6),
     Scenario(16, 120, round_trip_ms=0),
     Scenario(25, 90, fleet_paths=True, lie="mixed", liars=4, round_trip_ms=0),
+    Scenario(16, 120, round_trip_ms=80, only=("slow_quorum",)),
+    Scenario(7, 90, fleet_paths=True, round_trip_ms=0, only=("slow_quorum",)),
+    Scenario(16, 90, lie="slow-pong+silent+equivocate", liars=3, round_trip_ms=80, only=("slow_quorum",)),
+    Scenario(13, 30, lie="equivocate", liars=3, only=("succession",)),
+    Scenario(16, 30, fleet_paths=True, lie="twins+forge+bad-share+garble", liars=4, only=("succession",)),
     *QUICK,
 ]
 AT_ONCE = 8
@@ -76,9 +81,14 @@ def each_lie(program: Path, seed: int) -> list[Scenario]:
     ]
 
 
-def upgrades(previous: Path | None) -> list[Scenario]:
-    sizes = [(7, True), (16, False), (16, True)] if previous else []
-    return [Scenario(size, 30, paths, previous=previous and previous.resolve()) for size, paths in sizes]
+def upgrades(previous: Path | None, mixed: bool) -> list[Scenario]:
+    if not previous:
+        return []
+    plans = [Scenario(7, 30, True), Scenario(16, 30), Scenario(16, 30, True)]
+    if mixed:
+        plans += [Scenario(7, 90, True, mixed=True), Scenario(16, 90, mixed=True)]
+        plans += [Scenario(16, 90, round_trip_ms=80, only=("slow_quorum", "slow_few"), mixed=True)]
+    return [replace(plan, previous=previous.resolve()) for plan in plans]
 
 
 def run_one(job: tuple[Scenario, Path]) -> tuple[bool, str]:
@@ -128,6 +138,7 @@ def arguments() -> argparse.Namespace:
     commands.add_parser("quick", parents=[local], help="small clusters on loopback")
     full = commands.add_parser("full", parents=[local], help="every scenario; needs root and stillframe-liar")
     full.add_argument("--previous", type=Path, help="an earlier release's program, to upgrade from")
+    full.add_argument("--same-wire", action="store_true", help="also run both releases side by side")
 
     one = commands.add_parser("one", parents=[local], help="one scenario of your own; needs root")
     one.add_argument("--nodes", type=int, default=4)
@@ -178,8 +189,8 @@ def main() -> bool:
         case "quick":
             return run_all(QUICK, options)
         case _:
-            plans = FULL + upgrades(options.previous) + each_lie(options.program, options.seed)
-            return run_all(plans, options)
+            plans = FULL + upgrades(options.previous, options.same_wire)
+            return run_all(plans + each_lie(options.program, options.seed), options)
 
 
 if __name__ == "__main__":

@@ -8,10 +8,13 @@ import signal
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 from .fleet import Fleet, SlowNetwork
 from .record import NO_ANSWER, now
 from .recorder import STALL_SECONDS, Recorder
+
+DEPOSED_WITHIN = 10_000_000
 
 
 class StallError(Exception):
@@ -20,6 +23,10 @@ class StallError(Exception):
 
 def between(a: Iterable[int], b: Sequence[int]) -> set[tuple[int, int]]:
     return {link for x in a for y in b for link in ((x, y), (y, x))}
+
+
+def is_misled(status: Any) -> bool:
+    return status["lead"] in status["equivocators"]
 
 
 class Faults:
@@ -271,6 +278,28 @@ class Faults:
             if (self.fleet.site(node) / "data/log.damaged").exists():
                 self.out.event("complaint", node, "upgrade", "it took the last release's log for damaged")
 
+    async def roll_out(self, program: Path, nodes: Sequence[int]) -> None:
+        """The runbook's upgrade within a wire version: one site at a time."""
+        for node in nodes:
+            self.stop([node], signal.SIGTERM)
+            self.fleet.sites[node].command = [str(program), "node"]
+            self.fleet.start([node])
+            await self.served()
+
+    async def succession(self) -> None:
+        """Pauses one lead after another. No node may long follow one that it knows to have equivocated."""
+        for _ in self.all:
+            client, deadline = self.recorder.clients[self.rng.choice(self.correct)], now() + DEPOSED_WITHIN
+            while not (status := await client.status()) or is_misled(status):
+                if now() > deadline:
+                    self.out.event("complaint", client.slot, "lying-lead", f"{status}, in {self.doing}")
+                    return
+                await asyncio.sleep(0.05)
+            self.fleet.send(lead := [status["lead"]], signal.SIGSTOP)
+            await self.served(without=lead)
+            self.fleet.send(lead, signal.SIGCONT)
+            await self.served()
+
     async def unprintable(self) -> None:
         """`stillframe update` writes to a full device. Exit status 1 would say that it had no effect."""
         [node], value = await self.pick(1), self.rng.randbytes(12).hex()
@@ -300,6 +329,25 @@ class Faults:
         self.doing += f", with {fault.__name__}"
         await fault(self)
         await self.served()
+        network.slow_down({})
+
+    async def slow_quorum(self) -> None:
+        """Up to f links take 400 ms or more, and a quorum needs them all. One run in two has a blackout."""
+        network = self.fleet.network
+        assert isinstance(network, SlowNetwork)
+        paused = await self.pick(self.spare)
+        rest = [node for node in self.correct if node not in paused]
+        slow = self.rng.sample(rest, self.rng.randint(1, self.f))
+        network.slow_down({self.fleet.sites[node].host: self.rng.uniform(0.4, 0.5) for node in slow})
+        await self.wait(1, 5)
+        self.fleet.send(paused, signal.SIGSTOP)
+        await self.served(without=paused)
+        await self.wait(5, 10)
+        if self.rng.random() < 0.5:
+            self.stop(rest)
+            self.fleet.start(rest)
+        await self.served(without=paused)
+        self.fleet.send(paused, signal.SIGCONT)
         network.slow_down({})
 
     async def minority(self) -> None:

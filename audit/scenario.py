@@ -35,12 +35,13 @@ class Scenario:
     three_hops: bool = False  # Values travel as they do among more than 400 members.
     round_trip_ms: int | None = None  # Of every link. If it is given, even as 0, some slow down further.
     previous: Path | None = None  # An earlier release, which makes the cluster and runs it at first.
+    mixed: bool = False  # Half of the sites keep that release through the faults.
     seed: int = 0
 
     def __str__(self) -> str:
         lies = f"-{self.liars}-{self.lie}" * bool(self.liars)
         flags = "-fleet-paths" * self.fleet_paths + "-changes" * self.changes
-        flags += "-three-hops" * self.three_hops + "-upgraded" * bool(self.previous)
+        flags += "-three-hops" * self.three_hops + "-upgraded" * bool(self.previous) + "-half" * self.mixed
         flags += f"-{self.round_trip_ms}ms" * (self.round_trip_ms is not None)
         flags += "".join(f"-{name}" for name in self.only)
         return f"n{self.nodes}{flags}{lies}-seed{self.seed}"
@@ -84,7 +85,11 @@ async def drive(scenario: Scenario, faults: Changes, program: Path) -> str:
             await faults.served()
             if scenario.previous:
                 faults.doing = "the upgrade"
-                await faults.new_release(program)
+                if scenario.mixed:
+                    await faults.roll_out(program, faults.all[::2])
+                    deadline = time.monotonic() + scenario.seconds
+                else:
+                    await faults.new_release(program)
             if scenario.liars:
                 await asyncio.sleep(3)  # The first fault may cost a lying lead its place.
                 deadline += 3
@@ -97,12 +102,15 @@ async def drive(scenario: Scenario, faults: Changes, program: Path) -> str:
                 await fault(faults)
                 await faults.served()
                 await faults.wait(0, 1.5 if scenario.liars else 0.5)
+            if scenario.mixed:
+                faults.doing = "the rest of the upgrade"
+                await faults.roll_out(program, faults.all[1::2])
         except StallError as stall:
             done.append(f"STALLED, with these statuses: {stall}")
         finally:
             recording.cancel()
             faults.stop(list(faults.fleet.processes))
-    return " ".join(["new_release"] * bool(scenario.previous) + done)
+    return " ".join(["roll_out" if scenario.mixed else "new_release"] * bool(scenario.previous) + done)
 
 
 def verify_proofs(fleet: Fleet, proofs: Path, out: record.Writer) -> int:
