@@ -35,6 +35,8 @@ pub(crate) struct Follower {
     has_changed: bool,
     /// How many quick changes of lead there have lately been.
     pub unrest: u32,
+    /// How many leads in a row have come from further down the succession than this node had counted.
+    leaps: u32,
     /// When a new call last came from the lead.
     pub lead_heard_at: Time,
     /// For how long a lead may be silent since one last came back from that, and until when.
@@ -65,6 +67,7 @@ impl Follower {
             term_at: now,
             has_changed: false,
             unrest: 0,
+            leaps: 0,
             lead_heard_at: now + Duration::from_millis(500),
             earned_slack: Default::default(),
             proposer: None,
@@ -93,6 +96,12 @@ impl Follower {
     pub fn calls_since(&self, call: &Call) -> u32 {
         let since = self.serial.wrapping_sub(call.serial).try_into().ok();
         since.filter(|_| self.proposer == Some(call.proposer)).unwrap_or(0)
+    }
+
+    /// After more steps than this, it serves any successor. A liar could use that to leap back to where
+    /// many faulty successors follow, so each leap doubles it.
+    fn steps_in_order(&self) -> u64 {
+        (2 * STANDING_MAX) << self.leaps.min(16)
     }
 
     pub(super) fn complain(&mut self, until: Time) {
@@ -147,6 +156,7 @@ impl Node {
         if term > follower.term {
             let is_quick = std::mem::replace(&mut follower.has_changed, true) && now < calm_at;
             follower.unrest = (follower.unrest + u32::from(is_quick)).min(UNREST_MAX);
+            follower.leaps += u32::from(term - follower.term > follower.steps_in_order());
             (follower.term, follower.term_at, follower.lead_heard_at) = (term, now, now);
             (follower.complains_until, follower.aggrieved_until) = (now, now);
             (follower.impatience, follower.proposer) = (None, None);
@@ -161,13 +171,18 @@ impl Node {
         let ahead_max = match self.follower.impatience {
             None => 0,
             // Nodes that started at different times have counted different numbers of steps.
-            Some((steps, _)) if steps > 2 * STANDING_MAX => u64::from(u32::MAX),
+            Some((steps, _)) if steps > self.follower.steps_in_order() => u64::MAX,
             Some(_) if self.peers.is_proven_liar(call.proposer) => 0,
             Some((steps, _)) => steps + 1,
         };
         let ahead = call.term.checked_sub(self.follower.term);
         self.cx.grid.lead(call.term) == call.proposer
-            && ahead.is_some_and(|ahead| ahead <= ahead_max)
+            && ahead.is_some_and(|ahead| ahead <= ahead_max.min(self.successors()))
+    }
+
+    /// Each other voter has one term to stand for, so that none can have a stock of them certified.
+    fn successors(&self) -> u64 {
+        (self.cx.roster.voters().len() as u64 - 1).max(1)
     }
 
     pub(super) fn is_from_lead(&self, call: &Call) -> bool {
@@ -279,6 +294,9 @@ impl Node {
                 let since = (since + self.cx.time_to_reach_all() / 2).max(settled_at);
                 self.cx.is_due(since + patience)
             });
+        if !is_impatient && now > self.follower.term_at + CALM_AFTER {
+            self.follower.leaps = 0;
+        }
         self.follower.impatience = match self.follower.impatience {
             _ if !is_impatient => None,
             Some((steps, at)) if now < at + self.step_wait(steps) => Some((steps, at)),
@@ -308,8 +326,8 @@ impl Node {
             return (!self.is_standing_aside()).then_some(Role::Lead);
         }
         let steps = self.follower.impatience.map_or(0, |(steps, _)| steps);
-        let standing =
-            (steps.saturating_sub(STANDING_MAX) + 1..=steps).map(|step| self.follower.term + step);
+        let term = |step| self.follower.term + 1 + step % self.successors();
+        let standing = (steps.saturating_sub(STANDING_MAX)..steps).map(term);
         let own = standing.rev().find(|term| self.cx.grid.lead(*term) == self.cx.me);
         let own = own.filter(|_| !self.declines_to_stand(steps));
         own.map(Role::Candidate).or(self.pleas.is_alone().then_some(Role::Alone))
