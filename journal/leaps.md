@@ -1,0 +1,27 @@
+# A liar that succeeds itself
+
+**The problem.** A voter that has been impatient for six steps served a successor of any term, since voters that began to wait at different times count differently. An independent reader of the code built a liar that
+seals nothing and stands for its own next term every 20 ms. If the seven members after it in the succession are faulty too, voters reach the seventh step before a correct one stands. The liar then wins, and is followed by
+the same seven. No seed had found this, because none of our liars picks its term. The succession is public, so an attacker can pick whom to corrupt.
+
+Figures are simulated updates' median / longest wait, in seconds, over a minute that begins 10 s after the lie. Scans went on throughout, and no history held a wrong answer.
+
+| | Before | After (`f192b44`) |
+|---|---|---|
+| 25 members, 7 successors hung | 12 / 31 | 0.25 / 0.49 |
+| 49 members, 12 hung | 19 / 48 | 0.25 / 0.60 |
+
+| Option | Verdict |
+|---|---|
+| Don't restart the wait before a plea at each new term | Tried against the same liar in a [slow quorum](slow-quorum.md). The stall remained |
+| Never serve the outgoing lead again | Two liars take turns. Not built |
+| Serve only as far as one's own steps | After a long partition, a newcomer would never catch up with the others' count. Not built |
+| Serve no further than f+1 terms ahead | Three runs of faulty members still close the circle. Not built |
+| Lengthen the six steps by the count of quick changes of lead | A longer spell no longer counts as quick, so it stops growing. Not built |
+| Double the six at each lead that comes from further down, until one has lasted 5 s | Chosen |
+
+After a few leaps the count passes any run of faulty members, and the correct successor behind them has its turn alone. A partition that ends with one leap costs nothing more, unless the next begins within 5 s.
+
+Voters also serve no term a whole turn ahead, and successors count round in a circle. Otherwise a liar could have many of its own terms certified in one spell, and show one whenever a correct lead took over.
+
+**What it leaves.** Liars that serve well for 5 s between leaps can cause one such stall after another. We did not find why pleas and proposing alone were so slow to rescue updates while the term kept changing.
