@@ -22,6 +22,8 @@ Figures are simulated updates' median / longest wait, in seconds, over a minute 
 
 After a few leaps the count passes any run of faulty members, and the correct successor behind them has its turn alone. A partition that ends with one leap costs nothing more, unless the next begins within 5 s.
 
-Voters also serve no term a whole turn ahead, and successors count round in a circle. Otherwise a liar could have many of its own terms certified in one spell, and show one whenever a correct lead took over.
+A liar could also have many of its own terms certified in one spell, and show one whenever a correct lead took over. We first allowed each voter only its next term, with successors counting round in a circle.
+**Three of 100,000 seeds then stalled,** all with four members. We think that voters who knew of different terms could no longer reach each other's successors, but did not trace it. Successors count upward again, a voter
+looks one turn of the succession further at each step, and those seeds pass.
 
-**What it leaves.** Liars that serve well for 5 s between leaps can cause one such stall after another. We did not find why pleas and proposing alone were so slow to rescue updates while the term kept changing.
+**What it leaves.** Liars that serve well for 5 s between leaps can cause one such stall after another. Each liar can still put by a certificate for every step that voters take. We did not find why pleas and proposing alone were so slow to rescue updates while the term kept changing.

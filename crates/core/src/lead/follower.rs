@@ -171,18 +171,16 @@ impl Node {
         let ahead_max = match self.follower.impatience {
             None => 0,
             // Nodes that started at different times have counted different numbers of steps.
-            Some((steps, _)) if steps > self.follower.steps_in_order() => u64::MAX,
+            // The limit keeps a liar from having many of its terms certified, to show them later.
+            Some((steps, _)) if steps > self.follower.steps_in_order() => {
+                steps * self.cx.roster.voters().len() as u64
+            }
             Some(_) if self.peers.is_proven_liar(call.proposer) => 0,
             Some((steps, _)) => steps + 1,
         };
         let ahead = call.term.checked_sub(self.follower.term);
         self.cx.grid.lead(call.term) == call.proposer
-            && ahead.is_some_and(|ahead| ahead <= ahead_max.min(self.successors()))
-    }
-
-    /// Each other voter has one term to stand for, so that none can have a stock of them certified.
-    fn successors(&self) -> u64 {
-        (self.cx.roster.voters().len() as u64 - 1).max(1)
+            && ahead.is_some_and(|ahead| ahead <= ahead_max)
     }
 
     pub(super) fn is_from_lead(&self, call: &Call) -> bool {
@@ -326,8 +324,8 @@ impl Node {
             return (!self.is_standing_aside()).then_some(Role::Lead);
         }
         let steps = self.follower.impatience.map_or(0, |(steps, _)| steps);
-        let term = |step| self.follower.term + 1 + step % self.successors();
-        let standing = (steps.saturating_sub(STANDING_MAX)..steps).map(term);
+        let standing =
+            (steps.saturating_sub(STANDING_MAX) + 1..=steps).map(|step| self.follower.term + step);
         let own = standing.rev().find(|term| self.cx.grid.lead(*term) == self.cx.me);
         let own = own.filter(|_| !self.declines_to_stand(steps));
         own.map(Role::Candidate).or(self.pleas.is_alone().then_some(Role::Alone))

@@ -253,8 +253,9 @@ fn is_usurped(fleet: &mut Fleet, term: u64, far: u64) -> bool {
 #[test]
 fn liars_cannot_keep_leaping_back_to_where_faulty_successors_follow() {
     let members = MEMBERS as u64;
-    // A first leap is allowed, but not by a whole turn of the succession, and no second one is.
-    for (leap, ahead, is_served) in [(0, 30, true), (0, 30 + members, false), (10, 30, false)] {
+    // A first leap is allowed, but not by many turns of the succession, and no second one is.
+    for (leap, ahead, is_served) in [(0, 30, true), (0, 30 + 12 * members, false), (10, 30, false)]
+    {
         let mut fleet = Fleet::idle();
         let term = calls(&fleet.watch(100)).last().unwrap().term + leap;
         assert_eq!(is_usurped(&mut fleet, term, term + ahead), is_served, "{leap}, {ahead}");
