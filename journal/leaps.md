@@ -26,4 +26,10 @@ A liar could also have many of its own terms certified in one spell, and show on
 **Three of 100,000 seeds then stalled,** all with four members. We think that voters who knew of different terms could no longer reach each other's successors, but did not trace it. Successors count upward again, a voter
 looks one turn of the succession further at each step, and those seeds pass.
 
-**What it leaves.** Liars that serve well for 5 s between leaps can cause one such stall after another. Each liar can still put by a certificate for every step that voters take. We did not find why pleas and proposing alone were so slow to rescue updates while the term kept changing.
+## What it leaves
+
+A second reader built smarter liars, which [the audit](../audit/README.md#open-findings) lists with their figures. Liars that serve well for 5 s between leaps reset the doubling. Liars spaced six places apart can have their
+terms certified together and show them in order, so that no leap is seen. Every operation still finished, but some after tens of seconds.
+
+All of these rest on liars choosing among terms in a fixed, public order. An order drawn afresh from something that they cannot pick would remove the runs of faulty successors. We have not designed that.
+Nor did we find why pleas and proposing alone were so slow to rescue updates while the term kept changing.
