@@ -6,7 +6,7 @@ the same seven. No seed had found this, because none of our liars picks its term
 
 Figures are simulated updates' median / longest wait, in seconds, over a minute that begins 10 s after the lie. Scans went on throughout, and no history held a wrong answer.
 
-| | Before | After (`f192b44`) |
+| | Before | With the doubling (`f192b44`) |
 |---|---|---|
 | 25 members, 7 successors hung | 12 / 31 | 0.25 / 0.49 |
 | 49 members, 12 hung | 19 / 48 | 0.25 / 0.60 |
@@ -18,18 +18,21 @@ Figures are simulated updates' median / longest wait, in seconds, over a minute 
 | Serve only as far as one's own steps | After a long partition, a newcomer would never catch up with the others' count. Not built |
 | Serve no further than f+1 terms ahead | Three runs of faulty members still close the circle. Not built |
 | Lengthen the six steps by the count of quick changes of lead | A longer spell no longer counts as quick, so it stops growing. Not built |
-| Double the six at each lead that comes from further down, until one has lasted 5 s | Chosen |
+| Double the six at each lead that comes from further down, until one has lasted 5 s | Built, and [taken out again](#why-it-is-out-again) |
 
 After a few leaps the count passes any run of faulty members, and the correct successor behind them has its turn alone. A partition that ends with one leap costs nothing more, unless the next begins within 5 s.
 
 A liar could also have many of its own terms certified in one spell, and show one whenever a correct lead took over. We first allowed each voter only its next term, with successors counting round in a circle.
-**Three of 100,000 seeds then stalled,** all with four members. We think that voters who knew of different terms could no longer reach each other's successors, but did not trace it. Successors count upward again, a voter
-looks one turn of the succession further at each step, and those seeds pass.
+**Three of 100,000 seeds then stalled,** all with four members. We think that voters who knew of different terms could no longer reach each other's successors, but did not trace it. With successors counting upward again, and a voter
+looking one turn of the succession further at each step (`201aae1`), those seeds passed.
 
-## What it leaves
+## Why it is out again
 
-A second reader built smarter liars, which [the audit](../audit/README.md#open-findings) lists with their figures. Liars that serve well for 5 s between leaps reset the doubling. Liars spaced six places apart can have their
-terms certified together and show them in order, so that no leap is seen. Every operation still finished, but some after tens of seconds.
+At `201aae1` seed 49725 stalled: 32 members, no liars, and an asynchronous network. It passes without the change. Our guess is that honest changes of lead in a long chaos count as leaps too, until voters wait for more steps than the run
+lasts. A cap of f+1 steps might mend that, and was not tried. A stall with no liar is worse than the hole, and the doubling only narrowed that. **So the hole is open.**
+
+A second reader built smarter liars against the doubling. They kept the lead for 22 to 39 s, or for good, and the longest update took 26 s. Liars that serve well for 5 s between leaps reset the doubling. Liars spaced six places apart can have their
+terms certified together and show them in order, so that no leap is seen. Every operation still finished.
 
 All of these rest on liars choosing among terms in a fixed, public order. An order drawn afresh from something that they cannot pick would remove the runs of faulty successors. We have not designed that.
 Nor did we find why pleas and proposing alone were so slow to rescue updates while the term kept changing.

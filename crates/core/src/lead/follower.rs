@@ -35,8 +35,6 @@ pub(crate) struct Follower {
     has_changed: bool,
     /// How many quick changes of lead there have lately been.
     pub unrest: u32,
-    /// How many leads in a row have come from further down the succession than this node had counted.
-    leaps: u32,
     /// When a new call last came from the lead.
     pub lead_heard_at: Time,
     /// For how long a lead may be silent since one last came back from that, and until when.
@@ -67,7 +65,6 @@ impl Follower {
             term_at: now,
             has_changed: false,
             unrest: 0,
-            leaps: 0,
             lead_heard_at: now + Duration::from_millis(500),
             earned_slack: Default::default(),
             proposer: None,
@@ -96,12 +93,6 @@ impl Follower {
     pub fn calls_since(&self, call: &Call) -> u32 {
         let since = self.serial.wrapping_sub(call.serial).try_into().ok();
         since.filter(|_| self.proposer == Some(call.proposer)).unwrap_or(0)
-    }
-
-    /// After more steps than this, it serves any successor. A liar could use that to leap back to where
-    /// many faulty successors follow, so each leap doubles it.
-    fn steps_in_order(&self) -> u64 {
-        (2 * STANDING_MAX) << self.leaps.min(16)
     }
 
     pub(super) fn complain(&mut self, until: Time) {
@@ -156,7 +147,6 @@ impl Node {
         if term > follower.term {
             let is_quick = std::mem::replace(&mut follower.has_changed, true) && now < calm_at;
             follower.unrest = (follower.unrest + u32::from(is_quick)).min(UNREST_MAX);
-            follower.leaps += u32::from(term - follower.term > follower.steps_in_order());
             (follower.term, follower.term_at, follower.lead_heard_at) = (term, now, now);
             (follower.complains_until, follower.aggrieved_until) = (now, now);
             (follower.impatience, follower.proposer) = (None, None);
@@ -171,10 +161,7 @@ impl Node {
         let ahead_max = match self.follower.impatience {
             None => 0,
             // Nodes that started at different times have counted different numbers of steps.
-            // The limit keeps a liar from having many of its terms certified, to show them later.
-            Some((steps, _)) if steps > self.follower.steps_in_order() => {
-                steps * self.cx.roster.voters().len() as u64
-            }
+            Some((steps, _)) if steps > 2 * STANDING_MAX => u64::from(u32::MAX),
             Some(_) if self.peers.is_proven_liar(call.proposer) => 0,
             Some((steps, _)) => steps + 1,
         };
@@ -292,9 +279,6 @@ impl Node {
                 let since = (since + self.cx.time_to_reach_all() / 2).max(settled_at);
                 self.cx.is_due(since + patience)
             });
-        if !is_impatient && now > self.follower.term_at + CALM_AFTER {
-            self.follower.leaps = 0;
-        }
         self.follower.impatience = match self.follower.impatience {
             _ if !is_impatient => None,
             Some((steps, at)) if now < at + self.step_wait(steps) => Some((steps, at)),

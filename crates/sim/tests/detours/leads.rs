@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use stillframe_core::crypto::Statement;
-use stillframe_core::lattice::{Ballot, Certificate};
-use stillframe_core::message::{Body, Call, Route};
+use stillframe_core::message::{Body, Route};
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::{Verdict, ms, wire};
 
@@ -213,51 +211,4 @@ fn a_lead_is_kept_when_polls_are_as_slow_as_its_ballots() {
     fleet.watch(4000);
     assert_eq!(fleet.lead(), lead);
     fleet.finish();
-}
-
-/// Hangs the lead of `term` and its next eight successors. Says whether anyone votes for `far`, whose
-/// lead keeps standing meanwhile, before a correct successor has taken over.
-fn is_usurped(fleet: &mut Fleet, term: u64, far: u64) -> bool {
-    let last = calls(&fleet.watch(100)).last().unwrap().clone();
-    let (roster, everyone) = (fleet.world.roster.clone(), Vec::from_iter(0..MEMBERS as NodeId));
-    let (proposer, heir) = (fleet.grid.lead(far), fleet.grid.lead(term + 9));
-    let base = last.certificate.ballot;
-    fleet.world.watch.dishonest.insert(proposer);
-    (term..term + 9).for_each(|it| fleet.world.set_paused(fleet.grid.lead(it).into(), true));
-    if term > base.term {
-        let ballot = Ballot { term, proposer: fleet.grid.lead(term), ..base };
-        let topic = Statement::Vote(&ballot).topic(&roster);
-        let shares = (0..).zip(&fleet.world.keys).map(|(id, keys)| keys.share(id, topic));
-        let votes = roster.add_up(Vec::from_iter(shares).iter());
-        let leap = Message::Certificate(Box::new(Certificate { ballot, votes }));
-        fleet.world.send(proposer.into(), &everyone, leap);
-    }
-    let ballot = Ballot { term: far, proposer, ..base };
-    let body = Body::Propose { ballot, seals: Vec::new(), muster: false };
-    let (asked, call) = (body.topic(&roster), Call { proposer, term: far, body, ..last });
-    let signed = Arc::new(call.sign(&roster, &fleet.world.keys[usize::from(proposer)]));
-    let mut has_votes = false;
-    for _ in 0..500 {
-        let call = Message::Call(signed.clone(), Route::Direct);
-        fleet.world.send(proposer.into(), &everyone, call);
-        let is_vote =
-            |it: &Message| matches!(it, Message::Sum { topic, .. } if Some(*topic) == asked);
-        has_votes |= fleet.watch(20).iter().any(|parcel| is_vote(&parcel.message));
-        if fleet.world.status(heir.into()).unwrap().lead == heir {
-            return has_votes;
-        }
-    }
-    panic!("the correct successor has not taken over");
-}
-
-#[test]
-fn liars_cannot_keep_leaping_back_to_where_faulty_successors_follow() {
-    let members = MEMBERS as u64;
-    // A first leap is allowed, but not by many turns of the succession, and no second one is.
-    for (leap, ahead, is_served) in [(0, 30, true), (0, 30 + 12 * members, false), (10, 30, false)]
-    {
-        let mut fleet = Fleet::idle();
-        let term = calls(&fleet.watch(100)).last().unwrap().term + leap;
-        assert_eq!(is_usurped(&mut fleet, term, term + ahead), is_served, "{leap}, {ahead}");
-    }
 }
