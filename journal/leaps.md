@@ -28,8 +28,11 @@ looking one turn of the succession further at each step (`201aae1`), those seeds
 
 ## Why it is out again
 
-At `201aae1` seed 49725 stalled: 32 members, no liars, and an asynchronous network. It passes without the change. Our guess is that honest changes of lead in a long chaos count as leaps too, until voters wait for more steps than the run
-lasts. A cap of f+1 steps might mend that, and was not tried. A stall with no liar is worse than the hole, and the doubling only narrowed that. **So the hole is open.**
+At `201aae1` seed 49725 stalled: 32 members, no liars, and an asynchronous network. We blamed the doubling and took it out (`a9ada77`). **That guess was wrong, and so is that commit's message:** the seed stalls without it too.
+It passes at `da21f7c`, which differs from `a9ada77` only in [how long a stall is remembered](forks-and-slow-leads.md#real-voters-did-not-complain). Any change of timing gives a seed another course, so the fault behind it is
+probably still there. It has not been traced: replay `stillframe-sim run 49725 1 --n-max 100` at `a9ada77`.
+
+We went back to the code of `da21f7c`, the last that had passed every seed and the whole audit. The doubling is still worth having once that stall is understood, perhaps with a cap of f+1 steps. **Until then the hole is open.**
 
 A second reader built smarter liars against the doubling. They kept the lead for 22 to 39 s, or for good, and the longest update took 26 s. Liars that serve well for 5 s between leaps reset the doubling. Liars spaced six places apart can have their
 terms certified together and show them in order, so that no leap is seen. Every operation still finished.
