@@ -34,7 +34,7 @@ probably still there. It has not been traced: replay `stillframe-sim run 49725 1
 
 We went back to the code of `da21f7c`, the last that had passed every seed and the whole audit. The doubling is still worth having once that stall is understood, perhaps with a cap of f+1 steps. **Until then the hole is open.**
 
-A second reader built smarter liars against the doubling. They kept the lead for 22 to 39 s, or for good, and the longest update took 26 s. Liars that serve well for 5 s between leaps reset the doubling. Liars spaced six places apart can have their
+A second reader built smarter liars against the doubling. They kept the lead for 22 to 39 s, or for good, and the longest update took 35 s. Liars that serve well for 5 s between leaps reset the doubling. Liars spaced six places apart can have their
 terms certified together and show them in order, so that no leap is seen. Every operation still finished.
 
 All of these rest on liars choosing among terms in a fixed, public order. An order drawn afresh from something that they cannot pick would remove the runs of faulty successors. We have not designed that.
