@@ -30,7 +30,8 @@ looking one turn of the succession further at each step (`201aae1`), those seeds
 
 At `201aae1` seed 49725 stalled: 32 members, no liars, and an asynchronous network. We blamed the doubling and took it out (`a9ada77`). **That guess was wrong, and so is that commit's message:** the seed stalls without it too.
 It passes at `da21f7c`, which differs from `a9ada77` only in [how long a stall is remembered](forks-and-slow-leads.md#real-voters-did-not-complain). Any change of timing gives a seed another course, so the fault behind it is
-probably still there. It has not been traced: replay `stillframe-sim run 49725 1 --n-max 100` at `a9ada77`.
+probably still there. Its cause is not known. `stillframe-sim replay 49725 --from 66s --until 66.3s` at `a9ada77` shows the end: a bare quorum is healed, the least patience is 15 ms and not the default 150,
+and successors stand for terms 92 to 104 against term 85, with none winning.
 
 We went back to the code of `da21f7c`, the last that had passed every seed and the whole audit. The doubling is still worth having once that stall is understood, perhaps with a cap of f+1 steps. **Until then the hole is open.**
 
