@@ -214,7 +214,7 @@ impl Node {
         if let Some(certificate) = newer {
             self.learn(from, &certificate);
         }
-        self.note_present(from, number);
+        self.note_roll_answer(from, number);
         let pings = &mut self.peers.pings;
         let Some(pinged) = pings.pinged.iter_mut().find(|pinged| pinged.peer == from) else {
             return;

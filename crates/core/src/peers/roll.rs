@@ -75,7 +75,7 @@ impl Node {
         self.cx.send_all(self.cx.roster.voters().iter().collect(), Message::Ping { number, above });
     }
 
-    pub(super) fn note_present(&mut self, from: NodeId, number: u64) {
+    pub(super) fn note_roll_answer(&mut self, from: NodeId, number: u64) {
         let (roll, roster) = (&mut self.peers.roll, &self.cx.roster);
         let took = self.cx.now.saturating_sub(roll.called_at);
         if roll.open != Some(number) || took > ROUND_TRIP_MAX || !roster.voters().contains(from) {
