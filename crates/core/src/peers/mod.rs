@@ -42,6 +42,8 @@ struct Peer {
     /// Since when its link has been down, with no sign of the peer.
     down_at: Option<Time>,
     shunned_until: Time,
+    /// It was last shunned for a bad share while it led. As lead, it loses only its shares.
+    is_shunned_for_share: bool,
     /// Until then its accusations are not read, since one was false.
     disbelieved_until: Time,
     /// When its last strike will be forgiven.
@@ -136,9 +138,12 @@ impl Peers {
     }
 
     pub fn is_shunned(&self, peer: NodeId, now: Time) -> bool {
-        let excused =
-            if self.lead == Some(peer) { SHUN_FOR - SHUN_LEAD_FOR } else { Duration::ZERO };
-        self.peers[usize::from(peer)].shunned_until > now + excused
+        let Peer { shunned_until, is_shunned_for_share, .. } = self.peers[usize::from(peer)];
+        if self.lead == Some(peer) {
+            !is_shunned_for_share && shunned_until > now + (SHUN_FOR - SHUN_LEAD_FOR)
+        } else {
+            shunned_until > now
+        }
     }
 
     /// A false accusation wastes two checks and says nothing about the peer's votes. To shun f peers
@@ -193,7 +198,8 @@ impl Node {
     /// Reads only requests and its own entries from a peer that sent what no correct member sends.
     pub(crate) fn shun(&mut self, peer: NodeId) {
         if peer != self.cx.me {
-            self.peers.peers[usize::from(peer)].shunned_until = self.cx.now + SHUN_FOR;
+            let state = &mut self.peers.peers[usize::from(peer)];
+            (state.shunned_until, state.is_shunned_for_share) = (self.cx.now + SHUN_FOR, false);
             self.on_source_link(peer, false);
         }
     }
@@ -201,8 +207,8 @@ impl Node {
     /// Only its head sees a bad share. That could not replace a lead, and would only cut the row off.
     pub(crate) fn shun_for_share(&mut self, peer: NodeId) {
         if peer == self.lead() && peer != self.cx.me {
-            self.peers.peers[usize::from(peer)].shunned_until =
-                self.cx.now + SHUN_FOR - SHUN_LEAD_FOR;
+            let state = &mut self.peers.peers[usize::from(peer)];
+            (state.shunned_until, state.is_shunned_for_share) = (self.cx.now + SHUN_FOR, true);
         } else {
             self.shun(peer);
         }
