@@ -66,6 +66,9 @@ class Cluster:
         process.kill()
         process.wait()
 
+    def roster(self, *args: str) -> None:
+        subprocess.run([self.program, "roster", *args], cwd=self.folder, check=True)
+
     def call(self, node: int, path: str, value: bytes | None = None) -> bytes:
         request = urllib.request.Request(
             self.url(node) + path,

@@ -72,6 +72,22 @@ def test_it_follows_failures_and_recovery(cluster: Cluster, page: Page) -> None:
     expect(page.locator("#calm")).to_be_visible()
 
 
+def test_it_marks_a_retired_slot(cluster: Cluster, page: Page) -> None:
+    cluster.call(2, "/v1/slot", b"its last value")
+    page.goto(cluster.url(0))
+    expect(page.locator("#margin")).to_have_text("1")
+    cluster.roster("retire", "2")
+    cluster.roster("submit", f"--node={cluster.url(0)}", "--timeout-ms=30000")
+    cluster.kill(2)
+    page.get_by_label("Slot 2: Retired").click()
+    expect(page.locator("#slot-name")).to_have_text("Slot 2")
+    expect(page.locator("#slot-state")).to_have_text("Retired")
+    expect(page.locator("#slot-value")).to_have_text("its last value")
+    expect(page.locator("#map [data-state=retired]")).to_have_count(1)
+    expect(page.locator("#legend li", has_text="Retired")).to_have_text("Retired1")
+    expect(page.locator("#heard")).to_contain_text("3 of 3 nodes count")
+
+
 def test_it_asks_for_the_token(cluster: Cluster, page: Page) -> None:
     page.goto(cluster.url(3))
     for token, summary in [("a-guess", "wrong"), (cluster.token, "Node 3 is serving")]:
