@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use crate::crypto::{Digest, MultiSignature, hash_of};
+use crate::calls::Lack;
+use crate::crypto::{Attestation, Digest, MultiSignature, hash_of};
 use crate::disk::Shard;
 use crate::recent::Recent;
 use crate::{Node, Time};
@@ -111,18 +112,15 @@ impl Node {
         }
     }
 
-    /// Whether at least `needed` voters, and all who are said to have, signed `topic`.
-    pub(crate) fn check_later(
-        &mut self,
-        topic: Digest,
-        multi: &MultiSignature,
-        needed: usize,
-    ) -> Option<bool> {
-        if multi.signers.len() < needed {
-            return Some(false);
+    /// [`Attestation::is_valid`], once the spare thread has the answer.
+    pub(crate) fn check_later(&mut self, attestation: Attestation) -> Result<bool, Lack> {
+        let Attestation { topic, multi, needed } = &attestation;
+        // Results are kept by topic and signature alone.
+        if multi.signers.len() < *needed {
+            return Ok(false);
         }
-        let (roster, key, multi) = (self.cx.roster.clone(), identity(topic, multi), multi.clone());
-        let check = move || roster.is_multi_signed(topic, &multi, 1);
-        self.chore(|chores| &mut chores.checks, key, check)
+        let (roster, key) = (self.cx.roster.clone(), identity(*topic, multi));
+        let check = move || attestation.is_valid(&roster);
+        self.chore(|chores| &mut chores.checks, key, check).ok_or(Lack::Time)
     }
 }

@@ -86,7 +86,7 @@ impl Node {
                 seals.push(self.check_hand_over(shower, name, ballot)?);
                 continue;
             }
-            if !self.check_seal(name)? {
+            if !self.check_later(name.attestation(&self.cx.roster))? {
                 self.shun(shower);
                 return Err(Lack::Hope);
             }

@@ -12,6 +12,7 @@ mod work;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use keys::{KeyFault, PublicKeys, SecretKeys};
+pub(crate) use multi::Attestation;
 pub use multi::MultiSignature;
 pub use statement::Statement;
 pub(crate) use verifier::Verifier;

@@ -2,6 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::Digest;
+use crate::Roster;
 use crate::members::Members;
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +17,19 @@ impl MultiSignature {
     /// Signed by no one, as the certificate of round 0 is.
     pub fn none() -> Self {
         Self { signers: Members::default(), sum: [0; 96] }
+    }
+}
+
+/// A multi-signature, with what it has to show: that at least `needed` voters signed `topic`.
+pub(crate) struct Attestation {
+    pub topic: Digest,
+    pub multi: MultiSignature,
+    pub needed: usize,
+}
+
+impl Attestation {
+    pub fn is_valid(&self, roster: &Roster) -> bool {
+        roster.is_multi_signed(self.topic, &self.multi, self.needed)
     }
 }
 

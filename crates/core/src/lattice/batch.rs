@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Ballot, Entry, Round, Seq};
-use crate::crypto::{Digest, MultiSignature, Statement, hash_of};
+use crate::crypto::{Attestation, Digest, MultiSignature, Statement, hash_of};
 use crate::members::Members;
 use crate::{NodeId, Roster};
 
@@ -93,6 +93,12 @@ impl BatchName {
         Statement::Vouch(self.id, self.coding).topic(roster)
     }
 
+    /// R14: any number of owners may claim a batch.
+    pub(crate) fn claimed_by(&self, claims: &MultiSignature, roster: &Roster) -> Attestation {
+        let topic = Statement::Claim(self.id).topic(roster);
+        Attestation { topic, multi: claims.clone(), needed: 1 }
+    }
+
     /// The slots and their seqs in slot order, or `None` if they do not fit among `slots` slots.
     pub fn places(&self, slots: usize) -> Option<Vec<(NodeId, Seq)>> {
         let groups = self.slots_by_seq.iter();
@@ -134,4 +140,12 @@ pub struct SealName {
     pub batch: BatchName,
     pub vouchers: MultiSignature,
     pub origin: Option<Box<Ballot>>,
+}
+
+impl SealName {
+    /// What must hold of a seal that has no `origin`.
+    pub(crate) fn attestation(&self, roster: &Roster) -> Attestation {
+        let topic = self.batch.topic(roster);
+        Attestation { topic, multi: self.vouchers.clone(), needed: roster.quorum() }
+    }
 }

@@ -9,7 +9,6 @@
 
 use std::sync::Arc;
 
-use crate::crypto::Statement;
 use crate::lattice::{SealName, Seq, View};
 use crate::members::Members;
 use crate::message::{Body, Call, SignedCall};
@@ -53,13 +52,11 @@ fn joined_weight(view: &View, slots: usize, places: impl Iterator<Item = (NodeId
 }
 
 fn is_false(call: &Call, roster: &Roster) -> bool {
-    let is_forged = |seal: &SealName| {
-        seal.origin.is_none()
-            && !roster.is_multi_signed(seal.batch.topic(roster), &seal.vouchers, roster.quorum())
-    };
+    let is_forged =
+        |seal: &SealName| seal.origin.is_none() && !seal.attestation(roster).is_valid(roster);
     let has_false_body = match &call.body {
         Body::Vouch { batch, claims: Some(claims), .. } => {
-            !roster.is_multi_signed(Statement::Claim(batch.id).topic(roster), claims, 1)
+            !batch.claimed_by(claims, roster).is_valid(roster)
         }
         Body::Propose { seals, .. } => seals.iter().take(SEALS_MAX).any(is_forged),
         body => body.certificate().is_some_and(|won| !won.is_valid(roster)),

@@ -1,7 +1,7 @@
 //! Owners sign a batch together, so that voters check one signature instead of hundreds (R14).
 
 use crate::calls::{After, Lack, Reply};
-use crate::crypto::{Digest, MultiSignature, Statement};
+use crate::crypto::Digest;
 use crate::lattice::{Batch, BatchName};
 use crate::message::Wanted;
 use crate::{Node, NodeId};
@@ -33,14 +33,5 @@ impl Node {
         let is_own = entries.iter().any(|entry| entry.slot == me && self.owner.has_signed(entry));
         let is_in_batch = parts.get(part) == Some(&Batch::hash_part(&entries));
         Ok(if is_own && is_in_batch { Reply::Sign(After::Nothing) } else { Reply::Nothing })
-    }
-
-    pub(super) fn check_claims(
-        &mut self,
-        batch: Digest,
-        claims: &MultiSignature,
-    ) -> Result<bool, Lack> {
-        let topic = Statement::Claim(batch).topic(&self.cx.roster);
-        self.check_later(topic, claims, 1).ok_or(Lack::Time)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::vouched::Vouched;
 use crate::calls::{After, Lack, Reply};
 use crate::crypto::{Digest, MultiSignature};
-use crate::lattice::{Batch, BatchName, Entry, SealName};
+use crate::lattice::{Batch, BatchName, Entry};
 use crate::message::Wanted;
 use crate::recent::Recent;
 use crate::spread::Check;
@@ -26,11 +26,6 @@ impl Voucher {
 }
 
 impl Node {
-    pub(crate) fn check_seal(&mut self, seal: &SealName) -> Result<bool, Lack> {
-        let (topic, quorum) = (seal.batch.topic(&self.cx.roster), self.cx.roster.quorum());
-        self.check_later(topic, &seal.vouchers, quorum).ok_or(Lack::Time)
-    }
-
     pub(crate) fn consider_batch(
         &mut self,
         proposer: NodeId,
@@ -51,7 +46,7 @@ impl Node {
         }
         // R3, R14: each owner has claimed the batch or signed its entry.
         if let Some(claims) = claims
-            && !self.check_claims(name.id, claims)?
+            && !self.check_later(name.claimed_by(claims, &self.cx.roster))?
         {
             self.shun(proposer);
             return Err(Lack::Hope);
