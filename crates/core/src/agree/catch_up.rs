@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::lattice::{Certificate, Entry, View};
+use crate::lattice::{Ballot, Certificate, Entry, View};
 use crate::members::Members;
 use crate::message::Wanted;
 use crate::spread::{CHUNK_BYTES, ENTRY_OVERHEAD_BYTES};
@@ -21,6 +21,8 @@ const WINDOW_MIN: usize = 8;
 /// The window grows and shrinks so that an answer takes about this long.
 const WINDOW_TAKES: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(1200);
 const PASSED_MAX: usize = 4;
+/// Every choice among this many of the last batches is tried before a view is fetched.
+const GUESSED_BATCHES_MAX: usize = 3;
 /// The lead and the heads show certificates to all. They could not supply a region that asked at once,
 /// and decline a peer part way through a large view. So this many others are tried first.
 const TRIED_BEFORE_BUSY: usize = 3;
@@ -127,6 +129,10 @@ impl Node {
             }
             None => {}
         }
+        if let Some(snapshot) = self.guess_snapshot() {
+            self.catch_up = CatchUp::default();
+            return self.adopt(snapshot);
+        }
         if let Some(peer) = self.pick_holder() {
             if self.catch_up.failures > 0 {
                 self.cx.send(peer, Message::Certificate(Box::new(self.chain.best.clone())));
@@ -143,6 +149,25 @@ impl Node {
             }
             self.ask_for_view(peer, want, 0);
         }
+    }
+
+    /// A voter that was shown another ballot, or none, has usually vouched for the batches that make up
+    /// the best certificate's view. The view's hash tells which they are.
+    fn guess_snapshot(&self) -> Option<Snapshot> {
+        let (certificate, old) = (&self.chain.best, &self.chain.snapshot.view);
+        let batches = self.voucher.batches.iter().map(|(_, batch)| batch.entries());
+        let batches: Vec<_> = batches.take(GUESSED_BATCHES_MAX).collect();
+        let joined = |picks: u32| {
+            let mut view = old.clone();
+            let picked = (0..).zip(&batches).filter(|(at, _)| picks >> at & 1 == 1);
+            picked.flat_map(|(_, entries)| *entries).for_each(|entry| _ = view.join(entry));
+            view
+        };
+        let Ballot { weight, view: hash, .. } = certificate.ballot;
+        let mut views = (1..1 << batches.len()).map(joined);
+        let view = views.find(|view| view.weight() == weight && view.hash() == hash)?;
+        let values = view.values(|entry| self.find_value(entry)).ok()?;
+        Some(Snapshot { certificate: certificate.clone(), view, values })
     }
 
     /// Where a fetch takes longer than a round, no fetched view is the newest. The ballots that

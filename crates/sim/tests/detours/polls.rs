@@ -124,6 +124,17 @@ fn leads_that_fork_are_replaced() {
 }
 
 #[test]
+fn voters_that_were_shown_a_forks_other_ballot_fetch_no_view() {
+    let mut fleet = Fleet::busy();
+    let (lead, liars) = (fleet.lead(), fleet.corrupt("fork").liars());
+    let log = fleet.watch(2000);
+    assert_ne!(fleet.lead(), lead);
+    let fetches = log.iter().filter(|it| it.kind == "View" && !liars.contains(it.from));
+    assert_eq!(fetches.count(), 0);
+    fleet.finish();
+}
+
+#[test]
 fn a_correct_leads_ballots_prove_no_fork() {
     let (mut fleet, _) = scanning(2);
     let lead = fleet.lead();
