@@ -26,6 +26,8 @@ pub(crate) struct Misdeeds {
     proven: Option<(u64, Time)>,
     /// The peers that have had a call of this term checked in vain.
     mistaken: (u64, Members),
+    /// Those calls, by their topics. Every subscriber shows a fork, even to a node that cannot see it yet.
+    cleared: Recent<(), 4>,
 }
 
 /// Whether `call` asks for a view that is neither above nor below one that its proposer had certified.
@@ -82,11 +84,15 @@ impl Node {
         if std::mem::replace(term, call.term) != call.term {
             *mistaken = Members::default();
         }
-        if mistaken.contains(by) || !self.relay.serves(by) {
+        let (topic, cleared) = (call.topic(&self.cx.roster), &mut self.misdeeds.cleared);
+        if mistaken.contains(by) || cleared.contains(topic) || !self.relay.serves(by) {
             return false;
         }
         let is_false = is_false(call, &self.cx.roster);
-        mistaken.extend((!is_false).then_some(by));
+        if !is_false {
+            mistaken.insert(by);
+            cleared.insert(topic, ());
+        }
         is_false
     }
 

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stillframe_core::crypto::Work;
 use stillframe_core::members::Members;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::network::Geography;
@@ -132,6 +133,22 @@ fn voters_that_were_shown_a_forks_other_ballot_fetch_no_view() {
     let fetches = log.iter().filter(|it| it.kind == "View" && !liars.contains(it.from));
     assert_eq!(fetches.count(), 0);
     fleet.finish();
+}
+
+#[test]
+fn a_call_that_many_show_as_a_misdeed_is_checked_once() {
+    let mut fleet = Fleet::busy();
+    let x = fleet.bystander();
+    let log = fleet.watch(500);
+    let ballot = log.iter().rfind(|it| !wire::seals(&it.message).is_empty()).unwrap();
+    let Message::Call(signed, _) = &ballot.message else { panic!("a refusal in a calm fleet") };
+    let now = fleet.world.processes[usize::from(x)].clock.read(fleet.world.now());
+    fleet.world.turn_liar(x.into(), |mut node| {
+        let show = |from| node.handle_message(now, from, Message::Misdeed(signed.clone()));
+        let work = Work::of(|| (0..MEMBERS as NodeId).for_each(show));
+        assert_eq!(work.pairings, 2, "its certificate and its seal");
+        node
+    });
 }
 
 #[test]
