@@ -136,9 +136,11 @@ impl Node {
     /// Whether few voters hold the entry, and none waits to see its slot rise.
     pub(super) fn is_scarce(&self, entry: &Entry) -> bool {
         let is_apart = self.cx.now < self.sealer.slots[usize::from(entry.slot)].apart_until;
-        self.sealer.gleaning.gleaned.get(&entry.slot) != Some(entry)
-            && !self.is_seconded(entry.slot)
-            && (is_apart || !matches!(self.spread_of(entry), Spread::Wide))
+        // Relays drop a proven equivocator's entries, and may have had the proof before this node.
+        self.peers.is_proven_liar(entry.slot)
+            || (self.sealer.gleaning.gleaned.get(&entry.slot) != Some(entry)
+                && !self.is_seconded(entry.slot)
+                && (is_apart || !matches!(self.spread_of(entry), Spread::Wide)))
     }
 
     /// Whether a voter waits to see the slot rise.

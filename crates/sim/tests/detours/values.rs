@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stillframe_core::lattice::Published;
 use stillframe_core::message::{Body, Call};
 use stillframe_core::{Message, Tuning, VALUE_BYTES_MAX};
 use stillframe_sim::process::Parcel;
@@ -56,6 +57,33 @@ fn values_that_turn_large_together_do_not_share_a_wave() {
     let most = large.values().map(BTreeSet::len).max().unwrap();
     assert!(most <= liars.len() / 2, "{most} large values for one seq");
     fleet.finish();
+}
+
+#[test]
+fn the_values_of_proven_equivocators_are_rationed_though_they_were_pushed() {
+    let mut fleet = Fleet::busy();
+    let (lead, round) = (fleet.lead(), fleet.world.status(0).unwrap().round);
+    let mut liars = fleet.grid.row_members(fleet.grid.row_of(lead)).to_vec();
+    liars.retain(|id| *id != lead);
+    // Only the lead is pushed their values, just before it sees the proofs.
+    for &id in &liars {
+        let world = &mut fleet.world;
+        world.watch.dishonest.insert(id);
+        world.set_paused(id.into(), true);
+        let sign = |seq, value: Vec<u8>| {
+            Published::sign(&world.roster, &world.keys[usize::from(id)], id, seq, value.into())
+        };
+        let (small, large) = (sign(round + 2, vec![1]), sign(round + 2, vec![2; 16 << 10]));
+        let entries = vec![small, large];
+        world.send(id.into(), &[lead], Message::Bundle { level: 0, entries, deltas: Vec::new() });
+    }
+    let log = fleet.watch(500);
+    let batches = log.iter().filter_map(|it| wire::batch(&it.message)?.places(MEMBERS));
+    let of_liars = |places: Vec<(_, _)>| {
+        places.iter().filter(|(slot, seq)| liars.contains(slot) && *seq == round + 2).count()
+    };
+    let most = batches.map(of_liars).max().unwrap();
+    assert!((1..liars.len()).contains(&most), "{most} in one batch");
 }
 
 #[test]
