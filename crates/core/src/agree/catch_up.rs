@@ -155,6 +155,10 @@ impl Node {
     /// the best certificate's view. The view's hash tells which they are.
     fn guess_snapshot(&self) -> Option<Snapshot> {
         let (certificate, old) = (&self.chain.best, &self.chain.snapshot.view);
+        // Its ballot may be only a little late, and has the seals that spare the disk the values (R15).
+        if self.lock.voted.round < certificate.ballot.round && self.catch_up.failures == 0 {
+            return None;
+        }
         let batches = self.voucher.batches.iter().map(|(_, batch)| batch.entries());
         let batches: Vec<_> = batches.take(GUESSED_BATCHES_MAX).collect();
         let joined = |picks: u32| {
