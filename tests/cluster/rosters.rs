@@ -267,7 +267,35 @@ async fn a_rival_is_signed_only_once_the_first_change_is_withdrawn() {
     assert!(cluster.operate("roster retire 3 --roster=backup.toml").is_err());
 }
 
-/// A half that took it would close for it, and no later rival could ever win a quorum.
+#[tokio::test]
+async fn of_rivals_that_are_submitted_at_once_one_comes_into_force() {
+    let cluster = Cluster::running(4).await;
+    cluster.update(1, "before").await;
+    for node in 0..4 {
+        let client = cluster.client(node);
+        until("all are heard", async || client.status().await.unwrap().unheard.is_empty()).await;
+    }
+    let files = [0, 1, 2, 3].map(|node| format!("rival-{node}.toml"));
+    for (node, file) in files.iter().enumerate() {
+        cluster.copy("roster.toml", file);
+        cluster.sign_with_a_copy_of_the_key(&format!("move {node} --region=far --roster={file}"));
+        fs::remove_dir_all(cluster.dir.path().join("copy.signed")).unwrap();
+    }
+    let changes = files.map(|file| cluster.last_change(&file));
+    let submit = async |node: usize| {
+        let client = cluster.client(node).with_timeout(Duration::from_secs(30));
+        client.submit_roster(changes[node].clone()).await
+    };
+    let answers: [_; 4] = tokio::join!(submit(0), submit(1), submit(2), submit(3)).into();
+    let has_lost =
+        |answer: &&Result<_, _>| matches!(answer, Err(Error::Refused { status: 409, .. }));
+    assert_eq!(answers.iter().filter(has_lost).count(), 3, "{answers:?}");
+    assert!(answers.iter().any(Result::is_ok), "{answers:?}");
+    cluster.update(2, "after").await;
+    assert_eq!(cluster.scan(3).await, ["", "before", "after", ""]);
+}
+
+/// The change would otherwise come into force after the healing, when the operator has given it up.
 #[tokio::test]
 async fn a_node_that_has_only_just_lost_its_quorum_takes_no_roster() {
     let cluster = Cluster::running(4).await;

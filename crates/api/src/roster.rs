@@ -89,8 +89,8 @@ async fn follow(current: Arc<Roster>, signed: SignedChange) -> Result<Roster, Fa
     })
 }
 
-/// H1: a scan shows that a quorum is in touch now, and has not closed for a rival, which the node's
-/// status is too slow to say. If a change is under way, this waits for its end.
+/// A change that is taken cannot be called back. A scan shows that a quorum is in touch now, which the
+/// node's status is too slow to say. If voters have closed for a change (H1), this waits for its end.
 async fn check_open(app: &App, number: u32, deadline: Instant) -> Result<(), Failure> {
     tokio::select! {
         scanned = app.handle.scan() => Ok(scanned.map(drop)?),

@@ -21,6 +21,8 @@ pub enum Step {
     Add,
     Retire(NodeId),
     Rekey(NodeId),
+    /// Puts it in a region of its own.
+    Move(NodeId),
 }
 
 impl World {
@@ -36,6 +38,10 @@ impl World {
             Step::Add => Edit::Add(member(added.next().unwrap_or_default())),
             Step::Retire(id) => Edit::Retire(id),
             Step::Rekey(id) => Edit::Replace(id, member(id)),
+            Step::Move(id) => {
+                let old = roster.listing().members[usize::from(id)].clone();
+                Edit::Replace(id, Member { region: format!("region-of-{id}"), ..old })
+            }
         });
         let change = roster.propose(edits.collect()).sign(&SecretKeys::from_seed(&[0; 32]));
         roster.follow(&[change]).ok().map(Arc::new)
@@ -81,6 +87,8 @@ pub struct Changes {
     steps: Vec<Vec<Step>>,
     /// The chance that a note between sites is held back, which hides hand-overs.
     hiding: f64,
+    /// Whether each change is made of the first roster, and not of the one before.
+    are_rivals: bool,
 }
 
 impl Plan {
@@ -113,21 +121,29 @@ impl Plan {
         plan.setup.spare = slots - founders;
         plan.faults.retain(|fault| *fault != crate::Fault::Twin);
         let hiding = [0.0, 0.3, 0.9][rng.usize(..3)];
-        Self { changes: Some(Changes { steps, hiding }), ..plan }
+        Self { changes: Some(Changes { steps, hiding, are_rivals: false }), ..plan }
+    }
+
+    /// A run in which rival changes are submitted at once, again and again.
+    pub fn with_rivals(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(!seed);
+        let members = [4, 4, 5, 5, 6, 7, 8, 10, 14][rng.usize(..9)];
+        let steps = (0..rng.u16(2..=4)).map(|id| vec![Step::Move(id)]).collect();
+        let hiding = [0.0, 0.3, 0.9][rng.usize(..3)];
+        let mut plan = Plan::new(seed, Some(members));
+        plan.faults.retain(|fault| *fault != crate::Fault::Twin);
+        Self { changes: Some(Changes { steps, hiding, are_rivals: true }), ..plan }
     }
 }
 
 impl Changes {
     pub(crate) fn run(&self, plan: &Plan, trace: Option<Trace>) -> Result<Ending, Violation> {
         let (mut world, mut rng) = plan.world(trace);
+        if self.are_rivals {
+            return self.run_rivals(plan, world, rng);
+        }
         let rosters = self.sign_all(&mut world);
-        plan.cast_liars(&mut world, &mut rng);
-        let (mut dice, hiding) = (rng.fork(), self.hiding);
-        world.filter(move |parcel, _| match parcel.message {
-            Message::Handover(_) if dice.f64() < hiding => Verdict::Hold,
-            _ => Verdict::Pass,
-        });
-        world.start_all();
+        self.begin(plan, &mut world, &mut rng);
 
         // The operator acts at random moments, and moves on only once a roster is in force.
         let mut nemesis = Nemesis::new(rng.fork());
@@ -149,10 +165,7 @@ impl Changes {
             }
         }
 
-        world.filter(|_, _| Verdict::Pass);
-        let honest = |pid: &Pid| !world.watch.dishonest.contains(*pid as NodeId);
-        let (mut healed, liars): (Vec<_>, Vec<_>) = (0..plan.setup.members).partition(honest);
-        plan.heal_only(&mut world, &mut rng, &healed, liars);
+        let mut healed = heal_the_honest(plan, &mut world, &mut rng);
         for roster in &rosters {
             if roster.number() as usize > installed {
                 world.install(roster);
@@ -169,6 +182,50 @@ impl Changes {
         let last = rosters.last().unwrap_or(&world.roster).clone();
         healed.retain(|pid| last.voters().contains(*pid as NodeId));
         plan.finish(world, &healed)
+    }
+
+    fn run_rivals(&self, plan: &Plan, mut world: World, mut rng: Rng) -> Result<Ending, Violation> {
+        let sign = |steps: &Vec<Step>| world.sign(&world.roster, steps).expect("all members stay");
+        let rivals: Vec<_> = self.steps.iter().map(sign).collect();
+        self.begin(plan, &mut world, &mut rng);
+        let mut nemesis = Nemesis::new(rng.fork());
+        while world.now() < plan.span * 2 {
+            nemesis.rage(&mut world, &plan.faults, plan.fault_gap, any_ms(&mut rng, 5.0, 500.0))?;
+            match rng.u8(..8) {
+                0 | 1 => world.release(),
+                2 => rivals.iter().for_each(|it| world.submit(rng.usize(..plan.setup.members), it)),
+                _ => {}
+            }
+        }
+
+        // The operator now keeps to one of them, which need not be the one that wins.
+        let healed = heal_the_honest(plan, &mut world, &mut rng);
+        let deadline = world.now() + RECOVERY_MAX;
+        let last = &rivals[rng.usize(..rivals.len())];
+        while world.roster_in_force() == 0 {
+            if world.now() > deadline {
+                return Err(world.stall("none of the rivals comes into force"));
+            }
+            world.submit(healed[rng.usize(..healed.len())], last);
+            world.run_for(ms(200))?;
+        }
+        let ending = plan.finish(world, &healed)?;
+        let digest = |pid: &Pid| ending.world.processes[*pid].roster.digest();
+        if healed.iter().any(|pid| digest(pid) != digest(&healed[0])) {
+            let detail = "correct members are under rival rosters".into();
+            return Err(Violation { kind: "rosters", at: ending.world.now(), detail });
+        }
+        Ok(ending)
+    }
+
+    fn begin(&self, plan: &Plan, world: &mut World, rng: &mut Rng) {
+        plan.cast_liars(world, rng);
+        let (mut dice, hiding) = (rng.fork(), self.hiding);
+        world.filter(move |parcel, _| match parcel.message {
+            Message::Handover(_) if dice.f64() < hiding => Verdict::Hold,
+            _ => Verdict::Pass,
+        });
+        world.start_all();
     }
 
     /// Signs the changes in turn, and sets the faults that all of their rosters can take.
@@ -194,4 +251,12 @@ impl Changes {
         }
         rosters
     }
+}
+
+fn heal_the_honest(plan: &Plan, world: &mut World, rng: &mut Rng) -> Vec<Pid> {
+    world.filter(|_, _| Verdict::Pass);
+    let honest = |pid: &Pid| !world.watch.dishonest.contains(*pid as NodeId);
+    let (healed, liars): (Vec<_>, Vec<_>) = (0..plan.setup.members).partition(honest);
+    plan.heal_only(world, rng, &healed, liars);
+    healed
 }

@@ -25,7 +25,7 @@ impl Signed {
         let (digest, summary) = note.split_once('\n').unwrap_or_default();
         ensure!(
             digest == hex::encode(next.digest().0),
-            "this key has already signed another roster {}, and rivals can stall the cluster. \
+            "this key has already signed another roster {}, and either might come into force. \
              Nothing was changed. Add to the newest roster file, which any node's folder has once \
              it is in force, or take that change back with `stillframe roster withdraw`. It was:\n{}",
             next.number(),

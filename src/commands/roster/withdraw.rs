@@ -20,7 +20,8 @@ pub struct Args {
 pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
     let path = &operator.file.roster;
     let (roster, shown) = (read_roster(path)?, path.display());
-    // H1: those who answer a scan have not closed, and they are a quorum.
+    // H1: those who answer a scan have not closed, and they are a quorum. A change that is still
+    // being chosen (H5) goes unseen, and may yet win.
     let scanned = connection.client()?.with_proofs(true).scan().await;
     let view = scanned.context("only a scan can show that no change is under way")?;
     let number = number_at(view.round);

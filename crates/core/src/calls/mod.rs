@@ -14,3 +14,4 @@ mod search;
 pub(crate) use callee::{Admission, After, Jobs, Lack, Reply};
 pub(crate) use caller::{Caller, Heads, Tally};
 pub(crate) use head::Head;
+pub(crate) use search::{Finding, Search};

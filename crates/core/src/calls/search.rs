@@ -21,13 +21,13 @@ struct Pile<K> {
     likely: usize,
 }
 
-pub(super) enum Finding<K> {
+pub(crate) enum Finding<K> {
     /// Their sum is good. Bad parts can cancel, so that says nothing of any one.
     Good(Vec<Part<K>>),
     Bad(K),
 }
 
-pub(super) struct Search<K> {
+pub(crate) struct Search<K> {
     /// The last is looked at first.
     piles: Vec<Pile<K>>,
     step_at: Time,

@@ -4,6 +4,7 @@ use borsh::BorshSerialize;
 
 use super::{Digest, hash_of};
 use crate::Roster;
+use crate::handover::Rank;
 use crate::lattice::{Ballot, Coding, Entry, Height};
 
 #[derive(Clone, Copy, Debug, BorshSerialize)]
@@ -22,6 +23,10 @@ pub enum Statement<'a> {
     Muster(&'a Ballot),
     /// A voter that has seen this root of nonces last voted at this height (R13). A keyed hash.
     Poll(Digest, Height),
+    /// A member's best bid is for this successor, at this level or above (H5). BLS.
+    Back(Rank),
+    /// The same, and it has held no rival's bid that ranks above the level below (H5). BLS.
+    Commit(Rank),
 }
 
 impl Statement<'_> {

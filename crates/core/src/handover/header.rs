@@ -1,14 +1,16 @@
 //! What a site keeps on disk beside its node's records. It goes in front of each checkpoint, and
-//! of the record that the node writes as it closes.
+//! of the records that the node writes as it takes a bid or closes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::choice::Choice;
 use crate::crypto::encode;
 use crate::lattice::Certificate;
 use crate::roster::SignedChange;
 
-/// No record of a node begins with this.
+/// No record of a node begins with either of these. The second says that a [`Choice`] follows the header.
 const MARK: u8 = 0xff;
+const MARK_WITH_CHOICE: u8 = 0xfe;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Header {
@@ -18,12 +20,16 @@ pub(super) struct Header {
     pub proof: Option<Certificate>,
     /// What the node has closed for (H1).
     pub next: Option<SignedChange>,
+    #[borsh(skip)]
+    pub choice: Choice,
 }
 
 impl Header {
-    /// A store has no header until its first roster closes.
+    /// A store has no header until its first roster is to change.
     pub fn put_before(&self, record: &mut Vec<u8>) {
-        if !self.changes.is_empty() || self.next.is_some() {
+        if self.choice != Choice::default() {
+            record.splice(..0, encode(&(MARK_WITH_CHOICE, self, &self.choice)));
+        } else if !self.changes.is_empty() || self.next.is_some() {
             record.splice(..0, encode(&(MARK, self)));
         }
     }
@@ -32,8 +38,14 @@ impl Header {
     /// of no use, and are dropped.
     pub fn take_from(records: &mut Vec<Vec<u8>>) -> Option<Self> {
         let headers = records.iter_mut().filter_map(|record| {
-            let mut rest = record.strip_prefix(&[MARK])?;
-            let header = Self::deserialize(&mut rest).ok();
+            let (mark, mut rest) = record.split_first()?;
+            let header = match *mark {
+                MARK => Self::deserialize(&mut rest).ok(),
+                MARK_WITH_CHOICE => <(Self, Choice)>::deserialize(&mut rest)
+                    .map(|(header, choice)| Self { choice, ..header })
+                    .ok(),
+                _ => return None,
+            };
             record.drain(..record.len() - rest.len());
             Some(header)
         });

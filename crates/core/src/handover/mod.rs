@@ -1,10 +1,13 @@
-//! Moves a site from one roster to the next. The rules (H1 to H4) are in `docs/roster.md`.
+//! Moves a site from one roster to the next. The rules (H1 to H5) are in `docs/roster.md`.
 //!
-//! A voter that sees the operator's next roster **closes**: from then on it answers no scan, and
-//! votes only to hand its lock over. A quorum of such votes is a **hand-over**, which covers all
-//! that the roster ever showed a client. In the next roster a hand-over is a seal like any other,
-//! and every lock begins with one.
+//! The members first **choose** one of the changes that the operator has signed, and serve meanwhile.
+//! A voter that sees the decision **closes**: from then on it answers no scan, and votes only to
+//! hand its lock over. A quorum of such votes is a **hand-over**, which covers all that the roster
+//! ever showed a client. In the next roster a hand-over is a seal like any other, and every lock
+//! begins with one.
 
+mod campaign;
+mod choice;
 mod fetch;
 mod header;
 mod news;
@@ -12,6 +15,7 @@ mod node;
 mod note;
 mod site;
 
+pub use choice::{Bid, Decision, Pledge, Rank};
 pub(crate) use node::Closing;
 pub use note::{Enclosed, Note};
 pub use site::Site;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::choice::{Bid, Decision};
 use super::node::Whole;
 use super::site::Ground;
 use super::{Note, Site};
@@ -21,7 +22,6 @@ const EARLY_BYTES_MAX: usize = 128 << 10;
 pub(super) enum Favour {
     Tell,
     Ask,
-    CheckNext,
     CheckProof,
     Supply,
 }
@@ -56,16 +56,26 @@ impl Site {
 
     pub(super) fn on_note(&mut self, from: NodeId, note: Note) {
         let (number, is_retired) = (self.roster().number(), self.retirement.is_some());
-        match note {
-            _ if self.node.peers.is_shunned(from, self.node.cx.now) => {}
-            Note::Behind(theirs) => self.tell(from, theirs),
-            Note::Next(next) if next.change.number <= number || is_retired => {
-                self.tell(from, next.change.number.saturating_sub(1));
+        if self.node.peers.is_shunned(from, self.node.cx.now) {
+            return;
+        }
+        match note.next().map(|next| next.change.number) {
+            Some(next) if next <= number || is_retired => {
+                return self.tell(from, next.saturating_sub(1));
             }
-            Note::Next(next) if next.change.number == number + 1 => self.on_next(from, next),
-            Note::Next(_) => self.ask(from),
+            Some(next) if next > number + 1 => return self.ask(from),
+            _ => {}
+        }
+        match note {
+            Note::Behind(theirs) => self.tell(from, theirs),
             Note::WantValues { view, seqs } => self.on_want_values(from, view, &seqs),
             _ if is_retired => {}
+            Note::Next(next) if from == self.node.cx.me => self.on_submitted(next),
+            Note::Next(next) => self.on_bid(from, Bid::first(next)),
+            Note::Bid(bid) => self.on_bid(from, bid),
+            Note::WantPledge(rank) => self.on_want_pledge(from, rank),
+            Note::Pledge(pledge) => self.on_pledge(from, pledge),
+            Note::Chosen(next, decision) => self.on_chosen(from, next, decision),
             Note::InForce { changes, proof } => self.on_in_force(from, &changes, proof),
             Note::Values { view, slots } => self.on_values(from, view, slots),
         }
@@ -98,7 +108,7 @@ impl Site {
     }
 
     /// Whom this node passes news on to: its source tells the heads, and each head its row.
-    fn audience(&self, is_source: bool) -> Vec<NodeId> {
+    pub(super) fn audience(&self, is_source: bool) -> Vec<NodeId> {
         let Node { cx, heads, .. } = &self.node;
         let mut to = Members::default();
         if is_source {
@@ -141,7 +151,7 @@ impl Site {
     }
 
     /// The roster that `changes` make of the current one, if they are valid.
-    fn build(&mut self, changes: &[SignedChange]) -> Option<Arc<Roster>> {
+    pub(super) fn build(&mut self, changes: &[SignedChange]) -> Option<Arc<Roster>> {
         let number = self.roster().number() as usize;
         if self.news.built.as_ref().is_none_or(|built| built.changes()[number..] != *changes) {
             self.news.built = Some(Arc::new(self.roster().follow(changes).ok()?));
@@ -149,24 +159,13 @@ impl Site {
         self.news.built.clone()
     }
 
-    /// H1: a node closes for one successor only.
-    fn on_next(&mut self, from: NodeId, next: SignedChange) {
-        let is_submitted = from == self.node.cx.me;
-        // A node cannot write while it rebuilds its lock. It will be told again.
-        if self.header.next.is_some()
-            || self.node.rebuild.is_some()
-            || !(is_submitted || self.allows(from, Favour::CheckNext))
-        {
-            return;
-        }
-        if self.build(std::slice::from_ref(&next)).is_none() {
-            return self.node.shun(from);
-        }
-        self.send(self.audience(is_submitted), Note::Next(next.clone()));
+    /// H1. The node must be open, or closed for `next` already, and not be rebuilding its lock.
+    pub(super) fn close_for(&mut self, next: SignedChange, decision: Option<Decision>) {
         self.news.gossip_at = self.node.cx.now + self.node.heartbeat();
         self.collect_outputs();
         self.node.close(next.change.digest());
-        (self.header.next, self.is_header_new) = (Some(next), true);
+        (self.header.next, self.header.choice.decision) = (Some(next), decision);
+        self.is_header_new = true;
     }
 
     fn on_in_force(&mut self, from: NodeId, changes: &[SignedChange], proof: Certificate) {
@@ -187,9 +186,11 @@ impl Site {
             if let [next] = changes
                 && self.roster().number() == number
                 && self.retirement.is_none()
+                && self.header.next.is_none()
+                && self.node.rebuild.is_none()
             {
                 // Its sender may never supply it, and then the rest must make another.
-                self.on_next(from, next.clone());
+                self.close_for(next.clone(), None);
             }
         } else {
             self.node.shun(from);
@@ -203,13 +204,15 @@ impl Site {
             && let Some(roster) = self.build(std::slice::from_ref(&next))
         {
             self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
-        } else if self.node.cx.is_due(self.news.gossip_at) {
+        } else if self.node.cx.is_due(self.news.gossip_at)
+            && let Some(chosen) = self.chosen()
+        {
             // A roster that only some have closed has no quorum of either kind.
             self.news.gossip_at = self.node.cx.after(self.node.heartbeat());
             let voters: Vec<_> = self.roster().voters().iter().collect();
             let upward = self.node.heads_upward();
             let peer = self.node.cx.pick(&voters).filter(|peer| *peer != upward);
-            self.send(peer.into_iter().chain([upward]).collect(), Note::Next(next));
+            self.send(peer.into_iter().chain([upward]).collect(), chosen);
         }
     }
 }

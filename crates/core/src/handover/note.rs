@@ -7,6 +7,7 @@ use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use super::choice::{Bid, Decision, Pledge, Rank};
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Seq};
 use crate::message::Lane;
@@ -21,14 +22,38 @@ pub enum Note {
     Behind(u32),
     /// The last of `changes` is in force. `proof` is a certificate of that roster, or a hand-over
     /// to it whose values the sender can supply.
-    InForce { changes: Vec<SignedChange>, proof: Certificate },
+    InForce {
+        changes: Vec<SignedChange>,
+        proof: Certificate,
+    },
     /// Asks for the slots in which the hand-over of this view differs from `seqs`.
-    WantValues { view: Digest, seqs: Vec<Seq> },
+    WantValues {
+        view: Digest,
+        seqs: Vec<Seq>,
+    },
     /// The first of those slots, as many as fit.
-    Values { view: Digest, slots: Vec<(NodeId, Seq, Bytes)> },
+    Values {
+        view: Digest,
+        slots: Vec<(NodeId, Seq, Bytes)>,
+    },
+    /// The sender's best bid (H5).
+    Bid(Bid),
+    /// Asks for a pledge, as soon as the recipient's best bid allows one.
+    WantPledge(Rank),
+    Pledge(Pledge),
+    /// This change has been chosen, and the sender has closed for it.
+    Chosen(SignedChange, Decision),
 }
 
 impl Note {
+    /// The change that it puts forward as the next.
+    pub(super) fn next(&self) -> Option<&SignedChange> {
+        match self {
+            Self::Next(next) | Self::Bid(Bid { next, .. }) | Self::Chosen(next, _) => Some(next),
+            _ => None,
+        }
+    }
+
     pub(crate) fn lane(&self) -> Lane {
         match self {
             Self::WantValues { .. } | Self::Values { .. } => Lane::Bulk,

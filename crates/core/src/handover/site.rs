@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::choice::Choosing;
 use super::fetch::Fetch;
 use super::header::Header;
 use super::news::News;
@@ -20,6 +21,7 @@ pub struct Site {
     pub(super) node: Node,
     pub(super) header: Header,
     pub(super) is_header_new: bool,
+    pub(super) choosing: Choosing,
     pub(super) news: News,
     pub(super) fetch: Fetch,
     pub(super) retirement: Option<Retirement>,
@@ -85,6 +87,7 @@ impl Site {
         node.closing.successor = header.next.as_ref().map(|next| next.change.digest());
         Self {
             node,
+            choosing: Choosing::resume(&header.choice),
             header,
             is_header_new: false,
             news: News::default(),
@@ -143,7 +146,9 @@ impl Site {
         self.rekeyed.extend(old.voters().iter().filter(|id| old.keys(*id) != roster.keys(*id)));
         node.succeed(&mut self.node);
         node.save_checkpoint();
-        self.header = Header { changes: roster.changes().to_vec(), proof: Some(proof), next: None };
+        let changes = roster.changes().to_vec();
+        self.header = Header { changes, proof: Some(proof), ..Header::default() };
+        self.choosing = Choosing::default();
         (self.node, self.writes_before) = (node, self.writes);
         for (from, message) in self.news.begin_again() {
             self.handle_message(now, from, message);
@@ -217,6 +222,7 @@ impl Machine for Site {
         while self.retirement.is_none() {
             let number = self.roster().number();
             self.node.advance(now);
+            self.advance_choice();
             self.advance_news();
             self.advance_fetch();
             if self.roster().number() == number {

@@ -1,9 +1,9 @@
-//! Changes of roster (H1 to H4).
+//! Changes of roster (H1 to H5).
 
 use std::sync::Arc;
 
-use stillframe_core::crypto::SecretKeys;
-use stillframe_core::handover::Note;
+use stillframe_core::crypto::{Digest, SecretKeys, Statement, encode};
+use stillframe_core::handover::{Bid, Decision, Note, Pledge};
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::roster::number_at;
@@ -25,9 +25,16 @@ fn is_under(world: &World, pid: Pid, number: u32) -> bool {
     world.processes[pid].roster.number() == number
 }
 
+fn note_in(message: &Message) -> Option<&Note> {
+    if let Message::Handover(note) = message { Some(note) } else { None }
+}
+
+fn is_decision(message: &Message) -> bool {
+    matches!(note_in(message), Some(Note::Chosen(..)))
+}
+
 fn hand_over_in(message: &Message) -> Option<&Certificate> {
-    let Message::Handover(note) = message else { return None };
-    let Note::InForce { proof, .. } = &**note else { return None };
+    let Note::InForce { proof, .. } = note_in(message)? else { return None };
     proof.ballot.successor.map(|_| proof)
 }
 
@@ -45,6 +52,7 @@ fn updates_that_wait_across_a_change_keep_their_order() {
     let (mut script, [b, x, y, z]) = cluster();
     let next = renewal(&script);
     script.submit(b, &next);
+    script.until("B closes", |world| sent_by(world, b).any(is_decision));
     script.wait(ms(1));
     let [first, second, third] = [(); 3].map(|()| script.update(x));
     script.cancel(third);
@@ -162,6 +170,131 @@ fn of_two_rosters_with_one_number_only_one_comes_into_force() {
     script.until("a roster is in force", |world| world.roster_in_force() == 1);
     script.finish(&[b, x, y, z]);
     assert!(script.processes.iter().all(|process| process.roster.digest() == one.digest()));
+}
+
+/// Two rivals, the one with the lower digest first.
+fn rivals(world: &World) -> [Arc<Roster>; 2] {
+    let mut rivals = [0, 1].map(|id| world.sign(&world.roster, &[Step::Move(id)]).unwrap());
+    rivals.sort_by_key(|roster| roster.digest());
+    rivals
+}
+
+#[test]
+fn rivals_that_each_reach_half_of_the_members_stall_nothing() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let ([one, other], update) = (rivals(&script), script.update(x));
+    let (seq, _) = script.answer(update).saved.unwrap();
+    let is_left = move |pid| pid == b || pid == x;
+    script.block(Verdict::Drop, move |from, to, _| is_left(from) != is_left(to));
+    [(b, &one), (x, &one), (y, &other), (z, &other)]
+        .into_iter()
+        .for_each(|(pid, roster)| script.submit(pid, roster));
+    script.wait(ms(2000));
+    script.unblock();
+    script.until("a roster is in force", |world| world.roster_in_force() == 1);
+    let scan = script.scan(z);
+    assert_eq!(script.answer(scan).view.seq(x as NodeId), seq);
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn the_roster_serves_until_one_rival_is_chosen() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let [one, other] = rivals(&script);
+    let is_left = move |pid| pid == b || pid == x;
+    script.block(Verdict::Drop, move |from, to, message| {
+        note_in(message).is_some() && is_left(from) != is_left(to)
+    });
+    script.submit(b, &one);
+    script.submit(z, &other);
+    script.wait(ms(2000));
+    script.serve(&[b, x, y, z]).unwrap();
+    assert_eq!(script.roster_in_force(), 0);
+    script.unblock();
+    script.until("a roster is in force", |world| world.roster_in_force() == 1);
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn a_hidden_decision_outlasts_a_blackout_and_a_rival_that_would_outbid_it() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let [low, high] = rivals(&script);
+    script.block(Verdict::Drop, |_, _, message| is_decision(message));
+    script.submit(b, &low);
+    script.until("B closes", |world| sent_by(world, b).any(is_decision));
+    script.blackout(&[x, y, z]);
+    script.wait(ms(1));
+    [x, y, z].into_iter().for_each(|pid| script.submit(pid, &high));
+    script.unblock();
+    script.until("a roster is in force", |world| world.roster_in_force() == 1);
+    script.start(b);
+    script.finish(&[b, x, y, z]);
+    assert!(script.processes.iter().all(|process| process.roster.digest() == low.digest()));
+}
+
+#[test]
+fn the_rest_choose_a_change_whose_submitter_has_died() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let next = renewal(&script);
+    script.block(Verdict::Drop, move |_, to, message| to == x && note_in(message).is_some());
+    script.submit(x, &next);
+    script.wait(ms(50));
+    script.crash(x);
+    script.until("it is in force", |world| world.roster_in_force() == 1);
+    script.finish(&[b, y, z]);
+}
+
+/// The header of such a store names the change, and holds neither a bid nor a decision.
+#[test]
+fn a_change_finishes_that_half_have_closed_for_without_a_decision() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let next = renewal(&script);
+    let header = encode(&(0xff_u8, 0_u32, None::<Certificate>, next.changes().last()));
+    script.blackout(&[]);
+    for pid in [b, x] {
+        let record = &mut script.processes[pid].disk.durable[0];
+        *record = [&header[..], &record[..]].concat().into();
+    }
+    script.start_all();
+    script.until("it is in force", |world| world.roster_in_force() == 1);
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn a_bid_or_decision_that_no_quorum_signed_closes_no_one() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.watch.dishonest.insert(b as NodeId);
+    let first = Bid::first(renewal(&script).changes()[0].clone());
+    let second = Bid { level: 1, ..first.clone() };
+    let sign = |it: Statement| script.keys[b].share(b as NodeId, it.topic(&script.roster));
+    let decision = Decision { level: 1, commitments: sign(Statement::Commit(second.rank())) };
+    let bid = Bid { backing: sign(Statement::Back(first.rank())), ..second };
+    script.send(b, &[x as NodeId], Note::Bid(bid).into());
+    script.send(b, &[y as NodeId], Note::Chosen(first.next, decision).into());
+    script.wait(ms(5000));
+    assert!([x, y].iter().all(|pid| script.status(*pid).unwrap().shunned == [b as NodeId]));
+    script.finish(&[x, y, z]);
+    assert_eq!(script.roster_in_force(), 0);
+}
+
+#[test]
+fn a_false_pledge_is_found_and_delays_no_change() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.watch.dishonest.insert(z as NodeId);
+    let next = renewal(&script);
+    let rank = Bid::first(next.changes()[0].clone()).rank();
+    let backing = script.keys[z].share(z as NodeId, Digest::of(b"something else"));
+    let lie = Message::from(Note::Pledge(Pledge { rank, backing, commitment: None }));
+    let first = lie.clone();
+    script.block(Verdict::Hold, move |_, to, it| to == x && note_in(it).is_some() && *it != first);
+    script.submit(x, &next);
+    script.until("X asks", |world| sent_by(world, x).any(|it| note_in(it).is_some()));
+    script.send(z, &[x as NodeId], lie);
+    script.wait(ms(20));
+    script.unblock();
+    script.until("X finds it", |world| world.status(x).unwrap().shunned == [z as NodeId]);
+    assert!(script.run_until(ms(150), |world| world.roster_in_force() == 1).unwrap());
+    script.finish(&[b, x, y]);
 }
 
 #[test]

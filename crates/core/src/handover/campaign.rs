@@ -1,0 +1,174 @@
+//! Collects pledges for the best bid, until a quorum has committed to it (H5).
+//!
+//! The node that the operator gave a change does this at once. Any other that holds a bid joins in
+//! after a while, in case that node has failed.
+
+use std::time::Duration;
+
+use super::choice::{Bid, Decision, Pledge, Rank};
+use super::{Note, Site};
+use crate::calls::{Finding, Search};
+use crate::crypto::{Digest, MultiSignature, Statement};
+use crate::members::Members;
+use crate::timing::doubled;
+use crate::{Node, NodeId, Time};
+
+/// A campaign connects to every voter, so the fleet's stand-ins ask about once in this time between them.
+const STAND_IN_GAP: Duration = Duration::from_millis(100);
+const CLIMB_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// Shares on one topic.
+struct Count {
+    topic: Digest,
+    /// They are checked together, once they could make a quorum.
+    unchecked: Vec<(NodeId, MultiSignature)>,
+    search: Search<NodeId>,
+    good: Vec<MultiSignature>,
+}
+
+impl Count {
+    fn new(topic: Digest) -> Self {
+        Self { topic, unchecked: Vec::new(), search: Search::default(), good: Vec::new() }
+    }
+
+    /// A quorum's signature, once there is one.
+    fn advance(&mut self, node: &mut Node) -> Option<MultiSignature> {
+        let quorum = node.cx.roster.quorum();
+        loop {
+            if self.search.is_done() {
+                if self.good.len() >= quorum {
+                    return Some(node.cx.roster.add_up(self.good.iter()));
+                } else if self.good.len() + self.unchecked.len() < quorum {
+                    return None;
+                }
+                self.search.check(std::mem::take(&mut self.unchecked), |_| true);
+            }
+            match self.search.step(&mut node.cx, self.topic)? {
+                Finding::Good(parts) => self.good.extend(parts.into_iter().map(|(_, share)| share)),
+                Finding::Bad(liar) => node.shun(liar),
+            }
+        }
+    }
+}
+
+pub(super) struct Campaign {
+    bid: Bid,
+    rank: Rank,
+    answered: Members,
+    /// How many of them made no commitment.
+    withheld: usize,
+    backing: Count,
+    commitments: Count,
+    has_asked: bool,
+    /// When to stop waiting for commitments, and bid again a level higher.
+    climb_at: Time,
+    /// How often this node has done that.
+    climbs: u32,
+}
+
+impl Site {
+    pub(super) fn on_pledge(&mut self, from: NodeId, pledge: Pledge) {
+        let spare = self.roster().voters().len() - self.roster().quorum();
+        let Some(campaign) = &mut self.choosing.campaign else { return };
+        if pledge.rank != campaign.rank || campaign.answered.contains(from) {
+            return;
+        }
+        let is_own = |share: &MultiSignature| share.signers.iter().eq([from]);
+        if !is_own(&pledge.backing) || !pledge.commitment.iter().all(is_own) {
+            return self.node.shun(from);
+        }
+        campaign.answered.insert(from);
+        campaign.withheld += usize::from(pledge.commitment.is_none());
+        if campaign.withheld > spare {
+            campaign.climb_at = Time::ZERO;
+        }
+        campaign.backing.unchecked.push((from, pledge.backing));
+        campaign.commitments.unchecked.extend(pledge.commitment.map(|share| (from, share)));
+    }
+
+    pub(super) fn advance_campaign(&mut self) {
+        let Some(best) = self.choosing.best else { return };
+        // A higher bid for the same change is no reason to begin again, or liars could keep making them.
+        if self.choosing.campaign.take_if(|it| it.rank.successor != best.successor).is_some()
+            && self.choosing.is_submitter
+        {
+            self.choosing.ask_at = Some(self.node.cx.now);
+        }
+        self.count_pledges();
+        let ask_at = self.choosing.ask_at.unwrap_or_else(|| self.next_ask_at());
+        self.choosing.ask_at = Some(ask_at);
+        if self.may_choose() && self.node.cx.is_due(ask_at) {
+            self.ask_for_pledges();
+            self.choosing.ask_at = Some(self.next_ask_at());
+        }
+    }
+
+    fn count_pledges(&mut self) {
+        let (me, node) = (self.node.cx.me, &mut self.node);
+        let Some(campaign) = &mut self.choosing.campaign else { return };
+        let level = campaign.rank.level;
+        if let Some(commitments) = campaign.commitments.advance(node) {
+            let next = campaign.bid.next.clone();
+            self.on_chosen(me, next, Decision { level, commitments });
+        } else if node.cx.is_due(campaign.climb_at)
+            && let Some(backing) = campaign.backing.advance(node)
+        {
+            let (next, climbs) = (campaign.bid.next.clone(), campaign.climbs + 1);
+            self.on_bid(me, Bid { next, level: level + 1, backing });
+            self.choosing.campaign = self.begin_campaign(climbs);
+            self.choosing.ask_at = Some(self.node.cx.now);
+        }
+    }
+
+    fn begin_campaign(&mut self, climbs: u32) -> Option<Campaign> {
+        let (bid, rank) = (self.header.choice.best.clone()?, self.choosing.best?);
+        // No one commits at level 0.
+        let wait = doubled(self.pledge_wait(), climbs.saturating_sub(1), CLIMB_WAIT_MAX);
+        let climb_at = self.node.cx.after(if rank.level == 0 { Duration::ZERO } else { wait });
+        let count = |statement: Statement| Count::new(statement.topic(self.roster()));
+        let (backing, commitments) = (count(Statement::Back(rank)), count(Statement::Commit(rank)));
+        Some(Campaign {
+            bid,
+            rank,
+            answered: Members::default(),
+            withheld: 0,
+            backing,
+            commitments,
+            has_asked: false,
+            climb_at,
+            climbs,
+        })
+    }
+
+    fn ask_for_pledges(&mut self) {
+        let campaign = self.choosing.campaign.take().or_else(|| self.begin_campaign(0));
+        let Some(mut campaign) = campaign else { return };
+        let voters = self.roster().voters().iter();
+        let missing: Vec<_> = voters.filter(|id| !campaign.answered.contains(*id)).collect();
+        // A change can be large, so at first the heads are trusted to have passed it on.
+        if std::mem::replace(&mut campaign.has_asked, true) {
+            self.send(missing.clone(), Note::Bid(campaign.bid.clone()));
+        }
+        if missing.contains(&self.node.cx.me) {
+            self.on_want_pledge(self.node.cx.me, campaign.rank);
+        }
+        self.send(missing, Note::WantPledge(campaign.rank));
+        self.choosing.campaign = Some(campaign);
+    }
+
+    /// How long every correct voter may take to get the best bid, save it and answer.
+    fn pledge_wait(&self) -> Duration {
+        let bytes = borsh::object_length(&self.header.choice.best).unwrap_or_default();
+        let to_all = self.node.cx.time_for(bytes * self.roster().voters().len());
+        self.node.patience() + self.node.cx.time_to_reach_all() + to_all
+    }
+
+    fn next_ask_at(&mut self) -> Time {
+        let mut wait = self.pledge_wait();
+        if !self.choosing.is_submitter {
+            let turn = self.node.cx.below(self.roster().voters().len());
+            wait = wait * 2 + STAND_IN_GAP * 2 * turn as u32;
+        }
+        self.node.cx.after(wait)
+    }
+}

@@ -1,0 +1,229 @@
+//! A member's part in choosing one successor, before anyone closes (H5).
+//!
+//! It keeps the highest bid that it has seen, and pledges only for that bid's change. The roster
+//! goes on serving meanwhile. `campaign` collects the pledges.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::campaign::Campaign;
+use super::news::Favour;
+use super::{Note, Site};
+use crate::crypto::{Digest, MultiSignature, Statement};
+use crate::roster::SignedChange;
+use crate::{NodeId, Time};
+
+/// Orders bids. Rivals differ in `successor`, so no two tie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Rank {
+    pub level: u32,
+    /// The digest of the roster that the change makes.
+    pub successor: Digest,
+}
+
+impl Rank {
+    /// The bid whose backing this one rests on.
+    fn below(self) -> Option<Self> {
+        Some(Self { level: self.level.checked_sub(1)?, ..self })
+    }
+}
+
+/// A change that stands to be chosen.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bid {
+    pub next: SignedChange,
+    pub level: u32,
+    /// A quorum's backing at the level below. At level 0 the operator's signature is enough.
+    pub backing: MultiSignature,
+}
+
+impl Bid {
+    pub fn first(next: SignedChange) -> Self {
+        Self { next, level: 0, backing: MultiSignature::none() }
+    }
+
+    pub fn rank(&self) -> Rank {
+        Rank { level: self.level, successor: self.next.change.digest() }
+    }
+}
+
+/// One member's signatures on a rank.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pledge {
+    pub rank: Rank,
+    pub backing: MultiSignature,
+    /// Withheld if the member may have backed a rival that ranks above the level below.
+    pub commitment: Option<MultiSignature>,
+}
+
+/// A quorum has committed to a change at this level.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Decision {
+    pub level: u32,
+    pub commitments: MultiSignature,
+}
+
+/// What a member must remember across a restart.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Choice {
+    pub best: Option<Bid>,
+    /// The highest bid for another change that has ever been `best`.
+    outbid: Option<Rank>,
+    /// For the change that the node has closed for.
+    pub decision: Option<Decision>,
+}
+
+/// What it may forget.
+#[derive(Default)]
+pub(super) struct Choosing {
+    /// That of [`Choice::best`], which takes time to hash.
+    pub best: Option<Rank>,
+    /// The write that holds it.
+    saved_in: u64,
+    /// Each peer's last request, until it can be met.
+    asked: BTreeMap<NodeId, Rank>,
+    /// Those made since the best bid last changed, by level, so that asking again costs no signing.
+    pledges: BTreeMap<u32, Pledge>,
+    /// Whether the operator gave this process a change.
+    pub is_submitter: bool,
+    pub campaign: Option<Campaign>,
+    /// When to ask for pledges next.
+    pub ask_at: Option<Time>,
+}
+
+impl Choosing {
+    pub fn resume(choice: &Choice) -> Self {
+        Self { best: choice.best.as_ref().map(Bid::rank), ..Self::default() }
+    }
+}
+
+impl Site {
+    /// A node cannot write while it rebuilds its lock. It will be told again.
+    pub(super) fn may_choose(&self) -> bool {
+        self.header.choice.decision.is_none() && self.node.rebuild.is_none()
+    }
+
+    pub(super) fn on_submitted(&mut self, next: SignedChange) {
+        self.on_bid(self.node.cx.me, Bid::first(next));
+        (self.choosing.is_submitter, self.choosing.ask_at) = (true, Some(self.node.cx.now));
+    }
+
+    pub(super) fn on_bid(&mut self, from: NodeId, bid: Bid) {
+        if !self.may_choose() {
+            return self.show_choice(from);
+        }
+        let rank = bid.rank();
+        if let Some(best) = self.choosing.best.filter(|best| *best >= rank) {
+            if best.successor != rank.successor {
+                self.show_choice(from);
+            }
+            return;
+        }
+        let roster = self.roster();
+        let is_backed = rank.below().is_none_or(|below| {
+            let topic = Statement::Back(below).topic(roster);
+            roster.is_multi_signed(topic, &bid.backing, roster.quorum())
+        });
+        if !is_backed || self.build(std::slice::from_ref(&bid.next)).is_none() {
+            return self.node.shun(from);
+        }
+        self.send(self.audience(from == self.node.cx.me), Note::Bid(bid.clone()));
+        self.collect_outputs();
+        let Self { header, choosing, .. } = self;
+        if let Some(rival) = choosing.best.replace(rank).filter(|it| it.successor != rank.successor)
+        {
+            header.choice.outbid = Some(rival);
+        }
+        (header.choice.best, self.is_header_new) = (Some(bid), true);
+        choosing.pledges.clear();
+        choosing.saved_in = self.node.save_state();
+    }
+
+    /// Shows `peer` the decision, or else the best bid.
+    fn show_choice(&mut self, peer: NodeId) {
+        if self.allows(peer, Favour::Tell) {
+            let note = self.chosen().or_else(|| self.header.choice.best.clone().map(Note::Bid));
+            note.into_iter().for_each(|note| self.send(vec![peer], note));
+        }
+    }
+
+    pub(super) fn chosen(&self) -> Option<Note> {
+        let decision = self.header.choice.decision.clone()?;
+        Some(Note::Chosen(self.header.next.clone()?, decision))
+    }
+
+    /// The bid comes by way of the heads, and may be just behind the request.
+    pub(super) fn on_want_pledge(&mut self, from: NodeId, rank: Rank) {
+        self.choosing.asked.insert(from, rank);
+    }
+
+    pub(super) fn on_chosen(&mut self, from: NodeId, next: SignedChange, decision: Decision) {
+        // H1: a node closes for one successor only.
+        let is_closed_for_rival = |closed: &SignedChange| closed.change != next.change;
+        if !self.may_choose() || self.header.next.as_ref().is_some_and(is_closed_for_rival) {
+            return;
+        }
+        let rank = Rank { level: decision.level, successor: next.change.digest() };
+        let roster = self.roster();
+        let topic = Statement::Commit(rank).topic(roster);
+        if !roster.is_multi_signed(topic, &decision.commitments, roster.quorum())
+            || self.build(std::slice::from_ref(&next)).is_none()
+        {
+            return self.node.shun(from);
+        }
+        let to = self.audience(from == self.node.cx.me);
+        self.send(to, Note::Chosen(next.clone(), decision.clone()));
+        self.close_for(next, Some(decision));
+    }
+
+    pub(super) fn advance_choice(&mut self) {
+        if !self.may_choose() {
+            return;
+        }
+        // A node that has closed without a decision, as on a hand-over, needs one to close the rest.
+        if let (None, Some(next)) = (self.choosing.best, &self.header.next) {
+            self.on_bid(self.node.cx.me, Bid::first(next.clone()));
+        }
+        // Its own pledge may be all that a campaign needs, and then no message would wake it.
+        self.advance_campaign();
+        if self.send_pledges() {
+            self.node.cx.deadline = self.node.cx.now;
+        }
+    }
+
+    /// Returns whether one went to this node's own campaign.
+    fn send_pledges(&mut self) -> bool {
+        let Some(best) = self.choosing.best else { return false };
+        // A node that has lost its disk does not know what it has pledged.
+        if !self.node.disk.is_synced(self.choosing.saved_in) || !self.node.restart.is_sound() {
+            return false;
+        }
+        let is_met = |rank: &Rank| rank.successor == best.successor && *rank <= best;
+        let met: Vec<_> = self.choosing.asked.extract_if(.., |_, rank| is_met(rank)).collect();
+        let me = self.node.cx.me;
+        for &(peer, rank) in &met {
+            let pledge = self.pledge(rank);
+            if peer == me {
+                self.on_pledge(me, pledge);
+            } else {
+                self.send(vec![peer], Note::Pledge(pledge));
+                if rank < best {
+                    self.show_choice(peer);
+                }
+            }
+        }
+        met.iter().any(|(peer, _)| *peer == me)
+    }
+
+    fn pledge(&mut self, rank: Rank) -> Pledge {
+        let (cx, outbid) = (&self.node.cx, self.header.choice.outbid);
+        let sign = |statement: Statement| cx.keys.share(cx.me, statement.topic(&cx.roster));
+        let make = || Pledge {
+            rank,
+            backing: sign(Statement::Back(rank)),
+            commitment: (outbid < rank.below()).then(|| sign(Statement::Commit(rank))),
+        };
+        self.choosing.pledges.entry(rank.level).or_insert_with(make).clone()
+    }
+}
