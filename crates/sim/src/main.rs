@@ -72,12 +72,18 @@ struct Overrides {
     /// Add, retire and re-key members during the run
     #[arg(long, conflicts_with = "n")]
     changes: bool,
+    /// Submit rival changes at once during the run
+    #[arg(long, conflicts_with_all = ["n", "changes"])]
+    rivals: bool,
 }
 
 impl Overrides {
     fn plan(&self, seed: u64) -> Plan {
-        let mut plan =
-            if self.changes { Plan::with_changes(seed) } else { Plan::new(seed, self.n) };
+        let mut plan = match self {
+            Self { changes: true, .. } => Plan::with_changes(seed),
+            Self { rivals: true, .. } => Plan::with_rivals(seed),
+            _ => Plan::new(seed, self.n),
+        };
         plan.lies = self.lie.clone().or(plan.lies).filter(|_| !self.honest);
         plan
     }

@@ -95,6 +95,11 @@ fn rosters_change_among_faults_and_liars() {
 }
 
 #[test]
+fn one_of_several_rival_rosters_comes_into_force_among_faults_and_liars() {
+    (0..300).into_par_iter().for_each(|seed| _ = passes(&Plan::with_rivals(seed)));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         let plan = Plan::new(seed, Some(7));

@@ -1,7 +1,7 @@
 //! The end of a roster (H1, H2), over one sealed entry and two rival successors.
 //!
 //! As in `votes`, a voter may at any moment be asked for any vote, a vote counts for ever, and the
-//! one fault may move.
+//! one fault may move. It may close for either successor, so nothing here rests on `choices` (H5).
 
 use stateright::{Checker, Model, Property};
 

@@ -4,6 +4,7 @@
 //! each model breaks when a rule is weakened.
 
 mod beginnings;
+mod choices;
 mod hand_overs;
 mod schedules;
 mod seals;
