@@ -13,24 +13,36 @@ Closing puts the same fact in one field of the ballot. A wrapper runs one node a
 voter answers nothing, it votes only for its successor, and such a quorum is not a certificate. Under the first roster a message is
 what it was, and later it gains five bytes.
 
-What was given up: a seal would have stopped two rival rosters before either closed anyone, and the fleet would have gone on serving
-with a roster that could never change again. With closing, rivals that split the voters stall it. Neither can fork it. Choosing between
-rivals is consensus, so the operator must sign one roster a number.
+Closing alone cannot fork the fleet, but rivals that split the voters would stall it for good. So a choice comes first.
 
 ## Keeping rivals apart
 
-The likely way to a rival was a `submit` that timed out, and an operator who went back to a backup of the file. A node judged its quorum
-by its status, which lags a partition by seconds, so a minority could take the first change and close for good. Nothing could take back
-a mistyped change either, except such a backup.
+The likely way to a rival was a `submit` that timed out, and an operator who went back to a backup of the file. So the key keeps a
+note of what it has signed, `withdraw` takes a change back, and both `withdraw` and `submit` begin with a scan. That left rivals
+that are submitted at once. While voters closed on the operator's signature alone, 170 of 300 seeds with `--rivals` stalled for good.
+With H5 in front of closing, 7,999 of seeds 0 to 7,999 pass. Seed 5715 trips the simulator's check that a voter's ballots form a chain: a
+rebuilding voter drops an uncertified view for a later round's snapshot. R15 allows that and the check does not, with or without a change of roster.
 
-Reopening closed voters was not built. In an even split no one can prove that a hand-over does not exist, since f liars may have voted
-for both. A sound way needs a round of promises before anyone closes, and new stored records. Instead the key keeps a note of what it has
-signed, `withdraw` takes a change back, and both `withdraw` and `submit` begin with a scan. Closed voters answer none, so a scan shows that
-a quorum is still free to take the change.
+H5 only delays closing, so the argument against forks is what it was. These were considered and not built:
+
+| Design | Why not |
+|---|---|
+| Reopen or switch closed voters, on the operator's word | In an even split no one can prove that a hand-over does not exist, since f liars may have voted for both. Any way out after the split allows two |
+| The operator voids one rival, and a quorum of it promises never to enter | Two hand-overs may exist. A liar that shows the hidden one just then splits the members again |
+| One round of promises before closing | Split promises leave a roster that serves but can never change. Releasing them needs a second round, which is H5 |
+| Only the lead passes a change on | Two leads, or a lying one, still split the voters |
+| Number the attempts by rounds | Rounds stop once voters close. A level rests on a quorum's backing, so no liar can use the numbers up |
+
+It cost a wire version, and a second kind of header in the store, which is there only while a change is under way. In the simulator, with
+600 nodes at 2 updates and 1 scan a second and a 20 ms round trip, a retirement came into force after 110 ms instead of 69, and the
+longest wait was 381 ms instead of 356 (one run each). With a rival the figures were 104 and 398 ms.
+
+Liars that hold two rivals can gather backing for each in turn and show it just too late for a commitment. A correct node races them, since it
+climbs as soon as commitments are out of reach, but nothing makes it win. No lie in `crates/liars` tries this.
 
 ## What the model showed
 
-Two exhaustive searches, for four members with one fault that may move (`cargo test -p stillframe-sim --test model`). The rules hold in
+Two exhaustive searches of H1 to H4, for four members with one fault that may move (`cargo test -p stillframe-sim --test model`). The rules hold in
 644,926 states for the end of a roster and 36,426 for the beginning. Each of these simpler rules breaks them:
 
 | Simpler rule | What goes wrong |
@@ -41,6 +53,9 @@ Two exhaustive searches, for four members with one fault that may move (`cargo t
 | A node enters the next roster and fetches the hand-over afterwards | The new roster certifies the empty view |
 | Half of the members may be new | New sites and a liar muster on their empty locks |
 | A wiped member starts from any hand-over | It votes twice, and certificates fork |
+
+H5 holds in 618,207 states, for three rivals and a liar. Two rivals are chosen if bids need no backing, if commitments ignore
+earlier rivals, or if bids are kept only in memory.
 
 ## A wrong guess: keeping the lead
 
