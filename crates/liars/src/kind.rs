@@ -44,6 +44,7 @@ impl Kind {
         Self::of::<leads::Abandon>("abandon", Role::Lead),
         Self::of::<leads::Dawdle>("dawdle", Role::Lead),
         Self::of::<leads::Stifle>("stifle", Role::Lead),
+        Self::of::<leads::Usurp>("usurp", Role::Lead),
         Self::of::<relays::Swallow>("swallow", Role::Relay),
         Self::of::<relays::Skim>("skim", Role::Relay),
         Self::of::<relays::Corrupt>("corrupt", Role::Relay),

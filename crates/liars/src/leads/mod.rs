@@ -11,6 +11,7 @@ mod hoard;
 mod miscode;
 mod stall;
 mod stifle;
+mod usurp;
 
 pub(crate) use abandon::Abandon;
 pub(crate) use censor_scanner::CensorScanner;
@@ -23,6 +24,7 @@ pub(crate) use hoard::Hoard;
 pub(crate) use miscode::Miscode;
 pub(crate) use stall::Stall;
 pub(crate) use stifle::Stifle;
+pub(crate) use usurp::Usurp;
 
 use std::sync::Arc;
 
