@@ -89,7 +89,7 @@ impl Node {
     pub(crate) fn accept_certificate(&mut self, from: NodeId, certificate: &Certificate) {
         self.chain.accepted.insert(identity(certificate), ());
         self.check_disk_against(certificate);
-        self.follow(certificate.ballot.term);
+        self.follow(certificate);
         let (ballot, best) = (certificate.ballot, self.chain.best.ballot);
         if ballot.height() < best.height() {
             return;

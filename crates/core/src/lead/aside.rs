@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::succession::PASSED_OVER_STEPS;
 use crate::timing::doubled;
 use crate::{Node, Time};
 
@@ -14,8 +15,6 @@ const SLOW_FOR: Duration = Duration::from_millis(500);
 const ASIDE_FOR: Duration = Duration::from_secs(3);
 const AGAIN_AFTER: Duration = Duration::from_secs(15);
 const AGAIN_AFTER_MAX: Duration = Duration::from_secs(3600);
-/// A slow successor lets this many steps pass, in which quicker ones stand.
-const DECLINED_STEPS: u64 = 6;
 
 #[derive(Default)]
 pub(super) struct Aside {
@@ -44,6 +43,6 @@ impl Node {
 
     /// Whether this node passes up its turn to stand, after `steps` of impatience.
     pub(super) fn declines_to_stand(&self, steps: u64) -> bool {
-        steps <= DECLINED_STEPS && self.peers.pings.is_link_slow()
+        steps <= PASSED_OVER_STEPS && self.peers.pings.is_link_slow()
     }
 }

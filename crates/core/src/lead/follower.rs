@@ -6,13 +6,11 @@ use super::aside::Aside;
 use super::greeting::Greeting;
 use super::neglect::Neglect;
 use super::pace::Pace;
-use crate::lattice::Ballot;
+use super::succession::Succession;
+use crate::lattice::{Ballot, Certificate};
 use crate::message::{Call, Route};
-use crate::{Node, NodeId, Time};
+use crate::{Message, Node, NodeId, Time};
 
-/// At most this many successors stand at once, so that a long partition does not end in a storm.
-const STANDING_MAX: u64 = 3;
-const STEP_MAX: Duration = Duration::from_secs(1);
 /// Each change of lead that comes sooner than this after the last makes voters more patient.
 const CALM_AFTER: Duration = Duration::from_secs(5);
 const UNREST_MAX: u32 = 12;
@@ -31,6 +29,8 @@ pub(crate) struct Follower {
     /// The highest term in any certificate.
     pub term: u64,
     term_at: Time,
+    /// The certificate that showed that term, and when this node last passed it on.
+    term_shown: Option<(Certificate, Time)>,
     /// Whether the term has changed since this node started.
     has_changed: bool,
     /// How many quick changes of lead there have lately been.
@@ -44,14 +44,11 @@ pub(crate) struct Follower {
     pub(super) head: Option<(NodeId, Time)>,
     /// The serial of that proposer's newest call.
     serial: u64,
-    /// How many of the lead's successors this node would serve, and when it added the last.
-    impatience: Option<(u64, Time)>,
     /// Until then it is impatient with a lead that is slow, or neglects entries.
     complains_until: Time,
     /// Until then it also holds back the lead's calls, once a successor is calling.
     pub(super) aggrieved_until: Time,
-    /// When a successor whom it serves last called.
-    successor_heard_at: Time,
+    pub(super) succession: Succession,
     pub(super) pace: Pace,
     pub(super) neglect: Neglect,
     pub(super) greeting: Greeting,
@@ -63,6 +60,7 @@ impl Follower {
         Self {
             term,
             term_at: now,
+            term_shown: None,
             has_changed: false,
             unrest: 0,
             lead_heard_at: now + Duration::from_millis(500),
@@ -70,10 +68,9 @@ impl Follower {
             proposer: None,
             head: None,
             serial: 0,
-            impatience: None,
             complains_until: Time::ZERO,
             aggrieved_until: Time::ZERO,
-            successor_heard_at: Time::ZERO,
+            succession: Succession::default(),
             pace: Pace::default(),
             neglect: Neglect::default(),
             greeting: Greeting::default(),
@@ -82,11 +79,11 @@ impl Follower {
     }
 
     pub fn is_impatient(&self) -> bool {
-        self.impatience.is_some()
+        self.succession.steps > 0
     }
 
     pub fn has_tried_successors(&self) -> bool {
-        self.impatience.is_some_and(|(steps, _)| steps > STANDING_MAX)
+        self.succession.has_tried_some()
     }
 
     /// How many newer calls its proposer is known to have made.
@@ -140,8 +137,9 @@ impl Node {
             && self.cx.now < self.follower.lead_heard_at + self.heartbeat() * 2
     }
 
-    /// A quorum has served the lead of `term`.
-    pub(crate) fn follow(&mut self, term: u64) {
+    /// A quorum has served the lead of the certificate's term.
+    pub(crate) fn follow(&mut self, certificate: &Certificate) {
+        let term = certificate.ballot.term;
         let calm_at = self.follower.term_at + CALM_AFTER.max(self.patience() * 16);
         let (follower, now) = (&mut self.follower, self.cx.now);
         if term > follower.term {
@@ -149,25 +147,29 @@ impl Node {
             follower.unrest = (follower.unrest + u32::from(is_quick)).min(UNREST_MAX);
             (follower.term, follower.term_at, follower.lead_heard_at) = (term, now, now);
             (follower.complains_until, follower.aggrieved_until) = (now, now);
-            (follower.impatience, follower.proposer) = (None, None);
+            follower.term_shown = Some((certificate.clone(), now));
+            (follower.succession.steps, follower.proposer) = (0, None);
             follower.pace.start_over();
             follower.neglect.start_over(term);
             self.ask_again();
         }
     }
 
-    /// Whether the call is the lead's, or that of a successor whom this node is ready to serve.
-    pub(crate) fn is_followed(&self, call: &Call) -> bool {
-        let ahead_max = match self.follower.impatience {
-            None => 0,
-            // Nodes that started at different times have counted different numbers of steps.
-            Some((steps, _)) if steps > 2 * STANDING_MAX => u64::from(u32::MAX),
-            Some(_) if self.peers.is_proven_liar(call.proposer) => 0,
-            Some((steps, _)) => steps + 1,
-        };
-        let ahead = call.term.checked_sub(self.follower.term);
-        self.cx.grid.lead(call.term) == call.proposer
-            && ahead.is_some_and(|ahead| ahead <= ahead_max)
+    /// Calls and pongs spread the highest certificate. One that is not may have been shown to only
+    /// some voters, who would then follow one lead and the rest another.
+    fn show_term(&mut self) {
+        let term = self.follower.term;
+        let is_hidden = self.chain.best.ballot.term < term
+            || (self.follower.is_impatient() && self.chain.snapshot.certificate.ballot.term < term);
+        let patience = self.patience();
+        if let Some((certificate, at)) = &mut self.follower.term_shown
+            && is_hidden
+            && self.cx.is_due(*at + patience)
+        {
+            *at = self.cx.now;
+            let message = Message::Certificate(Box::new(certificate.clone()));
+            self.cx.send_all(self.sources.current(), message);
+        }
     }
 
     pub(super) fn is_from_lead(&self, call: &Call) -> bool {
@@ -176,9 +178,14 @@ impl Node {
 
     /// A lead that censors is otherwise well, and would beat its successor to every round.
     pub(crate) fn is_spurned(&self, call: &Call) -> bool {
-        let Follower { aggrieved_until, successor_heard_at, .. } = self.follower;
+        let (now, patience, follower) = (self.cx.now, self.patience(), &self.follower);
+        // But a successor may need voters who are still patient. So while neither of the two wins,
+        // the lead is held back and served by turns.
+        let turn = patience + self.cx.time_to_reach_all();
+        let silence = now.saturating_sub(self.chain.quorum_heard_at.unwrap_or_default());
         self.is_from_lead(call)
-            && self.cx.now < aggrieved_until.min(successor_heard_at + self.patience())
+            && now < follower.aggrieved_until.min(follower.succession.heard_at + patience)
+            && (silence.as_micros() / turn.as_micros().max(1)).is_multiple_of(2)
     }
 
     /// A vote for a later term makes its proposer the lead, so being served is not enough for that.
@@ -193,7 +200,7 @@ impl Node {
         let now = self.cx.now;
         self.follower.neglect.note_call(call, self.follower.term);
         if call.term != self.follower.term {
-            self.follower.successor_heard_at = now;
+            self.follower.succession.heard_at = now;
             return;
         }
         let silence = now.saturating_sub(std::mem::replace(&mut self.follower.lead_heard_at, now));
@@ -279,24 +286,8 @@ impl Node {
                 let since = (since + self.cx.time_to_reach_all() / 2).max(settled_at);
                 self.cx.is_due(since + patience)
             });
-        self.follower.impatience = match self.follower.impatience {
-            _ if !is_impatient => None,
-            Some((steps, at)) if now < at + self.step_wait(steps) => Some((steps, at)),
-            before => Some((before.map_or(1, |(steps, _)| steps + 1), now)),
-        };
-        if let Some((steps, at)) = self.follower.impatience {
-            self.cx.is_due(at + self.step_wait(steps));
-        }
-    }
-
-    /// How long the `steps`th successor has before the next stands too.
-    fn step_wait(&self, steps: u64) -> Duration {
-        // The first few start close together, since any of them may be dead too.
-        let patience = self.patience();
-        let wait = patience / 3 * (1 + (steps - 1) / STANDING_MAX).pow(2).min(64) as u32;
-        // But one that is calling needs time to find the liars, and rivals would only slow it.
-        let is_calling = self.cx.now < self.follower.successor_heard_at + patience;
-        wait.max(self.cx.time_to_reach_all() * u32::from(is_calling)).min(STEP_MAX)
+        self.count_steps(is_impatient);
+        self.show_term();
     }
 
     /// `None` if this node has no reason to propose.
@@ -307,11 +298,6 @@ impl Node {
         if self.lead() == self.cx.me {
             return (!self.is_standing_aside()).then_some(Role::Lead);
         }
-        let steps = self.follower.impatience.map_or(0, |(steps, _)| steps);
-        let standing =
-            (steps.saturating_sub(STANDING_MAX) + 1..=steps).map(|step| self.follower.term + step);
-        let own = standing.rev().find(|term| self.cx.grid.lead(*term) == self.cx.me);
-        let own = own.filter(|_| !self.declines_to_stand(steps));
-        own.map(Role::Candidate).or(self.pleas.is_alone().then_some(Role::Alone))
+        self.candidacy().map(Role::Candidate).or(self.pleas.is_alone().then_some(Role::Alone))
     }
 }

@@ -4,10 +4,10 @@
 //! goes around its head, loses patience with the lead, pleads with every voter, and at last
 //! proposes for itself.
 //!
-//! Those steps are in `asker`, `follower` and `pleas`. A head passes its row's needs on in `row_asks`,
-//! and a voter takes others' part in `pleaders`. `pace` notices a slow lead, `neglect` one that passes
-//! entries over, and `misdeeds` one that signs what it should not. `greeting` keeps connections
-//! ready for the next. In `aside`, a lead on a slow link makes way.
+//! Those steps are in `asker`, `follower`, `succession` and `pleas`. A head passes its row's needs on
+//! in `row_asks`, and a voter takes others' part in `pleaders`. `pace` notices a slow lead, `neglect`
+//! one that passes entries over, and `misdeeds` one that signs what it should not. `greeting` keeps
+//! connections ready for the next. In `aside`, a lead on a slow link makes way.
 
 mod aside;
 mod asker;
@@ -19,6 +19,7 @@ mod pace;
 mod pleaders;
 mod pleas;
 mod row_asks;
+mod succession;
 
 pub(crate) use asker::Asker;
 pub(crate) use follower::{Follower, Role};

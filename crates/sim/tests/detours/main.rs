@@ -5,4 +5,5 @@ mod heads;
 mod leads;
 mod penalties;
 mod polls;
+mod succession;
 mod values;
