@@ -103,7 +103,7 @@ impl Node {
     pub(crate) fn patience(&self) -> Duration {
         let round_trip = self.peers.round_trip.max(self.peers.roll.round_trip());
         let measured = round_trip * 3 + self.disk.sync_time + self.peers.pings.stall() * 8;
-        (self.cx.tuning.patience_min + measured) * (4 + self.follower.unrest) / 4
+        (self.cx.tuning.patience_min + measured) * (4 + self.unrest()) / 4
     }
 
     /// How long an entry may take to be certified.

@@ -1,5 +1,6 @@
 //! Which lead this node follows, when it loses patience, and when it proposes itself.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::aside::Aside;
@@ -8,7 +9,7 @@ use super::neglect::Neglect;
 use super::pace::Pace;
 use super::succession::Succession;
 use crate::lattice::{Ballot, Certificate};
-use crate::message::{Call, Route};
+use crate::message::{Body, Call, Route};
 use crate::{Message, Node, NodeId, Time};
 
 /// Each change of lead that comes sooner than this after the last makes voters more patient.
@@ -34,7 +35,7 @@ pub(crate) struct Follower {
     /// Whether the term has changed since this node started.
     has_changed: bool,
     /// How many quick changes of lead there have lately been.
-    pub unrest: u32,
+    unrest: u32,
     /// When a new call last came from the lead.
     pub lead_heard_at: Time,
     /// For how long a lead may be silent since one last came back from that, and until when.
@@ -48,6 +49,8 @@ pub(crate) struct Follower {
     complains_until: Time,
     /// Until then it also holds back the lead's calls, once a successor is calling.
     pub(super) aggrieved_until: Time,
+    /// During this time it vouches for none of the lead's batches.
+    pub(super) unvouched: Range<Time>,
     pub(super) succession: Succession,
     pub(super) pace: Pace,
     pub(super) neglect: Neglect,
@@ -70,6 +73,7 @@ impl Follower {
             serial: 0,
             complains_until: Time::ZERO,
             aggrieved_until: Time::ZERO,
+            unvouched: Range::default(),
             succession: Succession::default(),
             pace: Pace::default(),
             neglect: Neglect::default(),
@@ -96,8 +100,12 @@ impl Follower {
         self.complains_until = self.complains_until.max(until);
     }
 
+    pub(super) fn forgive(&mut self) {
+        (self.aggrieved_until, self.unvouched) = Default::default();
+    }
+
     pub(super) fn is_complaining(&self, now: Time) -> bool {
-        now < self.complains_until
+        now < self.complains_until.max(self.unvouched.end)
     }
 
     pub(super) fn term_at(&self) -> Time {
@@ -108,6 +116,11 @@ impl Follower {
 impl Node {
     pub(crate) fn lead(&self) -> NodeId {
         self.cx.grid.lead(self.follower.term)
+    }
+
+    /// None counts on a slow link, whose patience is already what holds up each change of lead.
+    pub(crate) fn unrest(&self) -> u32 {
+        if self.peers.pings.is_link_slow() { 0 } else { self.follower.unrest }
     }
 
     /// The term in which this node calls.
@@ -145,10 +158,13 @@ impl Node {
         if term > follower.term {
             let is_quick = std::mem::replace(&mut follower.has_changed, true) && now < calm_at;
             follower.unrest = (follower.unrest + u32::from(is_quick)).min(UNREST_MAX);
+            let lasted = now.saturating_sub(follower.term_at);
+            follower.succession.start_over(term, term - follower.term, lasted);
             (follower.term, follower.term_at, follower.lead_heard_at) = (term, now, now);
-            (follower.complains_until, follower.aggrieved_until) = (now, now);
+            follower.complains_until = now;
+            follower.forgive();
             follower.term_shown = Some((certificate.clone(), now));
-            (follower.succession.steps, follower.proposer) = (0, None);
+            follower.proposer = None;
             follower.pace.start_over();
             follower.neglect.start_over(term);
             self.ask_again();
@@ -183,9 +199,11 @@ impl Node {
         // the lead is held back and served by turns.
         let turn = patience + self.cx.time_to_reach_all();
         let silence = now.saturating_sub(self.chain.quorum_heard_at.unwrap_or_default());
-        self.is_from_lead(call)
-            && now < follower.aggrieved_until.min(follower.succession.heard_at + patience)
-            && (silence.as_micros() / turn.as_micros().max(1)).is_multiple_of(2)
+        let until = follower.aggrieved_until.min(follower.succession.heard_at + patience);
+        let is_held_back = now < until && silence.div_duration_f64(turn) % 2.0 < 1.0;
+        let is_unvouched =
+            matches!(call.body, Body::Vouch { .. }) && follower.unvouched.contains(&now);
+        self.is_from_lead(call) && (is_held_back || is_unvouched)
     }
 
     /// A vote for a later term makes its proposer the lead, so being served is not enough for that.
@@ -200,8 +218,7 @@ impl Node {
         let now = self.cx.now;
         self.follower.neglect.note_call(call, self.follower.term);
         if call.term != self.follower.term {
-            self.follower.succession.heard_at = now;
-            return;
+            return self.follower.succession.note_call(call.term, now);
         }
         let silence = now.saturating_sub(std::mem::replace(&mut self.follower.lead_heard_at, now));
         if silence > self.heartbeat() + self.usual_slack() {
@@ -279,7 +296,8 @@ impl Node {
         };
         let is_impatient = self.is_lead_silent(self.heartbeat() + slack)
             || now > heard_at + self.quorum_silence_max()
-            || now < self.follower.complains_until.max(self.follower.aggrieved_until)
+            || self.follower.is_complaining(now)
+            || now < self.follower.aggrieved_until
             || self.is_standing_aside()
             || self.overdue_since().is_some_and(|since| {
                 // A lead that is alive gets about as long as it would take to replace it.

@@ -112,12 +112,8 @@ impl Node {
                 self.offer_held(slot, entry.seq);
             }
             let is_due = round >= since + OFFERED_ROUNDS && now >= since_at + self.time_to_serve();
-            if is_due
-                && !self.follower.is_complaining(now)
-                && self.is_signed(&entry)
-                && self.pleaders.try_to_grieve(slot, now)
-            {
-                self.follower.complain(now + self.wave_patience() * 2);
+            if is_due && !self.follower.is_complaining(now) && self.is_signed(&entry) {
+                self.object_for(&entry);
             }
         }
     }

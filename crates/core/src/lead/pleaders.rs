@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::pleas::PASSED_OVER_ROUNDS;
-use crate::lattice::{Published, Round, Seq};
+use crate::lattice::{Entry, Published, Round, Seq};
 use crate::message::Plea;
 use crate::spread::{Check, Held};
 use crate::timing::doubled;
@@ -16,6 +16,7 @@ const LOOK_AFTER_MAX: Duration = Duration::from_millis(800);
 /// Otherwise one entry that cannot be sealed would unseat every lead.
 const GRIEVE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const GRIEVE_AGAIN_AFTER_MAX: Duration = Duration::from_secs(3600);
+const UNVOUCHED_MAX: Duration = Duration::from_secs(10);
 /// About this many voters hand a pleader's entry to the lead.
 const OFFERS_PER_PLEA: usize = 8;
 
@@ -40,9 +41,10 @@ impl Pleader {
         })
     }
 
-    fn note_grieved(&mut self, now: Time) {
+    /// Returns how often it had before.
+    fn note_grieved(&mut self, now: Time) -> u32 {
         let last = self.grieved.filter(|(at, _)| now < *at + 2 * GRIEVE_AGAIN_AFTER_MAX);
-        self.grieved = Some((now, last.map_or(0, |(_, times)| times + 1)));
+        self.grieved.insert((now, last.map_or(0, |(_, times)| times + 1))).1
     }
 }
 
@@ -60,16 +62,6 @@ pub(crate) struct Pleaders {
 impl Pleaders {
     pub fn wanted_round(&self) -> Round {
         self.wanted_round
-    }
-
-    /// Says whether `id` may make this node impatient again, and notes that it has.
-    pub(super) fn try_to_grieve(&mut self, id: NodeId, now: Time) -> bool {
-        let pleader = self.by_id.entry(id).or_default();
-        let may_grieve = pleader.may_grieve(now);
-        if may_grieve {
-            pleader.note_grieved(now);
-        }
-        may_grieve
     }
 }
 
@@ -126,7 +118,7 @@ impl Node {
     pub(crate) fn advance_pleaders(&mut self) {
         let view = &self.lock.contents.view;
         if self.pleaders.wronged.take_if(|(id, seq)| view.seq(*id) >= *seq).is_some() {
-            self.follower.aggrieved_until = self.cx.now;
+            self.follower.forgive();
         }
         if !self.pleaders.look_at.is_some_and(|at| self.cx.is_due(at)) {
             return;
@@ -166,6 +158,24 @@ impl Node {
             // Voters come to this at different times, and a successor needs a quorum at once.
             self.follower.aggrieved_until = now + patience + self.cx.time_to_reach_all() * 3;
             self.pleaders.wronged = Some((id, seq));
+        }
+    }
+
+    /// Round after round has passed the entry over, and this node has seen that for itself.
+    pub(super) fn object_for(&mut self, entry: &Entry) {
+        let (now, patience) = (self.cx.now, self.wave_patience());
+        let pleader = self.pleaders.by_id.entry(entry.slot).or_default();
+        if !pleader.may_grieve(now) {
+            return;
+        }
+        let times = pleader.note_grieved(now);
+        self.follower.complain(now + patience * 2);
+        // Without the liars, a successor may need slow voters. They join in once the lead is stopped.
+        if times > 0 {
+            self.offer_held(entry.slot, entry.seq);
+            let start = now + patience;
+            self.follower.unvouched = start..start + doubled(patience, times, UNVOUCHED_MAX);
+            self.pleaders.wronged = Some((entry.slot, entry.seq));
         }
     }
 

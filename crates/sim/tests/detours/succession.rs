@@ -1,15 +1,32 @@
 //! Voters settle on a correct lead, though liars stand for the place and voters disagree.
 
-use stillframe_core::{Message, NodeId};
-use stillframe_sim::{Verdict, wire};
+use std::sync::Arc;
 
-use crate::fleet::{Fleet, MEMBERS, calls};
+use stillframe_core::grid::Grid;
+use stillframe_core::lattice::Ballot;
+use stillframe_core::message::{Body, Call, Route};
+use stillframe_core::{Message, NodeId};
+use stillframe_sim::load::Load;
+use stillframe_sim::{Setup, Verdict, World, ms, wire};
+
+use crate::fleet::{Fleet, calls};
 
 impl Fleet {
     /// The lead, and then its successors.
     fn line(&mut self) -> Vec<NodeId> {
         let term = calls(&self.watch(100)).last().unwrap().term;
-        (term..).take(MEMBERS).map(|term| self.grid.lead(term)).collect()
+        (term..).take(self.world.setup.members).map(|term| self.grid.lead(term)).collect()
+    }
+
+    /// Voters are less strict about who follows a lead that they did not vote in, such as the first.
+    fn elected(mut self) -> Self {
+        let lead = self.lead();
+        self.world.set_paused(lead.into(), true);
+        self.watch(1000);
+        self.world.set_paused(lead.into(), false);
+        self.watch(5000);
+        assert_ne!(self.lead(), lead);
+        self
     }
 
     fn hang(&mut self, ids: &[NodeId]) {
@@ -17,6 +34,12 @@ impl Fleet {
             self.world.watch.dishonest.insert(id);
             self.world.set_paused(id.into(), true);
         }
+    }
+
+    fn call(&mut self, call: Call, to: &[NodeId]) {
+        let from = usize::from(call.proposer);
+        let signed = call.sign(&self.world.roster, &self.world.keys[from]);
+        self.world.send(from, to, Message::Call(Arc::new(signed), Route::Direct));
     }
 
     fn all_follow(&self, ids: &[NodeId], lead: NodeId) -> bool {
@@ -36,18 +59,69 @@ fn a_lead_whose_successors_hang_does_not_succeed_itself() {
 }
 
 #[test]
-fn a_voter_that_starts_late_in_a_long_silence_soon_finds_a_successor_to_serve() {
-    let mut fleet = Fleet::idle();
+fn a_liar_far_down_the_line_does_not_pass_the_correct_members_by() {
+    let mut fleet = Fleet::idle().elected();
     let line = fleet.line();
-    let (late, rest) = line[1..].split_last().unwrap();
-    // What is left is a quorum only with the late one.
-    let (live, hung) = rest.split_at(fleet.world.roster.quorum() - 1);
-    fleet.hang(&[line[0], *late]);
+    let last = calls(&fleet.watch(100)).last().unwrap().clone();
+    let (proposer, term) = (line[40], last.term + 40);
+    let ballot = Ballot { proposer, term, ..last.certificate.ballot };
+    let body = Body::Propose { ballot, seals: Vec::new(), muster: false };
+    fleet.hang(&line[..12]);
+    fleet.world.watch.dishonest.insert(proposer);
+    let (topic, mut votes) = (body.topic(&fleet.world.roster).unwrap(), 0);
+    for serial in 0..70 {
+        fleet.call(Call { proposer, term, serial, body: body.clone(), ..last.clone() }, &line);
+        let is_vote = |it: &Message| matches!(it, Message::Sum { topic: of, .. } if *of == topic);
+        votes += fleet
+            .watch(100)
+            .iter()
+            .filter(|it| it.from != proposer && is_vote(&it.message))
+            .count();
+    }
+    assert_eq!(votes, 0);
+    assert!(fleet.all_follow(&line[12..40], line[12]));
+    fleet.finish();
+}
+
+#[test]
+fn a_voter_that_was_away_soon_serves_a_successor_far_down_the_line() {
+    for is_restarted in [false, true] {
+        let mut fleet = Fleet::idle().elected();
+        let line = fleet.line();
+        // What is left is a quorum only with the late one.
+        let (hung, live) = line.split_at(fleet.world.faults_max);
+        let late = usize::from(live[0]);
+        fleet.hang(hung);
+        if is_restarted {
+            fleet.world.crash(late)
+        } else {
+            fleet.world.set_paused(late, true)
+        }
+        fleet.watch(30_000);
+        fleet.world.start(late);
+        fleet.world.set_paused(late, false);
+        fleet.watch(5000);
+        let lead = fleet.world.status(late).unwrap().lead;
+        assert!(live.contains(&lead) && fleet.all_follow(live, lead), "restarted: {is_restarted}");
+        fleet.finish();
+    }
+}
+
+#[test]
+fn successors_stand_again_for_a_voter_that_counts_behind_the_rest() {
+    let mut fleet = Fleet::idle().elected();
+    let line = fleet.line();
+    let (live, hung) = line[4..].split_at(fleet.world.roster.quorum());
+    let slow = usize::from(live[20]);
+    fleet.world.set_clock(slow, ms(0), 10);
+    fleet.hang(&line[..4]);
     fleet.hang(hung);
-    fleet.watch(30_000);
-    fleet.world.set_paused((*late).into(), false);
-    fleet.watch(2000);
-    let lead = fleet.world.status((*late).into()).unwrap().lead;
+    // Until the first turns are over, it hears no successor.
+    fleet.drop_if(move |_, to, message| usize::from(to) == slow && wire::call(message).is_some());
+    fleet.watch(15_000);
+    fleet.drop_if(|_, _, _| false);
+    fleet.watch(10_000);
+    let lead = fleet.world.status(slow).unwrap().lead;
     assert!(live.contains(&lead) && fleet.all_follow(live, lead));
     fleet.finish();
 }
@@ -88,21 +162,51 @@ fn a_term_that_is_shown_to_one_voter_becomes_known_to_all() {
 fn voters_that_hold_back_the_lead_and_cannot_replace_it_still_let_it_work() {
     let mut fleet = Fleet::busy();
     let line = fleet.line();
-    let (lead, quorum) = (line[0], fleet.world.roster.quorum());
-    fleet.hang(&line[quorum..]);
-    fleet.watch(3000);
-    // Some owners keep pleading. One voter of the bare quorum hears no successor.
+    let (lead, next, quorum) = (line[0], line[1], fleet.world.roster.quorum());
+    fleet.hang(&line[1..=1]);
+    fleet.hang(&line[quorum + 1..]);
+    let log = fleet.watch(3000);
+    let notice = calls(&log).find(|call| matches!(call.body, Body::Notice(_))).unwrap();
+    // Only their pleas show some owners' entries, and the lead never gets them. One voter of the bare
+    // quorum is asked for no vote in a later term.
     let (pleaders, patient) = (line[20..28].to_vec(), line[30]);
-    fleet.drop_if(move |_, to, message| {
+    fleet.drop_if(move |from, to, message| {
         let is_pleaded = wire::entries(message).iter().any(|it| pleaders.contains(&it.slot));
+        let is_plea = matches!(message, Message::Plea(_));
         let stands = wire::proposal(message).is_some_and(|it| it.term > 0);
-        to == lead && is_pleaded || to == patient && stands
+        let is_bundle = matches!(message, Message::Bundle { .. });
+        to == lead && (is_pleaded || is_plea)
+            || is_bundle && pleaders.contains(&from)
+            || to == patient && stands
     });
     let mut rounds = Vec::new();
-    for _ in 0..12 {
-        fleet.watch(500);
+    for serial in 0..60 {
+        fleet.call(Call { proposer: next, term: 1, serial, ..notice.clone() }, &line);
+        fleet.watch(100);
         rounds.push(fleet.world.status(lead.into()).unwrap().round);
     }
-    assert!(rounds.windows(3).all(|it| it[0] < it[2]), "{rounds:?}");
-    assert!(fleet.all_follow(&line[..quorum], lead));
+    assert!(rounds.windows(11).all(|it| it[0] < it[10]), "{rounds:?}");
+    assert!(fleet.all_follow(&line[2..=quorum], lead));
+}
+
+#[test]
+fn a_lead_that_censors_is_replaced_though_that_takes_a_far_voter() {
+    let mut world = World::new(Setup::new(4));
+    world.clients.loads.fill(Load { updates_per_second: 5.0, ..Load::default() });
+    world.start_all();
+    let mut fleet = Fleet { grid: Grid::new(&world.roster), world };
+    fleet.watch(5000);
+    let liar = fleet.lead();
+    let victim = fleet.corrupt("censor-slot").dupes()[0];
+    fleet.world.network.lag[usize::from(victim)] = ms(200);
+    fleet.drop_if(move |from, to, message| {
+        from == liar && to != liar && matches!(message, Message::Share { .. } | Message::Sum { .. })
+    });
+    for _ in 0..60 {
+        fleet.watch(1000);
+        let mut waiting = fleet.world.clients.pending().filter(|(_, op)| op.node != liar);
+        assert!(waiting.all(|(_, op)| fleet.world.now() < op.start + ms(10_000)));
+    }
+    assert_ne!(fleet.world.status(victim.into()).unwrap().lead, liar);
+    fleet.world.check_history().unwrap();
 }
