@@ -9,6 +9,12 @@ use stillframe_core::roster::number_at;
 #[derive(Clone, Default)]
 pub(super) struct Chain(BTreeMap<Height, Digest>);
 
+fn rises(low: (&Height, &Digest), high: (&Height, &Digest)) -> bool {
+    // A later roster may have more slots, and so another hash for the same entries.
+    let is_later = number_at(low.0.round) < number_at(high.0.round);
+    low.0.weight < high.0.weight + u64::from(is_later) || low.1 == high.1
+}
+
 impl Chain {
     pub fn top(&self) -> Height {
         self.0.last_key_value().map_or(Height::default(), |(height, _)| *height)
@@ -18,14 +24,17 @@ impl Chain {
         self.0.get(&ballot.height()) == Some(&ballot.view)
     }
 
+    /// Forgets the ballots that one of `certified`, in a later round and up to `height`, is not above.
+    pub fn forget_passed_over(&mut self, certified: &Self, height: Height) {
+        self.0.retain(|low, view| {
+            let mut later = certified.0.range(..=height).filter(|(high, _)| high.round > low.round);
+            later.all(|high| rises((low, view), high))
+        });
+    }
+
     /// A higher ballot's view must weigh more, or be the same. The error names both ballots.
     pub fn add(&mut self, ballot: &Ballot) -> Result<(), String> {
         let new = (&ballot.height(), &ballot.view);
-        let rises = |low: (&Height, &Digest), high: (&Height, &Digest)| {
-            // A later roster may have more slots, and so another hash for the same entries.
-            let is_later = number_at(low.0.round) < number_at(high.0.round);
-            low.0.weight < high.0.weight + u64::from(is_later) || low.1 == high.1
-        };
         let below = self.0.range(..=new.0).next_back().filter(|below| !rises(*below, new));
         let above = self.0.range(new.0..).next().filter(|above| !rises(new, *above));
         if let Some(rival) = below.or(above) {

@@ -43,8 +43,9 @@ pub struct Watch {
     enabled: bool,
     violation: Option<Violation>,
     certified: Chain,
-    /// What each member has voted for under each roster, since it last lost its disk.
-    votes: BTreeMap<(NodeId, u32), Chain>,
+    /// What each member has voted for under each roster, since it last lost its disk, and in which
+    /// life it last did.
+    votes: BTreeMap<(NodeId, u32), (Chain, u32)>,
     /// Every ballot that has been proposed, by what a voter signs.
     ballots: BTreeMap<Digest, Ballot>,
     proposed: BTreeSet<Height>,
@@ -185,9 +186,12 @@ impl Watch {
         if voter.amnesiac {
             return;
         }
-        if let Err(both) =
-            self.votes.entry((voter.id, self.roster.number())).or_default().add(ballot)
-        {
+        let (votes, life) = self.votes.entry((voter.id, self.roster.number())).or_default();
+        // R15: a restarted voter may give up a view that can no longer be certified.
+        if std::mem::replace(life, voter.life) != voter.life {
+            votes.forget_passed_over(&self.certified, ballot.height());
+        }
+        if let Err(both) = votes.add(ballot) {
             self.report(voter.id, "votes", format!("voted for {both}"));
         }
         if !self.proposed.range(ballot.height()..).any(|height| voter.disk.holds(&encode(height))) {

@@ -1,7 +1,7 @@
 //! Coming back (R10 to R12).
 
 use stillframe_core::io::Standing;
-use stillframe_core::{NodeId, Tuning};
+use stillframe_core::{Message, NodeId, Tuning};
 use stillframe_sim::chaos::RECOVERY_MAX;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::process::Pid;
@@ -208,5 +208,24 @@ fn a_wiped_node_has_a_whole_view_on_disk_when_it_votes_again() {
     let value = entries_of(&script, y).remove(0).value;
     assert!(script.processes[x].disk.holds(&value));
     assert!(!script.processes[z].disk.holds(&value));
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn a_rebuilding_voter_drops_a_view_that_later_rounds_have_passed_over() {
+    let tuning = Tuning { code_from_bytes: 1, ..Tuning::default() };
+    let (mut script, [b, x, y, z]) = cluster_with(tuning);
+    let is_sealed = |it: &Message| wire::proposal(it).is_some() && !wire::seals(it).is_empty();
+    script.block(Verdict::Drop, move |_, to, message| to != x && is_sealed(message));
+    script.set_disk(b, ms(1), true);
+    script.update(y);
+    script.until("X votes", |world| votes_of(world, x).any(|it| it.weight > 0));
+    script.blackout(&[]);
+    script.set_disk(b, ms(1), false);
+    [b, y, z].into_iter().for_each(|pid| script.start(pid));
+    script.wait(ms(3000));
+    script.forget();
+    script.start(x);
+    script.until("X votes without the entry", |world| votes_of(world, x).any(|it| it.weight == 0));
     script.finish(&[b, x, y, z]);
 }
