@@ -15,7 +15,27 @@ A correct proposer's lock only grows, so the join of two of its views weighs no 
 Simulated in four regions, 6 s after the lies begin, scan p99 went from 94 ms to 30. Over the first 10 s, with three forking leads in turn, it was 34 to 60. Real processes gave 28 against 20
 without liars over 15 s, and 43 against 34 over 30 s on a busier machine.
 
-**What it leaves.** A lead that only withholds a ballot from a third of the voters costs them the same fetch, and leaves no proof. No liar does that.
+### The moment of the fork
+
+Real scans later took 2.2x again, and the longest had doubled, to about 135 ms. Traces of real processes showed two causes.
+
+- Voters that had been shown the losing ballot asked for the view, and waited 16 ms for each peer that lacked it too. But they had vouched for the winning wave. They now join
+  their last three batches to their snapshot in every way, and take the view that has the certificate's hash (`1b0ced1`). View fetches fell from about 120 a run to none, or up to 8 on a starved machine.
+- **That alone did not help:** some nodes still spent 50 ms of processor in the round, where 9 is usual. Without the view a node cannot see the fork, so it checked the proof as a [false call](proofs-against-leads.md#a-false-call),
+  once for each of its subscribers. It now checks each call once (`926a01f`).
+
+| Simulated with `--regions 1 --warm-up 0s --span 6s --work 1.5`, four seeds | Scan p99 | Longest scan | Acknowledgment p99 |
+|---|---|---|---|
+| Before | 31 to 39 | 64 to 78 | 179 to 189 |
+| After | 13 to 15 | 27 to 29 | 136 to 145 |
+
+**On real processes the gain in p99 is not shown.** Other work kept the machine busy, and runs without liars gave scan p99s of 96 and 142. Two runs of 30 s after the change gave 35 and 196, and one before it 116.
+The run of 35 had 28 in its second half, and its longest scan still took 128 ms.
+
+**A wrong turn.** At first a voter built the view whenever it would have fetched it. Under `mixed`, one row got its certificates a few milliseconds before the ballots, took each view without its seals, and so
+wrote the values whole: 743 KB/s against 271. A voter now builds it only if it has voted in that round, or a fetch has failed (`192b0e5`).
+
+**What it leaves.** A lead that only withholds a ballot from a third of the voters costs them a fetch, and leaves no proof. No liar does that.
 
 ## A lead that dawdles behind its own heads
 

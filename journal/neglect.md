@@ -78,3 +78,6 @@ Twelve simulated fleets with other lies, losses, slow disks or slow processors k
 correct lead, and a test says that must not happen. An update can still wait out two lying leads, so the p99 would have been near twice the calm one at best.
 
 Heads could form seals as they do certificates, and so prove that a lead is sitting on one. But a lying lead appoints liars as heads, and then there is no proof. Not built.
+
+**Why an update waits out two leads.** A successor seals the wave that it cut while it stood, but that holds only what owners had signed before the stall. They cannot sign again until the round ends (R1). So an update that comes early in one
+stall of 290 ms goes into the next wave, which the successor abandons in turn. In four simulated seeds that gave a p99 of 643 to 735 ms. To go faster, the round would have to end before the successor cuts, and it is the lead by then.

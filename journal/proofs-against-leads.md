@@ -57,3 +57,6 @@ the heads (`1e89970`), which we did not measure alone. The release's first runs 
 
 **Why `garble` and `twins` have no margin.** Their scans take 1.6 to 1.8 times the calm p99 even once the liars are known. Calm nodes already use 14 of the machine's 32 virtual cores, in bursts. Under these two lies
 each correct node sent twice the messages and used a quarter to a third more processor, in one run each on a busy host, and the liars' own work falls on the same cores. A profile showed no one cost to remove.
+
+A trace of `garble`'s later seconds shows where its scans wait. Every correct vote is needed, so a ballot takes 15 to 18 ms in place of 10, and a scan that meets one waits for all of it. Scanners take that for a late portal, and send 1.6 polls
+a scan in place of 1.0. At the node, scan p99 was 28 ms against 15. Among simulated `twins`, voters in one seed still answered twice the usual questions after 12 s. We changed nothing for either.

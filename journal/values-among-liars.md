@@ -47,6 +47,19 @@ They had a third of the waves' budget, so seven `bloat` liars sent 64 KiB in eve
 With 33 liars among 100, measured from the first lie, p99 went from 333 to 119. There are two prices. A correct owner's first value of 64 KiB waits up to two waves among 100 busy members, and
 six among 600. And a value that rests for over 16 rounds is written whole (R15): among those liars, real nodes wrote 670 KB/s where they had written 165.
 
+### The first second among real processes
+
+`bloat` cost real scans 2.8x in one run of 30 s, all of it early. The simulator shows none of that, since its nodes share no processor. Traces of real runs showed three costs:
+
+| Cost | |
+|---|---|
+| The first wave carries 6 to 12 large values, up to four times its usual bytes | Left. Halving it would make a correct owner's first large value wait five waves in place of two |
+| Liars equivocate as they begin, since an honest entry of theirs is under way. So a lying lead is deposed in the same rounds | Left. The worst trace had this |
+| Side batches then held five and eight large values, which every voter had to fetch and write whole | The lead counted a proven equivocator's pushed entry as spread, although relays drop those. They are now rationed (`ab20e81`) |
+
+The traces did not name those two batches' track, so that they were equivocators' is an inference. Before the change, three runs of 5 to 8 s had only 3 to 14 scans over 38 ms at the node, where a run of 30 s can afford 100.
+A fourth, whose lead was deposed, had 56. The machine was too busy to show what the change gains.
+
 ## Every site on a cellular link
 
 Simulated with `--telemetry --regions 1 --round-trip-near 80ms --loss 0.5 --link-mbit 20`. Acknowledgment p99, in three seeds at 100 and one at 600, which had few scans.

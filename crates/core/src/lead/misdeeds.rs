@@ -2,7 +2,7 @@
 //!
 //! Those voters may be too few to replace the lead, and too many for it to get a quorum. Besides its
 //! equivocation, a call can be a proof. A **fork** is a view that is not comparable with the lead's
-//! certified one, which its voters then have to fetch. A **false call** holds a multi-signature that
+//! certified one, which its voters then have to work out. A **false call** holds a multi-signature that
 //! does not check.
 //!
 //! A lead that has restarted can fork in good faith. It loses its place, and is not shunned.
