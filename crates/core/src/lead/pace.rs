@@ -86,6 +86,7 @@ impl Node {
 
     pub(super) fn judge_pace(&mut self) {
         let (now, best, patience) = (self.cx.now, self.chain.best.height(), self.patience());
+        let calm = self.calm_round_trip();
         let pace = &mut self.follower.pace;
         if self.lock.stated > best {
             pace.uncertified.get_or_insert((self.lock.stated, now));
@@ -95,7 +96,7 @@ impl Node {
             return;
         };
         let by_pings =
-            self.peers.round_trip * 3 / 2 + self.disk.sync_time + self.peers.pings.stall() * 4;
+            calm * 3 / 2 + self.disk.sync_time + self.peers.pings.recent_stall() * 11 / 2;
         let [limit, tight] =
             [WORK_TIME, WORK_TIME / 2].map(|work| (work + by_pings).max(pace.limit_by_polls()));
         let took = pace.shown_at.take().unwrap_or(now).saturating_sub(voted_at);

@@ -18,8 +18,8 @@ pub(super) const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 
 /// A wave's hashing and pairings keep a healthy node from its timers for about this long.
 const STALL_USUAL: Duration = Duration::from_millis(8);
-/// Stalls are over once so many spans between pings have had none as long.
-const STALL_ENDS_AFTER: usize = 5;
+/// A stall is recent for so many spans between pings.
+const RECENT_SPANS: usize = 6;
 /// A link is slow if its round trips are half as long again as other members', and this much more.
 pub(super) const SLOW_MARGIN: Duration = Duration::from_millis(30);
 /// That takes the word of this many peers, or of all in a smaller cluster.
@@ -55,6 +55,12 @@ impl Pings {
     /// two longest stalls are left out, so that a pause changes nothing.
     pub fn stall(&self) -> Duration {
         self.stall
+    }
+
+    /// The same, unless the last second has had no stall as long.
+    pub fn recent_stall(&self) -> Duration {
+        let longest = self.stalls[..RECENT_SPANS].iter().copied().max().unwrap_or_default();
+        self.stall.min(longest.saturating_sub(STALL_USUAL))
     }
 
     /// Whether this node is short of processor.
@@ -95,9 +101,7 @@ impl Pings {
     fn end_span(&mut self) {
         let mut stalls = self.stalls;
         stalls.sort_unstable();
-        let lately = self.stalls[..STALL_ENDS_AFTER].iter().copied().max().unwrap_or_default();
-        let stall = stalls[stalls.len() - 3].min(lately);
-        self.stall = stall.saturating_sub(STALL_USUAL).min(ROUND_TRIP_MAX / 4);
+        self.stall = stalls[stalls.len() - 3].saturating_sub(STALL_USUAL).min(ROUND_TRIP_MAX / 4);
         self.stalls.rotate_right(1);
         self.stalls[0] = Duration::ZERO;
     }
