@@ -63,9 +63,4 @@ one of 67 often is, and a stall was remembered for 4.8 s. The simulator did not 
 A stall now lengthens the limit by four times itself and no longer lifts it, and is forgotten after a second without one (`9a4e5bf`). Scan p99 in three runs of 30 s, in turn with
 the release: 73, 74 and 75 ms before, and 34, 32 and 34 after, where no liars give 20.
 
-That commit shortened the memory for every timeout. The one fleet that then ran it had a calm scan p99 of 133 to 157 ms, and 16 to 17 messages an operation, where other machines had given 100 to 119 and 15. A node that forgets
-its stalls takes more detours, which is [what sinks a busy fleet](overload.md). We could not afford a second fleet to tell the machines from the change. With 600 nodes on one machine, scan p99 was 1.9 to 2.8 s
-against the release's 1.5 s, in few runs, which points the same way.
-
-So we tried forgetting early only when judging pace (`e9c891c`). With 300 nodes on one machine that matched the release. But the dawdler then cost scans 73, 40 and 40 ms, and [a seed stalled](leaps.md#why-it-is-out-again), so it is out again.
-**Whether the shorter memory slows a fleet is the first thing to measure on one.**
+That commit shortened the memory for every timeout. It is now short only when judging pace: [stalls.md](stalls.md) has the measurements.
