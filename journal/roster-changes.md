@@ -70,3 +70,8 @@ and none of 3,000 after it.
 A node that treated each new roster as a restart would need a fresh poll and two more rounds before it could sign. But a process that
 has ever been answered by a quorum began before any hand-over existed, so no earlier process can have signed under the next roster.
 Such a node votes at once. Only one that restarts in the middle of a change takes the long way.
+
+## A liar that bids faster than a disk
+
+A member pledged only once its newest bid was synced. An independent reader had one liar gather backing from the quick members and bid level after level, with no rival at all. A member with a disk of 10 ms
+was then always behind, and after 30 s and 17,488 levels there was no new roster. A member now pledges for the best bid that it has synced, and the change takes 0.6 s.

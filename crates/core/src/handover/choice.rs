@@ -81,6 +81,9 @@ pub(super) struct Choosing {
     pub best: Option<Rank>,
     /// The write that holds it.
     saved_in: u64,
+    /// The best bid that is synced, and the next that will be. A liar can bid faster than a disk syncs.
+    saved: Option<Rank>,
+    saving: Option<(u64, Rank)>,
     /// Each peer's last request, until it can be met.
     asked: BTreeMap<NodeId, Rank>,
     /// Those made since the best bid last changed, by level, so that asking again costs no signing.
@@ -195,11 +198,19 @@ impl Site {
     /// Returns whether one went to this node's own campaign.
     fn send_pledges(&mut self) -> bool {
         let Some(best) = self.choosing.best else { return false };
-        // A node that has lost its disk does not know what it has pledged.
-        if !self.node.disk.is_synced(self.choosing.saved_in) || !self.node.restart.is_sound() {
-            return false;
+        let (choosing, disk) = (&mut self.choosing, &self.node.disk);
+        if let Some((_, rank)) = choosing.saving.take_if(|(write, _)| disk.is_synced(*write)) {
+            choosing.saved = Some(rank);
         }
-        let is_met = |rank: &Rank| rank.successor == best.successor && *rank <= best;
+        if disk.is_synced(choosing.saved_in) {
+            choosing.saved = Some(best);
+        } else {
+            choosing.saving.get_or_insert((choosing.saved_in, best));
+        }
+        let saved = choosing.saved.filter(|it| it.successor == best.successor);
+        // A node that has lost its disk does not know what it has pledged.
+        let Some(saved) = saved.filter(|_| self.node.restart.is_sound()) else { return false };
+        let is_met = |rank: &Rank| rank.successor == best.successor && *rank <= saved;
         let met: Vec<_> = self.choosing.asked.extract_if(.., |_, rank| is_met(rank)).collect();
         let me = self.node.cx.me;
         for &(peer, rank) in &met {

@@ -344,3 +344,39 @@ fn no_wait_exceeds_a_second_while_a_hundred_sites_change_under_load() {
     println!("the longest wait was {longest:?} of simulated time");
     assert!(longest < ms(1000));
 }
+
+/// B gathers backing from X and Y, level after level, and gives no pledge.
+#[test]
+fn a_liar_that_bids_faster_than_one_disk_syncs_does_not_hold_up_a_change() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.watch.dishonest.insert(b as NodeId);
+    [(x, 1), (y, 1), (z, 10)].into_iter().for_each(|(pid, it)| script.set_disk(pid, ms(it), false));
+    script.block(Verdict::Drop, move |_, to, it| to == b && note_in(it).is_some());
+    let next = renewal(&script);
+    let mut bid = Bid::first(next.changes()[0].clone());
+    let (all, start) = ([x, y, z].map(|pid| pid as NodeId), script.now());
+    script.submit(x, &next);
+    while script.roster_in_force() == 0 {
+        assert!(script.now() < start + ms(3000), "the bids have reached level {}", bid.level);
+        let rank = bid.rank();
+        script.forget();
+        script.send(b, &all, Note::Bid(bid.clone()).into());
+        script.send(b, &all[..2], Note::WantPledge(rank).into());
+        let share = |world: &World, pid| {
+            sent_by(world, pid).find_map(|it| match note_in(it)? {
+                Note::Pledge(it) if it.rank == rank => Some(it.backing.clone()),
+                _ => None,
+            })
+        };
+        if script.run_until(ms(20), |world| share(world, x).and(share(world, y)).is_some()).unwrap()
+        {
+            script.wait(ms(1) / 3);
+            let own =
+                script.keys[b].share(b as NodeId, Statement::Back(rank).topic(&script.roster));
+            let shares = [own, share(&script, x).unwrap(), share(&script, y).unwrap()];
+            bid = Bid { level: bid.level + 1, backing: script.roster.add_up(shares.iter()), ..bid };
+        }
+    }
+    assert!(bid.level > 1);
+    script.finish(&[x, y, z]);
+}
