@@ -23,6 +23,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [portal-records](portal-records.md) | Scanners remember which portals failed them, and portals ask missing voters directly |
 | [forks-and-slow-leads](forks-and-slow-leads.md) | A lead that forks is proven, and a successor goes around the lead's heads |
 | [proofs-against-leads](proofs-against-leads.md) | A voter that catches the lead shows the rest, or else bears with it |
+| [stalls](stalls.md) | Forgetting stalls early cost messages and no time, so only the judging of a lead's pace does it |
 | [leaps](leaps.md) | Voters serve successors in order, and successors stand again, so that no liar succeeds itself |
 | [connection-storms](connection-storms.md) | A lead connects to everyone before it needs to |
 | [twins](twins.md) | How two processes with one key find each other |

@@ -6,7 +6,7 @@ the same seven. No seed had found this, because none of our liars picked its ter
 
 Figures are simulated updates' median / longest wait, in seconds, as the range over four seeds. No history held a wrong answer.
 
-| | Before (`d47c3c0`) | Now (`9d9d309`) |
+| | Before (`d47c3c0`) | Now |
 |---|---|---|
 | 25 members, a liar and 7 hung successors, over 30 s | 7.5 to 7.9 / 17 to 22. It never lost the lead | 0.3 / 3 |
 | 49 members, two liars that take turns and 12 hung, over 20 s | 9.1 to 9.7 / 19 to 21. Nor did they | 0.3 / 7 to 8 |
@@ -65,15 +65,17 @@ Runs are of 100 s. Five of 16 members are slow, or one of four, and the round tr
 | They also hoard certificates of their terms | 80 | 33 to 104 | 2 to 10 |
 | | 200 | 69 to 90 | 14 to 18 |
 | Five of 16 censor | 80 | 12 to 22 | 4 |
-| One of four censors the slow member | 400 | 42 to 49 | 6 to 8 |
-| | 800 | **No update of the victim finished** | 15 to 55 |
+| One of four censors the slow member | 400 | 42 to 49 | 8 to 16 |
+| | 800 | **No update of the victim finished** | 21 to 54 |
 
 | Change | What it did |
 |---|---|
 | A calling successor gets a whole patience | Most of the gain at 80 ms |
-| The first steps double while leads are passed over | Without it, the censored member at 400 ms waited 19 to 37 s, against 8 to 9 |
+| The first steps double while leads are passed over | Without it, the censored member at 400 ms waited 19 to 37 s, against 8 to 9. At first it was forgotten only at the next change, which could then take 3.4 s |
 | Slow voters add neither that nor unrest | Both had widened the gap that they were meant to close: patience was 0.7 s at quick voters and 4.4 s at slow ones. Under hoarders at 200 ms, 23 to 49 s became 14 to 18 |
 | Voters stop vouching for a lead that goes on censoring | A far victim is never caught up, so it never pleads for long. Complaints lasted too short a time for the slow voter to join in |
+| They do so again under a later lead only for a newer entry | A third reader found that one dead owner's entry, below the floors of f+1 restarted voters, unseated 8 correct leads in a minute. It now unseats one. That cost the censored member at 400 ms: 6 to 8 s before it |
+| Only if the owner has signed again | It unseated none, but a far victim signs rarely, and waited 20 to 44 s. Not kept |
 | They hold back all of its calls | The same gain, but a voter that was alone in that would fall behind. Not kept |
 | Patience itself doubles while leads are passed over | Worse: the censored member at 400 ms waited 26 to 32 s, against 8 |
 | The victim pleads although it is behind | No gain |

@@ -57,6 +57,8 @@ pub(crate) struct Pleaders {
     wanted_round: Round,
     /// The last entry over which this node lost patience. Its patience returns with that entry.
     wronged: Option<(NodeId, Seq)>,
+    /// The term and round in which this node last stopped vouching.
+    stopped_in: (u64, Round),
 }
 
 impl Pleaders {
@@ -171,7 +173,10 @@ impl Node {
         let times = pleader.note_grieved(now);
         self.follower.complain(now + patience * 2);
         // Without the liars, a successor may need slow voters. They join in once the lead is stopped.
-        if times > 0 {
+        // But an old entry may lie below others' floors (R11), and must not stop one lead after another.
+        let (term, round) = self.pleaders.stopped_in;
+        if times > 0 && (term == self.follower.term || entry.seq > round) {
+            self.pleaders.stopped_in = (self.follower.term, self.chain.current_round());
             self.offer_held(entry.slot, entry.seq);
             let start = now + patience;
             self.follower.unvouched = start..start + doubled(patience, times, UNVOUCHED_MAX);

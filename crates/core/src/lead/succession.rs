@@ -89,7 +89,9 @@ impl Node {
         let to_win = (patience + self.cx.time_to_reach_all()) * u32::from(is_calling);
         // With liars' votes a liar wins sooner than a correct successor, which may need slow voters.
         // So the others wait for those.
-        let times = if steps <= TURN_MIN && !self.peers.pings.is_link_slow() { skips } else { 0 };
+        let is_recent = stepped_at < self.follower.term_at() + SKIPS_FORGOTTEN_AFTER;
+        let doubles = is_recent && steps <= TURN_MIN && !self.peers.pings.is_link_slow();
+        let times = if doubles { skips } else { 0 };
         stepped_at + doubled(wait.max(to_win).min(STEP_MAX), times, DOUBLED_STEP_MAX)
     }
 

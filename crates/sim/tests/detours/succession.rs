@@ -1,8 +1,10 @@
 //! Voters settle on a correct lead, though liars stand for the place and voters disagree.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stillframe_core::grid::Grid;
+use stillframe_core::io::Standing;
 use stillframe_core::lattice::Ballot;
 use stillframe_core::message::{Body, Call, Route};
 use stillframe_core::{Message, NodeId};
@@ -55,6 +57,7 @@ fn a_lead_whose_successors_hang_does_not_succeed_itself() {
     fleet.hang(&line[1..=8]);
     fleet.watch(4000);
     assert!(fleet.all_follow(&line[9..], line[9]));
+    assert_eq!(calls(&fleet.watch(100)).last().unwrap().term, 9, "it had a second term first");
     fleet.finish();
 }
 
@@ -209,4 +212,55 @@ fn a_lead_that_censors_is_replaced_though_that_takes_a_far_voter() {
     }
     assert_ne!(fleet.world.status(victim.into()).unwrap().lead, liar);
     fleet.world.check_history().unwrap();
+}
+
+#[test]
+fn leads_that_were_passed_over_long_ago_do_not_slow_a_takeover() {
+    let mut fleet = Fleet::idle();
+    for _ in 0..6 {
+        let line = fleet.line();
+        line[..2].iter().for_each(|id| fleet.world.set_paused((*id).into(), true));
+        while !fleet.all_follow(&line[2..], line[2]) {
+            fleet.watch(100);
+        }
+        line[..2].iter().for_each(|id| fleet.world.set_paused((*id).into(), false));
+        fleet.watch(6000);
+    }
+    fleet.watch(30_000);
+    let line = fleet.line();
+    fleet.hang(&line[..2]);
+    fleet.watch(400);
+    assert!(fleet.all_follow(&line[2..], line[2]));
+}
+
+#[test]
+fn a_dead_owners_entry_that_no_one_can_seal_unseats_one_lead_at_most() {
+    let mut fleet = Fleet::idle();
+    let line = fleet.line();
+    let owner = line[48];
+    for pid in line[..48].iter().map(|id| usize::from(*id)) {
+        fleet.world.clients.loads[pid] = Load { updates_per_second: 4.0, ..Load::default() };
+        fleet.world.begin_load(pid);
+    }
+    fleet.watch(500);
+    fleet.world.filter(move |it, _| if it.from == owner { Verdict::Hold } else { Verdict::Pass });
+    fleet.world.update(owner.into());
+    fleet.watch(100);
+    fleet.world.watch.dishonest.insert(owner);
+    fleet.world.crash(owner.into());
+    // The entry is now below the floors of f+1 members.
+    for pid in line[30..47].iter().map(|id| usize::from(*id)) {
+        fleet.world.crash(pid);
+        fleet.world.start(pid);
+        while fleet.world.status(pid).unwrap().standing != Standing::Voting {
+            fleet.watch(50);
+        }
+    }
+    fleet.watch(1000);
+    fleet.drop_if(|_, _, _| false);
+    fleet.world.release();
+    let terms =
+        BTreeSet::from_iter(calls(&fleet.watch(12_000)).map(|it| it.certificate.ballot.term));
+    assert!(terms.len() <= 2, "{terms:?}");
+    fleet.finish();
 }
