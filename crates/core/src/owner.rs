@@ -119,8 +119,9 @@ impl Node {
         let most = IN_FLIGHT_MAX + usize::from(self.peers.pings.is_fleet_far());
         let has_room = is_new && owner.uncovered.len() < most;
         let Some(last) = owner.uncovered.last().filter(|_| !has_room) else { return false };
-        // What was signed while this node took no part in the waves had no chance in them.
-        let tried = owner.uncovered.iter().filter(|signed| signed.at >= self.waves_resumed_at());
+        // What was signed before the waves or a quorum returned had no chance.
+        let since = self.waves_resumed_at().max(self.chain.resumed_at);
+        let tried = owner.uncovered.iter().filter(|signed| signed.at >= since);
         let tries = tried.count().saturating_sub(most) as u32;
         !self.cx.is_due(last.at + doubled(self.wave_patience(), tries, SIGN_AGAIN_AFTER_MAX))
     }

@@ -19,7 +19,7 @@ pub(crate) struct Chain {
     accepted: Recent<(), 16>,
     pub quorum_heard_at: Option<Time>,
     /// When a certificate last ended a long silence.
-    resumed_at: Time,
+    pub resumed_at: Time,
     /// When the current round began here.
     pub round_at: Time,
     /// The bytes by which the snapshot last changed.

@@ -45,3 +45,21 @@ fn an_update_is_not_signed_again_after_a_newer_one_that_timed_out() {
     assert!(script.answer(first).saved.is_some_and(|(_, superseded)| superseded));
     script.finish(&[b, x, y, z]);
 }
+
+#[test]
+fn an_owner_that_has_long_signed_in_vain_signs_again_when_a_quorum_returns() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.clients.loads[y].updates_per_second = 5.0;
+    script.begin_load(y);
+    script.block(Verdict::Drop, move |_, _, message| carries_entry_of(message, x));
+    let update = script.update(x);
+    script.until("X's waits are long", |world| entries_of(world, x).len() == 8);
+    // Its last entry is then below the others' floors (R11).
+    [b, y, z].into_iter().for_each(|pid| script.crash(pid));
+    script.wait(ms(2000));
+    script.unblock();
+    [b, y, z].into_iter().for_each(|pid| script.start(pid));
+    let started_at = script.now();
+    assert!(script.answer(update).at < started_at + ms(3000));
+    script.finish(&[b, x, y, z]);
+}
