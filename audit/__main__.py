@@ -67,6 +67,14 @@ FULL = [
     Scenario(16, 90, lie="slow-pong+silent+equivocate", liars=3, round_trip_ms=80, only=("slow_quorum",)),
     Scenario(13, 30, lie="equivocate", liars=3, only=("succession",)),
     Scenario(16, 30, fleet_paths=True, lie="twins+forge+bad-share+garble", liars=4, only=("succession",)),
+    Scenario(4, 60, only=("rivals",)),
+    Scenario(16, 60, fleet_paths=True, only=("rivals",)),
+    Scenario(7, 60, round_trip_ms=80, only=("rivals",)),
+    Scenario(16, 60, lie="equivocate+fork+sign-anything+silent", liars=5, round_trip_ms=80, only=("rivals",)),
+    Scenario(25, 0, lie="usurp", liars=1, only=("usurpers",)),
+    Scenario(34, 0, lie="usurp", liars=1, only=("usurpers",)),
+    Scenario(28, 0, fleet_paths=True, lie="usurp", liars=2, only=("usurpers",)),
+    Scenario(25, 0, lie="usurp", liars=1, round_trip_ms=80, only=("usurpers",)),
     *QUICK,
 ]
 AT_ONCE = 8

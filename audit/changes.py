@@ -13,6 +13,7 @@ from .record import now
 from .recorder import STALL_SECONDS, Client, Recorder
 
 MOST_ADDED = SPARE_HOSTS - 2
+LOST_TO_RIVAL = ["came into force first", "was never in force"]
 
 
 class Changes(Faults):
@@ -37,7 +38,7 @@ class Changes(Faults):
     async def offer(self, node: int, roster: Path, action: str = "submit") -> bool:
         url = f"http://127.0.0.1:{self.fleet.sites[node].api_port}"
         command = [str(self.fleet.program), "roster", action, "--roster", str(roster), "--node", url]
-        process = self.fleet.spawn(node, command, self.fleet.folder / "submit.log")
+        process = self.fleet.spawn(node, command, roster.with_suffix(".log"))
         while process.poll() is None:
             await asyncio.sleep(0.005)
         return process.returncode == 0
@@ -190,6 +191,52 @@ class Changes(Faults):
         self.fleet.run("roster", "move", node, "--region", "rival", "--roster", rival, "--operator-key", key)
         if await self.offer(node, rival):
             self.out.event("complaint", node, "roster", f"took a rival of roster {self.number}")
+        self.compare_files()
+
+    async def contend(self, roster: Path, node: int) -> str:
+        """Submits until the change is in force, or refused in the runbook's words."""
+        deadline = now() + STALL_SECONDS * 1_000_000
+        while not await self.offer(node, roster):
+            if refusal := next(
+                (it for it in LOST_TO_RIVAL if it in roster.with_suffix(".log").read_text()), ""
+            ):
+                return refusal
+            if now() > deadline:
+                return "undecided"
+            await asyncio.sleep(0.05)
+        return "won"
+
+    async def rivals(self) -> None:
+        """Two or three changes with one number are submitted at once. Each retires another node."""
+        if len(self.all) == self.fleet.size:
+            await self.add()
+            await self.served()
+        leaving = self.rng.sample(self.all, min(self.rng.randint(2, 3), len(self.correct) // 2))
+        takers = self.rng.sample([node for node in self.correct if node not in leaving], len(leaving))
+        self.number, signed = self.number + 1, now()
+        files = [self.fleet.copy_operator(f"rival-{self.number}-{node}") for node in leaving]
+        # The real key signs one, and must go on signing whichever wins.
+        files[0] = Path(shutil.copy(self.fleet.roster, self.fleet.folder / f"rival-{self.number}.toml"))
+        for node, file in zip(leaving, files, strict=True):
+            self.fleet.run("roster", "retire", node, "--roster", file)
+        ends, _ = await asyncio.gather(asyncio.gather(*map(self.contend, files, takers)), self.strike())
+        if ends.count("won") != 1 or "undecided" in ends:
+            rule = "stall" if "undecided" in ends else "roster"
+            self.out.event("complaint", takers[0], rule, f"rivals ended as {ends}, in {self.doing}")
+            raise StallError([await self.recorder.clients[node].status() for node in takers])
+        self.notes.update(["rivals raced"] * (LOST_TO_RIVAL[0] in ends))
+        node, file = leaving[won := ends.index("won")], files[won]
+        self.retired.append(node)
+        self.out.event("roster", self.number, self.slots, sorted(self.retired), [node], signed)
+        self.out.event("in-force", self.number, now())
+        self.fleet.roster.unlink()  # `init` links the copies.
+        shutil.copy(file, self.fleet.roster)
+        self.all.remove(node)
+        self.leave_running(node)
+        await self.served()
+        self.compare_files()
+
+    def compare_files(self) -> None:
         for node in self.correct:
             if (self.fleet.site(node) / "roster.toml").read_bytes() != self.fleet.roster.read_bytes():
                 self.out.event("complaint", node, "roster", f"its file is not roster {self.number}")
@@ -203,4 +250,5 @@ CHANGES = [
     Changes.sleeper,
     Changes.withdrawn,
     Changes.rival,
+    Changes.rivals,
 ]

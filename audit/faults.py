@@ -5,6 +5,7 @@ import random
 import resource
 import shutil
 import signal
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -15,6 +16,7 @@ from .record import NO_ANSWER, now
 from .recorder import STALL_SECONDS, Recorder
 
 DEPOSED_WITHIN = 10_000_000
+USURPS_AFTER = 15  # Seconds, so that the cluster is serving by then.
 
 
 class StallError(Exception):
@@ -35,6 +37,9 @@ class Faults:
         self.all = list(range(fleet.size))
         self.liars = liars
         self.doing = "the start"
+        self.hung: list[int] = []  # The successors that `usurpers` finds paused.
+        self.began = 0  # When the nodes were first started.
+        self.notes = Counter[str]()  # For the report.
 
     @property
     def correct(self) -> list[int]:
@@ -299,6 +304,33 @@ class Faults:
             await self.served(without=lead)
             self.fleet.send(lead, signal.SIGCONT)
             await self.served()
+
+    async def leads(self, nodes: Sequence[int]) -> set[int | None]:
+        statuses = await asyncio.gather(*(self.recorder.clients[node].status() for node in nodes))
+        return {status and status["lead"] for status in statuses}
+
+    async def usurpers(self) -> None:
+        """The first leads lie, and their successors hang. All must come to follow one correct lead."""
+        paused, terms = self.hung, set[int]()
+        running = [node for node in self.correct if node not in paused]
+        leads, lying_at = await self.leads(running), self.began + USURPS_AFTER * 1_000_000
+        assert leads <= self.liars and now() < lying_at, f"too late to stage this: the leads are {leads}"
+        deadline, settled = lying_at + DEPOSED_WITHIN + len(paused) * 1_000_000, None
+        while now() < deadline + DEPOSED_WITHIN:  # It must not come back, either.
+            if (leads := await self.leads(running)) & self.liars:
+                settled = None
+            elif len(leads) == 1 and leads <= set(running):
+                settled = settled or now()
+            terms.add(await self.recorder.clients[running[0]].term())
+            await asyncio.sleep(0.2)
+        if any(term >= len(self.all) and term % len(self.all) < len(self.liars) for term in terms):
+            self.out.event("complaint", running[0], "lying-lead", f"a liar led again: {sorted(terms)}")
+        if settled and settled <= deadline:
+            self.notes[f"{len(paused)} hung, {(settled - lying_at) / 1e6:.1f} s, terms {sorted(terms)}"] += 1
+        else:
+            self.out.event("complaint", running[0], "lying-lead", f"no lasting correct lead, in {self.doing}")
+        await self.served(without=paused)
+        self.fleet.send(paused, signal.SIGCONT)
 
     async def unprintable(self) -> None:
         """`stillframe update` writes to a full device. Exit status 1 would say that it had no effect."""

@@ -6,6 +6,7 @@ import contextlib
 import json
 import random
 import re
+import struct
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator
 from dataclasses import dataclass
@@ -233,6 +234,18 @@ class Client:
                 status, body = await connection.request("GET", "/v1/status")
             return json.loads(body) if status == 200 else None
         return None
+
+    async def term(self) -> int:
+        """That of a fresh certificate, or 0. The docs leave its encoding out, so this checks its round."""
+        with contextlib.suppress(*LOST):
+            async with self.pool.connection(2) as connection:
+                status, body = await connection.request("GET", "/v1/scan?proof=true")
+            if status == 200:
+                scan = json.loads(body)
+                round_, term = struct.unpack_from("<Q72xQ", base64.b64decode(scan["proof"]["certificate"]))
+                assert round_ == scan["round"], "certificates have a new encoding"
+                return int(term)
+        return 0
 
     async def note_accusations(self) -> None:
         status = await self.status()

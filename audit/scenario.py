@@ -5,6 +5,7 @@ import base64
 import json
 import random
 import re
+import signal
 import subprocess
 import time
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ from pathlib import Path
 
 from . import checker, planted, record
 from .changes import CHANGES, Changes
-from .faults import CRASHES, CUTS, DISKS, StallError
+from .faults import CRASHES, CUTS, DISKS, USURPS_AFTER, StallError
 from .fleet import Fleet, Network, SlowNetwork
 from .recorder import Load, Recorder
 
@@ -59,6 +60,7 @@ def cast_liars(scenario: Scenario, fleet: Fleet) -> set[int]:
         return set()
     command = [str(fleet.program.with_name("stillframe-liar")), "--lie", scenario.lie]
     command += ["--liars", str(scenario.liars), "--seed", str(scenario.seed)]
+    command += [f"--honest-for={USURPS_AFTER * 1000}"] * ("usurpers" in scenario.only)
     listed = subprocess.check_output([*command, "--dir", fleet.site(0), "--print-liars"], text=True)
     liars = {int(node) for node in listed.split(",")}
     for node in liars:
@@ -82,7 +84,9 @@ async def drive(scenario: Scenario, faults: Changes, program: Path) -> str:
         recording = group.create_task(faults.recorder.run())
         try:
             faults.fleet.start(faults.all)
-            await faults.served()
+            faults.fleet.send(faults.hung, signal.SIGSTOP)  # Or a slow start may cost a liar its lead.
+            faults.began = record.now()
+            await faults.served(without=faults.hung)
             if scenario.previous:
                 faults.doing = "the upgrade"
                 if scenario.mixed:
@@ -149,7 +153,10 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     addresses = {node: fleet.address(node) for node in fleet.sites}
     recorder = Recorder(out, addresses, load, random.Random(f"load {scenario}"))
     faults = Changes(fleet, recorder, liars, random.Random(f"faults {scenario}"))
+    if "usurpers" in scenario.only:
+        faults.hung = [node for node in fleet.succession(faults.f) if node not in liars]
     done = asyncio.run(drive(scenario, faults, program))
+    done += f" {dict(faults.notes)}" * bool(faults.notes)
     verified = verify_proofs(fleet, proofs, out)
     history = record.read([folder / "record"])
     passed, report = checker.verdict(history, liars, 0)
