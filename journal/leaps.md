@@ -4,7 +4,7 @@
 seals nothing and stands for its own next term every 20 ms. If the seven members after it in the succession are faulty too, voters reach the seventh step before a correct one stands. The liar then wins, and is followed by
 the same seven. No seed had found this, because none of our liars picked its term. `usurp` now does. The succession is public, so an attacker can pick whom to corrupt.
 
-Figures are simulated updates' median / longest wait, in seconds, as the range over four seeds. No history held a wrong answer.
+Figures are simulated updates' median / longest wait, in seconds, as the range over four seeds. No history held a wrong answer. The liars that take turns, stand early or hoard were patched nodes, and are not in this repository.
 
 | | Before (`d47c3c0`) | Now |
 |---|---|---|
@@ -51,6 +51,9 @@ too soon, was wrong too. Printing every node's tallies showed the cause at once.
 So the lead's ballots had 19 to 21 of 22 votes, and so had its successors', for up to 9 s a round.
 
 Voters now hold a lead back only by turns while no one wins. With the timers of `a9ada77`, that seed's longest wait went from over 60 s to 6. Over 23 other seeds with its settings, the longest went from 20 to 29 s, and the median from 6 to 4.
+
+**The slowest passing seeds were worth reading too.** Seed 10073 then took 55 s of the 60 allowed, and we suspected the new rules. But the fleet was well, and one owner was not signing. Its wait between entries (R1) had doubled
+through the faults, and its last entry lay below the floors of those that had restarted. The wait now starts over when a quorum returns (`aba776d`). Over 24 seeds with those settings the longest wait fell to 11 s, from 35 at `a9ada77`.
 
 ## Liars that withhold votes, where some voters are slow
 
