@@ -8,7 +8,7 @@ use std::sync::Arc;
 use stillframe_core::grid::Grid;
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::Seq;
-use stillframe_core::message::Call;
+use stillframe_core::message::{Call, Route};
 use stillframe_core::{Message, NodeId, Tuning};
 use stillframe_liars::{Liar, Plot, Told};
 use stillframe_sim::load::{Load, ValueKind};
@@ -76,6 +76,13 @@ impl Fleet {
             true => Verdict::Drop,
             false => Verdict::Pass,
         });
+    }
+
+    /// Signs `call` with its proposer's key, and sends it directly.
+    pub fn call(&mut self, call: Call, to: &[NodeId]) {
+        let from = usize::from(call.proposer);
+        let signed = call.sign(&self.world.roster, &self.world.keys[from]);
+        self.world.send(from, to, Message::Call(Arc::new(signed), Route::Direct));
     }
 
     pub fn corrupt(&mut self, lies: &str) -> Plot {

@@ -1,9 +1,8 @@
 //! Voters replace a lead that fails them, and keep one that does not.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use stillframe_core::message::{Body, Route};
+use stillframe_core::message::Body;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::{Verdict, ms, wire};
 
@@ -139,9 +138,8 @@ fn a_lead_that_signs_a_false_call_to_one_member_is_replaced() {
     let (x, lead) = (fleet.bystander(), fleet.lead());
     let mut call = calls(&fleet.watch(100)).last().unwrap().clone();
     call.certificate.ballot.round += 100;
-    let signed = call.sign(&fleet.world.roster, &fleet.world.keys[usize::from(lead)]);
     fleet.world.watch.dishonest.insert(lead);
-    fleet.world.send(lead.into(), &[x], Message::Call(Arc::new(signed), Route::Direct));
+    fleet.call(call, &[x]);
     fleet.watch(100);
     assert_ne!(fleet.lead(), lead);
     fleet.watch(1000);

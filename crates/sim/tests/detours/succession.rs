@@ -1,12 +1,11 @@
 //! Voters settle on a correct lead, though liars stand for the place and voters disagree.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use stillframe_core::grid::Grid;
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::Ballot;
-use stillframe_core::message::{Body, Call, Route};
+use stillframe_core::message::{Body, Call};
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::load::Load;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
@@ -36,12 +35,6 @@ impl Fleet {
             self.world.watch.dishonest.insert(id);
             self.world.set_paused(id.into(), true);
         }
-    }
-
-    fn call(&mut self, call: Call, to: &[NodeId]) {
-        let from = usize::from(call.proposer);
-        let signed = call.sign(&self.world.roster, &self.world.keys[from]);
-        self.world.send(from, to, Message::Call(Arc::new(signed), Route::Direct));
     }
 
     fn all_follow(&self, ids: &[NodeId], lead: NodeId) -> bool {
