@@ -5,6 +5,9 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
+use stillframe_node::store::format::recover;
+use stillframe_node::store::{Locked, Log};
+
 use crate::common::{Cluster, Process, succeed};
 
 /// Four nodes, of which `faulty` has a disk that breaks while a file in the returned folder says so.
@@ -73,6 +76,33 @@ async fn a_flipped_bit_is_repaired_from_peers() {
 }
 
 #[tokio::test]
+async fn records_that_make_no_sense_are_reported_and_kept() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(3, "intact").await;
+    cluster.kill(3);
+    let sound = recover(&fs::read(cluster.log_file(3)).unwrap()).unwrap();
+    let (data, first) = (cluster.folder(3).join("data"), &sound.records[0][..]);
+    let unknown_kind = vec![first, &[0x77]];
+    let cut_short = vec![&first[..first.len() - 1]];
+    let two_checkpoints = vec![first, first];
+    let bad_roster_header = vec![first, &[0xff, 1]];
+
+    for records in [unknown_kind, cut_short, two_checkpoints, bad_roster_header] {
+        Log::create(Locked::take(&data).unwrap(), sound.header.identity, &records).unwrap();
+        cluster.start_all().await;
+        assert_eq!(cluster.metric(3, "stillframe_disk_damaged").await, 1.0);
+        cluster.process(3).logs("holds records that this node cannot use").await;
+        assert_eq!(cluster.scan(3).await[3], "intact");
+        let copy = fs::read(data.join("log.damaged")).unwrap();
+        assert_eq!(recover(&copy).unwrap().records, records);
+        cluster.kill(3);
+    }
+    fs::remove_dir_all(&data).unwrap();
+    cluster.start_all().await;
+    assert_eq!(cluster.metric(3, "stillframe_disk_damaged").await, 0.0);
+}
+
+#[tokio::test]
 async fn a_node_that_lost_its_last_synced_sector_does_not_vote_from_its_disk() {
     let mut cluster = Cluster::running(4).await;
     cluster.kill(2);
@@ -97,7 +127,7 @@ async fn a_torn_tail_needs_no_peer() {
     cluster.update(0, "saved").await;
     cluster.kill(0);
     let log = fs::read(cluster.log_file(0)).unwrap();
-    let end = stillframe_node::store::format::recover(&log).unwrap().end;
+    let end = recover(&log).unwrap().end;
     fs::write(cluster.log_file(0), [&log[..end], b"half of a record"].concat()).unwrap();
     cluster.start_all().await;
     assert_eq!(cluster.scan(0).await, ["saved"]);

@@ -52,17 +52,22 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
     let (peers, disk) = (PeerMetrics::new(&mut registry), DiskMetrics::new(&mut registry));
     let requests = RequestMetrics::new(&mut registry);
     let status = StatusMetrics::new(&mut registry, &config.roster);
-    disk.damaged.set((found == Found::Damage).into());
-    let records = match found {
-        Found::Records(records) => records,
-        Found::Damage => Vec::new(),
+    let (records, is_damaged) = match found {
+        Found::Records(records) => (records, false),
+        Found::Damage => (Vec::new(), true),
     };
+    let Config { roster, me, keys, tuning, api, peer_listen, .. } = config.clone();
+    let tuning = Tuning { has_spare_thread: true, ..tuning };
+    let site = Site::new(roster.clone(), me, keys, tuning, records, random(), Time::ZERO);
+    if site.has_dropped_records() {
+        log.keep_unusable()?;
+    }
+    disk.damaged.set((is_damaged || site.has_dropped_records()).into());
 
     // Clients may take half of the descriptors, and strangers an eighth.
     let strangers_max = (raise_descriptor_limit() / 8).clamp(1, STRANGERS_MAX) as usize;
     let transport = Transport::new(&config, peer_listener, strangers_max, peers)?;
     let store = Store::spawn(log, disk, transport.waker())?;
-    let Config { roster, me, keys, tuning, api, peer_listen, .. } = config.clone();
     let (handle, inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
@@ -76,10 +81,8 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
     let server = std::thread::Builder::new()
         .name("clients".into())
         .spawn(move || clients::serve(api_listener, handle, protection, stopped))?;
-    let tuning = Tuning { has_spare_thread: true, ..tuning };
-    let core = wrap(Site::new(roster, me, keys, tuning, records, random(), Time::ZERO));
     let driver = Driver {
-        core,
+        core: wrap(site),
         epoch: Instant::now(),
         spare: spare::spawn(transport.waker())?,
         transport,

@@ -6,7 +6,7 @@ use super::record::{Record, State};
 use super::{Rebuild, Shards};
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Entry, Height, View};
-use crate::{Roster, Snapshot};
+use crate::{Node, Roster, Snapshot};
 
 /// A node's state as its store gives it.
 pub(crate) struct Stored {
@@ -23,6 +23,13 @@ pub(crate) struct Stored {
 /// Records that do not add up to a whole state count as an empty disk.
 pub(crate) fn recover(roster: &Roster, records: Vec<Vec<u8>>) -> Stored {
     read(roster, records).unwrap_or_else(|| genesis(roster, false))
+}
+
+impl Node {
+    /// Whether [`recover`] found no state. Ask before the node's first event.
+    pub(crate) fn began_empty(&self) -> bool {
+        self.rebuild.is_none() && !self.restart.is_sound()
+    }
 }
 
 fn genesis(roster: &Roster, sound: bool) -> Stored {

@@ -28,6 +28,7 @@ pub struct Site {
     /// Whether this process has seen a roster answer a scan. If so it began before any later
     /// roster did, and no earlier process can have signed anything under those (H3).
     has_seen_service: bool,
+    has_dropped_records: bool,
     /// Until the driver has taken the outputs, it still knows these slots by their old keys.
     rekeyed: Members,
     /// How many writes earlier nodes made, and all nodes.
@@ -62,7 +63,7 @@ impl Site {
         entropy: [u8; 32],
         now: Time,
     ) -> Self {
-        let public = keys.public();
+        let (public, had_records) = (keys.public(), !records.is_empty());
         let mut header = Header::take_from(&mut records).unwrap_or_else(|| {
             // Records with no header have never left the roster in which their key arrived.
             let arrival = listed.arrival_of(&public).filter(|_| !records.is_empty());
@@ -86,6 +87,7 @@ impl Site {
         let mut node = Node::new(roster, me, keys, tuning, records, entropy, now);
         node.closing.successor = header.next.as_ref().map(|next| next.change.digest());
         Self {
+            has_dropped_records: had_records && node.began_empty(),
             node,
             choosing: Choosing::resume(&header.choice),
             header,
@@ -99,6 +101,12 @@ impl Site {
             writes: 0,
             outputs,
         }
+    }
+
+    /// Whether the records given to [`Site::new`] were of no use, so that it began as on an empty
+    /// disk. Its first write replaces them.
+    pub fn has_dropped_records(&self) -> bool {
+        self.has_dropped_records
     }
 
     pub fn roster(&self) -> &Arc<Roster> {

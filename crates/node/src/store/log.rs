@@ -124,6 +124,24 @@ impl Log {
         Ok((Self { folder, tail }, Found::Records(found.records)))
     }
 
+    /// Reports a log whose records the core cannot use, and copies it. The log itself stays until
+    /// the next checkpoint, in case it is the roster that is wrong.
+    pub fn keep_unusable(&self) -> Result<()> {
+        let (path, copy) = (self.folder.path.join(LOG), self.folder.path.join(DAMAGED));
+        tracing::error!(
+            "{} holds records that this node cannot use: they do not add up to a state under its \
+             roster. It is copied to {DAMAGED}, and this node will repair itself from its peers. \
+             Compare roster.toml with another member's",
+            path.display()
+        );
+        let keep = || {
+            fs::copy(&path, &copy)?;
+            File::open(&copy)?.sync_all()?;
+            self.folder.handle.sync_all()
+        };
+        keep().with_context(|| failure(&self.folder))
+    }
+
     /// Makes `records` durable with one sync: after all earlier ones or, as a checkpoint, in their
     /// place. Returns the number of bytes written.
     pub fn commit(&mut self, checkpoint: bool, records: &[&[u8]]) -> Result<u64> {

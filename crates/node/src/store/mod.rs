@@ -15,7 +15,7 @@ use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use stillframe_core::io::Write;
 
-pub(crate) use self::log::{Found, Locked, Log};
+pub use self::log::{Found, Locked, Log};
 use crate::metrics::DiskMetrics;
 
 #[derive(Default)]
