@@ -42,7 +42,7 @@ class Client:
         self.out, self.load, self.rng = recorder.out, recorder.load, recorder.rng
         self.values = Values(self.rng)
         self.pipe: Http2 | None = None
-        self.lane = 0
+        self.lane = self.round = 0
         self.held: tuple[str, list[Entry]] | None = None
         self.accused: set[tuple[int, str]] = set()
         # Messages by kind: since the process started, and between the last two readings.
@@ -105,7 +105,7 @@ class Client:
         head = [self.slot, kind, start, end, own_seq, answer.get("retired", [])]
         self.out.view(head, answer["round"], answer["id"], entries)
         if kind != "watch":
-            self.held = (answer["id"], entries)
+            self.held, self.round = (answer["id"], entries), answer["round"]
             self.scanned, self.scan_first = max(self.scanned, start), False
 
     async def scan(self) -> None:
@@ -156,7 +156,7 @@ class Client:
             if kind == "pipelined":
                 return await self.pipelined()
             async with self.pool.connection(MAX_WAIT) as connection:
-                fence = f"&fence={now()}" * (kind == "fenced")
+                fence = f"&fence={self.round}" * (kind == "fenced")
                 if await self.single(connection, kind, fence) and fence:
                     # The same connection means the same process, which must remember the fence.
                     await self.single(connection, "behind-a-fence", fence)

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 import subprocess
 import sys
 import threading
@@ -51,11 +52,41 @@ def test_threads_share_a_client(node: stillframe.Client) -> None:
 
 
 def test_a_fence_refuses_an_older_request(node: stillframe.Client) -> None:
-    node.update("new", fence=8)
+    fence = node.update_then_scan("first")[1].round
+    with pytest.raises(Refused, match="ahead"):
+        node.update("shuts nothing out", fence=2**63 - 1)
+    node.update("new", fence=fence)
     with pytest.raises(Refused) as refusal:
-        node.update_then_scan("old", fence=7)
+        node.update_then_scan("old", fence=fence - 1)
     assert refusal.value.code == "fenced"
     assert node.scan().slots[0].value == b"new"
+
+
+def test_stamps_order_updates_that_overlap(node: stillframe.Client) -> None:
+    writer = node.update("first", stamp=(0, 0)).seq
+    steps = random.sample(range(200), 200)
+    with ThreadPoolExecutor(20) as pool:
+        list(pool.map(lambda step: node.update(str(step), stamp=(writer, step)), steps))
+    ack, view = node.update_then_scan("late", stamp=(writer, 7))
+    assert (ack.superseded, view.slots[0].value) == (True, b"199")
+    with pytest.raises(Refused, match="taken over"):
+        node.update("old writer", stamp=(0, 1000))
+
+
+def test_a_scan_since_a_view_is_whole(cluster: Cluster, node: stillframe.Client) -> None:
+    with cluster.client(1) as other:
+        other.update("idle")
+    held = node.scan()
+    _, view = node.update_then_scan("news", since=held)
+    again = node.scan(since=view)
+    assert view.slots == again.slots == node.scan().slots
+    assert view.slots[0].value == b"news"
+    # The idle slot did not travel again.
+    assert again.slots[1] is held.slots[1]
+    with cluster.killed(0):
+        pass
+    wait_until_ready(node)
+    assert [slot.value for slot in node.scan(since=held).slots] == [b"news", b"idle", None, None]
 
 
 def test_a_saved_view_verifies(cluster: Cluster, node: stillframe.Client, tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """What each failure means for an update, against a scripted server."""
 
+import json
 import pickle
 from typing import Any
 
@@ -42,6 +43,34 @@ def test_an_update_is_never_sent_twice() -> None:
         with pytest.raises(OutcomeUnknown):
             node.update("once")
     assert bodies == [b"opens the connection", b"once"]
+
+
+@pytest.mark.parametrize(("since", "slot"), [(b"another", 0), (b"held", 1)])
+def test_changes_that_fit_no_held_view_are_a_bad_answer(since: bytes, slot: int) -> None:
+    body = b"""{"round": 2, "id": "new", "since": "%s",
+        "update": {"slot": 0, "seq": 2, "superseded": false},
+        "slots": [{"slot": %d, "seq": 2, "value": ""}]}""" % (since, slot)
+    held = stillframe.View(1, "held", (stillframe.Slot(0, 0, None),))
+    with scripted(*[reply(200, body)] * 2) as (url, _), stillframe.Client(url) as node:
+        with pytest.raises(Unavailable, match="not a Stillframe node's"):
+            node.scan(since=held)
+        with pytest.raises(OutcomeUnknown, match="not a Stillframe node's"):
+            node.update_then_scan("x", since=held)
+
+
+def test_a_slot_keeps_its_marks() -> None:
+    slots = [
+        {"slot": 0, "seq": 0, "value": None},
+        {"slot": 1, "seq": 7, "value": None, "equivocated": True, "void": True},
+        {"slot": 2, "seq": 7, "value": "aGk=", "equivocated": True},
+    ]
+    answer = {"round": 9, "id": "ab", "slots": slots}
+    body = json.dumps(answer).encode()
+    with scripted(reply(200, body)) as (url, _), stillframe.Client(url) as node:
+        view = node.scan()
+    marks = [(slot.equivocated, slot.void) for slot in view.slots]
+    assert marks == [(False, False), (True, True), (True, False)]
+    assert json.loads(view.to_json()) == answer
 
 
 def test_bad_arguments_send_nothing() -> None:

@@ -1,36 +1,118 @@
-//! Keeps an update that its client gave up on from undoing a later one.
+//! Keeps an update that arrives late from undoing a newer one.
 //!
-//! Such a request can wait in a socket while a newer one overtakes it on another connection. The
-//! mark needs no disk, because no connection outlives the process.
+//! A request can wait in a socket while a newer one overtakes it on another connection. A fence
+//! orders updates that are sent one at a time, and a stamp those that overlap. The marks need no
+//! disk, because no connection outlives the process.
+
+use std::sync::Arc;
 
 use axum::http::StatusCode;
+use bytes::Bytes;
+use serde::Deserialize;
+use stillframe_core::Snapshot;
 use tokio::sync::Mutex;
 
+use crate::Handle;
 use crate::failure::Failure;
+use crate::handle::{Pending, Saved};
 
-/// The highest fence of any update queued so far.
+/// Written `WRITER.STEP`. A writer is named by a seq of the slot, and counts its updates.
+#[derive(Clone, Copy, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[serde(try_from = "String")]
+pub(crate) struct Stamp {
+    writer: u64,
+    step: u64,
+}
+
+impl TryFrom<String> for Stamp {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let parse = |(writer, step): (&str, &str)| {
+            Some(Self { writer: writer.parse().ok()?, step: step.parse().ok()? })
+        };
+        text.split_once('.').and_then(parse).ok_or("it must be WRITER.STEP, such as 812.5")
+    }
+}
+
+/// Where an update says that it stands among the others.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rank {
+    pub fence: Option<u64>,
+    pub stamp: Option<Stamp>,
+}
+
+impl Rank {
+    /// Refuses a number that no scan has shown, which would shut out all that scans can show.
+    pub async fn check(self, handle: &Handle) -> Result<(), Failure> {
+        let newest = Arc::clone(&handle.newest().borrow().snapshot);
+        if self.within(&newest, handle).is_ok() {
+            return Ok(());
+        }
+        // A node that has just started may know less than its client.
+        self.within(&*handle.scan().await?, handle)
+    }
+
+    fn within(self, snapshot: &Snapshot, handle: &Handle) -> Result<(), Failure> {
+        let (round, seq) = (snapshot.round(), snapshot.view.seq(handle.slot()));
+        if let Some(fence) = self.fence.filter(|fence| *fence > round) {
+            return Err(fenced(format!(
+                "fence {fence} is ahead of the node's round, {round}: scan, and use the view's \
+                 round. To count updates yourself, use a stamp"
+            )));
+        }
+        if let Some(Stamp { writer, .. }) = self.stamp.filter(|stamp| stamp.writer > seq) {
+            return Err(fenced(format!(
+                "writer {writer} is ahead of the slot's seq, {seq}: scan, and use that seq"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// What the node has queued so far.
 #[derive(Default)]
-pub(crate) struct Fence(Mutex<Option<u64>>);
+pub(crate) struct Fence(Mutex<Taken>);
+
+#[derive(Default)]
+struct Taken {
+    highest: Rank,
+    value: Bytes,
+}
 
 impl Fence {
-    /// Runs `queue`, unless the update has a fence and it is not the highest yet.
-    pub async fn pass<T>(
+    /// Queues an update, and says whether a later step had overtaken it. If so, the newest value
+    /// is queued in its place, so that its answer too waits until that value is saved.
+    pub async fn pass<'a>(
         &self,
-        fence: Option<u64>,
-        queue: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<T, Failure> {
-        let Some(fence) = fence else { return queue.await };
-        // Held until the update is queued, so that the queue's order is the fences' order.
-        let mut mark = self.0.lock().await;
-        if let Some(highest) = mark.filter(|highest| fence <= *highest) {
-            let message = format!(
-                "the node has taken an update with fence {highest}, so this one's {fence} is out \
+        rank: Rank,
+        value: Bytes,
+        handle: &'a Handle,
+    ) -> Result<(Pending<'a, Saved>, bool), Failure> {
+        // Held until the update is queued, so that the queue's order is the ranks' order.
+        let mut taken = self.0.lock().await;
+        let Rank { fence, stamp } = taken.highest;
+        if let Some((new, highest)) = rank.fence.zip(fence).filter(|(new, old)| new <= old) {
+            return Err(fenced(format!(
+                "the node has taken an update with fence {highest}, so this one's {new} is out \
                  of date: scan, and use the new view's round"
-            );
-            return Err(Failure::new(StatusCode::CONFLICT, "fenced", message));
+            )));
         }
-        let queued = queue.await?;
-        *mark = Some(fence);
-        Ok(queued)
+        let behind = rank.stamp.zip(stamp).filter(|(new, old)| new <= old);
+        if let Some((new, highest)) = behind.filter(|(new, old)| new.writer < old.writer) {
+            return Err(fenced(format!(
+                "writer {} has taken over from writer {}: another program writes this slot",
+                highest.writer, new.writer
+            )));
+        }
+        let value = if behind.is_some() { taken.value.clone() } else { value };
+        let pending = handle.update(value.clone()).await?;
+        let highest = Rank { fence: fence.max(rank.fence), stamp: stamp.max(rank.stamp) };
+        *taken = Taken { highest, value };
+        Ok((pending, behind.is_some()))
     }
+}
+
+fn fenced(message: String) -> Failure {
+    Failure::new(StatusCode::CONFLICT, "fenced", message)
 }

@@ -96,7 +96,12 @@ pub(crate) async fn overview(
         region: member.region.clone(),
     });
     let chosen = newest.snapshot.slots().find(|(slot, ..)| Some(*slot) == query.slot);
-    let chosen = chosen.map(|(slot, seq, value)| Slot { slot, seq, value: value.cloned() });
+    let chosen = chosen.map(|(slot, seq, value)| Slot {
+        slot,
+        seq,
+        value: value.cloned(),
+        ..Slot::default()
+    });
     Ok(Json(Overview { status: report, slots: outlines.collect(), chosen }))
 }
 

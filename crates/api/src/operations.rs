@@ -19,6 +19,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::app::App;
 use crate::encode::Preamble;
 use crate::failure::Failure;
+use crate::fence::{Rank, Stamp};
 use crate::request::{FenceNumber, Millis, Params, Upload, ViewId};
 use crate::status::diagnosis;
 use crate::stream::Reader;
@@ -38,9 +39,12 @@ pub(crate) struct UpdateQuery {
     #[serde(default = "default_timeout")]
     #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
     timeout_ms: Millis<1>,
-    /// Refuses the update unless this is above the fence of every update that the node has taken.
+    /// A view's round. Refuses the update unless it is above every fence that the node has taken.
     #[param(value_type = Option<u64>)]
     fence: Option<FenceNumber>,
+    /// `WRITER.STEP`. An earlier step is superseded, and an earlier writer is refused.
+    #[param(value_type = Option<String>, pattern = "^[0-9]{1,19}\\.[0-9]{1,19}$")]
+    stamp: Option<Stamp>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -66,6 +70,7 @@ pub(crate) struct UpdateThenScanQuery {
     #[serde(default = "default_timeout")]
     timeout_ms: Millis<1>,
     fence: Option<FenceNumber>,
+    stamp: Option<Stamp>,
     since: Option<ViewId>,
     #[serde(default)]
     proof: bool,
@@ -104,7 +109,7 @@ pub(crate) async fn update(
     Params(query): Params<UpdateQuery>,
     upload: Upload,
 ) -> Result<Json<Ack>, Failure> {
-    Ok(Json(save(&app, upload, query.timeout_ms.0, query.fence).await?.0))
+    Ok(Json(save(&app, upload, query.timeout_ms.0, query.fence, query.stamp).await?.0))
 }
 
 /// Read every slot at one instant
@@ -137,7 +142,12 @@ pub(crate) async fn scan(
 #[utoipa::path(
     post,
     path = "/v1/update-then-scan",
-    params(ScanQuery, ("fence" = Option<u64>, Query, description = "As for an update")),
+    params(
+        ScanQuery,
+        ("fence" = Option<u64>, Query, description = "As for an update"),
+        ("stamp" = Option<String>, Query, description = "As for an update",
+            pattern = "^[0-9]{1,19}\\.[0-9]{1,19}$"),
+    ),
     request_body(content = Option<Value>, content_type = "application/octet-stream"),
     responses(
         (status = 200, description = "A view, with the acknowledgment in `update`",
@@ -153,8 +163,8 @@ pub(crate) async fn update_then_scan(
     reader: Reader,
     upload: Upload,
 ) -> Result<Response, Failure> {
-    let UpdateThenScanQuery { timeout_ms, fence, since, proof } = query;
-    let (ack, snapshot) = save(&app, upload, timeout_ms.0, fence).await?;
+    let UpdateThenScanQuery { timeout_ms, fence, stamp, since, proof } = query;
+    let (ack, snapshot) = save(&app, upload, timeout_ms.0, fence, stamp).await?;
     Ok(answer(&app, reader, &ScanQuery { timeout_ms, since, proof }, snapshot, Some(ack)))
 }
 
@@ -182,6 +192,7 @@ async fn save(
     upload: Upload,
     limit: Duration,
     fence: Option<FenceNumber>,
+    stamp: Option<Stamp>,
 ) -> Result<(Ack, Arc<Snapshot>), Failure> {
     let start = Instant::now();
     let deadline = start + limit;
@@ -190,9 +201,14 @@ async fn save(
             format!("the value, or an earlier one on this connection, did not arrive in {limit:?}");
         Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
     })??;
-    let queue =
-        app.fence.pass(fence.map(|fence| fence.0), async { Ok(app.handle.update(value).await?) });
-    let pending = timeout_at(deadline, queue).await.map_err(|_| {
+    let rank = Rank { fence: fence.map(|fence| fence.0), stamp };
+    let Ok(checked) = timeout_at(deadline, rank.check(&app.handle)).await else {
+        drop(ticket);
+        return Err(late(app, format!("The update was not saved in {limit:?}.")).await);
+    };
+    checked?;
+    let queue = app.fence.pass(rank, value, &app.handle);
+    let (pending, overtaken) = timeout_at(deadline, queue).await.map_err(|_| {
         let message = format!("the node's queue stayed full for {limit:?}");
         Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
     })??;
@@ -203,7 +219,8 @@ async fn save(
     app.updates.record(start.elapsed());
     match saved {
         Ok(Ok(saved)) => {
-            let ack = Ack { slot: app.handle.slot(), seq: saved.seq, superseded: saved.superseded };
+            let superseded = saved.superseded || overtaken;
+            let ack = Ack { slot: app.handle.slot(), seq: saved.seq, superseded };
             Ok((ack, saved.snapshot))
         }
         Ok(Err(stopped)) => {

@@ -141,7 +141,8 @@ mod tests {
 
     #[test]
     fn a_screenful_fits_its_screen() {
-        let slot = |slot| Slot { slot, seq: 7, value: Some("é".repeat(99).into()) };
+        let slot =
+            |slot| Slot { slot, seq: 7, value: Some("é".repeat(99).into()), ..Slot::default() };
         let view = View { round: 9, slots: (0..50).map(slot).collect(), ..View::default() };
         let text = screenful(&view, Screen { columns: 40, rows: 10 });
         assert_eq!(text.lines().map(|line| line.chars().count()).max(), Some(40));

@@ -31,6 +31,7 @@ pub struct Client {
     proofs: bool,
     format: Format,
     fence: Option<u64>,
+    stamp: Option<(u64, u64)>,
 }
 
 impl Client {
@@ -53,6 +54,7 @@ impl Client {
             proofs: false,
             format: Format::Cbor,
             fence: None,
+            stamp: None,
         }
     }
 
@@ -79,15 +81,22 @@ impl Client {
     }
 
     /// The same connection, for one update that the node refuses unless `fence` is above that of
-    /// every update it has taken. With the round of the caller's newest view as the fence, a
+    /// every update it has taken. The fence is the round of the caller's newest view. Then a
     /// request that was given up on cannot undo a later one.
     pub fn fenced(&self, fence: u64) -> Self {
         Self { fence: Some(fence), ..self.clone() }
     }
 
+    /// The same connection, for one of a stream of updates that may overlap. `writer` is a seq that
+    /// the slot has had, and `step` counts that writer's updates. An update that a later step has
+    /// overtaken is superseded, and one from an earlier writer is refused.
+    pub fn stamped(&self, writer: u64, step: u64) -> Self {
+        Self { stamp: Some((writer, step)), ..self.clone() }
+    }
+
     /// Writes this node's slot, and returns once the value, or a newer one, is saved.
     pub async fn update(&self, value: impl Into<Bytes>) -> Result<Ack, Error> {
-        let target = format!("/v1/slot?timeout_ms={}{}", self.node_timeout_ms(), self.fence_key());
+        let target = format!("/v1/slot?timeout_ms={}{}", self.node_timeout_ms(), self.order_keys());
         let body = self.call(Method::PUT, &target, JSON, value.into()).await;
         body.and_then(|body| serde_json::from_slice(&body).map_err(Error::garbled))
             .map_err(Error::after_update)
@@ -154,7 +163,7 @@ impl Client {
         value: Bytes,
         since: Option<&str>,
     ) -> Result<(Ack, Answer), Error> {
-        let target = self.scan_target("/v1/update-then-scan", since) + &self.fence_key();
+        let target = self.scan_target("/v1/update-then-scan", since) + &self.order_keys();
         let call = async {
             let answer = self.fetch(Method::POST, &target, value).await?;
             Ok((answer.update.ok_or_else(|| Error::garbled("it has no acknowledgment"))?, answer))
@@ -173,8 +182,10 @@ impl Client {
         format!("{path}?timeout_ms={}{proof}{since}", self.node_timeout_ms())
     }
 
-    fn fence_key(&self) -> String {
-        self.fence.map(|fence| format!("&fence={fence}")).unwrap_or_default()
+    fn order_keys(&self) -> String {
+        let fence = self.fence.map(|fence| format!("&fence={fence}"));
+        let stamp = self.stamp.map(|(writer, step)| format!("&stamp={writer}.{step}"));
+        fence.into_iter().chain(stamp).collect()
     }
 
     fn node_timeout_ms(&self) -> u128 {

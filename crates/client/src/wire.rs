@@ -48,7 +48,7 @@ pub struct Ack {
 }
 
 /// A slot that was never written has seq 0 and no value.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct Slot {
     pub slot: u16,
@@ -56,6 +56,12 @@ pub struct Slot {
     #[serde(with = "base64")]
     #[cfg_attr(feature = "utoipa", schema(value_type = Option<String>, required, content_encoding = "base64"))]
     pub value: Option<Bytes>,
+    /// The slot's key provably signed two values for one seq.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub equivocated: bool,
+    /// The slot was written, but has no value. Its site may have promised anything.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub void: bool,
 }
 
 /// One version of every slot, in slot order.
@@ -190,13 +196,19 @@ impl Answer {
             slot: u16,
             seq: u64,
             value: Option<&'a [u8]>,
+            #[serde(default)]
+            equivocated: bool,
+            #[serde(default)]
+            void: bool,
         }
         let Borrowed { round, id, since, update, proof, retired, slots } =
             minicbor_serde::from_slice(body).map_err(Error::garbled)?;
-        let share = |BorrowedSlot { slot, seq, value }| Slot {
+        let share = |BorrowedSlot { slot, seq, value, equivocated, void }| Slot {
             slot,
             seq,
             value: value.map(|value| body.slice_ref(value)),
+            equivocated,
+            void,
         };
         let slots = slots.into_iter().map(share).collect();
         Ok(Self { view: View { round, id, proof, retired, slots }, since, update })
@@ -216,5 +228,27 @@ mod base64 {
         let decode = |text: String| STANDARD.decode_to_vec(text).map(Bytes::from);
         let value = Option::deserialize(from)?.map(decode).transpose();
         value.map_err(|_| de::Error::custom("a value is not base64"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_keeps_its_marks_in_both_formats() {
+        let answer = serde_json::json!({"round": 9, "id": "ab", "slots": [
+            {"slot": 0, "seq": 0, "value": null},
+            {"slot": 1, "seq": 7, "value": null, "equivocated": true, "void": true},
+            {"slot": 2, "seq": 0, "value": null, "equivocated": true},
+        ]});
+        let view: View = serde_json::from_value(answer.clone()).unwrap();
+        assert_eq!(serde_json::to_value(&view).unwrap(), answer);
+        let json = (Format::Json, serde_json::to_vec(&answer).unwrap());
+        for (format, body) in [json, (Format::Cbor, minicbor_serde::to_vec(&view).unwrap())] {
+            let slots = Answer::decode(format, &body.into()).unwrap().view.slots;
+            let marks: Vec<_> = slots.iter().map(|slot| (slot.equivocated, slot.void)).collect();
+            assert_eq!(marks, [(false, false), (true, true), (true, false)]);
+        }
     }
 }

@@ -10,7 +10,7 @@ import aiohttp
 from ._errors import Refused, Unavailable
 from ._lines import NewestLine
 from ._transport import SECONDS_MAX, FilePath, Query, Transport, decode
-from ._types import Ack, Status, UpdatedView, View
+from ._types import Ack, Answer, Status, UpdatedAnswer, View
 
 VALUE_BYTES_MAX = 65_536
 DEFAULT_URL = "http://127.0.0.1:7400"
@@ -20,6 +20,7 @@ DEFAULT_TIMEOUT = 5.0
 _WATCH_SILENCE_SECONDS_MAX = 15.0
 
 Value = bytes | bytearray | memoryview | str
+Stamp = tuple[int, int]
 
 
 class AsyncClient:
@@ -51,22 +52,36 @@ class AsyncClient:
         await self._transport.close()
 
     async def update(
-        self, value: Value, *, timeout: float | None = None, fence: int | None = None
+        self,
+        value: Value,
+        *,
+        timeout: float | None = None,
+        fence: int | None = None,
+        stamp: Stamp | None = None,
     ) -> Ack:
         """Writes this node's slot, and returns once the value is saved. Text is sent as UTF-8.
 
-        With a `fence`, the node refuses the update unless that number is above the fence of every
-        update it has taken. That keeps a request that was given up on from undoing a later one.
+        Two things keep a late request from undoing a newer one. A `fence` is a view's round, and
+        the node refuses the update unless it is above every fence that it has taken. A `stamp`,
+        `(writer, step)`, is for updates that overlap: one that a later step has overtaken is
+        superseded, and one from an earlier writer is refused. A writer is a seq of the slot.
 
         Raises `OutcomeUnknown` if the update may still take effect. So may one that is cancelled.
         """
-        seconds, query = self._seconds(timeout), _query(fence=fence)
+        seconds, query = self._seconds(timeout), _query(fence=fence, stamp=stamp)
         return await self._transport.call(Ack, "PUT", "v1/slot", seconds, query, _bytes(value))
 
-    async def scan(self, *, timeout: float | None = None, proof: bool = False) -> View:
-        """Reads every slot at one instant, which is after every update acknowledged so far."""
-        seconds, query = self._seconds(timeout), _query(proof=proof)
-        return await self._transport.call(View, "GET", "v1/scan", seconds, query)
+    async def scan(
+        self, *, timeout: float | None = None, proof: bool = False, since: View | None = None
+    ) -> View:
+        """Reads every slot at one instant, which is after every update acknowledged so far.
+
+        With an earlier view as `since`, only the slots that differ travel. The result is whole.
+        """
+        seconds, query = self._seconds(timeout), _query(proof=proof, since=since)
+        answer = await self._transport.call(Answer, "GET", "v1/scan", seconds, query)
+        with self._transport.own_errors(seconds):
+            return answer.whole(since)
 
     async def update_then_scan(
         self,
@@ -74,15 +89,18 @@ class AsyncClient:
         *,
         timeout: float | None = None,
         fence: int | None = None,
+        stamp: Stamp | None = None,
         proof: bool = False,
+        since: View | None = None,
     ) -> tuple[Ack, View]:
         """An `update`, and a scan that follows it, in the time of the update alone."""
-        seconds, query = self._seconds(timeout), _query(fence=fence, proof=proof)
+        seconds, data = self._seconds(timeout), _bytes(value)
+        query = _query(fence=fence, stamp=stamp, proof=proof, since=since)
         answer = await self._transport.call(
-            UpdatedView, "POST", "v1/update-then-scan", seconds, query, _bytes(value)
+            UpdatedAnswer, "POST", "v1/update-then-scan", seconds, query, data
         )
-        view = View(answer.round, answer.id, answer.slots, answer.proof, answer.retired)
-        return answer.update, view
+        with self._transport.own_errors(seconds, data):
+            return answer.update, answer.whole(since)
 
     async def watch(self, *, interval: float = 0.0) -> AsyncGenerator[View, None]:
         """Yields the node's newest view whenever it changes, at most one every `interval` seconds.
@@ -110,9 +128,20 @@ class AsyncClient:
         return self._timeout if timeout is None else timeout
 
 
-def _query(*, fence: int | None = None, proof: bool = False) -> Query:
-    query: dict[str, int | str] = {"proof": "true"} if proof else {}
-    return query if fence is None else query | {"fence": fence}
+def _query(
+    *,
+    fence: int | None = None,
+    stamp: Stamp | None = None,
+    proof: bool = False,
+    since: View | None = None,
+) -> Query:
+    query = {
+        "fence": fence,
+        "stamp": None if stamp is None else "{}.{}".format(*stamp),
+        "proof": "true" if proof else None,
+        "since": None if since is None else since.id,
+    }
+    return {key: value for key, value in query.items() if value is not None}
 
 
 def _bytes(value: Value) -> bytes:

@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Awaitable, Callable, Generator
 from typing import Self, TypeVar
 
-from ._async_client import DEFAULT_TIMEOUT, DEFAULT_URL, AsyncClient, Value
+from ._async_client import DEFAULT_TIMEOUT, DEFAULT_URL, AsyncClient, Stamp, Value
 from ._transport import FilePath
 from ._types import Ack, Status, View
 
@@ -46,14 +46,25 @@ class Client:
         self._worker.stop()
 
     def update(
-        self, value: Value, *, timeout: float | None = None, fence: int | None = None
+        self,
+        value: Value,
+        *,
+        timeout: float | None = None,
+        fence: int | None = None,
+        stamp: Stamp | None = None,
     ) -> Ack:
         """Writes this node's slot. See `AsyncClient.update`."""
-        return self._worker.run(lambda: self._client.update(value, timeout=timeout, fence=fence))
+        return self._worker.run(
+            lambda: self._client.update(value, timeout=timeout, fence=fence, stamp=stamp)
+        )
 
-    def scan(self, *, timeout: float | None = None, proof: bool = False) -> View:
+    def scan(
+        self, *, timeout: float | None = None, proof: bool = False, since: View | None = None
+    ) -> View:
         """Reads every slot at one instant. See `AsyncClient.scan`."""
-        return self._worker.run(lambda: self._client.scan(timeout=timeout, proof=proof))
+        return self._worker.run(
+            lambda: self._client.scan(timeout=timeout, proof=proof, since=since)
+        )
 
     def update_then_scan(
         self,
@@ -61,11 +72,15 @@ class Client:
         *,
         timeout: float | None = None,
         fence: int | None = None,
+        stamp: Stamp | None = None,
         proof: bool = False,
+        since: View | None = None,
     ) -> tuple[Ack, View]:
         """An update, and a scan that follows it. See `AsyncClient.update_then_scan`."""
         return self._worker.run(
-            lambda: self._client.update_then_scan(value, timeout=timeout, fence=fence, proof=proof)
+            lambda: self._client.update_then_scan(
+                value, timeout=timeout, fence=fence, stamp=stamp, proof=proof, since=since
+            )
         )
 
     def watch(self, *, interval: float = 0.0) -> Generator[View, None, None]:

@@ -12,12 +12,16 @@ class Ack(msgspec.Struct, frozen=True):
     """A newer update from the same node was saved in this one's place, at `seq`."""
 
 
-class Slot(msgspec.Struct, frozen=True, gc=False):
+class Slot(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """One node's value. A slot never written has seq 0 and value `None`."""
 
     slot: int
     seq: int
     value: bytes | None
+    equivocated: bool = False
+    """The slot's key provably signed two values for one seq."""
+    void: bool = False
+    """The slot was written, but its value is `None`. Its site may have promised anything."""
 
 
 class Proof(msgspec.Struct, frozen=True):
@@ -58,7 +62,23 @@ class Status(msgspec.Struct, frozen=True):
     equivocators: tuple[int, ...]
 
 
-class UpdatedView(View, frozen=True, kw_only=True):
+class Answer(View, frozen=True):
+    since: str | None = None
+    """If present, `slots` lists only those that differ from the view with this id."""
+
+    def whole(self, held: View | None) -> View:
+        slots = self.slots
+        if self.since is not None:
+            if held is None or held.id != self.since:
+                raise msgspec.ValidationError("it builds on an unknown view")
+            changed = {slot.slot: slot for slot in self.slots}
+            slots = tuple(changed.pop(slot.slot, slot) for slot in held.slots)
+            if changed:
+                raise msgspec.ValidationError(f"slot {min(changed)} is out of place")
+        return View(self.round, self.id, slots, self.proof, self.retired)
+
+
+class UpdatedAnswer(Answer, frozen=True, kw_only=True):
     update: Ack
 
 

@@ -96,8 +96,12 @@ pub fn healthy() -> Status {
 
 #[track_caller]
 pub fn assert_shows(view: &View, snapshot: &Snapshot) {
-    let slots =
-        snapshot.slots().map(|(slot, seq, value)| Slot { slot, seq, value: value.cloned() });
+    let slots = snapshot.slots().map(|(slot, seq, value)| Slot {
+        slot,
+        seq,
+        value: value.cloned(),
+        ..Slot::default()
+    });
     assert_eq!(view.round, snapshot.round());
     assert!(view.slots.iter().cloned().eq(slots), "the slots of round {} differ", view.round);
 }

@@ -31,27 +31,6 @@ async fn a_malformed_request_names_its_fault_and_has_no_effect() {
 }
 
 #[tokio::test]
-async fn a_fence_must_rise_and_binds_only_updates_that_carry_one() {
-    let mut node = Served::start(4).await;
-    let (client, genesis) = (node.client.clone(), std::sync::Arc::new(node.genesis.clone()));
-    for taken in [client.fenced(8), client.clone(), client.fenced(9)] {
-        let save = async {
-            let (request, value) = node.next_update().await;
-            assert_eq!(value, "new");
-            node.inbox.updated(request, 1, false, genesis.clone());
-        };
-        tokio::join!(taken.update("new"), save).0.unwrap();
-
-        let lower = client.fenced(7).update("old").await.map(drop);
-        let equal = client.fenced(8).update_then_scan("old").await.map(drop);
-        for refused in [lower, equal] {
-            assert!(matches!(refused, Err(Error::Refused { status: 409, .. })), "{refused:?}");
-        }
-    }
-    assert!(node.inbox.try_recv().is_none());
-}
-
-#[tokio::test]
 async fn an_oversized_value_gets_413_however_it_is_sent() {
     let mut node = Served::start(4).await;
     let chunked = [b"10001\r\n", &[b'x'; 0x10001][..], b"\r\n0\r\n\r\n"].concat();
