@@ -3,141 +3,117 @@
     stillframe up --nodes 4 &
     python examples/dispatcher.py http://127.0.0.1:740{0,1,2,3}
 
-Add --naive to see what goes wrong without claims. docs/dispatcher.md explains the rules.
+This runs the agent of agent.py at each node, with a made-up battery and made-up bids. Add --naive
+to see what goes wrong without claims.
 """
 
 import argparse
+import asyncio
+import logging
 import random
 import sys
 import time
 from collections import Counter
-from multiprocessing.pool import ThreadPool
-from typing import Annotated
 
 import msgspec
 
 import stillframe
+from agent import Agent, log, ticks
+from fleet import LINE_KW
 
-LINE_KW = 1000
-"""The most that all sites together may sell for one delivery period."""
-
-SITE_KW = 600
-"""The most that one site can deliver, and so the most that a lying site can keep from the rest."""
+TALLY_SECONDS = 5
 
 
-class Claim(msgspec.Struct, frozen=True):
-    """A slot's value: this site has sold at most `kw` for `period`, and nothing for later ones."""
-
-    period: int
-    kw: Annotated[int, msgspec.Meta(ge=0, le=SITE_KW)]
-
-    def kw_in(self, period: int) -> int:
-        # A site that has moved on no longer says what it sold earlier, so assume the worst.
-        return SITE_KW if self.period > period else self.kw if self.period == period else 0
-
-    def plus(self, period: int, kw: int) -> "Claim":
-        return Claim(period, self.kw_in(period) + kw)
-
-
-NOTHING = Claim(period=0, kw=0)
-
-
-def claim_in(slot: stillframe.Slot) -> Claim | None:
-    """`None` if the value is no claim. Its site may be compromised, so it can be anything."""
-    if slot.value is None:
-        return NOTHING
-    try:
-        return msgspec.json.decode(slot.value, type=Claim)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        return None
-
-
-class Dispatcher:
-    """Sells for one site. It must be the only writer of its node's slot, one call at a time."""
-
-    def __init__(self, node: stillframe.Client) -> None:
-        self.node = node
-        self.slot = node.status().slot
-        # An earlier dispatcher here may have sold all that it claimed before it died.
-        self.sold = claim_in(node.scan().slots[self.slot]) or NOTHING
-
-    def reserve(self, period: int, kw: int) -> bool:
-        """Whether the site may sell `kw` more for `period`. An error means no, too."""
-        if kw <= 0:
-            raise ValueError(f"a sale is above 0 kW, not {kw}")
-        claim = self.sold.plus(period, kw)
-        view = self.node.scan()
-        # This first look only spares the others a hopeless claim. The second one decides.
-        if self.fits(claim, view):
-            ack, view = self.node.update_then_scan(msgspec.json.encode(claim), fence=view.round)
-            if not ack.superseded and self.fits(claim, view):
-                self.sold = claim
-                return True
-        # Withdraws the claim above, or one whose outcome was unknown in an earlier call.
-        if claim_in(view.slots[self.slot]) != self.sold:
-            self.node.update(msgspec.json.encode(self.sold), fence=view.round)
-        return False
-
-    def fits(self, claim: Claim, view: stillframe.View) -> bool:
-        taken = 0
-        for slot in view.slots:
-            other = claim_in(slot)
-            # A retired site's last value stays for good, so it must not count as the worst case.
-            lapsed = slot.slot in view.retired and not (other and other.period == claim.period)
-            if slot.slot != self.slot and not lapsed:
-                taken += other.kw_in(claim.period) if other else SITE_KW
-        return claim.kw <= SITE_KW and taken + claim.kw <= LINE_KW
-
-
-class NaiveDispatcher(Dispatcher):
+class NaiveAgent(Agent):
     """Looks, sells and then tells the others. Two that look at once sell the same power."""
 
-    def reserve(self, period: int, kw: int) -> bool:
+    async def reserve(self, period: int, kw: int) -> bool:
         claim = self.sold.plus(period, kw)
-        if not self.fits(claim, self.node.scan()):
+        if not self.fleet.fits(self.slot, claim, await self.node.scan()):
             return False
         self.sold = claim
-        self.node.update(msgspec.json.encode(claim))
         return True
 
 
-def trade(url: str, options: argparse.Namespace) -> Counter[int]:
-    """Takes made-up bids at one site, prints each sale, and returns its kW sold by period."""
+class Battery:
+    """About 2 KB of readings, a tenth of which change each time."""
+
+    def __init__(self) -> None:
+        self.volts = {f"cell_{cell:03}_v": 3.3001 for cell in range(100)}
+
+    def read(self) -> dict[str, float]:
+        for cell in random.sample(list(self.volts), 10):
+            self.volts[cell] = round(random.uniform(3.2, 3.4), 4)
+        return self.volts
+
+
+async def take_bids(agent: Agent, sold: Counter[int]) -> None:
+    """Prints each sale, and adds its kW to `sold`."""
+
+    async def bid() -> None:
+        period, kw = int(time.time() / agent.period_seconds), random.randrange(50, 301)
+        if await agent.reserve(period, kw):
+            # A real site commits the power to the grid here.
+            sold[period] += kw
+            sale = {"site": agent.slot, "period": period, "kw": kw}
+            sys.stdout.write(msgspec.json.encode(sale).decode() + "\n")
+            sys.stdout.flush()
+
+    while True:
+        # The fleet gets 20 bids a period. The random pause also parts sites whose claims collided.
+        sites = len(agent.fleet.view.slots)
+        await asyncio.sleep(random.uniform(0, agent.period_seconds * sites / 10))
+        await agent.attempt(bid)
+
+
+async def log_tallies(agent: Agent) -> None:
+    while True:
+        agent.tally.clear()
+        await asyncio.sleep(TALLY_SECONDS)
+        tally = msgspec.json.encode(agent.tally, order="sorted").decode()
+        log.info("site %d: in %d s: %s", agent.slot, TALLY_SECONDS, tally)
+
+
+async def trade(url: str, options: argparse.Namespace, sold: Counter[int]) -> None:
+    async with stillframe.AsyncClient(url, timeout=options.timeout) as node:
+        agent = options.kind(node, Battery().read, options.period)
+        async for _ in ticks(5):
+            if await agent.attempt(agent.open):
+                break
+        async with asyncio.TaskGroup() as tasks:
+            for job in (agent.run(), take_bids(agent, sold), log_tallies(agent)):
+                tasks.create_task(job)
+
+
+async def trade_at_all(options: argparse.Namespace) -> Counter[int]:
     sold: Counter[int] = Counter()
-    dispatcher = None
-    end = time.monotonic() + options.seconds
-    with stillframe.Client(url, timeout=options.timeout) as node:
-        while time.monotonic() < end:
-            # The random pause also parts two sites whose claims collided.
-            time.sleep(random.uniform(0, options.period / 10))
-            period, kw = int(time.time() / options.period), random.randrange(50, 301)
-            try:
-                dispatcher = dispatcher or options.kind(node)
-                if dispatcher.reserve(period, kw):
-                    # A real site commits the power to the grid here.
-                    sold[period] += kw
-                    sale = {"site": dispatcher.slot, "period": period, "kw": kw}
-                    sys.stdout.write(msgspec.json.encode(sale).decode() + "\n")
-                    sys.stdout.flush()
-            except stillframe.StillframeError as error:
-                print(f"{url}: no sale: {type(error).__name__}: {error}", file=sys.stderr)
+    try:
+        async with asyncio.timeout(options.seconds), asyncio.TaskGroup() as sites:
+            for url in options.nodes:
+                sites.create_task(trade(url, options, sold))
+    except* TimeoutError:
+        pass
+    except* stillframe.Refused as refusals:
+        cause: Exception = refusals
+        while isinstance(cause, ExceptionGroup):
+            cause = cause.exceptions[0]
+        sys.exit(f"Refused: {cause}")
     return sold
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description="Run a dispatcher at each of the given nodes.")
+    parser = argparse.ArgumentParser(description="Run a site's agent at each of the given nodes.")
     parser.add_argument("nodes", nargs="+", metavar="URL")
     parser.add_argument("--seconds", type=float, default=10, help="how long to trade")
     parser.add_argument("--period", type=float, default=1, help="seconds in a delivery period")
     parser.add_argument("--timeout", type=float, default=2, help="seconds to wait for a node")
     parser.add_argument(
-        "--naive", dest="kind", action="store_const", const=NaiveDispatcher, default=Dispatcher,
+        "--naive", dest="kind", action="store_const", const=NaiveAgent, default=Agent,
         help="sell on a scan alone",
     )  # fmt: skip
-    options = parser.parse_args()
+    logging.basicConfig(level=logging.INFO, format="%(message)s")
 
-    with ThreadPool(len(options.nodes)) as pool:
-        sold = sum(pool.map(lambda url: trade(url, options), options.nodes), Counter[int]())
+    sold = asyncio.run(trade_at_all(parser.parse_args()))
     oversold = sum(kw > LINE_KW for kw in sold.values())
     peak = max(sold.values(), default=0)
     summary = (

@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import signal
 import socket
 import socketserver
@@ -90,6 +91,21 @@ class Cluster(Processes):
 
     def client(self, node: int) -> stillframe.Client:
         return stillframe.Client(self.urls[node], timeout=PATIENCE)
+
+    def rekey(self, node: int) -> None:
+        """Follows "Replace a key" in docs/roster.md, by way of the last node."""
+        new, roster = self.folder / "new", self.folder / "roster.toml"
+        for command in [
+            ["keygen", f"--dir={new}"],
+            ["roster", "rekey", str(node), f"--key={new}/public.key"],
+            ["roster", "submit", f"--node={self.urls[-1]}", f"--timeout-ms={PATIENCE * 1000:.0f}"],
+        ]:
+            subprocess.run([self.program, *command], cwd=self.folder, check=True)
+        with self.killed(node):
+            shutil.copy(roster, new)
+            shutil.copy(self.home(node) / "node.toml", new)
+            shutil.rmtree(self.home(node))
+            new.rename(self.home(node))
 
     def wait_until_ready(self) -> None:
         for node in self.nodes:

@@ -1,138 +1,258 @@
-"""The dispatcher example's rules, one schedule at a time, on real nodes."""
+"""The example agent's rules, one schedule at a time, on real nodes."""
 
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, suppress
+import asyncio
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack, suppress
 from typing import Any
 
 import msgspec
 import pytest
-from dispatcher import LINE_KW, SITE_KW, Claim, Dispatcher, NaiveDispatcher
-from harness import Cluster
+from agent import PERIODS_AHEAD_MAX, Agent
+from dispatcher import NaiveAgent
+from fleet import LINE_KW, SILENT_SECONDS, SITE_KW, Claim, Report
+from harness import PATIENCE, Cluster
 
 import stillframe
+from stillframe import AsyncClient
+
+pytestmark = pytest.mark.anyio
 
 PERIOD = 7
-Sites = list[stillframe.Client]
+Sites = list[AsyncClient]
+Request = Callable[..., Awaitable[Any]]
 
 
 @pytest.fixture
-def sites(cluster: Cluster) -> Iterator[Sites]:
-    with ExitStack() as stack:
-        yield [stack.enter_context(cluster.client(node)) for node in cluster.nodes]
+def anyio_backend() -> str:
+    return "asyncio"
 
 
-def intercept(
-    node: stillframe.Client, method: str, wrap: Callable[[Callable[..., Any]], Any]
-) -> None:
+@pytest.fixture
+async def sites(cluster: Cluster) -> AsyncIterator[Sites]:
+    async with AsyncExitStack() as stack:
+        clients = (AsyncClient(url, timeout=PATIENCE) for url in cluster.urls)
+        yield [await stack.enter_async_context(client) for client in clients]
+
+
+async def opened(node: AsyncClient, kind: type[Agent] = Agent, now: float = PERIOD) -> Agent:
+    """An agent whose clock stands still, and that publishes and scans only when told to."""
+    agent = kind(node, lambda: {"sample": time.monotonic_ns()}, 1, lambda: now)
+    await agent.open()
+    return agent
+
+
+async def sells(agent: Agent, period: int, kw: int) -> bool:
+    """One bid, with the scan before it and the telemetry after it."""
+    await agent.scan()
+    sold = await agent.reserve(period, kw)
+    await agent.publish()
+    return sold
+
+
+async def assert_room(agent: Agent, period: int, kw: int) -> None:
+    assert not await sells(agent, period, kw + 1)
+    assert await sells(agent, period, kw)
+
+
+def state(agent: Agent, slot: int) -> str:
+    return agent.fleet.state(agent.fleet.view.slots[slot])
+
+
+def intercept(node: AsyncClient, method: str, wrap: Callable[[Request], Awaitable[Any]]) -> None:
     """Hands the next call of `method` to `wrap`, which may make it now, later or never."""
 
-    def once(*args: Any, **kwargs: Any) -> Any:
+    async def once(*args: Any, **kwargs: Any) -> Any:
         delattr(node, method)
-        return wrap(lambda **changes: getattr(node, method)(*args, **kwargs | changes))
+        return await wrap(lambda **changes: getattr(node, method)(*args, **kwargs | changes))
 
     setattr(node, method, once)
 
 
-def after_next_scan(node: stillframe.Client, act: Callable[[], object]) -> None:
-    intercept(node, "scan", lambda scan: (scan(), act())[0])
-
-
-def delay(node: stillframe.Client, method: str) -> list[Callable[..., Any]]:
-    """The next call gets no answer. The list then holds its request, for the test to deliver."""
+async def stuck(node: AsyncClient, method: str, call: Awaitable[object]) -> Request:
+    """`call` gets no answer from `method`. Returns that request, for the test to deliver."""
     held = []
 
-    def hold(request: Callable[..., Any]) -> None:
+    async def hold(request: Request) -> None:
         held.append(request)
         raise stillframe.OutcomeUnknown("no_answer", "the request is stuck on the way")
 
     intercept(node, method, hold)
-    return held
+    with pytest.raises(stillframe.OutcomeUnknown):
+        await call
+    return held[0]
 
 
-@pytest.mark.parametrize(("kind", "sales"), [(Dispatcher, 1), (NaiveDispatcher, 2)])
-def test_two_sites_see_the_same_room(sites: Sites, kind: type[Dispatcher], sales: int) -> None:
-    first, second = kind(sites[0]), kind(sites[1])
-    answers = []
-    after_next_scan(sites[0], lambda: answers.append(second.reserve(PERIOD, SITE_KW)))
-    answers.append(first.reserve(PERIOD, SITE_KW))
+@pytest.mark.parametrize(("kind", "sales"), [(Agent, 1), (NaiveAgent, 2)])
+async def test_two_sites_see_the_same_room(sites: Sites, kind: type[Agent], sales: int) -> None:
+    first, second = [await opened(site, kind) for site in sites[:2]]
+    answers = [await agent.reserve(PERIOD, SITE_KW) for agent in (second, first)]
     assert 2 * SITE_KW > LINE_KW
     assert answers.count(True) == sales
 
 
-def test_the_loser_of_a_race_frees_its_claim(sites: Sites) -> None:
-    first, second, third = map(Dispatcher, sites[:3])
-    after_next_scan(sites[0], lambda: second.reserve(PERIOD, 600))
-    assert not first.reserve(PERIOD, 600)
-    assert third.reserve(PERIOD, 400)
-    assert not third.reserve(PERIOD, 1)
+async def test_the_loser_of_a_race_frees_its_claim(sites: Sites) -> None:
+    first, second, third = [await opened(site) for site in sites[:3]]
+    assert await second.reserve(PERIOD, 600)
+    assert not await first.reserve(PERIOD, 600)
+    assert not await sells(third, PERIOD, 1)
+    await first.publish()
+    await assert_room(third, PERIOD, 400)
 
 
-def test_an_unknown_claim_is_no_sale_and_is_freed(sites: Sites) -> None:
-    first, second = map(Dispatcher, sites[:2])
-    held = delay(sites[0], "update_then_scan")
-    with pytest.raises(stillframe.OutcomeUnknown):
-        first.reserve(PERIOD, 600)
-    held[0]()
-    assert not second.reserve(PERIOD, 600)
-    assert not first.reserve(PERIOD, SITE_KW + 1)
-    assert second.reserve(PERIOD, 600)
+async def test_an_unknown_claim_is_no_sale_and_is_freed(sites: Sites) -> None:
+    first, second = [await opened(site) for site in sites[:2]]
+    claim = await stuck(sites[0], "update_then_scan", first.reserve(PERIOD, 600))
+    await claim()
+    assert not await sells(second, PERIOD, 600)
+    await first.publish()
+    assert await sells(second, PERIOD, 600)
 
 
+@pytest.mark.parametrize("late", ["update", "update_then_scan"])
 @pytest.mark.parametrize("restart", [False, True])
-@pytest.mark.parametrize(("changes", "oversold"), [({}, False), ({"fence": None}, True)])
-def test_a_late_request_undoes_a_sale_only_without_its_fence(
-    sites: Sites, restart: bool, changes: dict[str, None], oversold: bool
+@pytest.mark.parametrize(("changes", "oversold"), [({}, False), ({"stamp": None}, True)])
+async def test_a_late_request_undoes_a_sale_only_without_its_stamp(
+    sites: Sites, late: str, restart: bool, changes: dict[str, None], oversold: bool
 ) -> None:
-    first = Dispatcher(sites[0])
-    held = delay(sites[0], "update_then_scan")
-    with pytest.raises(stillframe.OutcomeUnknown):
-        first.reserve(PERIOD, 50)
-    assert (Dispatcher(sites[0]) if restart else first).reserve(PERIOD, 600)
-    with suppress(stillframe.Refused):
-        held[0](**changes)
-    assert Dispatcher(sites[1]).reserve(PERIOD, 600) == oversold
+    first = await opened(sites[0])
+    # Its step is then above any that a restarted agent has reached.
+    for _ in range(3):
+        await first.publish()
+    call = first.publish() if late == "update" else first.reserve(PERIOD, 50)
+    request = await stuck(sites[0], late, call)
+    assert await (await opened(sites[0]) if restart else first).reserve(PERIOD, 600)
+    with suppress(*[stillframe.Refused] * restart):
+        await request(**changes)
+    assert await sells(await opened(sites[1]), PERIOD, 600) == oversold
 
 
-def test_a_superseded_claim_is_no_sale(sites: Sites) -> None:
-    def superseded(request: Callable[..., Any]) -> tuple[stillframe.Ack, stillframe.View]:
-        request()
-        ack, view = sites[0].update_then_scan(b'{"period": 0, "kw": 0}')
+async def test_telemetry_that_overtakes_a_claim_carries_it(sites: Sites) -> None:
+    first = await opened(sites[0])
+
+    async def overtaken(request: Request) -> Any:
+        await first.publish()
+        ack, view = await request()
+        assert ack.superseded
+        return ack, view
+
+    intercept(sites[0], "update_then_scan", overtaken)
+    assert await first.reserve(PERIOD, 600)
+    await assert_room(await opened(sites[1]), PERIOD, 400)
+
+
+async def test_a_claim_that_the_view_does_not_show_is_no_sale(sites: Sites) -> None:
+    async def replaced(request: Request) -> tuple[stillframe.Ack, stillframe.View]:
+        await request()
+        ack, view = await sites[0].update_then_scan(b'{"period": 0, "kw": 0}')
         return stillframe.Ack(ack.slot, ack.seq, superseded=True), view
 
-    intercept(sites[0], "update_then_scan", superseded)
-    assert not Dispatcher(sites[0]).reserve(PERIOD, 100)
+    first = await opened(sites[0])
+    intercept(sites[0], "update_then_scan", replaced)
+    assert not await first.reserve(PERIOD, 100)
 
 
-def test_a_restarted_dispatcher_keeps_its_sales(sites: Sites) -> None:
-    assert Dispatcher(sites[0]).reserve(PERIOD, 500)
-    assert Dispatcher(sites[0]).reserve(PERIOD, 100)
-    assert not Dispatcher(sites[1]).reserve(PERIOD, 401)
-    assert Dispatcher(sites[1]).reserve(PERIOD, 400)
+@pytest.mark.parametrize("clock", [0, 2_000_000_000])
+async def test_a_restarted_agent_keeps_its_sales(sites: Sites, clock: int) -> None:
+    now = 2_000_000_000
+    first, second, _, _ = [await opened(site, now=now) for site in sites]
+    assert await first.reserve(now, 500)
+    assert await sells(await opened(sites[0], now=clock), now, 100)
+    await assert_room(second, now, 400)
 
 
-def test_a_slow_clock_cannot_resell_a_period(sites: Sites) -> None:
-    ahead, behind = map(Dispatcher, sites[:2])
-    assert ahead.reserve(PERIOD, 600)
-    assert ahead.reserve(PERIOD + 1, 1)
-    assert not behind.reserve(PERIOD, 401)
-    assert not ahead.reserve(PERIOD, 1)
+async def test_a_slow_clock_cannot_resell_a_period(sites: Sites) -> None:
+    ahead, behind = [await opened(site) for site in sites[:2]]
+    assert await sells(ahead, PERIOD, 600)
+    assert await sells(ahead, PERIOD + 1, 1)
+    assert not await sells(behind, PERIOD, 401)
+    assert not await sells(ahead, PERIOD, 1)
 
 
-def test_a_liar_takes_one_sites_share_and_no_more(sites: Sites) -> None:
-    honest = Dispatcher(sites[0])
+@pytest.mark.parametrize("left", [Report(10**15, 1, time=1e15), "nonsense"])
+async def test_a_site_outlives_what_a_thief_left_in_its_slot(sites: Sites, left: object) -> None:
+    await sites[0].update(msgspec.json.encode(left))
+    robbed, other = [await opened(site) for site in sites[:2]]
+    # What it had sold is lost, so it may have sold everything.
+    last = PERIOD + PERIODS_AHEAD_MAX
+    assert not await sells(robbed, last, 1)
+    await assert_room(other, last, LINE_KW - SITE_KW)
+    assert not await sells(robbed, last + 1, 1)
+    robbed.clock = other.clock = lambda: PERIOD + 1
+    assert await sells(robbed, last + 1, 400)
+    assert await sells(other, last + 1, 600)
+
+
+async def test_a_site_outlives_a_clock_that_jumped_ahead(sites: Sites) -> None:
+    agent = await opened(sites[0], now=10**9)
+    assert await sells(agent, 10**9, 1)
+    agent.clock = lambda: PERIOD
+    await agent.scan()
+    agent.clock = lambda: PERIOD + 1
+    assert await sells(agent, PERIOD + PERIODS_AHEAD_MAX + 1, SITE_KW)
+
+
+async def test_a_liar_takes_one_sites_share_and_no_more(sites: Sites) -> None:
     lies = [b'{"period": %d, "kw": %d}' % (PERIOD + 2, kw) for kw in (-900, 10**30)]
     lies += [b"\xff", b'{"\xff": 1}', b'{"x":' + b"[" * 60_000, b""]
+    lies += [b'{"period": 0, "kw": 0, "time": 1e999}', b'{"telemetry":' + b"[" * 60_000]
+    lies += [b'{"period": %d, "kw": 0, "time": 1e308}' % 10**18]
     for period, lie in enumerate(lies, PERIOD):
-        sites[3].update(lie)
-        assert not honest.reserve(period, LINE_KW - SITE_KW + 1)
-        assert honest.reserve(period, LINE_KW - SITE_KW)
+        await sites[3].update(lie)
+        await assert_room(await opened(sites[0], now=period), period, LINE_KW - SITE_KW)
 
 
-def test_a_retired_site_counts_only_in_its_last_period(sites: Sites) -> None:
-    sites[2].update("nonsense")
-    sites[3].update(msgspec.json.encode(Claim(PERIOD, SITE_KW)))
-    view = msgspec.structs.replace(sites[0].scan(), retired=(2, 3))
-    honest = Dispatcher(sites[0])
-    assert honest.fits(Claim(PERIOD, LINE_KW - SITE_KW), view)
-    assert not honest.fits(Claim(PERIOD, SITE_KW), view)
-    assert honest.fits(Claim(PERIOD - 1, SITE_KW), view)
+@pytest.mark.parametrize("marks", [{"equivocated": True}, {"void": True, "value": None}])
+async def test_a_marked_slot_counts_in_full(sites: Sites, marks: dict[str, Any]) -> None:
+    await opened(sites[3])
+    honest = await opened(sites[0])
+    view = honest.fleet.view
+    assert honest.fleet.fits(0, Claim(PERIOD, SITE_KW), view)
+    marked = msgspec.structs.replace(view.slots[3], **marks)
+    view = msgspec.structs.replace(view, slots=(*view.slots[:3], marked))
+    assert honest.fleet.state(marked) == "lying"
+    assert honest.fleet.fits(0, Claim(PERIOD, LINE_KW - SITE_KW), view)
+    assert not honest.fleet.fits(0, Claim(PERIOD, LINE_KW - SITE_KW + 1), view)
+
+
+async def test_a_liar_that_the_status_names_counts_in_full(sites: Sites) -> None:
+    async def accusing(request: Request) -> Any:
+        return msgspec.structs.replace(await request(), equivocators=(3,))
+
+    await opened(sites[3])
+    intercept(sites[0], "status", accusing)
+    honest = await opened(sites[0])
+    assert state(honest, 3) == "lying"
+    await assert_room(honest, PERIOD, LINE_KW - SITE_KW)
+
+
+async def test_a_dead_sites_value_is_old_but_its_claim_counts(sites: Sites) -> None:
+    dying = await opened(sites[1])
+    assert await sells(dying, PERIOD, 600)
+    watcher = await opened(sites[0])
+    # One view cannot tell how old a value is.
+    assert state(watcher, 1) == "silent"
+    async with asyncio.timeout(PATIENCE):
+        while state(watcher, 1) != "live":
+            await dying.publish()
+            await watcher.scan()
+
+    # Its last value is first seen after a gap between scans, and then comes again at a higher seq.
+    await dying.publish()
+    await asyncio.sleep(SILENT_SECONDS)
+    await watcher.scan()
+    assert state(watcher, 1) == "silent"
+    await sites[1].update(watcher.fleet.view.slots[1].value or b"")
+    await watcher.scan()
+    assert state(watcher, 1) == "silent"
+    await assert_room(watcher, PERIOD, 400)
+
+
+async def test_a_retired_site_counts_only_in_its_last_period(sites: Sites) -> None:
+    await sites[2].update("nonsense")
+    await sites[3].update(msgspec.json.encode(Claim(PERIOD, SITE_KW)))
+    fleet = (await opened(sites[0])).fleet
+    view = msgspec.structs.replace(fleet.view, retired=(2, 3))
+    assert fleet.fits(0, Claim(PERIOD, LINE_KW - SITE_KW), view)
+    assert not fleet.fits(0, Claim(PERIOD, SITE_KW), view)
+    assert fleet.fits(0, Claim(PERIOD - 1, SITE_KW), view)

@@ -1,7 +1,8 @@
-"""Ten sites trade as real processes, while their nodes and dispatchers fail."""
+"""Sites trade as real processes, while their nodes and dispatchers fail."""
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -12,11 +13,17 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import dispatcher
-from harness import Cluster, Processes, wait_for
+import pytest
+from fleet import LINE_KW
+from harness import PATIENCE, Cluster, Processes, wait_for
+
+import stillframe
 
 SITES = 10
 FAULTS = 3
 TIMEOUT = 1.0
+# As many as the machine can carry at the full rates.
+AGENTS = int(os.environ.get("AGENTS", min(max(len(os.sched_getaffinity(0)) // 2, 4), 16)))
 EXAMPLE = [os.environ.get("EXAMPLE_PYTHON", sys.executable), dispatcher.__file__]
 
 
@@ -40,6 +47,10 @@ class Market(Processes):
     def kw_by_period(self) -> Counter[int]:
         return sum((Counter({sale["period"]: sale["kw"]}) for sale in self.sales()), Counter())
 
+    def wait_for_state(self, observer: int, site: int, state: str) -> None:
+        line = rf"site {observer}: site {site} is (\w+)\n"
+        wait_for(state, lambda: re.findall(line, self.log.read_text())[-1:] == [state])
+
     def wait_for_sales(self, *sites: int) -> None:
         """Until five more sales are made, with one by each of `sites`."""
         old = len(self.sales())
@@ -52,14 +63,16 @@ class Market(Processes):
 
 
 @contextmanager
-def trading(folder: Path, *flags: str) -> Iterator[tuple[Cluster, Market]]:
-    with Cluster(folder / "cluster", SITES).serving() as cluster:
+def trading(folder: Path, *flags: str, sites: int = SITES) -> Iterator[tuple[Cluster, Market]]:
+    with Cluster(folder / "cluster", sites).serving() as cluster:
         market = Market(cluster, folder, list(flags))
         try:
             market.start(*cluster.nodes)
             market.wait_for_sales(*cluster.nodes)
             yield cluster, market
             assert all(process.poll() is None for process in market.running.values())
+            # An agent ends at its first refusal, and a fault may have replaced it since.
+            assert not re.search("Refused|Traceback", market.log.read_text())
         finally:
             market.kill_all()
 
@@ -106,9 +119,9 @@ def test_capacity_is_never_oversold(tmp_path: Path) -> None:
         market.wait_for_sales()
     sold = market.kw_by_period()
     print(f"{len(market.sales())} sales in {len(sold)} periods, at most {max(sold.values())} kW")
-    assert max(sold.values()) <= dispatcher.LINE_KW
+    assert max(sold.values()) <= LINE_KW
     # A dispatcher that sold next to nothing would pass the line above too.
-    assert max(sold.values()) > 0.9 * dispatcher.LINE_KW
+    assert max(sold.values()) > 0.9 * LINE_KW
 
 
 def provoke_unknown_outcome(cluster: Cluster, market: Market) -> bool:
@@ -121,9 +134,58 @@ def provoke_unknown_outcome(cluster: Cluster, market: Market) -> bool:
     return False
 
 
+def test_every_site_sells_through_kills_a_blackout_and_a_new_key(tmp_path: Path) -> None:
+    with trading(tmp_path, sites=AGENTS) as (cluster, market):
+        faults = (AGENTS - 1) // 3
+        first, last = cluster.nodes[:faults], cluster.nodes[-faults:]
+        # A paused node finds a second of each agent's updates in its sockets, in no order.
+        for fault, victims in [
+            (cluster.killed, first),
+            (cluster.paused, last),
+            (market.killed, last),
+        ]:
+            market.wait_for_state(AGENTS // 2, victims[0], "live")
+            with fault(*victims):
+                market.wait_for_state(AGENTS // 2, victims[0], "silent")
+                market.wait_for_sales()
+            market.wait_for_sales(*victims)
+
+        # Half of the agents outlive the blackout.
+        with market.killed(*cluster.nodes[::2]), cluster.killed(*cluster.nodes):
+            time.sleep(1.5 * TIMEOUT)
+        market.wait_for_sales(*cluster.nodes)
+
+        # A thief leaves a claim for the far future, and the largest fence.
+        with market.killed(0), cluster.client(0) as thief:
+            thief.update(json.dumps({"period": 10**15, "kw": 600, "time": 1e15}))
+            with pytest.raises(stillframe.Refused):
+                thief.update("", fence=2**63 - 1)
+            cluster.rekey(0)
+        cluster.rekey(1)
+        market.wait_for_sales(*cluster.nodes)
+    sold = market.kw_by_period()
+    print(f"{len(market.sales())} sales in {len(sold)} periods, at most {max(sold.values())} kW")
+    assert 0.9 * LINE_KW < max(sold.values()) <= LINE_KW
+
+
+def test_an_agent_that_has_been_replaced_stops(cluster: Cluster) -> None:
+    command = [*EXAMPLE, cluster.urls[0], "--seconds=inf"]
+    old = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    with old, cluster.client(0) as new:
+        try:
+            assert old.stdout
+            assert old.stdout.readline()
+            new.update("", stamp=(new.scan().slots[0].seq, 0))
+            log = old.communicate(timeout=PATIENCE)[1]
+        finally:
+            old.kill()
+    assert old.returncode == 1
+    assert log.splitlines()[-1].endswith("another program writes this slot")
+
+
 def test_the_naive_dispatcher_oversells(tmp_path: Path) -> None:
     with trading(tmp_path, "--naive") as (_, market):
-        wait_for("an oversale", lambda: max(market.kw_by_period().values()) > dispatcher.LINE_KW)
+        wait_for("an oversale", lambda: max(market.kw_by_period().values()) > LINE_KW)
 
 
 def test_the_example_runs_as_documented(cluster: Cluster) -> None:

@@ -1,0 +1,150 @@
+"""A site's agent: it publishes telemetry, follows the fleet, and sells without overselling.
+
+docs/dispatcher.md explains the rules.
+"""
+
+import asyncio
+import itertools
+import logging
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+import msgspec
+
+import stillframe
+from fleet import SITE_KW, Claim, Fleet, Report, State
+
+UPDATES_A_SECOND = 20
+SCANS_A_SECOND = 5
+
+PERIODS_AHEAD_MAX = 2
+"""The grid takes bids for this period and the next, and a clock may be a period slow."""
+
+log = logging.getLogger("agent")
+
+
+class Agent:
+    """The only writer of its node's slot. Call `open`, then `reserve` while `run` runs."""
+
+    def __init__(
+        self,
+        node: stillframe.AsyncClient,
+        telemetry: Callable[[], object],
+        period_seconds: float,
+        clock: Callable[[], float] = time.time,
+    ) -> None:
+        self.node, self.telemetry = node, telemetry
+        self.period_seconds, self.clock = period_seconds, clock
+        self.fleet = Fleet()
+        self.tally: Counter[str] = Counter()
+        """Calls that have ended, by kind and outcome."""
+        self.sold = Claim(period=0, kw=0)
+        self._asked: Claim | None = None
+        self._selling = asyncio.Lock()
+        self._steps = itertools.count()
+        self._states: dict[int, State] = {}
+
+    async def open(self) -> None:
+        """Takes over the slot, and shuts out every request that an earlier agent left behind."""
+        self.slot = (await self.note_liars()).slot
+        await self.scan()
+        own = self.fleet.view.slots[self.slot]
+        # The earlier agent may have sold all that it claimed, or anything if that is lost.
+        report = self.fleet.report(own)
+        self.sold = report.claim if report else Claim(self._horizon(), SITE_KW)
+        # No earlier writer is above the seq that the scan showed, and the acknowledged one is.
+        self._writer = (await self.node.update(self._value(), stamp=(own.seq, 0))).seq
+
+    async def run(self) -> None:
+        """Ends only if the node refuses a request, as it does once another agent has opened."""
+
+        async def repeat(call: Callable[[], Awaitable[object]], rate: float) -> None:
+            async for _ in ticks(rate):
+                await self.attempt(call)
+
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(repeat(self.scan, SCANS_A_SECOND))
+            tasks.create_task(repeat(self.note_liars, 1))
+            # An acknowledgment can take many ticks, so updates overlap.
+            async for _ in ticks(UPDATES_A_SECOND):
+                tasks.create_task(self.attempt(self.publish))
+
+    async def reserve(self, period: int, kw: int) -> bool:
+        """Whether the site may sell `kw` more for `period`. An error means no, too."""
+        if kw <= 0:
+            raise ValueError(f"a sale is above 0 kW, not {kw}")
+        async with self._selling:
+            claim, held = self.sold.plus(period, kw), self.fleet.view
+            # This first look only spares the others a hopeless claim. The second one decides.
+            if period > self._horizon() or not self.fleet.fits(self.slot, claim, held):
+                return False
+            # Telemetry carries the claim from now on, so it may supersede this update.
+            self._asked = claim
+            try:
+                _, view = await self.node.update_then_scan(
+                    self._value(), stamp=self._stamp(), since=held
+                )
+            finally:
+                self._asked = None
+            shown = self.fleet.report(view.slots[self.slot])
+            if not (shown and shown.claim == claim and self.fleet.fits(self.slot, claim, view)):
+                return False
+            self.sold = claim
+            return True
+
+    async def publish(self) -> None:
+        """Sends telemetry, and with it withdraws any claim that led to no sale."""
+        await self.node.update(self._value(), stamp=self._stamp())
+
+    async def scan(self) -> None:
+        began = time.monotonic()
+        self.fleet.observe(await self.node.scan(since=self.fleet.view), began)
+        # A thief or a wrong clock dated this claim. Kept, it would stop the site until that date.
+        if self.sold.period > (horizon := self._horizon()):
+            self.sold = Claim(horizon, SITE_KW)
+        for slot in self.fleet.view.slots:
+            state = self.fleet.state(slot)
+            if self._states.get(slot.slot, "silent") != state:
+                log.info("site %d: site %d is %s", self.slot, slot.slot, state)
+                self._states[slot.slot] = state
+
+    async def note_liars(self) -> stillframe.Status:
+        status = await self.node.status()
+        self.fleet.equivocators = status.equivocators
+        return status
+
+    async def attempt(self, call: Callable[[], Awaitable[object]]) -> bool:
+        """Whether `call` got its answer. An outage is logged once for each kind in `tally`."""
+        try:
+            await call()
+        except (stillframe.Unavailable, stillframe.OutcomeUnknown) as error:
+            outcome = f"{call.__name__} {type(error).__name__} {error.code}"
+            if not self.tally[outcome]:
+                log.warning("%s: %s", outcome, error)
+            self.tally[outcome] += 1
+            return False
+        self.tally[call.__name__] += 1
+        return True
+
+    def _value(self) -> bytes:
+        claim = self._asked or self.sold
+        telemetry = msgspec.Raw(msgspec.json.encode(self.telemetry()))
+        return msgspec.json.encode(Report(claim.period, claim.kw, self.clock(), telemetry))
+
+    def _stamp(self) -> tuple[int, int]:
+        return self._writer, next(self._steps)
+
+    def _horizon(self) -> int:
+        """The last period that can have been sold. A site may boot with its clock years behind."""
+        now = max(self.clock(), self.fleet.time())
+        return int(now // self.period_seconds) + PERIODS_AHEAD_MAX
+
+
+async def ticks(rate: float) -> AsyncIterator[None]:
+    """`rate` times a second, with no drift. Ticks that a slow caller has missed are dropped."""
+    due = time.monotonic()
+    while True:
+        yield
+        due = max(due + 1 / rate, time.monotonic())
+        await asyncio.sleep(due - time.monotonic())

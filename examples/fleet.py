@@ -1,0 +1,108 @@
+"""What a site publishes, and what one site can believe of the others."""
+
+import math
+import statistics
+import time
+from typing import Annotated, Literal
+
+import msgspec
+
+import stillframe
+
+LINE_KW = 1000
+"""The most that all sites together may sell for one delivery period."""
+
+SITE_KW = 600
+"""The most that one site can deliver, and so the most that a lying site can keep from the rest."""
+
+SILENT_SECONDS = 2.0
+"""A value that has not changed for this long no longer describes its site."""
+
+State = Literal["live", "silent", "invalid", "lying", "retired"]
+
+
+class Claim(msgspec.Struct, frozen=True):
+    """This site has sold at most `kw` for `period`, and nothing for later ones."""
+
+    period: int
+    kw: Annotated[int, msgspec.Meta(ge=0, le=SITE_KW)]
+
+    def kw_in(self, period: int) -> int:
+        # A site that has moved on no longer says what it sold earlier, so assume the worst.
+        return SITE_KW if self.period > period else self.kw if self.period == period else 0
+
+    def plus(self, period: int, kw: int) -> "Claim":
+        return Claim(period, self.kw_in(period) + kw)
+
+
+class Report(Claim, frozen=True):
+    """A slot's value: the claim, the site's clock, and telemetry as JSON that is not yet parsed."""
+
+    time: float = 0.0
+    telemetry: msgspec.Raw = msgspec.Raw(b"null")
+
+    @property
+    def claim(self) -> Claim:
+        return Claim(self.period, self.kw)
+
+
+class Fleet:
+    """The newest view, and how long ago each of its values last changed."""
+
+    def __init__(self) -> None:
+        self.view = stillframe.View(round=0, id="0" * 64, slots=())
+        self.equivocators: tuple[int, ...] = ()
+        """From the node's status."""
+        self._began = -math.inf
+        self._changed: dict[int, float] = {}
+
+    def observe(self, view: stillframe.View, began: float) -> None:
+        """Takes the scan that followed the last one, and began at that `time.monotonic()`."""
+        # Seqs would not do: a dead agent's value may be signed again. A change is dated as early
+        # as it can have been, so that no value passes for new after a gap between scans.
+        for old, new in zip(self.view.slots, view.slots, strict=False):
+            if old.value != new.value:
+                self._changed[new.slot] = self._began
+        self.view, self._began = view, began
+
+    def report(self, slot: stillframe.Slot) -> Report | None:
+        """`None` if the slot cannot be believed. A compromised site can write anything."""
+        if self._is_lying(slot):
+            return None
+        if slot.value is None:
+            return Report(period=0, kw=0) if slot.seq == 0 else None
+        try:
+            return msgspec.json.decode(slot.value, type=Report)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            return None
+
+    def state(self, slot: stillframe.Slot) -> State:
+        """Only a live site's telemetry should be acted on."""
+        if slot.slot in self.view.retired:
+            return "retired"
+        if self._is_lying(slot):
+            return "lying"
+        if self.report(slot) is None:
+            return "invalid"
+        age = time.monotonic() - self._changed.get(slot.slot, -math.inf)
+        return "live" if age < SILENT_SECONDS else "silent"
+
+    def fits(self, site: int, claim: Claim, view: stillframe.View) -> bool:
+        """Whether the line has room for `claim`. A silent site may have sold all that it claims."""
+        taken = 0
+        for slot in view.slots:
+            other = self.report(slot)
+            # A retired site's last value stays for good, so it must not count as the worst case.
+            lapsed = slot.slot in view.retired and not (other and other.period == claim.period)
+            if slot.slot != site and not lapsed:
+                taken += other.kw_in(claim.period) if other else SITE_KW
+        return claim.kw <= SITE_KW and taken + claim.kw <= LINE_KW
+
+    def time(self) -> float:
+        """The median of the sites' clocks, which liars cannot move past every honest one."""
+        members = (slot for slot in self.view.slots if slot.slot not in self.view.retired)
+        reports = map(self.report, members)
+        return statistics.median_low(report.time if report else 0.0 for report in reports)
+
+    def _is_lying(self, slot: stillframe.Slot) -> bool:
+        return slot.void or slot.equivocated or slot.slot in self.equivocators
