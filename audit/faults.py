@@ -27,6 +27,14 @@ def between(a: Iterable[int], b: Sequence[int]) -> set[tuple[int, int]]:
     return {link for x in a for y in b for link in ((x, y), (y, x))}
 
 
+def used_bytes(log: bytes) -> int:
+    """From format 3 on, sectors in use begin with half of the salt, and the rest are an older log's."""
+    salt = log[64:80]
+    stamped = [at for at in range(512, len(log), 512) if log.startswith(salt[:8], at)]
+    is_stamped = int.from_bytes(log[12:16], "little") > 2
+    return len((log[: max(stamped, default=0) + 512] if is_stamped else log).rstrip(b"\0"))
+
+
 def is_misled(status: Any) -> bool:
     return status["lead"] in status["equivocators"]
 
@@ -173,7 +181,7 @@ class Faults:
         self.stop(nodes := await self.pick(self.spare))
         for node in nodes:
             data = bytearray((log := self.fleet.site(node) / "data/log").read_bytes())
-            data[self.rng.randrange(len(data.rstrip(b"\0")))] ^= 1 << self.rng.randrange(8)
+            data[self.rng.randrange(used_bytes(bytes(data)))] ^= 1 << self.rng.randrange(8)
             log.write_bytes(data)
         self.fleet.start(nodes)
 
@@ -181,7 +189,7 @@ class Faults:
         self.stop(nodes := await self.pick(self.spare))
         for node in nodes:
             data = (log := self.fleet.site(node) / "data/log").read_bytes()
-            log.write_bytes(data[: (len(data.rstrip(b"\0")) - 1) // 512 * 512].ljust(len(data), b"\0"))
+            log.write_bytes(data[: (used_bytes(data) - 1) // 512 * 512].ljust(len(data), b"\0"))
         self.fleet.start(nodes)
 
     async def full_disk(self) -> None:

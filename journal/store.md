@@ -20,8 +20,8 @@ journal on a virtual disk, and other work was running. Two runs each:
 | Recycled and `O_DIRECT` | 22, 11 | 83, 78 | 229, 164 |
 
 Recycling was the expected winner, but the last two rows are within each other's noise. It helps only once two logs have
-been filled, or else every block must first be written with zeros, and it doubles the space in use. So the log uses
-`fallocate` and `O_DIRECT`.
+been filled, or else every block must first be written with zeros, and it doubles the space in use. So the log first used
+`fallocate` and `O_DIRECT`. Wear later decided for recycling: see the last section.
 
 With 100 real nodes, each syncing about 60 KB at a time, two alternating runs each on a busy machine: the mean sync went
 from 4.6 and 2.3 ms to 2.3 and 1.9 ms, and the disk thread's time a sync from 382 and 308 µs to 244 and 234 µs. An earlier
@@ -56,3 +56,28 @@ a synced sector to keep another. Such a disk is an old one, and counts among the
 
 Groups are not padded. Tiny records padded to 4 KiB would make the log many times larger than the core believes, so the last
 block is written again instead, which the page cache did too. `stillframe_disk_bytes_written_total` counts those bytes.
+
+## Wear
+
+All of the above was measured on ext4 without a journal. With one, as mkfs makes it, each of four nodes wrote 1,040 KB/s to the
+device for 190 KB/s of records, and the metric said 450. A write into room from `fallocate` changes the file's extents, so every
+`fdatasync` committed the journal: 9 KB a sync with four nodes, and 15 KB with sixteen. Writing the last 4 KiB again cost another 4.
+
+Only a write over blocks that have been written before leaves the journal alone. `scripts/bench/wear`, four nodes at the full rates,
+about 60 syncs a second, on a busy machine:
+
+| Way | Device, KB/s | Metric, KB/s | Bytes a sync |
+|---|---|---|---|
+| `fallocate`, 4 KiB blocks | 1,040 | 450 | 16,300 |
+| Zeros written ahead, 512-byte blocks | 430 | 405 | 7,000 |
+| Over the log before last, 512-byte blocks | 227 | 224 | 3,500 |
+
+Zeros ahead need no change of format, but write everything twice, which alone is over the goal of 300 KB/s. So two files take turns,
+and zeros serve only while they grow. That lasts for two checkpoints, or about three minutes at four nodes. Filling both at the first
+start was not tried: 600 nodes on one machine would write 15 GB.
+
+An older log does not read as zeros, which is how a torn group was told from a damaged one. Leaving that to the receipt would have
+missed a flip in the last group after a power cut. So format 3 begins each sector with eight bytes of the salt, and a sector without
+them counts as zeros. The rules for reading are then the same as before.
+
+Flash has pages of 4 KiB or more, so the smaller block spares the chips less than it spares the device's counter. Only fewer syncs do that.

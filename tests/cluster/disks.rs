@@ -17,11 +17,36 @@ async fn with_faulty_disk(faulty: usize) -> (Cluster, PathBuf) {
     let library = faults.join("faulty_disk.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/faulty_disk.c");
     succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
-    let mut command = cluster.command(faulty);
-    command.env("LD_PRELOAD", library).env("FAULTS", &faults);
-    cluster.nodes[faulty] = Some(Process::spawn(&mut command));
+    start_faulty(&mut cluster, faulty);
     cluster.start_all().await;
     (cluster, faults)
+}
+
+fn start_faulty(cluster: &mut Cluster, node: usize) {
+    let (mut command, faults) = (cluster.command(node), cluster.dir.path());
+    command.env("LD_PRELOAD", faults.join("faulty_disk.so")).env("FAULTS", faults);
+    cluster.nodes[node] = Some(Process::spawn(&mut command));
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_read_is_repaired() {
+    for (file, is_damage) in [("log", true), ("receipt", false)] {
+        let (mut cluster, faults) = with_faulty_disk(3).await;
+        cluster.update(3, "intact").await;
+        cluster.kill(3);
+        let log = fs::read(cluster.log_file(3)).unwrap();
+        fs::write(faults.join(file), "").unwrap();
+        start_faulty(&mut cluster, 3);
+        cluster.ready(3).await;
+        assert_eq!(cluster.metric(3, "stillframe_disk_damaged").await, f64::from(is_damage));
+        if is_damage {
+            cluster.process(3).logs("Input/output error").await;
+            assert!(fs::read(cluster.folder(3).join("data/log.damaged")).unwrap() == log);
+        }
+        cluster.kill(0);
+        cluster.update(1, "rests on the repaired node").await;
+        assert_eq!(cluster.scan(3).await[3], "intact");
+    }
 }
 
 #[tokio::test]

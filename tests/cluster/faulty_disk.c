@@ -1,29 +1,60 @@
 /* Preloaded into a node, this breaks its disk while a file exists in $FAULTS:
- * "full" fails writes, "fsync" fails syncs, and "hang" holds syncs back. */
+ * "full" fails writes, "fsync" fails syncs, and "hang" holds syncs back.
+ * "log" fails reads of the log past its first sector. "receipt" fails all use of
+ * the receipt until it is emptied, as the kernel must read a block to change a part. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static int is_set(const char *fault) {
-    char path[4096];
+static const char *path_of(const char *fault) {
+    static __thread char path[4096];
     snprintf(path, sizeof path, "%s/%s", getenv("FAULTS"), fault);
-    return access(path, F_OK) == 0;
+    return path;
+}
+
+static int is_set(const char *fault) { return access(path_of(fault), F_OK) == 0; }
+
+static int is_bad(int file, const char *name) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (!is_set(name) || readlink(link, path, sizeof path - 1) < 0) return 0;
+    return strcmp(basename(path), name) == 0;
+}
+
+static int fail(int cause) {
+    errno = cause;
+    return -1;
+}
+
+ssize_t read(int file, void *bytes, size_t count) {
+    if (!is_bad(file, "log")) return syscall(SYS_read, file, bytes, count);
+    if (lseek(file, 0, SEEK_CUR) > 0) return fail(EIO);
+    return syscall(SYS_read, file, bytes, count < 512 ? count : 512);
+}
+
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    return is_bad(file, "receipt") ? fail(EIO) : syscall(SYS_pread64, file, bytes, count, offset);
+}
+
+int ftruncate64(int file, off64_t length) {
+    if (length == 0 && is_bad(file, "receipt")) unlink(path_of("receipt"));
+    return syscall(SYS_ftruncate, file, length);
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    if (is_bad(file, "receipt")) return fail(EIO);
     if (!is_set("full")) return syscall(SYS_pwrite64, file, bytes, count, offset);
     /* A disk that fills up takes part of the write. */
     if (count > 512) return syscall(SYS_pwrite64, file, bytes, 512, offset);
-    errno = ENOSPC;
-    return -1;
+    return fail(ENOSPC);
 }
 
 int fdatasync(int file) {
     while (is_set("hang")) usleep(10000);
     if (!is_set("fsync")) return syscall(SYS_fdatasync, file);
-    errno = EIO;
-    return -1;
+    return fail(EIO);
 }

@@ -17,7 +17,7 @@ const NODES: usize = 4;
 const NODE_FILES: [&str; 3] = ["secret.key", "data/log", "data/receipt"];
 
 /// The oldest first.
-const FIXTURES: [&str; 2] = ["disk-2", "disk-2-receipt"];
+const FIXTURES: [&str; 3] = ["disk-2", "disk-2-receipt", "disk-3"];
 const NEWEST: &str = FIXTURES[FIXTURES.len() - 1];
 
 /// A record's first byte.
@@ -79,11 +79,13 @@ async fn any_quorum_of_the_fixture_has_every_value() {
 
 #[tokio::test]
 async fn the_fixtures_receipt_shows_that_its_log_has_lost_its_end() {
-    let mut cluster = restore(NEWEST);
-    let log = fs::read(cluster.log_file(0)).unwrap();
-    fs::write(cluster.log_file(0), &log[..log.len() - 20]).unwrap();
-    cluster.start(0);
-    cluster.process(0).logs("is damaged").await;
+    for name in &FIXTURES[1..] {
+        let mut cluster = restore(name);
+        let log = fs::read(cluster.log_file(0)).unwrap();
+        fs::write(cluster.log_file(0), &log[..log.len() - 20]).unwrap();
+        cluster.start(0);
+        cluster.process(0).logs("is damaged").await;
+    }
 }
 
 #[tokio::test]

@@ -39,6 +39,9 @@ pub fn store(input: &[u8]) {
             log.extend(bytes.iter().map(|byte| byte ^ MASK));
             log.extend(header.salt.iter().filter(|_| at % 2 == 1));
         }
+        for sector in [512, 1024, 1536] {
+            log.splice(sector..sector, header.stamp().iter().copied());
+        }
         log.extend([0; 600]);
         let records = recover(&log).expect("it is sound").records;
         assert_eq!(records.len(), 6);

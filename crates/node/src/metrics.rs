@@ -77,7 +77,7 @@ impl DiskMetrics {
     pub fn new(r: &mut Registry) -> Self {
         Self {
             bytes_written: add(r, "disk_bytes_written", "Bytes written to the log"),
-            bytes_used: add(r, "disk_bytes_used", "The size of the log"),
+            bytes_used: add(r, "disk_bytes_used", "The size of the log's two files"),
             sync_seconds: add_seconds(r, "disk_sync_seconds", "Time to write and sync a group"),
             damaged: add(r, "disk_damaged", "1 if this start found the log damaged"),
         }

@@ -1,18 +1,21 @@
 //! The log's files. Every call blocks.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use stillframe_config::keys::random;
 
-use super::format::{Header, Identity, Recovered, Unreadable, recover};
+use super::format::{Header, Identity, Recovered, Unreadable, VERSION, recover};
 use super::receipt::Receipt;
 use super::tail::Tail;
 
 const LOG: &str = "log";
+/// The log before the last checkpoint, which the next one is written over.
 const NEXT: &str = "log.next";
 const DAMAGED: &str = "log.damaged";
 
@@ -28,7 +31,11 @@ impl Locked {
         let shown = path.display();
         let open = || {
             fs::create_dir_all(path)?;
-            File::open(path.join(".."))?.sync_all()?;
+            match rustix::fs::fsync(File::open(path.join(".."))?) {
+                // It is on a read-only file system, which has nothing to lose.
+                Err(Errno::INVAL | Errno::ROFS) => {}
+                outcome => outcome?,
+            }
             io::Result::Ok((File::open(path)?, Receipt::open(path)?))
         };
         let (handle, receipt) = open().with_context(|| format!("cannot open {shown}"))?;
@@ -51,13 +58,15 @@ impl Locked {
 
     /// Makes a log of `records` and puts it in the old one's place, atomically.
     fn replace(&self, identity: Identity, records: &[&[u8]]) -> io::Result<Tail> {
-        let next = self.path.join(NEXT);
+        let (next, log) = (self.path.join(NEXT), self.path.join(LOG));
         let mut options = OpenOptions::new();
-        let file = options.write(true).create(true).truncate(true).mode(0o600).open(&next)?;
-        let mut tail = Tail::new(file, Header { identity, salt: random() });
+        let file = options.write(true).create(true).truncate(false).mode(0o600).open(&next)?;
+        let mut tail = Tail::new(file, Header { identity, salt: random() })?;
         tail.put(&tail.header.encode(), 0)?;
         tail.commit(records)?;
-        fs::rename(next, self.path.join(LOG))?;
+        // There may be no log yet, and some file systems cannot exchange names.
+        renameat_with(CWD, &next, CWD, &log, RenameFlags::EXCHANGE)
+            .or_else(|_| fs::rename(&next, &log))?;
         self.handle.sync_all()?;
         Ok(tail)
     }
@@ -86,12 +95,16 @@ impl Log {
     pub fn open(folder: Locked, identity: Identity) -> Result<(Self, Found)> {
         let path = folder.path.join(LOG);
         let shown = path.display();
-        fs::remove_file(folder.path.join(NEXT)).ok();
-        let bytes = match fs::read(&path) {
+        // A crash may have come between a checkpoint's renaming and the sync of its folder.
+        folder.handle.sync_all().with_context(|| failure(&folder))?;
+        let mut bytes = Vec::new();
+        let read_error = match File::open(&path).and_then(|mut file| file.read_to_end(&mut bytes)) {
+            Ok(_) => None,
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return Ok((Self::create(folder, identity, &[])?, Found::Records(Vec::new())));
             }
-            read => read.with_context(|| format!("cannot read {shown}"))?,
+            Err(error) if is_damage(&error) => Some(error),
+            Err(error) => return Err(error).context(format!("cannot read {shown}")),
         };
         let found = match folder.recover(&bytes) {
             Ok(found) => found,
@@ -102,26 +115,35 @@ impl Log {
                 if let Unreadable::Damaged { identity: found, .. } = cause {
                     check_identity(found, identity, &folder.path)?;
                 }
-                tracing::error!(
-                    "{shown} is damaged: {cause}. It is set aside as {DAMAGED}, and this node \
-                     will repair itself from its peers. Check the disk"
-                );
-                fs::rename(&path, folder.path.join(DAMAGED)).with_context(|| failure(&folder))?;
-                return Ok((Self::create(folder, identity, &[])?, Found::Damage));
+                let cause = read_error.map_or(cause.to_string(), |error| error.to_string());
+                return Self::set_aside(folder, identity, &cause);
             }
         };
         check_identity(found.header.identity, identity, &folder.path)?;
-        if bytes[found.end..].iter().any(|byte| *byte != 0) {
+        if let Some(error) = read_error {
+            return Self::set_aside(folder, identity, &error.to_string());
+        }
+        if found.has_torn_tail {
             tracing::info!("dropped the end of the log, which a crash left unsynced");
         }
-        let tail = if found.header.identity == identity {
-            // A crash may have come between a checkpoint's rename and the sync of its folder.
-            folder.handle.sync_all().and_then(|()| Tail::resume(&path, &bytes, &found))
+        let tail = if found.header.identity == identity && found.version == VERSION {
+            Tail::resume(&path, &bytes, &found)
         } else {
             folder.replace(identity, &found.records.iter().map(Vec::as_slice).collect::<Vec<_>>())
         };
         let tail = tail.with_context(|| failure(&folder))?;
         Ok((Self { folder, tail }, Found::Records(found.records)))
+    }
+
+    fn set_aside(folder: Locked, identity: Identity, cause: &str) -> Result<(Self, Found)> {
+        let path = folder.path.join(LOG);
+        tracing::error!(
+            "{} is damaged: {cause}. It is set aside as {DAMAGED}, and this node will repair itself \
+             from its peers. Check the disk",
+            path.display()
+        );
+        fs::rename(&path, folder.path.join(DAMAGED)).with_context(|| failure(&folder))?;
+        Ok((Self::create(folder, identity, &[])?, Found::Damage))
     }
 
     /// Reports a log whose records the core cannot use, and copies it. The log itself stays until
@@ -146,9 +168,9 @@ impl Log {
     /// place. Returns the number of bytes written.
     pub fn commit(&mut self, checkpoint: bool, records: &[&[u8]]) -> Result<u64> {
         let outcome = if checkpoint {
-            self.folder.replace(self.tail.header.identity, records).map(|tail| self.tail = tail)
+            let tail = self.folder.replace(self.tail.header.identity, records);
+            tail.and_then(|tail| std::mem::replace(&mut self.tail, tail).retire())
         } else {
-            self.tail.reserve(records.iter().map(|record| record.len() as u64).sum());
             self.tail.commit(records)
         };
         let note = |()| self.folder.receipt.write(&self.tail.header, self.tail.end());
@@ -156,10 +178,17 @@ impl Log {
         Ok(std::mem::take(&mut self.tail.written))
     }
 
-    /// The file's size, with the room that is reserved in it.
+    /// The size of the log's file, and of the one that the next checkpoint will use.
     pub fn bytes(&self) -> u64 {
-        self.tail.size
+        self.tail.size + fs::metadata(self.folder.path.join(NEXT)).map_or(0, |next| next.len())
     }
+}
+
+/// Whether a read failed for a bad block, a bad checksum or a corrupt file system. A lack of
+/// permission or of memory must not cost a good log.
+fn is_damage(error: &io::Error) -> bool {
+    let causes = [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN];
+    Errno::from_io_error(error).is_some_and(|cause| causes.contains(&cause))
 }
 
 fn failure(folder: &Locked) -> String {

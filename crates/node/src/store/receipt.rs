@@ -19,7 +19,12 @@ impl Receipt {
     pub fn open(folder: &Path) -> io::Result<Self> {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        options.open(folder.join(NAME)).map(Self)
+        let file = options.open(folder.join(NAME))?;
+        // The kernel must read a block to change a part of it, so a bad one would fail every write.
+        if file.read_at(&mut [0], 0).is_err() {
+            file.set_len(0)?;
+        }
+        Ok(Self(file))
     }
 
     /// How many bytes of the log with that header were synced. A receipt that is unreadable, or is

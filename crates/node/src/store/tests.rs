@@ -5,7 +5,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use super::format::{Header, Identity, SECTOR_BYTES, recover};
+use super::format::{Header, Identity, SECTOR_BYTES, STAMP_BYTES, recover};
 use super::{Found, Locked, Log};
 
 const IDENTITY: Identity = Identity { cluster: [1; 16], member: [2; 32] };
@@ -82,11 +82,13 @@ proptest! {
     #[test]
     fn a_flipped_bit_is_damage_or_loses_nothing(groups in groups(), bit in 0..8u8) {
         let (folder, mut bytes, ends) = written(&groups);
-        let last_mark = ends[ends.len() - 1] - MARK_BYTES;
+        let is_stamp = |at: &usize| *at >= SECTOR_BYTES && at % SECTOR_BYTES < STAMP_BYTES;
+        let mut contents = (0..ends[ends.len() - 1]).filter(|at| !is_stamp(at));
+        let last_mark = contents.nth_back(MARK_BYTES - 1).unwrap();
         for at in 0..bytes.len().min(last_mark + 100) {
             bytes[at] ^= 1u8 << bit;
             let found = recover(&bytes);
-            if at < last_mark {
+            if at < last_mark && !is_stamp(&at) {
                 // A flip that blanks the last group's only byte in a sector is just what a tear leaves.
                 let could_be_torn = at == ends[ends.len() - 2] && (at + 1) % SECTOR_BYTES == 0 && bytes[at] == 0;
                 let is_noticed = found.is_err() || (could_be_torn && is_damage(&bytes, folder.path()));
@@ -134,6 +136,31 @@ proptest! {
     }
 
     #[test]
+    fn an_older_log_never_shows_through(groups in groups(), holes in vec(any::<Index>(), 0..6)) {
+        // The older log has the same records in the same places, and more.
+        let (folder, older, ends) = written(&[&groups[..], &groups[..]].concat());
+        let (mut log, _) = open(folder.path(), IDENTITY).unwrap();
+        commit(&mut log, true, &groups[0]);
+        let (last, earlier) = groups.split_last().unwrap();
+        earlier.iter().enumerate().for_each(|(at, group)| commit(&mut log, at == 0, group));
+        let before = fs::read(folder.path().join("log")).unwrap();
+        commit(&mut log, false, last);
+        let mut bytes = fs::read(folder.path().join("log")).unwrap();
+        let unused = ends[groups.len() - 1].next_multiple_of(4096)..ends[ends.len() - 1];
+        prop_assert_eq!(bytes.get(unused.clone()), older.get(unused), "the file was not used again");
+        prop_assert_eq!(recover(&bytes).unwrap().records, groups.concat());
+
+        // A power cut leaves any sectors as they were.
+        let (start, end) = (ends[groups.len() - 2], ends[groups.len() - 1]);
+        for sector in holes.iter().map(|hole| (start + hole.index(end - start)) / SECTOR_BYTES) {
+            let sector = sector * SECTOR_BYTES..(sector + 1) * SECTOR_BYTES;
+            bytes[sector.clone()].copy_from_slice(&before[sector]);
+        }
+        let kept = recover(&bytes).unwrap().records;
+        prop_assert!(kept.starts_with(&earlier.concat()) && groups.concat().starts_with(&kept));
+    }
+
+    #[test]
     fn noise_after_a_header_yields_no_record(noise in vec(any::<u8>(), 0..200)) {
         let bytes = [Header { identity: IDENTITY, salt: [7; 16] }.encode(), vec![7; 16], noise].concat();
         prop_assert!(recover(&bytes).unwrap().records.is_empty());
@@ -178,12 +205,15 @@ fn a_receipt_that_is_lost_garbled_or_for_another_log_condemns_nothing() {
 }
 
 #[test]
-fn a_checkpoint_reclaims_space() {
+fn checkpoints_reclaim_space() {
     let groups = [vec![vec![1; 500_000]], vec![vec![2; 700_000], vec![3; 9]]];
     let (folder, before, _) = written(&groups);
     assert!(recover(&before).unwrap().records == groups.concat());
     let (mut log, _) = open(folder.path(), IDENTITY).unwrap();
-    commit(&mut log, true, &vec![vec![3]]);
+    // The two files take turns, and each shrinks once it has served as a short log.
+    (0..3).for_each(|_| commit(&mut log, true, &vec![vec![3]]));
+    let size = |name| folder.path().join(name).metadata().unwrap().len();
+    assert_eq!(log.bytes(), size("log") + size("log.next"));
     assert!(log.bytes() < before.len() as u64 / 10);
     drop(log);
     assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Records(vec![vec![3]]));
