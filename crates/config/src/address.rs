@@ -47,11 +47,12 @@ impl Address {
     }
 
     /// Where the member itself listens. Behind a router, its public address is not its own, so
-    /// that is every interface unless the cluster lives on loopback.
+    /// that is every interface unless the cluster lives on loopback. A name may have addresses of
+    /// either kind, and IPv6's wildcard takes both.
     pub fn listen(&self) -> SocketAddr {
         let everywhere = match self.literal() {
-            Some(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            Some(SocketAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(self.loopback().unwrap_or(everywhere), self.port)
     }

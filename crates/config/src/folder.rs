@@ -56,6 +56,11 @@ impl Folder {
         self.0.join("data")
     }
 
+    /// The last known addresses of the members' host names.
+    pub fn addresses(&self) -> PathBuf {
+        self.data().join("addresses")
+    }
+
     fn checked(&self) -> PathBuf {
         self.0.join("roster.checked")
     }

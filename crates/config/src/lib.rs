@@ -16,3 +16,4 @@ pub use roster::{
     OPERATOR_KEY_FILE, ROSTER_FILE, check_addresses, read_roster, replace_roster, write_roster,
 };
 pub use settings::{ApiSettings, Settings};
+pub use text::replace as replace_text;

@@ -175,10 +175,5 @@ pub fn write_roster(path: &Path, roster: &Roster) -> Result<()> {
 
 /// Puts `roster` in the place of an earlier one, whole or not at all.
 pub fn replace_roster(path: &Path, roster: &Roster) -> Result<()> {
-    let new = path.with_extension("new");
-    std::fs::remove_file(&new).ok();
-    write_roster(&new, roster)?;
-    std::fs::rename(&new, path)
-        .and_then(|()| text::sync_name(path))
-        .with_context(|| format!("cannot replace {}", path.display()))
+    text::replace(path, &format(roster)?)
 }

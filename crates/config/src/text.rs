@@ -32,6 +32,16 @@ pub fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
     write().with_context(|| format!("cannot create {}", path.display()))
 }
 
+/// Puts a new file in the old one's place, atomically.
+pub fn replace(path: &Path, text: &str) -> Result<()> {
+    let new = path.with_extension("new");
+    std::fs::remove_file(&new).ok();
+    create(&new, text, PUBLIC)?;
+    std::fs::rename(&new, path)
+        .and_then(|()| sync_name(path))
+        .with_context(|| format!("cannot replace {}", path.display()))
+}
+
 /// A name that was made or moved lasts only once its folder is synced.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()

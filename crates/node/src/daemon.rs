@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use prometheus_client::registry::Registry;
+use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use stillframe_config::Config;
@@ -106,14 +107,23 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
 }
 
 pub(crate) fn listen(address: SocketAddr, whom: &str) -> Result<TcpListener> {
-    let bind = || -> std::io::Result<_> {
+    let bind = |address: SocketAddr| -> std::io::Result<_> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_reuse_address(true)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         Ok(socket.into())
     };
-    let listener = bind();
+    let listener = bind(address).or_else(|error| match Errno::from_io_error(&error) {
+        // Where the kernel has no IPv6, every interface means IPv4's.
+        Some(Errno::AFNOSUPPORT) if address.ip().is_unspecified() => {
+            bind((Ipv4Addr::UNSPECIFIED, address.port()).into())
+        }
+        _ => Err(error),
+    });
     let advice = match &listener {
         Err(error) if error.kind() == ErrorKind::AddrInUse => ", as the port is in use",
         _ => "",

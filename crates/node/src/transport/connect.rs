@@ -25,41 +25,56 @@ const FAILURES_QUIET: u32 = 8;
 const CROSSING: Duration = Duration::from_secs(1);
 
 impl Transport {
-    /// Dials, if the link has something to send and is neither connecting nor backing off.
     pub(super) fn dial(&mut self, id: LinkId) {
-        let link = &mut self.links[id];
-        let is_under_way = link.writer.or(link.dialled).is_some() || link.is_resolving;
-        if is_under_way || link.redial_at.is_some() || link.queue.is_empty() {
+        if !self.links[id].needs_dialling() {
             return;
         }
         let address = &self.directory.addresses[usize::from(id.peer)];
-        let outcome = match address.literal() {
-            Some(remote) => self.connect(id, &[remote]),
-            None if self.resolver.is_full() => {
-                self.redials.insert((link.back_off(self.now), id));
-                Ok(())
-            }
-            None => {
-                let started = self.resolver.look_up(id, address.clone());
-                link.is_resolving = started.is_ok();
-                started.map_err(Fault::from)
-            }
-        };
-        if let Err(fault) = outcome {
+        let remote = address.literal().or_else(|| {
+            // The answer is for the next attempt, unless there has never been one.
+            self.resolver.look_up(&address.host);
+            // Each failure moves on to the next of a host's addresses.
+            let ips = self.resolver.known(&address.host)?;
+            let ip = ips[(self.links[id].failures as usize).checked_rem(ips.len())?];
+            Some(SocketAddr::new(ip, address.port))
+        });
+        if let Some(Err(fault)) = remote.map(|remote| self.connect(id, remote)) {
             self.fail(id, &fault);
         }
     }
 
+    fn handle_lookup(&mut self, host: &str, outcome: io::Result<()>) {
+        let is_known = self.resolver.known(host).is_some_and(|ips| !ips.is_empty());
+        let fault = outcome.err().map(Fault::from);
+        if let Some(fault) = fault.as_ref().filter(|_| is_known) {
+            let complaint = || format!("cannot look up {host}, so its last address stays: {fault}");
+            self.complaints.log(self.now, complaint);
+        }
+        for id in self.links.peers().flat_map(LinkId::both) {
+            let address = self.directory.addresses.get(usize::from(id.peer));
+            if self.links[id].needs_dialling() && address.is_some_and(|at| at.host == host) {
+                match &fault {
+                    Some(fault) if !is_known => self.fail(id, fault),
+                    _ => self.links.make_due(id),
+                }
+            }
+        }
+    }
+
+    /// Looks up every member's name once, since DNS may be down by the time that it is dialled.
+    pub(super) fn learn_names(&mut self) {
+        for address in &self.directory.addresses {
+            if address.literal().is_none() && self.resolver.known(&address.host).is_none() {
+                self.resolver.look_up(&address.host);
+            }
+        }
+        self.resolver.save();
+    }
+
     /// Carries on with the links whose name has been looked up, or whose back-off has ended.
     pub(super) fn redial(&mut self) {
-        while let Some((id, found)) = self.resolver.poll() {
-            self.links[id].is_resolving = false;
-            if self.links[id].writer.is_none()
-                && let Err(fault) =
-                    found.map_err(Fault::from).and_then(|found| self.connect(id, &found))
-            {
-                self.fail(id, &fault);
-            }
+        while let Some((host, outcome)) = self.resolver.poll() {
+            self.handle_lookup(&host, outcome);
         }
         while let Some(&(at, id)) = self.redials.first().filter(|(at, _)| *at <= self.now) {
             self.redials.pop_first();
@@ -70,11 +85,8 @@ impl Transport {
         }
     }
 
-    /// Each failure moves on to the next of a host's addresses.
-    fn connect(&mut self, id: LinkId, choices: &[SocketAddr]) -> Result<(), Fault> {
-        let remote = choices.get(self.links[id].failures as usize % choices.len().max(1));
-        let remote = *remote.ok_or(io::Error::other("its name has no address"))?;
-        let key = self.add(TcpStream::connect(remote)?, remote, Some(id))?;
+    fn connect(&mut self, id: LinkId, remote: SocketAddr) -> Result<(), Fault> {
+        let key = self.add(self.dial_socket(id, remote)?, remote, Some(id))?;
         self.links[id].dialled = Some(key);
         Ok(())
     }
@@ -86,6 +98,7 @@ impl Transport {
             }
             match self.listener.accept() {
                 Ok((socket, remote)) => {
+                    let remote = SocketAddr::new(remote.ip().to_canonical(), remote.port());
                     self.limit_strangers();
                     if let Ok(key) = self.add(socket, remote, None) {
                         self.strangers.entry(remote.ip()).or_default().push(key);
@@ -196,6 +209,7 @@ impl Transport {
     }
 
     pub(super) fn close(&mut self, key: usize, fault: Fault) {
+        self.note_stall(key, &fault);
         let Connection { mut stream, stage, dialled_for, remote, is_in_line, .. } =
             self.connections.remove(key);
         self.inbox_bytes -= stream.held_bytes();

@@ -35,7 +35,7 @@ pub struct Link {
     pub accepted: Option<usize>,
     /// Which of the two carries what this node sends.
     pub writer: Option<usize>,
-    pub is_resolving: bool,
+    pub loses_large_packets: bool,
     /// Whether the next flush will visit it.
     is_due: bool,
     /// When this node asked the peer to reset the connection. Meanwhile nothing more is put into it.
@@ -47,6 +47,11 @@ pub struct Link {
 impl Link {
     pub fn connections(&self) -> impl Iterator<Item = usize> + use<> {
         [self.dialled, self.accepted].into_iter().flatten()
+    }
+
+    /// Whether it has something to send, and is neither connected, connecting nor backing off.
+    pub fn needs_dialling(&self) -> bool {
+        self.writer.or(self.dialled).is_none() && self.redial_at.is_none() && !self.queue.is_empty()
     }
 
     pub fn forget_failures(&mut self) {

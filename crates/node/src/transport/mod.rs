@@ -9,6 +9,7 @@ mod connect;
 mod discard;
 mod hello;
 mod link;
+mod packets;
 mod queue;
 mod receive;
 mod resolver;
@@ -114,7 +115,9 @@ pub struct Transport {
     waker: Waker,
     listener: TcpListener,
     listener_is_ready: bool,
-    resolver: Resolver<LinkId>,
+    resolver: Resolver,
+    /// Whether any connection has had packets of 1,500 bytes or a little less.
+    has_ordinary_links: bool,
     connections: Slab<Connection>,
     links: Links,
     /// Accepted connections that are not open yet, by the address that they came from.
@@ -160,7 +163,8 @@ impl Transport {
             directory: Directory::new(&config.roster, config)?,
             poll,
             events: Events::with_capacity(1024),
-            resolver: Resolver::new(waker.clone()),
+            resolver: Resolver::new(config.folder.addresses(), waker.clone()),
+            has_ordinary_links: false,
             waker,
             listener,
             listener_is_ready: true,
@@ -203,6 +207,7 @@ impl Transport {
             outcome => outcome?,
         }
         self.now = Instant::now();
+        let mut connected = Vec::new();
         for event in &self.events {
             self.listener_is_ready |= event.token() == LISTENER;
             let Token(key) = event.token();
@@ -211,10 +216,14 @@ impl Transport {
             connection.stream.handle_event(event);
             match connection.stage {
                 Stage::Open(id) if was_blocked => self.links.make_due(id),
+                Stage::Handshake if was_blocked && connection.dialled_for.is_some() => {
+                    connected.push(key)
+                }
                 _ => {}
             }
             connection.line_up(key, &mut self.lines);
         }
+        connected.into_iter().for_each(|key| self.check_packet_size(key));
         self.accept();
         self.redial();
         self.keep_up();

@@ -1,51 +1,131 @@
-//! Looks up host names without blocking the driver.
+//! Looks up host names without blocking the driver, and remembers the answers, also across a
+//! restart, so that members find each other while DNS is down.
 
-use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, ToSocketAddrs};
+use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::task::Waker;
+use std::thread::{self, JoinHandle};
+use std::{fs, io};
 
-use stillframe_config::Address;
+use stillframe_config::replace_text;
 
 /// Each lookup has a thread while it lasts, so that a name that hangs delays no other.
 const LOOKUPS_MAX: usize = 64;
 
-type Answer<K> = (K, io::Result<Vec<SocketAddr>>);
+type Answer = (String, io::Result<Vec<IpAddr>>);
 
-pub struct Resolver<K> {
-    sender: Sender<Answer<K>>,
-    answers: Receiver<Answer<K>>,
-    running: usize,
-    waker: Waker,
+struct Name {
+    /// The last answer that had any.
+    ips: Vec<IpAddr>,
+    is_asked: bool,
 }
 
-impl<K: Send + 'static> Resolver<K> {
-    pub fn new(waker: Waker) -> Self {
+pub struct Resolver {
+    names: BTreeMap<String, Name>,
+    waiting: VecDeque<String>,
+    running: usize,
+    sender: Sender<Answer>,
+    answers: Receiver<Answer>,
+    waker: Waker,
+    /// Has a line for each name: the name, then its addresses.
+    file: PathBuf,
+    /// What the file said of the names that have yet to be asked for.
+    saved: BTreeMap<String, Vec<IpAddr>>,
+    is_changed: bool,
+    saving: Option<JoinHandle<()>>,
+}
+
+impl Resolver {
+    pub fn new(file: PathBuf, waker: Waker) -> Self {
+        let text = fs::read_to_string(&file).unwrap_or_default();
+        let saved = text.lines().filter_map(|line| {
+            let mut words = line.split(' ');
+            Some((words.next()?.into(), words.filter_map(|ip| ip.parse().ok()).collect()))
+        });
         let (sender, answers) = channel();
-        Self { sender, answers, running: 0, waker }
+        Self {
+            names: BTreeMap::new(),
+            waiting: VecDeque::new(),
+            running: 0,
+            sender,
+            answers,
+            waker,
+            file,
+            saved: saved.collect(),
+            is_changed: false,
+            saving: None,
+        }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.running >= LOOKUPS_MAX
+    /// The host's last known addresses, IPv4 first. `None` if it has never been looked up.
+    pub fn known(&self, host: &str) -> Option<&[IpAddr]> {
+        self.names.get(host).map(|name| &name.ips[..])
     }
 
-    pub fn look_up(&mut self, key: K, Address { host, port }: Address) -> io::Result<()> {
+    /// [`Resolver::poll`] will have an answer for `host`.
+    pub fn look_up(&mut self, host: &str) {
+        let saved = || Name { ips: self.saved.remove(host).unwrap_or_default(), is_asked: false };
+        let name = self.names.entry(host.into()).or_insert_with(saved);
+        if !std::mem::replace(&mut name.is_asked, true) {
+            self.waiting.push_back(host.into());
+            self.start_lookup();
+        }
+    }
+
+    fn start_lookup(&mut self) {
+        let Some(host) = self.waiting.pop_front_if(|_| self.running < LOOKUPS_MAX) else { return };
         let (sender, waker) = (self.sender.clone(), self.waker.clone());
-        std::thread::Builder::new().name("resolver".into()).spawn(move || {
-            let answer = (host, port).to_socket_addrs().map(|found| {
-                // IPv4 first, since that is where a node with a host name listens by default.
-                let mut found: Vec<_> = found.collect();
-                found.sort_by_key(SocketAddr::is_ipv6);
-                found
-            });
-            sender.send((key, answer)).ok();
+        let name = host.clone();
+        let answer = move |ips| {
+            sender.send((name, ips)).ok();
             waker.wake();
-        })?;
+        };
+        let fail = answer.clone();
+        let ask = move || {
+            answer((host, 0).to_socket_addrs().map(|found| found.map(|at| at.ip()).collect()))
+        };
         self.running += 1;
-        Ok(())
+        if let Err(error) = thread::Builder::new().name("resolver".into()).spawn(ask) {
+            fail(Err(error));
+        }
     }
 
-    pub fn poll(&mut self) -> Option<Answer<K>> {
-        self.answers.try_recv().ok().inspect(|_| self.running -= 1)
+    /// A host whose lookup has ended, and how.
+    pub fn poll(&mut self) -> Option<(String, io::Result<()>)> {
+        let (host, answer) = self.answers.try_recv().ok()?;
+        self.running -= 1;
+        self.start_lookup();
+        let name = self.names.get_mut(&host).expect("names are never forgotten");
+        name.is_asked = false;
+        let outcome = answer.and_then(|mut ips| {
+            if ips.is_empty() {
+                return Err(io::Error::other("its name has no address"));
+            }
+            ips.sort();
+            self.is_changed |= ips != name.ips;
+            name.ips = ips;
+            Ok(())
+        });
+        Some((host, outcome))
+    }
+
+    /// Begins to write the file, if it is out of date and is not being written.
+    pub fn save(&mut self) {
+        if !self.is_changed || self.saving.as_ref().is_some_and(|thread| !thread.is_finished()) {
+            return;
+        }
+        let lines = self.names.iter().map(|(host, name)| {
+            name.ips.iter().fold(host.clone(), |line, ip| format!("{line} {ip}")) + "\n"
+        });
+        let (file, text) = (self.file.clone(), lines.collect::<String>());
+        let write = move || {
+            if let Err(error) = replace_text(&file, &text) {
+                tracing::warn!("a restart will need DNS: {error:#}");
+            }
+        };
+        self.saving = thread::Builder::new().name("resolver".into()).spawn(write).ok();
+        self.is_changed = self.saving.is_none();
     }
 }
