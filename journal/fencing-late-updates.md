@@ -16,3 +16,41 @@ sites then sell 1,200 kW over a 1,000 kW line.
 
 So a node refuses an update whose fence is not above all that it has taken. That is one number in the API's memory. A view's
 round serves as the fence: a node's rounds never fall, so a restarted dispatcher needs neither a disk nor a clock.
+
+## Telemetry in the same slot
+
+That recipe suited a dispatcher that sends one update at a time. A new user put 20 updates a second beside it. With
+`fence=view.round` three in four got 409, since five scans a second give five fences. Without fences, telemetry from before a sale
+can replace its claim. And updates must overlap, since an acknowledgment takes 100 to 500 ms, so on HTTP/1.1 they overtake each other.
+
+These options were weighed on paper. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Take an equal fence | Released programs rely on its refusal: a retry in the same round could be undone by the first try. And telemetry that a claim overtakes still gets 409 |
+| Count the fences | Every overtaken update gets 409, and a restarted program does not know the count of the requests that it left behind |
+| One HTTP/2 connection | It orders nothing across a reconnection or a restart, and aiohttp has no HTTP/2 |
+| The node hands out a token | A dead agent's late request for one would shut out the live agent |
+| A round and a count | A round can hold several views, so two lives of an agent could start with one round and never part |
+| **A seq and a count** | Chosen: `stamp=WRITER.STEP` |
+
+Seqs rise with each saved update, and no scan shows a lower one, so one acknowledged write gives an agent a name above all its
+predecessors'. An overtaken step is no error: a newer update was taken in its place, which is what `superseded` means. It must
+still wait until that update is saved. Waiting on the other request's answer fails if its client has left, so the node queues its
+newest value again.
+
+## The largest fence
+
+One update with fence 2⁶³−1 shut out every fenced update until the node restarted. A node now refuses a fence above its round, and
+a writer above its slot's seq. It scans before it refuses, since a node that has just started knows less than its client.
+
+This breaks programs that used a clock or a counter as the fence, and our own audit was one. A second mark for fences that are
+ahead would have kept them working, but the largest fence would still shut them out, and a counter that crosses the round would
+lose its protection in silence. A refusal that names stamps is safer.
+
+## A claim dated far ahead
+
+A claim for a later period means "I may have sold everything before it". A restarted dispatcher believed its slot, so one claim for
+the far future stopped the site for good. A list of recent periods only moves the problem: some value must mean "I have forgotten
+what came before", and a thief can write it. The way out needs a clock. The site's own is not enough, since one that boots in 1970
+would drop a real sale. So the agent takes the later of its own clock and the fleet's median.

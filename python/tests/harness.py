@@ -93,12 +93,13 @@ class Cluster(Processes):
         return stillframe.Client(self.urls[node], timeout=PATIENCE)
 
     def rekey(self, node: int) -> None:
-        """Follows "Replace a key" in docs/roster.md, by way of the last node."""
+        """Follows "Replace a key" in docs/roster.md, by way of another node."""
         new, roster = self.folder / "new", self.folder / "roster.toml"
+        wait_ms = int(PATIENCE * 1000)
         for command in [
             ["keygen", f"--dir={new}"],
             ["roster", "rekey", str(node), f"--key={new}/public.key"],
-            ["roster", "submit", f"--node={self.urls[-1]}", f"--timeout-ms={PATIENCE * 1000:.0f}"],
+            ["roster", "submit", f"--node={self.urls[node - 1]}", f"--timeout-ms={wait_ms}"],
         ]:
             subprocess.run([self.program, *command], cwd=self.folder, check=True)
         with self.killed(node):

@@ -9,13 +9,13 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import dispatcher
 import pytest
 from fleet import LINE_KW
-from harness import PATIENCE, Cluster, Processes, wait_for
+from harness import PATIENCE, Cluster, Processes, wait_for, wait_until_ready
 
 import stillframe
 
@@ -166,6 +166,27 @@ def test_every_site_sells_through_kills_a_blackout_and_a_new_key(tmp_path: Path)
     sold = market.kw_by_period()
     print(f"{len(market.sales())} sales in {len(sold)} periods, at most {max(sold.values())} kW")
     assert 0.9 * LINE_KW < max(sold.values()) <= LINE_KW
+
+
+def test_a_proven_liar_is_noticed_and_sells_again_with_a_new_key(tmp_path: Path) -> None:
+    with trading(tmp_path, sites=4) as (cluster, market):
+        lie = [str(Path(cluster.program).with_name("stillframe-liar")), "--lie=equivocate"]
+        liar = int(subprocess.check_output([*lie, f"--dir={cluster.home(0)}", "--print-liars"]))
+        honest = [site for site in cluster.nodes if site != liar]
+        with market.killed(liar):
+            cluster.kill(liar)
+            cluster.running[liar] = subprocess.Popen([*lie, f"--dir={cluster.home(liar)}"])
+            # It begins to lie with its first update.
+            with cluster.client(liar) as thief, suppress(stillframe.OutcomeUnknown):
+                wait_until_ready(thief)
+                thief.update('{"period": 0, "kw": 0}', timeout=TIMEOUT)
+            for site in honest:
+                market.wait_for_state(site, liar, "lying")
+            market.wait_for_sales(*honest)
+            cluster.rekey(liar)
+        market.wait_for_state(honest[0], liar, "live")
+        market.wait_for_sales(*cluster.nodes)
+    assert max(market.kw_by_period().values()) <= LINE_KW
 
 
 def test_an_agent_that_has_been_replaced_stops(cluster: Cluster) -> None:
