@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -194,7 +193,7 @@ impl World {
         if saved.is_none() {
             self.meter.scanned(self.now, snapshot, &self.clients.operations);
         }
-        let (at, clients) = (self.free_at(pid), &mut self.clients);
+        let (at, clients) = (self.now, &mut self.clients);
         let tick = clients.tick();
         let is_awaited = |op: &&mut Operation| {
             op.pid == pid && op.answer.is_none() && op.value.is_some() == saved.is_some()
@@ -222,7 +221,7 @@ impl World {
     fn plan_request(&mut self, pid: Pid, kind: Kind) {
         let rate = self.load(pid).rate(kind);
         if rate > 0.0 {
-            let gap = Duration::from_secs_f64(-(1.0 - self.clients.rng.f64()).ln() / rate);
+            let gap = crate::any_gap(&mut self.clients.rng, rate);
             self.schedule(self.now + gap, pid, Event::Request(kind));
         }
     }

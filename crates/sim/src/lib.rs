@@ -10,13 +10,13 @@ pub mod clients;
 mod clock;
 pub mod disk;
 mod faults;
+mod host;
 pub mod load;
 pub mod measure;
 mod meter;
 mod nemesis;
 pub mod network;
 pub mod process;
-mod processor;
 pub mod trace;
 mod transport;
 pub mod watch;
@@ -37,6 +37,11 @@ pub const fn ms(millis: u64) -> Duration {
 /// Between `least` and `most`, with every order of magnitude as likely as any other.
 fn any_magnitude(rng: &mut fastrand::Rng, least: f64, most: f64) -> f64 {
     least * (most / least).powf(rng.f64())
+}
+
+/// The wait for the next of events that come at random, `per_second` of them on average.
+fn any_gap(rng: &mut fastrand::Rng, per_second: f64) -> Duration {
+    Duration::try_from_secs_f64(-(1.0 - rng.f64()).ln() / per_second).unwrap_or(Duration::MAX)
 }
 
 fn any_ms(rng: &mut fastrand::Rng, least: f64, most: f64) -> Duration {

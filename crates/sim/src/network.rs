@@ -52,10 +52,12 @@ pub struct Cut {
     pub holds: bool,
 }
 
-/// One direction of a machine's link. Control messages overtake bulk ones.
+/// One direction of a machine's link. Control messages overtake the bulk that is still in sockets.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pipe {
     pub bits_per_second: Option<u64>,
+    /// This much of the bulk may have left its sockets for the link's own queue.
+    pub(crate) queue: Duration,
     control_free: Time,
     bulk_free: Time,
 }
@@ -69,11 +71,12 @@ impl Pipe {
         if free > now + BACKLOG_MAX {
             return None;
         }
+        let queue_free = self.bulk_free.clamp(now, now + self.queue);
         self.bulk_free = self.bulk_free.max(now) + takes;
         if lane == Lane::Bulk {
             return Some(self.bulk_free);
         }
-        self.control_free = self.control_free.max(now) + takes;
+        self.control_free = self.control_free.max(queue_free) + takes;
         Some(self.control_free)
     }
 }

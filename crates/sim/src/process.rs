@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stillframe_core::crypto::Work;
 use stillframe_core::io::Standing;
 use stillframe_core::message::Lane;
-use stillframe_core::{Chore, Machine, Message, NodeId, Output, RequestId, Roster, Status, Time};
+use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Roster, Status, Time};
 
 use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::network::Pipe;
-use crate::processor::Processor;
+use crate::wire;
 
 /// Numbers the machines. It equals the member's id, except for the second of two twins.
 pub type Pid = usize;
@@ -27,6 +26,12 @@ pub struct Parcel {
     pub kind: String,
     pub lane: Lane,
     pub bytes: usize,
+}
+
+impl Parcel {
+    pub(crate) fn new(from: NodeId, message: Message, bytes: usize) -> Self {
+        Self { from, kind: wire::kind(&message), lane: message.lane(), bytes, message }
+    }
 }
 
 #[derive(Debug)]
@@ -48,7 +53,6 @@ pub struct Process {
     pub disk: Disk,
     pub uplink: Pipe,
     pub downlink: Pipe,
-    pub(crate) processor: Processor,
     /// Its inputs pile up, and reach it when it resumes.
     pub(crate) paused: bool,
     /// It started from an old or empty disk, and counts among the f until it has caught up.
@@ -63,8 +67,6 @@ pub struct Process {
     /// The last hint given about each peer.
     pub(crate) links: Vec<Option<bool>>,
     pub(crate) inbox: Vec<Input>,
-    /// Those whose time on the spare thread is over. They run at the start of the next turn.
-    pub(crate) chores: Vec<Chore>,
     pub(crate) outbox: Vec<Output>,
     pub(crate) due: bool,
     pub(crate) wake_at: Option<Time>,
@@ -82,7 +84,6 @@ impl Process {
             disk,
             uplink: Pipe::default(),
             downlink: Pipe::default(),
-            processor: Processor::default(),
             paused: false,
             amnesiac: false,
             voting_since: None,
@@ -91,7 +92,6 @@ impl Process {
             life: 0,
             links: Vec::new(),
             inbox: Vec::new(),
-            chores: Vec::new(),
             outbox: Vec::new(),
             due: false,
             wake_at: None,
@@ -121,14 +121,15 @@ impl Process {
 
     /// Feeds the node its inbox and fills its outbox.
     pub(crate) fn turn(&mut self, now: Time) {
-        self.chores.drain(..).for_each(|chore| self.processor.run_chore(chore));
-        let work = Work::of(|| self.drive(self.clock.read(now)));
-        self.processor.end_turn(now, work);
+        let was_idle = self.inbox.is_empty();
+        self.handle_inbox(now);
+        self.advance(now);
+        let is_due = self.machine.as_ref().is_some_and(|it| it.deadline() <= self.clock.read(now));
+        self.spins = if was_idle && is_due { self.spins + 1 } else { 0 };
     }
 
-    fn drive(&mut self, now: Time) {
-        let Some(machine) = &mut self.machine else { return };
-        let was_idle = self.inbox.is_empty();
+    pub(crate) fn handle_inbox(&mut self, now: Time) {
+        let (Some(machine), now) = (&mut self.machine, self.clock.read(now)) else { return };
         for input in self.inbox.drain(..) {
             match input {
                 Input::Message(parcel) => {
@@ -141,8 +142,16 @@ impl Process {
                 Input::Synced(number) => machine.handle_synced(now, number),
             }
         }
-        machine.advance(now);
+    }
+
+    pub(crate) fn advance(&mut self, now: Time) {
+        let Some(machine) = &mut self.machine else { return };
+        machine.advance(self.clock.read(now));
         self.outbox.extend(std::iter::from_fn(|| machine.poll_output()));
-        self.spins = if was_idle && machine.deadline() <= now { self.spins + 1 } else { 0 };
+    }
+
+    /// The true time at which it wants its next turn.
+    pub(crate) fn deadline(&self, now: Time) -> Time {
+        self.clock.when(now, self.machine.as_ref().map_or(Time::MAX, |machine| machine.deadline()))
     }
 }

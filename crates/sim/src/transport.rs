@@ -7,9 +7,9 @@ use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::{Message, NodeId, Time};
 
-use crate::process::{Input, Parcel, Pid, Process};
+use crate::ms;
+use crate::process::{Input, Parcel, Pid};
 use crate::world::{Event, World};
-use crate::{ms, wire};
 
 /// What a script does with one message to one recipient.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,22 +61,26 @@ impl World {
 
     /// Sends a message as process `pid`. A script speaks for a liar this way.
     pub fn send(&mut self, pid: Pid, to: &[NodeId], message: Message) {
-        let (from, encoded) = (self.processes[pid].id, message.encode());
-        let (kind, lane) = (wire::kind(&message), message.lane());
-        let parcel = Arc::new(Parcel { from, kind, lane, bytes: encoded.len(), message });
+        let encoded = message.encode();
+        let parcel = Arc::new(Parcel::new(self.processes[pid].id, message, encoded.len()));
+        self.record_sent(pid, to, &parcel);
+        self.watch.sent(&self.processes[pid], to, &parcel, &encoded);
+        let members = self.setup.members;
+        for &to in to.iter().filter(|to| usize::from(**to) < members) {
+            self.carry(pid, to, &parcel);
+        }
+    }
+
+    pub(crate) fn record_sent(&mut self, pid: Pid, to: &[NodeId], parcel: &Arc<Parcel>) {
+        let from = parcel.from;
         if self.trace.is_some() {
             let (nodes, message) = ([&[from], to].concat(), &parcel.message);
             let twin = if pid == usize::from(from) { "" } else { "(twin) " };
             self.note(&nodes, &parcel.kind, format_args!("{twin}-> {to:?} {message:?}"));
         }
-        self.watch.sent(&self.processes[pid], to, &parcel, &encoded);
-        self.meter.sent(&parcel, to.len());
+        self.meter.sent(parcel, to.len());
         if let Some(log) = &mut self.transport.log {
             log.push(parcel.clone());
-        }
-        let members = self.setup.members;
-        for &to in to.iter().filter(|to| usize::from(**to) < members) {
-            self.carry(pid, to, &parcel);
         }
     }
 
@@ -85,7 +89,7 @@ impl World {
         self.schedule(self.now, pid, Event::Arrive(parcel.clone()));
     }
 
-    fn carry(&mut self, sender: Pid, to: NodeId, parcel: &Arc<Parcel>) {
+    pub(crate) fn carry(&mut self, sender: Pid, to: NodeId, parcel: &Arc<Parcel>) {
         let from = parcel.from;
         let recipient = match self.transport.twins.get(&to) {
             Some((twin, audience)) if audience.contains(from) => *twin,
@@ -111,11 +115,13 @@ impl World {
             let until = self.now + self.network.round_trip(from, to);
             self.transport.resets.insert((from.min(to), from.max(to)), until);
         }
-        let Process { processor, uplink, .. } = &mut self.processes[sender];
-        let opens_at = processor.send(self.now, to, parcel, self.network.round_trip(from, to));
-        let sent_at = processor.free_at(self.now);
-        let Some(left) = uplink.pass(sent_at, parcel.lane, parcel.bytes) else { return };
-        let left = left.max(opens_at);
+        let machine = self.machine_of(sender);
+        if sender != recipient && machine == self.machine_of(recipient) {
+            self.hint(recipient, from, true);
+            return self.feed(recipient, Input::Message(parcel.clone()));
+        }
+        let uplink = &mut self.processes[machine].uplink;
+        let Some(left) = uplink.pass(self.now, parcel.lane, parcel.bytes) else { return };
         let arrivals = self.network.arrivals(left, (from, to, parcel.lane), parcel.bytes);
         for at in arrivals.into_iter().flatten() {
             self.schedule(at, recipient, Event::Arrive(parcel.clone()));
@@ -129,7 +135,8 @@ impl World {
         if parcel.lane == Lane::Bulk && reset.is_some_and(|until| self.now < *until) {
             return;
         }
-        match self.processes[pid].downlink.pass(self.now, parcel.lane, parcel.bytes) {
+        let machine = self.machine_of(pid);
+        match self.processes[machine].downlink.pass(self.now, parcel.lane, parcel.bytes) {
             Some(at) if at == self.now => self.feed(pid, Input::Message(parcel)),
             Some(at) => self.schedule(at, pid, Event::Input(Input::Message(parcel))),
             None => {}

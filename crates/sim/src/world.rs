@@ -8,13 +8,14 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use stillframe_core::crypto::SecretKeys;
-use stillframe_core::{Chore, Node, NodeId, Output, RequestId, Roster, Site, Status, Time, Tuning};
+use stillframe_core::{Node, NodeId, Output, RequestId, Roster, Site, Status, Time, Tuning};
 
 use stillframe_liars::Told;
 
 use crate::clients::{Clients, Kind};
 use crate::clock::Clock;
 use crate::disk::Disk;
+use crate::host::{Connection, Host};
 use crate::meter::Meter;
 use crate::network::{Geography, Network};
 use crate::process::{Input, Parcel, Pid, Process, Running};
@@ -64,7 +65,8 @@ pub(crate) enum Event {
     Input(Input),
     Wake,
     SyncEnds,
-    ChoreEnds(Chore),
+    /// A peer has dialled, or has answered.
+    Handshake(Connection),
     /// The steady load's next request.
     Request(Kind),
     GiveUp(RequestId),
@@ -79,6 +81,8 @@ pub struct World {
     pub faults_max: usize,
     pub keys: Vec<SecretKeys>,
     pub processes: Vec<Process>,
+    /// Without any, work takes no time and connections are always open.
+    pub(crate) hosts: Vec<Host>,
     pub network: Network,
     pub transport: Transport,
     pub clients: Clients,
@@ -110,6 +114,7 @@ impl World {
         };
         Self {
             processes: ids.map(process).collect(),
+            hosts: Vec::new(),
             faults_max: roster.faults(),
             network: Network::new(setup.members, setup.geography.clone(), rng.fork()),
             transport: Transport::default(),
@@ -197,7 +202,7 @@ impl World {
                     self.handle(pid, event);
                 }
             }
-            self.take_turns();
+            if self.hosts.is_empty() { self.take_turns() } else { self.run_hosts() }
         }
     }
 
@@ -206,14 +211,20 @@ impl World {
         self.events.entry(at).or_default().push((pid, self.processes[pid].life, event));
     }
 
+    /// Has the loop stop at `at`, though no event may be due then.
+    pub(crate) fn visit(&mut self, at: Time) {
+        self.events.entry(self.on_grain(at)).or_default();
+    }
+
     fn on_grain(&self, at: Time) -> Time {
         let grain = self.setup.grain.as_nanos() as u64;
         Duration::from_nanos((at.as_nanos() as u64).next_multiple_of(grain))
     }
 
+    /// A host wakes its nodes by itself.
     pub(crate) fn wake(&mut self, pid: Pid, at: Time) {
         let at = self.on_grain(at);
-        if self.processes[pid].wake_at.is_none_or(|planned| at < planned) {
+        if self.hosts.is_empty() && self.processes[pid].wake_at.is_none_or(|planned| at < planned) {
             self.processes[pid].wake_at = Some(at);
             self.schedule(at, pid, Event::Wake);
         }
@@ -240,10 +251,7 @@ impl World {
                 }
                 self.sync(pid);
             }
-            Event::ChoreEnds(chore) => {
-                self.processes[pid].chores.push(chore);
-                self.make_due(pid);
-            }
+            Event::Handshake(connection) => self.admit_handshake(pid, connection),
             Event::Request(kind) => self.continue_load(pid, kind),
             Event::GiveUp(request) => self.cancel(request),
         }
@@ -256,27 +264,19 @@ impl World {
                 let Parcel { from, message, .. } = &**parcel;
                 self.note(&[id], "recv", format_args!("<- {from} {message:?}"));
                 self.meter.received(id, parcel);
-                self.processes[pid].processor.receive(self.now, parcel);
             }
             Input::Link(peer, up) => self.note(&[id], "link", format_args!("link {peer} up={up}")),
             Input::Synced(number) => self.note(&[id], "synced", format_args!("synced #{number}")),
             _ => {}
         }
+        if !self.hosts.is_empty() {
+            return self.admit(pid, input);
+        }
         self.processes[pid].inbox.push(input);
         self.make_due(pid);
     }
 
-    /// When the outputs of the process's last turn appear.
-    pub(crate) fn free_at(&self, pid: Pid) -> Time {
-        self.processes[pid].processor.free_at(self.now)
-    }
-
     fn make_due(&mut self, pid: Pid) {
-        // Work that is left over within a grain is added to the next turn's.
-        let free_at = self.free_at(pid);
-        if free_at >= self.now + self.setup.grain {
-            return self.wake(pid, free_at - self.setup.grain + Duration::from_nanos(1));
-        }
         let process = &mut self.processes[pid];
         if !process.paused && !std::mem::replace(&mut process.due, true) {
             self.due.push(pid);
@@ -287,7 +287,7 @@ impl World {
         let disk = &mut self.processes[pid].disk;
         if disk.begin_sync() {
             let takes = disk.latency.mul_f64(0.5 + self.rng.f64());
-            self.schedule(self.free_at(pid) + takes, pid, Event::SyncEnds);
+            self.schedule(self.now + takes, pid, Event::SyncEnds);
         }
     }
 
@@ -317,8 +317,10 @@ impl World {
         }
         self.sync(pid);
         let process = &mut self.processes[pid];
-        let Some(machine) = &process.machine else { return };
-        let (id, at) = (process.id, process.clock.when(self.now, machine.deadline()));
+        if !process.is_up() {
+            return;
+        }
+        let (id, at) = (process.id, process.deadline(self.now));
         if process.spins > SPINS_MAX {
             self.watch.report(id, "spin", "its deadline stays in the past".into());
         }
@@ -329,15 +331,11 @@ impl World {
         self.wake(pid, at);
     }
 
-    fn carry_out(&mut self, pid: Pid, output: Output) {
+    pub(crate) fn carry_out(&mut self, pid: Pid, output: Output) {
         let id = self.processes[pid].id;
         self.watch.roster = self.processes[pid].roster.clone();
         match output {
             Output::Send { to, message } => self.send(pid, &to, message),
-            Output::Chore(chore) if self.processes[pid].processor.is_charged() => {
-                let ends_at = self.processes[pid].processor.plan_chore(self.now);
-                self.schedule(ends_at, pid, Event::ChoreEnds(chore));
-            }
             // The node finds the result at its next turn. Some never come, as on a busy machine.
             Output::Chore(_) if self.now.subsec_micros().is_multiple_of(61) => {}
             Output::Chore(chore) => chore.run(),

@@ -1,0 +1,206 @@
+//! A node's threads, as `stillframe-node` has them.
+//!
+//! The core does a whole turn at the moment that its thread gets a core. The turn's outputs then
+//! wait until that thread has worked off the cost.
+//!
+//! With a reader, the one core is driven by two threads. The reader takes its lane's messages,
+//! scans and the timers, and sends all of its lane. Whatever else its turn brings about, the work
+//! of `advance` included, is the driver's to work off.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillframe_core::crypto::Work;
+use stillframe_core::message::Lane;
+use stillframe_core::{Chore, NodeId, Output, Time};
+
+use super::inbox::Inbox;
+use super::{Connection, Effect, Host, Role, Then, Usage, costs};
+use crate::ms;
+use crate::process::{Input, Parcel, Process};
+
+const LONG_TURN: Duration = ms(2);
+const CHORES_MAX: usize = 8;
+
+/// A thread that takes turns.
+#[derive(Default)]
+struct Worker {
+    inbox: Inbox,
+    /// From when it is woken until its turn ends.
+    is_awake: bool,
+    turn_began: Time,
+    has_news: bool,
+}
+
+/// One node of a machine.
+#[derive(Default)]
+pub(super) struct Tenant {
+    /// The driver and the reader.
+    workers: [Worker; 2],
+    timer: Time,
+    open: BTreeSet<Connection>,
+    /// The messages that wait for each connection that it has dialled.
+    dialled: BTreeMap<Connection, Vec<Arc<Parcel>>>,
+    chores: usize,
+    pub usage: Usage,
+}
+
+impl Host {
+    fn worker(&mut self, node: usize, role: Role) -> &mut Worker {
+        &mut self.tenants[node].workers[role as usize]
+    }
+
+    fn role_for(&self, lane: Lane) -> Role {
+        if self.hardware.reader_lane == Some(lane) { Role::Reader } else { Role::Driver }
+    }
+
+    /// The thread that takes scans and timers.
+    fn foremost(&self) -> Role {
+        self.hardware.reader_lane.map_or(Role::Driver, |_| Role::Reader)
+    }
+
+    pub(super) fn take(&mut self, node: usize, input: Input) {
+        let role = match &input {
+            Input::Message(parcel) => self.role_for(parcel.lane),
+            Input::Scan(_) => self.foremost(),
+            _ => Role::Driver,
+        };
+        self.worker(node, role).inbox.push(input);
+    }
+
+    pub(super) fn take_handshake(&mut self, node: usize, connection: Connection) {
+        self.worker(node, self.role_for(connection.1)).inbox.handshakes.push_back(connection);
+    }
+
+    /// Has the node's sleeping threads ask for a core, if they have cause.
+    pub(super) fn wake(&mut self, node: usize, process: &Process, now: Time) {
+        if !process.is_up() || process.paused {
+            return;
+        }
+        for role in [Role::Driver, Role::Reader] {
+            let is_due = role == self.foremost() && self.tenants[node].timer <= now;
+            let worker = self.worker(node, role);
+            if !worker.is_awake && (is_due || worker.has_news || !worker.inbox.is_empty()) {
+                worker.is_awake = true;
+                self.push(node, role, costs::TURN, Then::TurnBegins(role));
+            }
+        }
+    }
+
+    pub(super) fn begin_turn(&mut self, node: usize, role: Role, process: &mut Process) {
+        let now = self.cores.now();
+        let worker = self.worker(node, role);
+        (worker.turn_began, worker.has_news) = (now, false);
+        let sizes = worker.inbox.take(&mut process.inbox);
+        let handshakes = worker.inbox.take_handshakes();
+        let reading = costs::MESSAGE.of_pieces(sizes.len(), sizes.iter().sum());
+        let handling = self.cost(node, || process.handle_inbox(now));
+        self.push(node, role, reading + handling, Then::Nothing);
+        handshakes.into_iter().for_each(|connection| self.shake_hands(node, connection));
+        let advancing = self.cost(node, || process.advance(now));
+        if !advancing.is_zero() {
+            self.push(node, Role::Driver, advancing, Then::Nothing);
+        }
+
+        let mut outputs = std::mem::take(&mut process.outbox);
+        outputs.sort_by_key(|output| match output {
+            Output::Send { message, .. } => 1 + u8::from(message.lane() == Lane::Bulk),
+            _ => 0,
+        });
+        outputs.into_iter().for_each(|output| self.give_out(node, role, process.id, output));
+        self.push(node, role, Duration::ZERO, Then::TurnEnds(role));
+        // A wait on sockets is given in whole milliseconds.
+        let wait = process.deadline(now).saturating_sub(now + Duration::from_micros(1));
+        self.tenants[node].timer = now + ms(wait.as_micros().div_ceil(1000) as u64);
+    }
+
+    pub(super) fn end_turn(&mut self, node: usize, role: Role) {
+        let took = self.cores.now().saturating_sub(self.worker(node, role).turn_began);
+        self.worker(node, role).is_awake = false;
+        if role == Role::Driver && took > LONG_TURN {
+            self.tenants[node].usage.long_turns += took;
+        }
+    }
+
+    fn cost(&mut self, node: usize, task: impl FnOnce()) -> Duration {
+        let work = Work::of(task);
+        self.tenants[node].usage.pairings += work.pairings;
+        costs::of_work(work)
+    }
+
+    fn give_out(&mut self, node: usize, role: Role, me: NodeId, output: Output) {
+        let emit = |output| Then::Emit(Effect::Output(output));
+        let answer = |bytes, output| {
+            let read = emit(output).after(Role::Clients, costs::ASKING.of(bytes));
+            read.after(Role::Http, costs::SERVING.of(bytes))
+        };
+        let (role, then) = match output {
+            Output::Send { to, message } => {
+                let bytes = message.encode().len();
+                let parcel = Arc::new(Parcel::new(me, message, bytes));
+                to.iter().filter(|to| **to != me).for_each(|to| self.send(node, *to, &parcel));
+                return self.effects.push((node, Effect::Sent(to, parcel)));
+            }
+            Output::Chore(_) if self.tenants[node].chores == CHORES_MAX => return,
+            // Its cost is unknown until it has run, so it first counts as a pairing.
+            Output::Chore(chore) => {
+                self.tenants[node].chores += 1;
+                (Role::Driver, Then::RunChore(chore).after(Role::Spare, costs::PAIRING))
+            }
+            Output::Write(ref write) => {
+                let cost = costs::WRITE.of(write.record.len());
+                (Role::Driver, emit(output).after(Role::Disk, cost))
+            }
+            Output::Scanned { ref snapshot, .. } => {
+                (role, answer(snapshot.values.iter().map(|value| value.len()).sum(), output))
+            }
+            Output::Updated { .. } => (Role::Driver, answer(0, output)),
+            _ => (Role::Driver, emit(output)),
+        };
+        self.push(node, role, Duration::ZERO, then);
+    }
+
+    fn send(&mut self, node: usize, to: NodeId, parcel: &Arc<Parcel>) {
+        let (connection, role) = ((to, parcel.lane), self.role_for(parcel.lane));
+        let tenant = &mut self.tenants[node];
+        if tenant.open.contains(&connection) {
+            let leaves = Then::Emit(Effect::Leaves(to, parcel.clone()));
+            let then = self.tunnel(Role::TunnelOut, to, parcel.bytes, leaves);
+            return self.push(node, role, costs::MESSAGE.of(parcel.bytes), then);
+        }
+        let waiting = tenant.dialled.entry(connection).or_default();
+        waiting.push(parcel.clone());
+        if waiting.len() == 1 {
+            self.push_handshake(node, connection, costs::MESSAGE.of(0), Effect::Dials(connection));
+        }
+    }
+
+    /// The peer has dialled, or has answered.
+    fn shake_hands(&mut self, node: usize, connection: Connection) {
+        let tenant = &mut self.tenants[node];
+        tenant.open.insert(connection);
+        tenant.usage.handshakes += 1;
+        let Some(waiting) = tenant.dialled.remove(&connection) else {
+            let accepts = Effect::Accepts(connection);
+            return self.push_handshake(node, connection, costs::HANDSHAKE, accepts);
+        };
+        self.push(node, self.role_for(connection.1), costs::HANDSHAKE, Then::Nothing);
+        waiting.iter().for_each(|parcel| self.send(node, connection.0, parcel));
+    }
+
+    fn push_handshake(&mut self, node: usize, to: Connection, cost: Duration, effect: Effect) {
+        let then = self.tunnel(Role::TunnelOut, to.0, costs::HANDSHAKE_BYTES, Then::Emit(effect));
+        self.push(node, self.role_for(to.1), cost, then);
+    }
+
+    pub(super) fn run_chore(&mut self, node: usize, chore: Chore) {
+        let rest = self.cost(node, || chore.run()).saturating_sub(costs::PAIRING);
+        self.cores.push_first(Role::Spare.thread(node), rest, (node, Then::ChoreEnds));
+    }
+
+    pub(super) fn end_chore(&mut self, node: usize) {
+        self.tenants[node].chores -= 1;
+        self.worker(node, Role::Driver).has_news = true;
+    }
+}

@@ -1,0 +1,303 @@
+//! Latency and cost under a steady load. Computing takes simulated time only with `--work`.
+
+mod options;
+mod report;
+mod timeline;
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::time::Duration;
+
+use stillframe_core::io::Standing;
+use stillframe_core::members::Members;
+use stillframe_core::message::Lane;
+use stillframe_core::{NodeId, Time, Tuning};
+use stillframe_liars::{Kind, Liar, Plot};
+
+pub use self::options::Options;
+use self::report::{costs, latencies, longest_silence, parts_played, processors};
+use self::timeline::{Sample, timeline};
+use crate::clients::Operation;
+use crate::host::Hardware;
+use crate::load::{Load, ValueKind};
+use crate::meter::Meter;
+use crate::network::{Cut, Geography};
+use crate::process::Pid;
+use crate::trace::Trace;
+use crate::{Hints, Setup, Verdict, Violation, World, ms};
+
+const CONTROL_STALLS_AFTER: Duration = Duration::from_millis(400);
+
+/// A kind of slow link: what it adds each way, its loss of packets, and its Mbit/s.
+type Link = (Duration, f64, f64);
+const CELLULAR: Link = (ms(40), 0.005, 20.0);
+const THIN: Link = (ms(75), 0.01, 3.0);
+
+/// Members whose waits are given apart, and the name for them.
+type Group = (&'static str, Vec<Pid>);
+
+type Cast = BTreeMap<NodeId, Kind>;
+
+/// Runs the load, and returns the report.
+pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation> {
+    let mut world = options.world();
+    world.trace = trace;
+    let (mut live, mut groups) = options.start(&mut world)?;
+    let mut report = format!("all voting after {:.2?}\n", world.now());
+    let cast = options.warm_up(&mut world, &mut live, &mut groups)?;
+
+    world.meter = Meter::new(options.n);
+    world.meter.live = live.iter().map(|pid| world.processes[*pid].id).collect();
+    let (first, span) = (world.clients.operations.len(), world.now()..world.now() + options.span);
+    let mut samples = vec![Sample::take(&world, &live)];
+    let mut killed = Vec::new();
+    if let Some(kill_at) = options.kill_at {
+        options.run_to(span.start + kill_at, &mut world, &live, &mut samples)?;
+        killed = options.strike(&mut world, live[0]);
+        report += &format!("killed {killed:?} at {:.3?}\n", world.now());
+    }
+    options.run_to(span.end, &mut world, &live, &mut samples)?;
+    let (meter, last) = (world.meter.clone(), world.clients.operations.len());
+    live.retain(|pid| !killed.contains(pid));
+    let is_live = |op: &&Operation| live.binary_search(&op.pid).is_ok();
+    world.run_until(options.drain, |world| {
+        let oldest = world.clients.pending().find(|(_, op)| is_live(op));
+        oldest.is_none_or(|(request, _)| request as usize >= last)
+    })?;
+
+    let mut operations =
+        Vec::from_iter(world.clients.operations[first..last].iter().filter(is_live));
+    let (liars, lead) = (&world.watch.dishonest, world.status(live[0]).map(|status| status.lead));
+    if !liars.is_empty() {
+        let lead = if lead.is_some_and(|lead| liars.contains(lead)) { "a liar" } else { "correct" };
+        let count = world.told.count();
+        report += &format!("{count} lies were told by {cast:?}, and the last lead was {lead}\n");
+    }
+    for (name, pids) in groups.iter().filter(|(_, pids)| !pids.is_empty()) {
+        let apart = Vec::from_iter(operations.extract_if(.., |op| pids.contains(&op.pid)));
+        let parts = parts_played(pids, &meter, lead.map(usize::from));
+        let _ =
+            writeln!(report, "{name} members: {parts}\n{}\n", latencies(&apart, &[], options.n));
+    }
+    let (seconds, start, end) =
+        (options.span.as_secs_f64(), &samples[0], &samples[samples.len() - 1]);
+    let messages: u64 = meter.traffic.values().flatten().map(|node| node.messages_out).sum();
+    let [no_scan, no_update] = [false, true].map(|is_update| {
+        let all = world.clients.operations.iter().filter(is_live);
+        longest_silence(all.filter(|op| op.value.is_some() == is_update), span.clone()).as_millis()
+    });
+    let _ = write!(
+        report,
+        "{:.1} rounds a second, {:.1} messages an operation\n\
+         at most {no_scan} ms with no scan anywhere, and {no_update} with no update\n\n{}\n\n{}\n",
+        end.round.saturating_sub(start.round) as f64 / seconds,
+        messages as f64 / (last - first) as f64,
+        latencies(&operations, &meter.ages, options.n),
+        costs(&meter, &live, seconds),
+    );
+    if options.work > 0.0 {
+        let usage = Vec::from_iter(live.iter().map(|pid| (start.usage[*pid], end.usage[*pid])));
+        let _ = write!(report, "\n{}\n", processors(&usage, seconds));
+    }
+    if options.timeline.is_some() {
+        let _ = write!(report, "\n{}\n", timeline(&samples, &operations, &live));
+    }
+    Ok(report)
+}
+
+impl Options {
+    fn world(&self) -> World {
+        let (regions, round_trip_near) = (self.regions, self.round_trip_near);
+        let mut tuning = Tuning { grid_levels: self.grid_levels, ..Tuning::default() };
+        tuning.wave_bytes_per_second = self.wave_budget.unwrap_or(tuning.wave_bytes_per_second);
+        tuning.poll_gap = self.poll_gap.unwrap_or(tuning.poll_gap);
+        tuning.has_spare_thread = self.work > 0.0 && !self.no_spare_thread;
+        let mut world = World::new(Setup {
+            members: self.n,
+            spare: 0,
+            geography: Geography { regions, round_trip_near, round_trip_far: self.round_trip },
+            tuning,
+            disk_latency: self.sync,
+            grain: Duration::from_micros(if self.work > 0.0 { 500 } else { 250 }),
+            measuring: true,
+            seed: self.seed,
+        });
+        world.network.noise.jitter = self.jitter;
+        world.network.noise.packet_loss = self.loss / 100.0;
+        world.transport.hints = if self.no_hints { Hints::Absent } else { Hints::Right };
+        if self.work > 0.0 {
+            world.put_on_hosts(self.hardware());
+        }
+        (0..self.n).for_each(|pid| self.set_link(&mut world, pid, self.link_mbit));
+        world
+    }
+
+    fn hardware(&self) -> Hardware {
+        let spread = self.work_spread.sqrt();
+        Hardware {
+            nodes: self.nodes_a_machine.get(),
+            cores: self.cores.get(),
+            slowness: (self.work / spread, self.work * spread),
+            tunnel_packet_bytes: self.tunnel_mtu.map(Into::into),
+            pauses_per_second: [self.pauses, self.busy_pauses],
+            pause_max: self.pause_max,
+            reader_lane: self.reader,
+            driver_nice: self.driver_nice,
+        }
+    }
+
+    /// Gives `pid`'s machine `mbit` for each of its members.
+    fn set_link(&self, world: &mut World, pid: Pid, mbit: Option<f64>) {
+        let (machine, nodes) = (world.machine_of(pid), world.nodes_a_machine() as f64);
+        world.set_link_rate(machine, mbit.map(|mbit| (mbit * nodes * 1e6) as u64));
+        let queue = (self.round_trip + 2 * world.network.lag[pid]).mul_f64(self.link_queue);
+        let process = &mut world.processes[machine];
+        (process.uplink.queue, process.downlink.queue) = (queue, queue);
+    }
+
+    /// Slows the links of whole machines, taken in the order of their first members in `order`.
+    fn slow_down(&self, world: &mut World, order: &[Pid]) -> Vec<Group> {
+        let nodes = world.nodes_a_machine();
+        let mut machines = order.iter().filter(|pid| *pid % nodes == 0);
+        let kinds = [("cellular", self.cellular, CELLULAR), ("thin", self.thin, THIN)];
+        let mut groups = kinds.map(|(name, portion, (lag, loss, mbit))| {
+            let picked = machines.by_ref().take(portion.of(self.n).div_ceil(nodes));
+            let pids = Vec::from_iter(picked.flat_map(|first| *first..self.n.min(first + nodes)));
+            for &pid in &pids {
+                (world.network.lag[pid], world.network.packet_loss[pid]) = (lag, loss);
+                self.set_link(world, pid, Some(mbit));
+            }
+            (name, pids)
+        });
+        for pid in self.slow_region.iter().flat_map(|region| self.members_of(*region)) {
+            world.network.uplink[pid] = (ms(60), 0.01);
+            groups[0].1.push(pid);
+        }
+        groups.into()
+    }
+
+    /// Returns the live members, once all of them vote, and those on slow links.
+    fn start(&self, world: &mut World) -> Result<(Vec<Pid>, Vec<Group>), Violation> {
+        let mut live: Vec<_> = (0..self.n).collect();
+        world.rng.shuffle(&mut live);
+        let groups = self.slow_down(world, &live);
+        live.truncate(self.n.saturating_sub(self.dead));
+        live.sort_unstable();
+        live.iter().for_each(|pid| world.start(*pid));
+        while !live
+            .iter()
+            .all(|pid| world.status(*pid).is_some_and(|s| s.standing == Standing::Voting))
+        {
+            world.run_for(ms(50))?;
+            if world.now() > ms(30_000) {
+                return Err(world.stall("not every live member is voting"));
+            }
+        }
+        Ok((live, groups))
+    }
+
+    /// Runs up to the measured span, and takes the liars out of `live`. Returns who tells which lie.
+    fn warm_up(
+        &self,
+        world: &mut World,
+        live: &mut Vec<Pid>,
+        groups: &mut Vec<Group>,
+    ) -> Result<Cast, Violation> {
+        world.run_for(self.settle)?;
+        world.clients.loads.fill(self.load());
+        live.iter().for_each(|pid| world.begin_load(*pid));
+        if self.slow_link_mbit.is_some() {
+            self.set_link(world, 1, self.slow_link_mbit);
+        }
+        let honest_for = if self.lie_late { self.warm_up } else { Duration::ZERO };
+        let cast = self.corrupt(world, honest_for);
+        live.retain(|pid| !world.watch.dishonest.contains(world.processes[*pid].id));
+        world.run_for(self.warm_up)?;
+        if let Some(span) = self.unheard_for {
+            let lead = world.status(live[0]).map_or(0, |status| usize::from(status.lead));
+            let pids = Vec::from_iter(self.members_of((self.region_of(lead) + 1) % self.regions));
+            leave_unheard(world, &pids, span)?;
+            groups.push(("unheard", pids));
+        }
+        Ok(cast)
+    }
+
+    /// Takes a sample after each step of the timeline, and one at `end`.
+    fn run_to(
+        &self,
+        end: Time,
+        world: &mut World,
+        live: &[Pid],
+        samples: &mut Vec<Sample>,
+    ) -> Result<(), Violation> {
+        while world.now() < end {
+            let step = self.timeline.map_or(Duration::MAX, |step| step.max(ms(1)));
+            world.run_for(step.min(end - world.now()))?;
+            samples.push(Sample::take(world, live));
+        }
+        Ok(())
+    }
+
+    fn region_of(&self, pid: usize) -> usize {
+        pid * self.regions / self.n
+    }
+
+    fn members_of(&self, region: usize) -> impl Iterator<Item = usize> {
+        (0..self.n).filter(move |pid| self.region_of(*pid) == region)
+    }
+
+    fn load(&self) -> Load {
+        Load {
+            updates_per_second: self.updates,
+            scans_per_second: self.scans,
+            values: if self.telemetry {
+                ValueKind::Telemetry
+            } else {
+                ValueKind::Random(self.value_bytes)
+            },
+            impatience: 0.0,
+        }
+    }
+
+    fn corrupt(&self, world: &mut World, honest_for: Duration) -> Cast {
+        let Some(choice) = &self.lie else { return Cast::new() };
+        let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
+        let count = self.liars.unwrap_or(roster.faults());
+        let plot = Plot { honest_for, ..Plot::new(roster, tuning, choice, count, self.seed) };
+        for &id in plot.cast.keys() {
+            let (keys, told) = (world.keys[usize::from(id)].clone(), world.told.clone());
+            world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told)));
+        }
+        plot.cast
+    }
+
+    fn strike(&self, world: &mut World, witness: usize) -> Vec<usize> {
+        let lead = world.status(witness).map(|status| usize::from(status.lead));
+        let victims = if self.kill.is_empty() { Vec::from_iter(lead) } else { self.kill.clone() };
+        for &pid in &victims {
+            world.meter.live.remove(world.processes[pid].id);
+            if self.hang { world.set_paused(pid, true) } else { world.crash(pid) }
+        }
+        victims
+    }
+}
+
+/// Cuts off what `pids` send to the rest, for `span`. With no acknowledgments, TCP soon stalls the way
+/// in too: bulk at once, and small messages later.
+pub fn leave_unheard(world: &mut World, pids: &[usize], span: Duration) -> Result<(), Violation> {
+    let inside: Members = pids.iter().map(|pid| world.processes[*pid].id).collect();
+    let outside: Members =
+        world.roster.voters().iter().filter(|id| !inside.contains(*id)).collect();
+    world.cut(Cut { from: inside.clone(), to: outside.clone(), holds: false });
+    let unheard = inside.clone();
+    world.filter(move |parcel, to| {
+        let is_inward = unheard.contains(to) && !unheard.contains(parcel.from);
+        if is_inward && parcel.lane == Lane::Bulk { Verdict::Drop } else { Verdict::Pass }
+    });
+    world.run_for(span.min(CONTROL_STALLS_AFTER))?;
+    world.cut(Cut { from: outside, to: inside, holds: false });
+    world.run_for(span.saturating_sub(CONTROL_STALLS_AFTER))?;
+    world.network.cuts.clear();
+    world.filter(|_, _| Verdict::Pass);
+    Ok(())
+}
