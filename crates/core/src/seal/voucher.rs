@@ -8,7 +8,7 @@ use crate::crypto::{Digest, MultiSignature};
 use crate::lattice::{Batch, BatchName, Entry};
 use crate::message::Wanted;
 use crate::recent::Recent;
-use crate::spread::Check;
+use crate::spread::{Check, Pool};
 use crate::{Message, Node, NodeId};
 
 pub(crate) struct Voucher {
@@ -53,20 +53,20 @@ impl Node {
         }
         let is_claimed =
             |entry: &Entry| claims.is_some_and(|claims| claims.signers.contains(entry.slot));
-        if entries.iter().all(|entry| self.pool.get(entry).is_some()) {
-            let unclaimed: Vec<_> =
-                entries.iter().copied().filter(|entry| !is_claimed(entry)).collect();
-            self.check_signatures(&unclaimed);
-        }
-        let is_lacking = |entry: &&Entry| {
-            self.pool
-                .get(entry)
-                .is_none_or(|held| held.check == Check::Invalid && !is_claimed(entry))
+        let require = |pool: &Pool, suffices: fn(Check) -> bool| {
+            let is_lacking = |entry: &&Entry| {
+                pool.get(entry).is_none_or(|held| !is_claimed(entry) && !suffices(held.check))
+            };
+            let lacking: Vec<_> = entries.iter().filter(is_lacking).map(Wanted::from).collect();
+            if lacking.is_empty() { Ok(()) } else { Err(Lack::Entries(lacking)) }
         };
-        let lacking: Vec<_> = entries.iter().filter(is_lacking).map(Wanted::from).collect();
-        if !lacking.is_empty() {
-            return Err(Lack::Entries(lacking));
+        // Signatures are checked together once all have come. Until then, an unchecked one may do.
+        if entries.iter().any(|entry| self.pool.get(entry).is_none()) {
+            require(&self.pool, |check| check != Check::Invalid)?;
         }
+        let unclaimed: Vec<_> = entries.iter().copied().filter(|it| !is_claimed(it)).collect();
+        self.check_signatures(&unclaimed);
+        require(&self.pool, |check| check == Check::Valid)?;
         // R4.
         if let Some(entry) = entries.iter().find(|entry| !self.voucher.vouched.allows(entry)) {
             return Ok(self.refuse_entry(entry).map_or(Reply::Nothing, Reply::Refuse));
