@@ -326,8 +326,8 @@ fn a_listed_site_joins_a_region_whatever_its_letter_case() {
         fs::write(cluster.dir.path().join("hosts.csv"), list).unwrap();
         cluster.operate("roster add --hosts=hosts.csv --keys=. --dry-run")
     };
-    assert_says(add("quay,ZÜRICH".as_bytes()).unwrap(), "quay:11400 in \"Zürich\"");
-    assert_says(add(b"quay,Z\xfcrich").unwrap_err(), "is not UTF-8");
+    assert_says(add("host,region\nquay,ZÜRICH".as_bytes()).unwrap(), "quay:11400 in \"Zürich\"");
+    assert_says(add(b"host,region\nquay,Z\xfcrich").unwrap_err(), "is not UTF-8");
 }
 
 #[test]

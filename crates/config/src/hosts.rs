@@ -178,6 +178,9 @@ pub fn parse(text: &str) -> Result<HostList> {
             columns.push(column);
         }
     }
+    if heading.is_none() {
+        check_first_row(&rows)?;
+    }
     let body = rows[heading.map_or(0, |at| at + 1)..].iter();
     let hosts = body
         .filter(|(_, cells)| heading.is_none_or(|at| *cells != rows[at].1))
@@ -185,6 +188,25 @@ pub fn parse(text: &str) -> Result<HostList> {
         .collect::<Result<Vec<_>>>()?;
     ensure!(!hosts.is_empty(), "it lists no host");
     Ok(HostList { hosts, ignored })
+}
+
+/// In a list with no heading for its hosts, the first row must be unmistakably a host's: its name is more
+/// than words, and is no plainer than all the others, as `Column1` is above `quay.example`.
+fn check_first_row(rows: &[Row]) -> Result<()> {
+    let Some(((line, cells), rest)) = rows.split_first() else { return Ok(()) };
+    let (name, others) = (&cells[0], || rest.iter().map(|(_, cells)| &cells[0]));
+    let is_full =
+        |name: &String| name.trim_end_matches('.').contains(['.', ':']) || name == "localhost";
+    let has_capital = |name: &String| name.contains(char::is_uppercase);
+    let stands_out = others().all(is_full) || (has_capital(name) && !others().any(has_capital));
+    let is_words = !name.contains(|c: char| c.is_ascii_digit());
+    let is_plain = !is_full(name) && (is_words || (stands_out && !rest.is_empty()));
+    ensure!(
+        !is_plain && cells.iter().all(|cell| Column::named(cell).is_none()),
+        "line {line}: {name:?} could be a heading or a host: begin the list with the headings \
+         host, region, nodes"
+    );
+    Ok(())
 }
 
 fn host(columns: &[Option<Column>], cells: &[String]) -> Result<Host> {

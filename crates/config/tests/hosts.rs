@@ -39,13 +39,13 @@ fn a_misspelt_heading_is_reported() {
 fn mistakes_are_named() {
     for (text, cause) in [
         ("host,region,nodes\n\na,north,two", "line 3: Nodes is \"two\""),
-        ("a,north\nb c,south", "line 2: \"b c\" is neither"),
+        ("a1,north\nb c,south", "line 2: \"b c\" is neither"),
         ("10.0.0.256", "neither a host name nor an IP address"),
-        ("a,north\na,north", "a:100 is listed twice"),
-        ("a,north,1,x", "\"x\" is in no column"),
+        ("a1,north\na1,north", "a1:100 is listed twice"),
+        ("a1,north,1,x", "\"x\" is in no column"),
         ("host,ip\na,10.0.0.1", "two columns"),
         ("a:65535,north,2", "run past 65535"),
-        ("a,north,2\nTotal,,2", "a row of totals"),
+        ("a1,north,2\nTotal,,2", "a row of totals"),
         ("host\n", "lists no host"),
     ] {
         let error = format!("{:#}", read(text).unwrap_err());
@@ -58,4 +58,26 @@ fn a_numbered_host_is_no_heading() {
     assert_eq!(read("host1,north\nhost2,south").unwrap(), ["host1:100 north", "host2:100 south"]);
     assert_eq!(read("ip-10-0-0-1\nip-10-0-0-2").unwrap().len(), 2);
     assert_eq!(read("host,site\nhost1,zone1\nhost2,zone1").unwrap().len(), 2);
+}
+
+#[test]
+fn an_unknown_heading_never_becomes_a_member() {
+    for text in [
+        "Server,Location\na.example,north\nb.example,south",
+        "FQDN\na.example",
+        "# fleet\n\nmachine;place\nquay;north",
+        "Server,Region,Nodes\n10.0.0.1,north,2",
+        "Server Name,Location\na.example,north",
+        "Column1,Column2\nsite1,north\nsite2,south",
+        "Server.Name,Region\na.example,north",
+        "Srv.\na.example",
+        "ipv4\n10.0.0.1\n10.0.0.2",
+    ] {
+        let error = format!("{:#}", read(text).unwrap_err());
+        assert!(error.contains("could be a heading"), "{text:?}: {error}");
+    }
+    assert_eq!(read("host\nServer\nquay").unwrap(), ["server:100 default", "quay:100 default"]);
+    for text in ["localhost\n10.0.0.2", "quay:7\nmill", "quay.example\nmill", "SITE1\nSITE2"] {
+        assert_eq!(read(text).unwrap().len(), 2, "{text:?}");
+    }
 }
