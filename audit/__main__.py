@@ -108,6 +108,8 @@ def run_one(job: tuple[Scenario, Path]) -> tuple[bool, str]:
         passed, report = False, traceback.format_exc()
     if passed:
         shutil.rmtree(folder)
+    else:
+        (folder / "failure.txt").write_text(f"{plan}\n{report}\n")
     return passed, f"== {plan}: {'ok' if passed else f'FAILED, see {folder}'}\n{report}"
 
 

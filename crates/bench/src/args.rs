@@ -36,7 +36,7 @@ pub struct BenchArgs {
     /// Threads that make the load [default: one for every 25 nodes]
     #[arg(long)]
     pub(crate) threads: Option<NonZeroUsize>,
-    /// Save the recording here, for `stillframe check`
+    /// Save the recording here, for `stillframe check`. Without this, only one that fails is kept
     #[arg(long, value_name = "FILE")]
     pub(crate) out: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Load")]

@@ -14,9 +14,9 @@ mod workload;
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use stillframe_history::{Assumptions, History};
 
 pub use args::{BenchArgs, CheckArgs};
@@ -35,12 +35,29 @@ pub fn bench(args: BenchArgs) -> Result<()> {
     if let Some(out) = out {
         recording.write(out).context("cannot write the recording")?;
     }
-    conclude(&recording, &args.report)
+    let report = Report::new(&recording, &args.report);
+    if report.check.passed || args.out.is_some() {
+        return conclude(&report, &args.report);
+    }
+    // Before anything is printed, which may fail.
+    let kept = match keep(&recording, &report) {
+        Ok(folder) => format!("the run is kept in {}", folder.display()),
+        Err(error) => format!("the run cannot be kept: {error:#}"),
+    };
+    conclude(&report, &args.report).map_err(|error| anyhow!("{error:#}, and {kept}"))
+}
+
+/// Saves a failing run in a new folder. It may be the only one ever to show its fault.
+fn keep(recording: &Recording, report: &Report) -> Result<PathBuf> {
+    let folder = tempfile::Builder::new().prefix("stillframe-failed.").tempdir()?.keep();
+    fs::write(folder.join("report.txt"), format!("{}\n{report}\n", report.timeline))?;
+    recording.write(create(&folder.join("recording"))?)?;
+    Ok(folder)
 }
 
 /// Merges recordings, then reports on them.
 pub fn check(args: CheckArgs) -> Result<()> {
-    conclude(&merge(&args)?, &args.report)
+    conclude(&Report::new(&merge(&args)?, &args.report), &args.report)
 }
 
 /// What [`check`] would judge, for another checker to judge too.
@@ -61,14 +78,13 @@ fn merge(args: &CheckArgs) -> Result<Recording> {
     merged.context("name at least one recording")
 }
 
-fn conclude(recording: &Recording, args: &ReportArgs) -> Result<()> {
-    let report = Report::new(recording, args);
+fn conclude(report: &Report, args: &ReportArgs) -> Result<()> {
     if args.timeline {
         println!("{}", report.timeline);
     }
     println!("{report}");
     if let Some(path) = &args.json {
-        let json = serde_json::to_vec(&report)?;
+        let json = serde_json::to_vec(report)?;
         create(path)?.write_all(&json).with_context(|| format!("cannot write {path:?}"))?;
     }
     ensure!(report.check.passed, "the history breaks a promise");

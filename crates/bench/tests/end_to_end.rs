@@ -88,7 +88,20 @@ fn stale_scans_are_caught_unless_their_node_is_a_known_liar() {
 
 #[test]
 fn one_flipped_bit_is_caught() {
-    assert!(verdict(&Store::new(Flaw::Corrupt).bench("")).contains("never given"));
+    assert!(verdict(&Store::new(Flaw::Corrupt).bench("--out=@run")).contains("never given"));
+}
+
+#[test]
+fn a_failing_history_is_kept_though_no_one_asked() {
+    let store = Store::new(Flaw::Stale);
+    let line = format!("stillframe bench {} --warmup=0.1 --duration=1", store.drive.join(" "));
+    let Command::Bench(args) = Command::parse_from(line.split(' ')) else { unreachable!() };
+    let error = format!("{:#}", stillframe_bench::bench(*args).unwrap_err());
+    let (_, kept) = error.split_once("is kept in ").expect(&error);
+    let reason = std::fs::read_to_string(format!("{kept}/report.txt")).unwrap();
+    let again = store.run(&format!("check {kept}/recording")).unwrap();
+    std::fs::remove_dir_all(kept).unwrap();
+    assert!(reason.contains("P1: ") && reason.contains(verdict(&again)), "{reason}");
 }
 
 #[test]
