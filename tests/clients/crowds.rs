@@ -28,7 +28,7 @@ async fn cramped_cluster() -> Cluster {
     cluster
 }
 
-fn peak_mib(cluster: &Cluster) -> u64 {
+pub fn peak_mib(cluster: &Cluster) -> u64 {
     let path = format!("/proc/{}/status", cluster.process(0).child.id());
     let status = std::fs::read_to_string(path).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();

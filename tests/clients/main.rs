@@ -5,6 +5,9 @@ mod common;
 
 mod commands;
 mod crowds;
+mod floods;
+mod guarded;
+mod tokens;
 mod verify;
 
 use std::io::{Seek, Write};

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::header::CONTENT_TYPE;
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::get;
-use axum::{Json, Router, middleware};
+use axum::{Router, middleware};
+use bytes::Bytes;
 use stillframe_client::Status;
-use stillframe_core::crypto::Digest;
+use stillframe_client::wire::JSON;
 use tokio::time::timeout;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -16,6 +18,7 @@ use utoipa_axum::routes;
 
 use crate::failure::Failure;
 use crate::fence::Fence;
+use crate::probe::{Probe, probe};
 use crate::sent::SentViews;
 use crate::waits::Waits;
 use crate::{Handle, guard, monitor, operations, page, roster, status};
@@ -26,6 +29,7 @@ const STATUS_WAIT: Duration = Duration::from_secs(2);
 pub(crate) struct App {
     pub handle: Handle,
     pub fence: Fence,
+    pub probe: Probe,
     pub sent: SentViews,
     pub scans: Waits,
     pub updates: Waits,
@@ -50,7 +54,7 @@ impl App {
 #[openapi(info(title = "Stillframe"), security((), ("token" = [])))]
 struct Description;
 
-pub(crate) fn router(handle: Handle, token: Option<Digest>) -> Router {
+pub(crate) fn router(handle: Handle) -> Router {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(operations::update))
         .routes(routes!(operations::scan))
@@ -65,21 +69,23 @@ pub(crate) fn router(handle: Handle, token: Option<Digest>) -> Router {
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
-    let description = Arc::new(description);
-    let app = App {
+    let description = Bytes::from(description.to_json().expect("a description is JSON"));
+    let app = Arc::new(App {
         handle,
         fence: Fence::default(),
+        probe: Probe::default(),
         sent: SentViews::default(),
         scans: Waits::default(),
         updates: Waits::default(),
-    };
+    });
     router
-        .route("/openapi.json", get(async move || Json((*description).clone())))
+        .route("/openapi.json", get(([(CONTENT_TYPE, JSON)], description)))
         .merge(page::router())
         .fallback(not_found)
         .method_not_allowed_fallback(wrong_method)
-        .layer(middleware::from_fn_with_state(token, guard::guard))
-        .with_state(Arc::new(app))
+        .layer(middleware::from_fn_with_state(app.clone(), probe))
+        .layer(middleware::from_fn(guard::enforce))
+        .with_state(app)
 }
 
 async fn not_found(uri: Uri) -> Failure {

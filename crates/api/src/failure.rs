@@ -2,12 +2,13 @@
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::http::header::WWW_AUTHENTICATE;
 use axum::response::{IntoResponse, Response};
 use stillframe_client::wire::Problem;
 
 use crate::handle::Stopped;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Failure(StatusCode, Problem);
 
 impl Failure {
@@ -29,6 +30,8 @@ impl From<Stopped> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        (self.0, Json(self.1)).into_response()
+        let challenge =
+            (self.0 == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
+        (self.0, challenge, Json(self.1)).into_response()
     }
 }

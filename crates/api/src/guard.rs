@@ -2,8 +2,7 @@
 
 use std::net::IpAddr;
 
-use axum::extract::{Request, State};
-use axum::http::header::{AUTHORIZATION, HOST, ORIGIN, WWW_AUTHENTICATE};
+use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::http::{HeaderName, StatusCode};
 use axum::middleware::Next;
@@ -14,45 +13,79 @@ use subtle::ConstantTimeEq;
 use crate::failure::Failure;
 use crate::page;
 
+type Request = axum::http::Request<hyper::body::Incoming>;
+
+/// What a request may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rights {
+    None,
+    Read,
+    Write,
+}
+
+/// The tokens' hashes, so that comparing one reveals not even its length.
+#[derive(Clone, Copy)]
+pub(crate) struct Tokens {
+    /// Without it, every request may write.
+    pub write: Option<Digest>,
+    pub read: Option<Digest>,
+}
+
 /// These say nothing about the cluster, and the page must load before it can ask for the token.
 fn is_public(path: &str) -> bool {
     ["/healthz", "/openapi.json"].contains(&path) || page::FILES.iter().any(|file| file.0 == path)
 }
 
-pub(crate) async fn guard(
-    State(token): State<Option<Digest>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    match refusal(token, &request) {
-        Some(refusal) => refusal,
+/// The rights that `request` shows, and its answer if it is refused.
+pub(crate) fn judge(tokens: Tokens, request: &Request) -> (Rights, Option<Failure>) {
+    let forbid = |code, message| Failure::new(StatusCode::FORBIDDEN, code, message);
+    if let Some(message) = foreign_page(tokens, request) {
+        return (Rights::None, Some(forbid("forbidden", message)));
+    }
+    let path = request.uri().path();
+    let rights = match tokens.write {
+        None if is_public(path) => Rights::None,
+        None => Rights::Write,
+        Some(token) if shows(request, token) => Rights::Write,
+        Some(_) if tokens.read.is_some_and(|token| shows(request, token)) => Rights::Read,
+        Some(_) => Rights::None,
+    };
+    let refusal = match rights {
+        Rights::None if !is_public(path) && path != "/readyz" => {
+            let message = "the token is missing or wrong: send `Authorization: Bearer <token>`, \
+                           or give a command --token-file";
+            Some(Failure::new(StatusCode::UNAUTHORIZED, "unauthorized", message))
+        }
+        Rights::Read if !request.method().is_safe() => Some(forbid(
+            "read_only",
+            "this token can only read: to change anything, use the one in `api.token_file`",
+        )),
+        _ => None,
+    };
+    (rights, refusal)
+}
+
+/// Stands before every route, and gives a refused request the answer that [`judge`] chose.
+pub(crate) async fn enforce(mut request: axum::extract::Request, next: Next) -> Response {
+    match request.extensions_mut().remove::<Failure>() {
+        Some(refusal) => refusal.into_response(),
         None => next.run(request).await,
     }
 }
 
-fn refusal(token: Option<Digest>, request: &Request) -> Option<Response> {
-    let forbid =
-        |message| Some(Failure::new(StatusCode::FORBIDDEN, "forbidden", message).into_response());
+/// Why `request` could have come from another site's web page.
+fn foreign_page(tokens: Tokens, request: &Request) -> Option<&'static str> {
     let host = request.uri().authority().map(Authority::as_str).or(header(request, HOST));
 
     // A browser names the page behind every request that could write.
     let is_own = |origin: &str| origin.split_once("://").is_some_and(|(_, at)| Some(at) == host);
     if !header(request, ORIGIN).is_none_or(is_own) {
-        return forbid("web pages from other origins may not use a node");
+        return Some("web pages from other origins may not use a node");
     }
-    match token {
-        // A page can point its own domain at loopback, which makes the node its own origin.
-        None if !host.is_none_or(is_beyond_dns) => forbid(
-            "without a token, a node answers only to `localhost` or an IP address: use one in the URL",
-        ),
-        Some(token) if !is_public(request.uri().path()) && !shows(request, token) => {
-            let message = "the token is missing or wrong: send `Authorization: Bearer <token>`, \
-                           or give a command --token-file";
-            let failure = Failure::new(StatusCode::UNAUTHORIZED, "unauthorized", message);
-            Some(([(WWW_AUTHENTICATE, "Bearer")], failure).into_response())
-        }
-        _ => None,
-    }
+    // A page can point its own domain at loopback, which makes the node its own origin.
+    (tokens.write.is_none() && !host.is_none_or(is_beyond_dns)).then_some(
+        "without a token, a node answers only to `localhost` or an IP address: use one in the URL",
+    )
 }
 
 /// A header that is not text reads as empty, which no check accepts.

@@ -15,6 +15,8 @@ use tokio::time::Instant;
 /// Caps the queue: a request holds a place until the driver answers it or takes its cancellation.
 /// Further requests wait their turn.
 const REQUESTS_MAX: usize = 16_384;
+/// Caps the values that the driver has not taken yet.
+const QUEUED_BYTES_MAX: usize = 4 << 20;
 
 /// What clients ask of the driver, in order of arrival.
 #[derive(Debug)]
@@ -76,7 +78,8 @@ enum Reply {
 type Waiter = (Reply, OwnedSemaphorePermit);
 
 enum Letter {
-    Ask(RequestId, Command, Waiter),
+    /// The permit is for the command's bytes.
+    Ask(RequestId, Command, Waiter, OwnedSemaphorePermit),
     Cancel(RequestId),
     Submit(SignedChange, OwnedSemaphorePermit),
 }
@@ -100,6 +103,7 @@ pub fn channel(
         keys,
         outbox,
         places: Arc::new(Semaphore::new(REQUESTS_MAX)),
+        room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
         next_request: AtomicU64::new(0),
         newest: newest.subscribe(),
         roster: roster.subscribe(),
@@ -133,7 +137,7 @@ impl Inbox {
 
     fn open(&mut self, letter: Letter) -> Command {
         match letter {
-            Letter::Ask(request, command, waiter) => {
+            Letter::Ask(request, command, waiter, _room) => {
                 self.waiters.insert(request, waiter);
                 command
             }
@@ -197,6 +201,7 @@ struct Shared {
     keys: Option<PublicKeys>,
     outbox: mpsc::UnboundedSender<Letter>,
     places: Arc<Semaphore>,
+    room: Arc<Semaphore>,
     next_request: AtomicU64,
     newest: watch::Receiver<Newest>,
     halted: Arc<OnceLock<String>>,
@@ -253,7 +258,11 @@ impl Handle {
         let place = shared.place().await?;
         let request = shared.next_request.fetch_add(1, Ordering::Relaxed);
         let (sender, answer) = oneshot::channel();
-        let letter = Letter::Ask(request, command(request), (reply(sender), place));
+        let command = command(request);
+        let bytes = if let Command::Update { value, .. } = &command { value.len() } else { 0 };
+        let room = shared.room.clone().acquire_many_owned(bytes as u32).await;
+        let room = room.map_err(|_| shared.stopped())?;
+        let letter = Letter::Ask(request, command, (reply(sender), place), room);
         shared.outbox.send(letter).map_err(|_| shared.stopped())?;
         Ok(Pending { shared, unanswered: Some(request), answer })
     }

@@ -1,51 +1,50 @@
 //! Caps on clients' connections and on the memory that they hold.
 //!
-//! A cap that refused newcomers would let stuck clients lock out working ones. So at either cap
-//! the connection that has gone longest without progress is closed.
+//! A cap that refused newcomers would let stuck clients lock out working ones. So at a cap some
+//! connection is closed: one with fewer rights before one with more, and a stuck one before the rest.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures_util::FutureExt;
-use stillframe_core::Snapshot;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::Instant;
+
+use crate::guard::Rights;
 
 /// Above this, connections that have been stuck for [`STUCK`] are closed.
 const HELD_BYTES_SOFT: usize = 16 << 20;
 /// Above this, connections are closed however briefly they have been stuck.
-const HELD_BYTES_MAX: usize = 64 << 20;
+const HELD_BYTES_MAX: usize = 48 << 20;
 const STUCK: Duration = Duration::from_secs(1);
-
-/// A view counts for no more than this, so that even the largest can be sent to a few slow readers.
-const VIEW_BYTES_MAX: usize = HELD_BYTES_SOFT / 4;
-/// About what the server keeps for a request that awaits its answer, or for a watch.
-const REQUEST_BYTES: usize = 4096;
-
-/// How many answers one connection is sent at a time, so that a burst of them stays under the caps.
-const ANSWERS_MAX: usize = 32;
-/// Chunks are small while memory is short.
-const CHUNK_BYTES: usize = 64 << 10;
-const CHUNK_BYTES_SHORT: usize = 8 << 10;
+/// Strangers, which have shown no token, have a cap of their own, so they never crowd out the rest.
+const STRANGERS_BYTES_MAX: usize = 8 << 20;
+/// What a connection holds up to this is not counted, so a quiet watch is never closed for others.
+const FREE_BYTES: usize = 16 << 10;
+/// Past this, nothing is served until the connections that were closed have let go of their memory.
+const CLOSING_BYTES_MAX: usize = 4 << 20;
+/// What a view has beyond this widens the caps, so that even the largest can be sent.
+const VIEW_BYTES_USUAL: usize = HELD_BYTES_SOFT / 4;
 
 /// How long a connection must be quiet before it gives its place to a new one.
 const QUIET_IDLE: Duration = Duration::from_millis(250);
 const QUIET_AWAITING: Duration = Duration::from_secs(6);
-
-pub(crate) struct Ledger {
-    connections_max: usize,
-    book: Mutex<Book>,
-}
+/// How long a connection keeps its place while its kind floods the port, whatever it does.
+pub(crate) const TENURE_MIN: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-struct Book {
+pub(crate) struct Ledger {
     next_id: u64,
     balances: HashMap<u64, Balance>,
     /// How many charges hold each view, which counts once however many do.
     views: HashMap<ViewKey, usize>,
     held: usize,
+    held_by_strangers: usize,
+    /// What each connection held that has been closed, and has not ended yet.
+    closing: HashMap<u64, usize>,
+    closing_bytes: usize,
 }
 
 /// A view's address in memory, and its size.
@@ -53,64 +52,169 @@ type ViewKey = (usize, usize);
 
 struct Balance {
     evicted: Arc<Notify>,
+    source: IpAddr,
+    admitted: Instant,
     progressed: Instant,
-    has_asked: bool,
-    requests: usize,
+    /// The rights that its requests have had, each once.
+    shown: Vec<Rights>,
+    waits: usize,
+    is_queued: bool,
+    is_greedy: bool,
     bytes: usize,
     views: Vec<ViewKey>,
 }
 
 #[derive(Clone, Copy)]
-enum Item {
-    Request,
+pub(crate) enum Item {
+    /// A request that has no answer yet.
+    Wait,
+    /// A place in the queue for the server's thread, where a connection is not stuck.
+    Turn,
     Bytes(usize),
     View(ViewKey),
 }
 
 impl Balance {
+    fn rights(&self) -> Rights {
+        self.shown.iter().copied().max().unwrap_or(Rights::None)
+    }
+
+    fn counted(&self) -> usize {
+        self.bytes.saturating_sub(FREE_BYTES)
+    }
+
     fn held(&self) -> usize {
-        self.bytes + self.views.iter().map(|(_, size)| size).sum::<usize>()
+        self.counted() + self.views.iter().map(|(_, size)| size).sum::<usize>()
+    }
+
+    fn stuck_for(&self, now: Instant) -> Duration {
+        if self.is_queued { Duration::ZERO } else { now - self.progressed }
     }
 
     fn yields_at(&self) -> Instant {
-        self.progressed + if self.requests > 0 { QUIET_AWAITING } else { QUIET_IDLE }
+        self.progressed + if self.waits > 0 || self.is_queued { QUIET_AWAITING } else { QUIET_IDLE }
     }
 }
 
-impl Book {
-    fn add(&mut self, id: u64, item: Item) {
-        let Some(balance) = self.balances.get_mut(&id) else { return };
-        if balance.held() == 0 {
-            balance.progressed = Instant::now();
+impl Ledger {
+    /// Enters a new connection, if one of `places` is free or can be freed.
+    pub fn admit(&mut self, places: usize, source: IpAddr, evicted: &Arc<Notify>) -> Option<u64> {
+        if self.balances.len() >= places {
+            let (yields_at, id) = self.next_to_yield()?;
+            (yields_at <= Instant::now()).then(|| self.close(id))?;
         }
-        match item {
-            Item::Request => (balance.has_asked, balance.requests) = (true, balance.requests + 1),
-            Item::Bytes(_) => {}
-            Item::View(view) => {
-                balance.views.push(view);
-                let holders = self.views.entry(view).or_default();
-                self.held += if *holders == 0 { view.1 } else { 0 };
-                *holders += 1;
-            }
-        }
-        balance.bytes += item.own_bytes();
-        self.held += item.own_bytes();
+        let balance = Balance {
+            evicted: evicted.clone(),
+            source,
+            admitted: Instant::now(),
+            progressed: Instant::now(),
+            shown: Vec::new(),
+            waits: 0,
+            is_queued: false,
+            is_greedy: false,
+            bytes: 0,
+            views: Vec::new(),
+        };
+        self.next_id += 1;
+        self.balances.insert(self.next_id, balance);
+        Some(self.next_id)
     }
 
-    fn release(&mut self, id: u64, item: Item) {
-        let Some(balance) = self.balances.get_mut(&id) else { return };
-        balance.progressed = Instant::now();
-        balance.bytes -= item.own_bytes();
-        self.held -= item.own_bytes();
-        match item {
-            Item::Request => balance.requests -= 1,
-            Item::Bytes(_) => {}
-            Item::View(view) => {
-                let place = balance.views.iter().position(|held| *held == view);
-                balance.views.swap_remove(place.expect("a charge is released once"));
-                self.release_view(view);
+    /// Forgets a connection whose memory has been freed.
+    pub fn remove(&mut self, id: u64) {
+        self.close(id);
+        self.closing_bytes -= self.closing.remove(&id).unwrap_or(0);
+    }
+
+    /// Notes a request with these rights.
+    pub fn show(&mut self, id: u64, rights: Rights) {
+        self.edit(id, |balance| {
+            if !balance.shown.contains(&rights) {
+                balance.shown.push(rights);
             }
+        });
+    }
+
+    /// The most rights that any of a connection's requests had, if it has made one.
+    pub fn rights(&self, id: u64) -> Option<Rights> {
+        self.balances.get(&id)?.shown.iter().copied().max()
+    }
+
+    pub fn is_greedy(&self, id: u64) -> bool {
+        self.balances.get(&id).is_some_and(|balance| balance.is_greedy)
+    }
+
+    pub fn set_greedy(&mut self, id: u64, is_greedy: bool) {
+        self.edit(id, |balance| balance.is_greedy = is_greedy);
+    }
+
+    /// Closes every connection that has made a request with these rights.
+    pub fn revoke(&mut self, rights: Rights) {
+        let holders = self.balances.iter().filter(|(_, balance)| balance.shown.contains(&rights));
+        holders.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.close(id));
+    }
+
+    /// Whether a connection may do work that takes more memory.
+    pub fn has_room(&self, id: u64) -> bool {
+        self.closing_bytes <= CLOSING_BYTES_MAX && self.balances.contains_key(&id)
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.held > HELD_BYTES_SOFT
+    }
+
+    pub fn add(&mut self, id: u64, item: Item) {
+        let is_open = self.edit(id, |balance| {
+            if balance.held() == 0 {
+                balance.progressed = Instant::now();
+            }
+            match item {
+                Item::Wait => balance.waits += 1,
+                Item::Turn => balance.is_queued = true,
+                Item::Bytes(bytes) => balance.bytes += bytes,
+                Item::View(view) => balance.views.push(view),
+            }
+        });
+        if let (true, Item::View(view)) = (is_open, item) {
+            let holders = self.views.entry(view).or_default();
+            self.held += if *holders == 0 { view.1 } else { 0 };
+            *holders += 1;
         }
+        self.trim();
+    }
+
+    /// Counts as progress.
+    pub fn release(&mut self, id: u64, item: Item) {
+        let is_open = self.edit(id, |balance| {
+            balance.progressed = Instant::now();
+            match item {
+                Item::Wait => balance.waits -= 1,
+                Item::Turn => balance.is_queued = false,
+                Item::Bytes(bytes) => balance.bytes -= bytes,
+                Item::View(view) => {
+                    let place = balance.views.iter().position(|held| *held == view);
+                    balance.views.swap_remove(place.expect("a charge is released once"));
+                }
+            }
+        });
+        if let (true, Item::View(view)) = (is_open, item) {
+            self.release_view(view);
+        }
+    }
+
+    /// Changes a balance and keeps the totals true, unless the connection has been closed.
+    fn edit(&mut self, id: u64, change: impl FnOnce(&mut Balance)) -> bool {
+        let Some(balance) = self.balances.get_mut(&id) else { return false };
+        let before = (balance.rights(), balance.counted());
+        change(balance);
+        let after = (balance.rights(), balance.counted());
+        *self.total(before.0) -= before.1;
+        *self.total(after.0) += after.1;
+        true
+    }
+
+    fn total(&mut self, rights: Rights) -> &mut usize {
+        if rights == Rights::None { &mut self.held_by_strangers } else { &mut self.held }
     }
 
     fn release_view(&mut self, view: ViewKey) {
@@ -124,168 +228,60 @@ impl Book {
 
     fn close(&mut self, id: u64) {
         let Some(balance) = self.balances.remove(&id) else { return };
-        self.held -= balance.bytes;
+        let before = self.held + self.held_by_strangers;
+        *self.total(balance.rights()) -= balance.counted();
         balance.views.into_iter().for_each(|view| self.release_view(view));
+        let freed = before - self.held - self.held_by_strangers;
+        self.closing.insert(id, freed);
+        self.closing_bytes += freed;
         balance.evicted.notify_one();
     }
 
     /// Closes those that have held the most for the longest, until the rest fit.
     fn trim(&mut self) {
-        while self.held > HELD_BYTES_SOFT {
+        while self.held_by_strangers > STRANGERS_BYTES_MAX {
+            self.close_costliest(|balance| balance.rights() == Rights::None);
+        }
+        while self.is_short() {
+            let largest = self.views.keys().map(|(_, size)| *size).max().unwrap_or(0);
+            let held = self.held.saturating_sub(2 * largest.saturating_sub(VIEW_BYTES_USUAL));
+            let grace = if held > HELD_BYTES_MAX { Duration::ZERO } else { STUCK };
             let now = Instant::now();
-            let grace = if self.held > HELD_BYTES_MAX { Duration::ZERO } else { STUCK };
-            let stuck =
-                self.balances.iter().filter(|(_, balance)| now - balance.progressed >= grace);
-            let cost = |balance: &Balance| {
-                balance.held() as u128 * (now - balance.progressed + STUCK).as_millis()
+            let is_stuck = |balance: &Balance| {
+                balance.stuck_for(now) >= grace && balance.rights() > Rights::None
             };
-            let worst = stuck.map(|(id, balance)| (cost(balance), *id)).max();
-            let Some((1.., id)) = worst else { return };
-            self.close(id);
-        }
-    }
-
-    /// The connection to close for a newcomer, if one has been quiet for long enough. A flood of
-    /// connections that never ask anything displaces only its own kind.
-    fn quietest(&self) -> Option<u64> {
-        let silent = self.balances.values().filter(|balance| !balance.has_asked).count();
-        let flooded = silent > self.balances.len() / 4;
-        let balances = self.balances.iter().filter(|(_, balance)| !(flooded && balance.has_asked));
-        let (yields_at, id) = balances.map(|(id, balance)| (balance.yields_at(), *id)).min()?;
-        (yields_at <= Instant::now()).then_some(id)
-    }
-}
-
-impl Item {
-    fn own_bytes(self) -> usize {
-        match self {
-            Self::Request => REQUEST_BYTES,
-            Self::Bytes(bytes) => bytes,
-            Self::View(_) => 0,
-        }
-    }
-}
-
-impl Ledger {
-    pub fn new(connections_max: usize) -> Arc<Self> {
-        Arc::new(Self { connections_max, book: Mutex::default() })
-    }
-
-    fn book(&self) -> MutexGuard<'_, Book> {
-        self.book.lock().expect("nothing panics under this lock")
-    }
-
-    /// Waits until a new connection has a place.
-    pub async fn admit(self: &Arc<Self>) -> Account {
-        loop {
-            if let Some(account) = self.try_admit() {
-                return account;
-            }
-            tokio::time::sleep(QUIET_IDLE / 25).await;
-        }
-    }
-
-    fn try_admit(self: &Arc<Self>) -> Option<Account> {
-        let mut book = self.book();
-        if book.balances.len() >= self.connections_max {
-            let quietest = book.quietest()?;
-            book.close(quietest);
-        }
-        let (id, evicted) = (book.next_id, Arc::new(Notify::new()));
-        book.next_id += 1;
-        let balance = Balance {
-            evicted: evicted.clone(),
-            progressed: Instant::now(),
-            has_asked: false,
-            requests: 0,
-            bytes: 0,
-            views: Vec::new(),
-        };
-        book.balances.insert(id, balance);
-        let [answers, free_watch] = [ANSWERS_MAX, 1].map(Semaphore::new).map(Arc::new);
-        Some(Account { ledger: self.clone(), id, evicted, answers, free_watch })
-    }
-}
-
-/// One connection's entry in the ledger.
-#[derive(Clone)]
-pub(crate) struct Account {
-    ledger: Arc<Ledger>,
-    id: u64,
-    evicted: Arc<Notify>,
-    answers: Arc<Semaphore>,
-    free_watch: Arc<Semaphore>,
-}
-
-impl Account {
-    /// Runs `connection` until it ends or must be closed.
-    pub async fn run(&self, connection: impl Future) {
-        tokio::select! {
-            biased;
-            () = self.evicted.notified() => {}
-            _ = connection => self.ledger.book().close(self.id),
-        }
-    }
-
-    /// Waits until the connection can take one more answer.
-    pub fn turn_to_answer(&self) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
-        self.answers.clone().acquire_owned().map(Result::ok)
-    }
-
-    /// How large the next chunk should be.
-    pub fn chunk_bytes(&self) -> usize {
-        if self.ledger.book().held > HELD_BYTES_SOFT { CHUNK_BYTES_SHORT } else { CHUNK_BYTES }
-    }
-
-    pub fn charge_request(&self) -> Charge {
-        self.charge(Item::Request)
-    }
-
-    /// One watch a connection is free, so that a quiet one is not closed for others' views.
-    pub fn charge_watch(&self) -> impl Send + use<> {
-        self.free_watch.clone().try_acquire_owned().map_err(|_| self.charge_bytes(REQUEST_BYTES))
-    }
-
-    pub fn charge_bytes(&self, bytes: usize) -> Charge {
-        self.charge(Item::Bytes(bytes))
-    }
-
-    pub fn charge_view(&self, snapshot: &Arc<Snapshot>) -> Charge {
-        let size = snapshot.values.iter().map(|value| value.len() + 100).sum::<usize>();
-        self.charge(Item::View((Arc::as_ptr(snapshot).addr(), size.min(VIEW_BYTES_MAX))))
-    }
-
-    /// `chunk`, charged for until it has been sent.
-    pub fn charged(&self, chunk: Vec<u8>) -> Bytes {
-        struct Charged {
-            chunk: Vec<u8>,
-            _charge: Charge,
-        }
-        impl AsRef<[u8]> for Charged {
-            fn as_ref(&self) -> &[u8] {
-                &self.chunk
+            if held <= HELD_BYTES_SOFT || !self.close_costliest(is_stuck) {
+                return;
             }
         }
-        Bytes::from_owner(Charged { _charge: self.charge_bytes(chunk.capacity()), chunk })
     }
 
-    fn charge(&self, item: Item) -> Charge {
-        let mut book = self.ledger.book();
-        book.add(self.id, item);
-        book.trim();
-        Charge { ledger: self.ledger.clone(), id: self.id, item }
+    /// One that keeps sending goes before one that has a larger answer on its way.
+    fn close_costliest(&mut self, among: impl Fn(&Balance) -> bool) -> bool {
+        let now = Instant::now();
+        let costs = self.balances.iter().filter(|(_, balance)| among(balance)).map(|(id, held)| {
+            let cost = held.held() as u128 * (held.stuck_for(now) + STUCK).as_millis();
+            ((Reverse(held.rights()), held.is_greedy), cost, *id)
+        });
+        let costliest = costs.filter(|(_, cost, _)| *cost > 0).max();
+        costliest.inspect(|(.., id)| self.close(*id)).is_some()
     }
-}
 
-/// Memory that a connection holds. Dropping it counts as progress.
-pub(crate) struct Charge {
-    ledger: Arc<Ledger>,
-    id: u64,
-    item: Item,
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.ledger.book().release(self.id, self.item);
+    /// The connection to close for a newcomer, and from when. Strangers or readers that hold over a
+    /// quarter of the places displace only their own kind.
+    fn next_to_yield(&self) -> Option<(Instant, u64)> {
+        let with = |rights| self.balances.iter().filter(move |(_, held)| held.rights() == rights);
+        let floods = |rights| with(rights).count() > self.balances.len() / 4;
+        if floods(Rights::None) {
+            let mut crowds = HashMap::<_, usize>::new();
+            with(Rights::None).for_each(|(_, held)| *crowds.entry(held.source).or_default() += 1);
+            let (id, oldest) = with(Rights::None)
+                .min_by_key(|(_, held)| (Reverse(crowds[&held.source]), held.admitted))?;
+            Some((oldest.admitted + TENURE_MIN, *id))
+        } else if floods(Rights::Read) {
+            with(Rights::Read).map(|(id, held)| (held.admitted + TENURE_MIN, *id)).min()
+        } else {
+            self.balances.iter().map(|(id, held)| (held.yields_at(), *id)).min()
+        }
     }
 }

@@ -3,17 +3,22 @@
 //! A node's driver calls [`channel`], gives the [`Handle`] to [`serve`], and passes what the
 //! [`Inbox`] yields to the protocol core.
 
+mod account;
 mod app;
+mod connection;
 mod encode;
 mod failure;
 mod fence;
+mod frames;
 mod guard;
 mod handle;
 mod ledger;
+mod meter;
 mod monitor;
 mod operations;
 mod order;
 mod page;
+mod probe;
 mod request;
 mod roster;
 mod sent;
@@ -21,8 +26,9 @@ mod server;
 mod settings;
 mod status;
 mod stream;
+mod turns;
 mod waits;
 
 pub use handle::{Command, Handle, Inbox, channel};
-pub use server::serve;
+pub use server::{Server, serve};
 pub use settings::{ServeError, Settings, TlsFiles};

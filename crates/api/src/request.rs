@@ -15,8 +15,9 @@ use stillframe_client::wire::{TIMEOUT_MS_MAX, VALUE_BYTES_MAX};
 use stillframe_core::crypto::Digest;
 use tokio::time::timeout;
 
+use crate::account::{Account, Charge};
+use crate::connection::Held;
 use crate::failure::Failure;
-use crate::ledger::Account;
 use crate::order::Ticket;
 
 const _: () = assert!(VALUE_BYTES_MAX == stillframe_core::VALUE_BYTES_MAX);
@@ -86,6 +87,7 @@ pub(crate) struct Upload {
     body: Body,
     account: Account,
     ticket: Ticket,
+    held: Held,
 }
 
 impl<S: Sync> FromRequest<S> for Upload {
@@ -93,24 +95,25 @@ impl<S: Sync> FromRequest<S> for Upload {
 
     async fn from_request(mut request: Request, _: &S) -> Result<Self, Failure> {
         let extensions = request.extensions_mut();
-        let (account, ticket) = extensions
+        let ((account, ticket), held) = extensions
             .remove()
             .zip(extensions.remove())
-            .expect("the server adds both to every request that can write");
-        Ok(Self { body: request.into_body(), account, ticket })
+            .zip(extensions.remove())
+            .expect("the server adds them to every request that can write");
+        Ok(Self { body: request.into_body(), account, ticket, held })
     }
 }
 
 impl Upload {
     /// The value, once the connection's earlier updates have gone. Later ones wait for the ticket.
-    pub async fn receive(self) -> Result<(Bytes, Ticket), Failure> {
-        let Self { mut body, account, ticket } = self;
+    pub async fn receive(self) -> Result<(Bytes, (Ticket, Option<Charge>)), Failure> {
+        let Self { mut body, account, ticket, held } = self;
         let mut value = Vec::new();
-        let mut _charge = None;
+        let mut charge = None;
         loop {
             let length = body.size_hint().lower().saturating_add(value.len() as u64);
             if length > VALUE_BYTES_MAX as u64 {
-                return Err(too_large(body));
+                return Err(too_large(body, held));
             }
             let Some(frame) = body.frame().await else { break };
             let frame = frame.map_err(|error| {
@@ -120,16 +123,19 @@ impl Upload {
             })?;
             // A copy, so that the value does not keep the connection's buffer alive.
             value.extend_from_slice(&frame.into_data().unwrap_or_default());
-            _charge = Some(account.charge_bytes(value.capacity()));
+            charge = Some(account.charge_bytes(value.capacity()));
         }
         ticket.turn().await;
-        Ok((value.into_boxed_slice().into(), ticket))
+        Ok((value.into_boxed_slice().into(), (ticket, charge)))
     }
 }
 
-fn too_large(mut body: Body) -> Failure {
+fn too_large(mut body: Body, held: Held) -> Failure {
     // Many clients read no answer until they have sent everything.
-    tokio::spawn(timeout(LINGER, async move { while let Some(Ok(_)) = body.frame().await {} }));
+    tokio::spawn(timeout(LINGER, async move {
+        let _held = held;
+        while let Some(Ok(_)) = body.frame().await {}
+    }));
     let message = format!("a value holds at most {VALUE_BYTES_MAX} bytes, and this one is larger");
     Failure::new(StatusCode::PAYLOAD_TOO_LARGE, "value_too_large", message)
 }

@@ -12,15 +12,19 @@ use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
+use crate::guard::Tokens;
+
 /// A shorter token could be guessed.
 const TOKEN_CHARACTERS_MIN: usize = 16;
 
-/// A port that is not on loopback needs both fields.
+/// A port that is not on loopback needs `tls` and `token_file`.
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
     pub tls: Option<TlsFiles>,
     /// A file that holds the bearer token which clients must show.
     pub token_file: Option<PathBuf>,
+    /// A file that holds a second token, which can read everything and change nothing.
+    pub read_token_file: Option<PathBuf>,
 }
 
 /// PEM files.
@@ -45,8 +49,7 @@ pub enum ServeError {
 
 pub(crate) struct Protection {
     pub tls: Option<TlsAcceptor>,
-    /// The token's hash, so that comparing it reveals not even its length.
-    pub token: Option<Digest>,
+    pub tokens: Tokens,
 }
 
 impl Settings {
@@ -65,10 +68,20 @@ impl Settings {
         if let Some(missing) = missing.filter(|_| !address.ip().to_canonical().is_loopback()) {
             return Err(ServeError::Exposed { address, missing });
         }
-        Ok(Protection {
-            tls: self.tls.as_ref().map(TlsFiles::load).transpose()?,
-            token: self.token_file.as_deref().map(load_token).transpose()?,
-        })
+        let tls = self.tls.as_ref().map(TlsFiles::load).transpose()?;
+        Ok(Protection { tls, tokens: self.load_tokens()? })
+    }
+
+    fn load_tokens(&self) -> Result<Tokens, ServeError> {
+        let write = self.token_file.as_deref().map(|path| load_token("token", path)).transpose()?;
+        let Some(path) = &self.read_token_file else { return Ok(Tokens { write, read: None }) };
+        let role = "read-only token";
+        let read = Some(load_token(role, path)?);
+        match write {
+            None => Err(bad_file(role, path, "anyone may write until `token_file` is set too")),
+            _ if read == write => Err(bad_file(role, path, "it is the token that can write")),
+            _ => Ok(Tokens { write, read }),
+        }
     }
 }
 
@@ -96,15 +109,15 @@ impl TlsFiles {
     }
 }
 
-fn load_token(path: &Path) -> Result<Digest, ServeError> {
-    let text = std::fs::read_to_string(path).map_err(|cause| bad_file("token", path, cause))?;
+fn load_token(role: &'static str, path: &Path) -> Result<Digest, ServeError> {
+    let text = std::fs::read_to_string(path).map_err(|cause| bad_file(role, path, cause))?;
     let token = token_in(&text);
     if token.len() < TOKEN_CHARACTERS_MIN || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
         let cause = format!(
             "it must hold one word of at least {TOKEN_CHARACTERS_MIN} ASCII characters, such as \
              `openssl rand -hex 32` prints"
         );
-        return Err(bad_file("token", path, cause));
+        return Err(bad_file(role, path, cause));
     }
     Ok(Digest::of(token.as_bytes()))
 }

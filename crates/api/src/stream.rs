@@ -17,9 +17,9 @@ use stillframe_core::lattice::Seq;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::account::Account;
 use crate::encode::{Chunks, Preamble};
 use crate::handle::{Handle, Newest};
-use crate::ledger::Account;
 
 const JSON_LINES: &str = "application/x-ndjson";
 
@@ -74,7 +74,7 @@ impl Reader {
 
     /// The newest view each time that the reader has taken the last, until the node stops.
     pub fn follow(self, handle: Handle, interval: Duration) -> Response {
-        let (newest, charge) = (handle.newest(), self.account.charge_watch());
+        let newest = handle.newest();
         let (content_type, heartbeat) = match self.format {
             Format::Json => (JSON_LINES, b'\n'),
             Format::Cbor => (CBOR_SEQUENCE, 0xf6),
@@ -101,10 +101,10 @@ impl Reader {
                 .chunks(&Preamble::of(&snapshot, &handle.roster()), snapshot, None)
                 .1
                 .left_stream(),
-            None => stream::iter([self.account.charged(vec![heartbeat])]).right_stream(),
+            None => stream::iter([Bytes::from(vec![heartbeat])]).right_stream(),
         };
         let views = stream::unfold((newest, Instant::now(), None), next);
-        respond(content_type, holding(charge, views.flat_map(send)))
+        respond(content_type, views.flat_map(send))
     }
 
     fn chunks(
@@ -117,8 +117,8 @@ impl Reader {
         let view_charge = account.charge_view(&snapshot);
         let mut chunks = Chunks::new(self.format, preamble, snapshot, held);
         let length = chunks.remaining();
-        let charged = move || Some(account.charged(chunks.next(account.chunk_bytes())?));
-        (length, holding(view_charge, stream::iter(std::iter::from_fn(charged))))
+        let next = move || chunks.next(account.chunk_bytes()).map(Bytes::from);
+        (length, holding(view_charge, stream::iter(std::iter::from_fn(next))))
     }
 }
 

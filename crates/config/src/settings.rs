@@ -26,6 +26,7 @@ pub struct ApiSettings {
     pub tls_certificate: Option<PathBuf>,
     pub tls_key: Option<PathBuf>,
     pub token_file: Option<PathBuf>,
+    pub read_token_file: Option<PathBuf>,
 }
 
 impl ApiSettings {
@@ -35,7 +36,13 @@ impl ApiSettings {
 impl Default for ApiSettings {
     fn default() -> Self {
         let listen = (Ipv4Addr::LOCALHOST, Self::PORT_DEFAULT).into();
-        Self { listen, tls_certificate: None, tls_key: None, token_file: None }
+        Self {
+            listen,
+            tls_certificate: None,
+            tls_key: None,
+            token_file: None,
+            read_token_file: None,
+        }
     }
 }
 
@@ -69,13 +76,14 @@ impl Settings {
             settings = assign(&mut table, assignment)
                 .with_context(|| format!("cannot set {assignment:?}"))?;
         }
-        let ApiSettings { tls_certificate, tls_key, token_file, .. } = &mut settings.api;
+        let ApiSettings { tls_certificate, tls_key, token_file, read_token_file, .. } =
+            &mut settings.api;
         ensure!(
             tls_certificate.is_some() == tls_key.is_some(),
             "{} must set both of tls_certificate and tls_key, or neither",
             path.display()
         );
-        for file in [tls_certificate, tls_key, token_file].into_iter().flatten() {
+        for file in [tls_certificate, tls_key, token_file, read_token_file].into_iter().flatten() {
             *file = path.parent().unwrap_or(path).join(&file);
         }
         Ok(settings)

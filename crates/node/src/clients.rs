@@ -1,9 +1,9 @@
-//! The thread that serves clients, and that hears the signal to stop.
+//! The thread that serves clients, and that hears the signals to stop and to reload.
 
 use std::net::TcpListener;
 
 use anyhow::Result;
-use stillframe_api::{Handle, TlsFiles};
+use stillframe_api::{Handle, Server, TlsFiles};
 use stillframe_config::ApiSettings;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
@@ -13,6 +13,7 @@ pub fn protection(api: ApiSettings) -> stillframe_api::Settings {
     stillframe_api::Settings {
         tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
         token_file: api.token_file,
+        read_token_file: api.read_token_file,
     }
 }
 
@@ -24,9 +25,18 @@ pub fn serve(
     stopped: oneshot::Receiver<()>,
 ) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let listener = tokio::net::TcpListener::from_std(listener)?;
+        let mut hangups = signal(SignalKind::hangup())?;
+        let server = Server::new(tokio::net::TcpListener::from_std(listener)?, handle, settings)?;
+        let reloads = async {
+            while hangups.recv().await.is_some() {
+                match server.reload() {
+                    Ok(()) => tracing::info!("reloaded the tokens and the certificate"),
+                    Err(error) => tracing::error!(%error, "kept the old tokens and certificate"),
+                }
+            }
+        };
         tokio::select! {
-            failure = stillframe_api::serve(listener, handle, settings) => match failure? {},
+            (never, ()) = async { tokio::join!(server.run(), reloads) } => match never {},
             () = interruption()? => Ok(()),
             _ = stopped => Ok(()),
         }

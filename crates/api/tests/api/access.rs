@@ -49,7 +49,10 @@ fn protected(folder: &Path) -> (Settings, String) {
         key: write("key.pem", &identity.signing_key.serialize_pem()),
     };
     let token_file = write("token", &format!("\u{feff}{TOKEN}\r\n"));
-    (Settings { tls: Some(tls), token_file: Some(token_file) }, identity.cert.pem())
+    (
+        Settings { tls: Some(tls), token_file: Some(token_file), read_token_file: None },
+        identity.cert.pem(),
+    )
 }
 
 #[tokio::test]

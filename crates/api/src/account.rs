@@ -1,0 +1,153 @@
+//! One connection's entry in the [ledger](crate::ledger), and the charges that it runs up.
+
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
+
+use futures_util::FutureExt;
+use stillframe_core::Snapshot;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use crate::guard::Rights;
+use crate::ledger::{Item, Ledger, TENURE_MIN};
+
+/// How many views one connection is sent at a time, so that a burst of them stays under the caps.
+const ANSWERS_MAX: usize = 32;
+/// Chunks are small while memory is short.
+const CHUNK_BYTES: usize = 64 << 10;
+const CHUNK_BYTES_SHORT: usize = 8 << 10;
+
+pub(crate) struct Accounts {
+    connections_max: usize,
+    ledger: Mutex<Ledger>,
+}
+
+impl Accounts {
+    pub fn new(connections_max: usize) -> Arc<Self> {
+        Arc::new(Self { connections_max, ledger: Mutex::default() })
+    }
+
+    pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock().expect("nothing panics under this lock")
+    }
+
+    /// Waits until a new connection from `address` has a place.
+    pub async fn admit(self: &Arc<Self>, address: IpAddr) -> Account {
+        let source = match address.to_canonical() {
+            // One machine has a whole /64 to choose from.
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        };
+        let evicted = Arc::new(Notify::new());
+        loop {
+            let id = self.ledger().admit(self.connections_max, source, &evicted);
+            if let Some(id) = id {
+                let answers = Arc::new(Semaphore::new(ANSWERS_MAX));
+                return Account(Arc::new(Entry { all: self.clone(), id, evicted, answers }));
+            }
+            tokio::time::sleep(TENURE_MIN / 20).await;
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Account(Arc<Entry>);
+
+struct Entry {
+    all: Arc<Accounts>,
+    id: u64,
+    evicted: Arc<Notify>,
+    answers: Arc<Semaphore>,
+}
+
+impl Account {
+    fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.0.all.ledger()
+    }
+
+    /// Runs `connection` until it ends or must be closed.
+    pub async fn run(&self, connection: impl Future) {
+        tokio::select! {
+            biased;
+            () = self.0.evicted.notified() => {}
+            _ = connection => {}
+        }
+        self.ledger().remove(self.0.id);
+    }
+
+    /// Lets other tasks go first while some of them must end to make room.
+    pub fn poll_room(&self, context: &mut Context) -> Poll<()> {
+        if self.ledger().has_room(self.0.id) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// Notes a request with these rights.
+    pub fn show(&self, rights: Rights) {
+        self.ledger().show(self.0.id, rights);
+    }
+
+    /// The most rights that any request has had, if there has been one.
+    pub fn rights(&self) -> Option<Rights> {
+        self.ledger().rights(self.0.id)
+    }
+
+    pub fn is_stranger(&self) -> bool {
+        self.rights() <= Some(Rights::None)
+    }
+
+    /// Whether the client had sent more than its last turn could read.
+    pub fn is_greedy(&self) -> bool {
+        self.ledger().is_greedy(self.0.id)
+    }
+
+    pub fn set_greedy(&self, is_greedy: bool) {
+        self.ledger().set_greedy(self.0.id, is_greedy);
+    }
+
+    /// Waits until the connection can take one more view.
+    pub fn turn_to_answer(&self) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
+        self.0.answers.clone().acquire_owned().map(Result::ok)
+    }
+
+    /// How large the next chunk should be.
+    pub fn chunk_bytes(&self) -> usize {
+        if self.ledger().is_short() { CHUNK_BYTES_SHORT } else { CHUNK_BYTES }
+    }
+
+    pub fn charge_wait(&self) -> Charge {
+        self.charge(Item::Wait)
+    }
+
+    pub fn charge_turn(&self) -> Charge {
+        self.charge(Item::Turn)
+    }
+
+    pub fn charge_bytes(&self, bytes: usize) -> Charge {
+        self.charge(Item::Bytes(bytes))
+    }
+
+    pub fn charge_view(&self, snapshot: &Arc<Snapshot>) -> Charge {
+        let size = snapshot.values.iter().map(|value| value.len() + 100).sum::<usize>();
+        self.charge(Item::View((Arc::as_ptr(snapshot).addr(), size)))
+    }
+
+    fn charge(&self, item: Item) -> Charge {
+        self.ledger().add(self.0.id, item);
+        Charge { account: self.clone(), item }
+    }
+}
+
+/// Memory that a connection holds. Dropping it counts as progress.
+pub(crate) struct Charge {
+    account: Account,
+    item: Item,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.account.ledger().release(self.account.0.id, self.item);
+    }
+}

@@ -1,0 +1,94 @@
+//! What each token may do, and how tokens and certificates are replaced.
+
+use std::process::Command;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use stillframe_client::Error;
+
+use crate::common::{Cluster, PATIENCE, Process, until};
+use crate::guarded::{Guarded, READ_TOKEN, TOKEN};
+
+/// The body and then the status.
+fn curl(node: &Guarded, token: &str, method: &str, path: &str) -> String {
+    let mut curl = Command::new("curl");
+    curl.args(["-sS", "-w", "%{http_code}", "-X", method, "--oauth2-bearer", token, "--cacert"]);
+    curl.arg(node.cluster.folder(0).join("tls_certificate")).arg(node.url() + path);
+    crate::printed(curl.output().unwrap())
+}
+
+#[tokio::test]
+async fn the_read_only_token_reads_everything_and_changes_nothing() {
+    let node = Guarded::running(1).await;
+    let (writer, reader) = (node.client(TOKEN), node.client(READ_TOKEN));
+    let seq = writer.update("mine").await.unwrap().seq;
+    for path in ["/v1/scan", "/v1/status", "/v1/overview", "/metrics", "/readyz"] {
+        assert!(curl(&node, READ_TOKEN, "GET", path).ends_with("200"), "{path}");
+    }
+    reader.watch(Duration::ZERO).await.unwrap().next().await.unwrap();
+    for (method, path) in
+        [("PUT", "/v1/slot?fence=9"), ("POST", "/v1/update-then-scan"), ("POST", "/v1/roster")]
+    {
+        let answer = curl(&node, READ_TOKEN, method, path);
+        assert!(answer.contains("read_only") && answer.ends_with("403"), "{path}: {answer}");
+    }
+    assert_eq!(reader.scan().await.unwrap().slots[0].seq, seq);
+    writer.fenced(1).update("still mine").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_read_only_token_that_would_protect_nothing_is_refused() {
+    let cluster = Cluster::init(1);
+    std::fs::write(cluster.folder(0).join("token"), TOKEN).unwrap();
+    for (settings, cause) in [
+        ("api.read_token_file=token", "until `token_file` is set"),
+        ("api.read_token_file=token,api.token_file=token", "it is the token that can write"),
+    ] {
+        Process::spawn(cluster.command(0).args(["--set", settings])).fails_with(cause).await;
+    }
+}
+
+#[tokio::test]
+async fn anyone_learns_whether_a_node_is_ready_but_not_why() {
+    let mut node = Guarded::running(4).await;
+    assert!(node.stranger().is_ready().await);
+    node.cluster.kill(1);
+    node.cluster.kill(2);
+    until("the node is not ready", async || !node.stranger().is_ready().await).await;
+    let [told, untold] = [READ_TOKEN, "wrong"].map(|token| curl(&node, token, "GET", "/readyz"));
+    assert!(told.contains("quorum") && told.ends_with("503"), "{told}");
+    assert!(!untold.contains("quorum") && untold.ends_with("503"), "{untold}");
+    assert!(curl(&node, "wrong", "GET", "/metrics").ends_with("401"));
+}
+
+#[tokio::test]
+async fn sighup_replaces_tokens_and_the_certificate_or_nothing() {
+    let mut node = Guarded::running(1).await;
+    let (writer, reader) = (node.client(TOKEN), node.client(READ_TOKEN));
+    let mut kept = writer.watch(Duration::ZERO).await.unwrap();
+    let mut revoked = reader.watch(Duration::ZERO).await.unwrap();
+    kept.next().await.unwrap();
+    revoked.next().await.unwrap();
+
+    let new_token = "a-new-token-that-reads";
+    node.write("read_token_file", new_token);
+    node.write("tls_key", "half written");
+    node.cluster.process(0).signal(Signal::HUP);
+    node.cluster.process(0).logs("kept the old tokens").await;
+    node.client(READ_TOKEN).scan().await.unwrap();
+
+    node.renew_certificate("");
+    node.cluster.process(0).signal(Signal::HUP);
+    node.cluster.process(0).logs("reloaded").await;
+    node.client(new_token).scan().await.unwrap();
+    let refused = node.client(READ_TOKEN).scan().await;
+    assert!(matches!(refused, Err(Error::Refused { status: 401, .. })), "{refused:?}");
+    writer.update("after").await.unwrap();
+    while kept.next().await.unwrap().slots[0].value != Some("after".into()) {}
+    let ends = async {
+        while let Ok(view) = revoked.next().await {
+            assert_eq!(view.slots[0].value, None);
+        }
+    };
+    tokio::time::timeout(PATIENCE, ends).await.unwrap();
+}
