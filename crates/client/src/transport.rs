@@ -9,9 +9,9 @@ use http::{Request, Response, Uri};
 use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsConnector;
@@ -19,6 +19,7 @@ use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tower_service::Service;
 
 use crate::error::{Error, causes};
 
@@ -79,7 +80,7 @@ impl Transport {
             let mut connection = tokio::task::unconstrained(self.connection.lock()).await;
             let sender = match connection.take().filter(|sender| !sender.is_closed()) {
                 Some(sender) => sender,
-                None => self.connect().await?,
+                None => self.connect(deadline).await?,
             };
             Ok::<_, Failure>(connection.insert(sender).try_send_request(request))
         };
@@ -103,11 +104,14 @@ impl Transport {
         Error::TimedOut(format!("the node at {} did not answer in time", self.origin))
     }
 
-    async fn connect(&self) -> Result<Sender, Failure> {
+    async fn connect(&self, deadline: Instant) -> Result<Sender, Failure> {
         let host = self.authority.host().trim_matches(['[', ']']);
-        let port = self.authority.port_u16().unwrap_or(if self.tls.is_some() { 443 } else { 80 });
-        let stream = TcpStream::connect((host, port)).await?;
-        stream.set_nodelay(true)?;
+        // It tries IPv6 and IPv4 side by side, and shares the time among the addresses of each.
+        let mut connector = HttpConnector::new();
+        connector.set_connect_timeout(Some(deadline - Instant::now()));
+        connector.enforce_http(false);
+        connector.set_nodelay(true);
+        let stream = connector.call(self.origin.parse()?).await?.into_inner();
         match &self.tls {
             Some(tls) => {
                 let name = ServerName::try_from(host.to_owned())?;

@@ -8,6 +8,7 @@ mod clients;
 mod daemon;
 mod driver;
 mod metrics;
+mod notify;
 pub mod provision;
 mod report;
 mod roster_file;

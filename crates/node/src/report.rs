@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use sd_notify::NotifyState;
 use stillframe_core::io::Standing;
 use stillframe_core::{Roster, Status, Time};
 
 use crate::metrics::StatusMetrics;
+use crate::notify::Notifier;
 
 const GAP: Duration = Duration::from_secs(1);
 
@@ -15,6 +15,7 @@ const DISK_HUNG: Duration = Duration::from_secs(30);
 
 pub struct Reporter {
     metrics: StatusMetrics,
+    notifier: Notifier,
     deadline: Time,
     summary: &'static str,
     equivocations: Vec<u16>,
@@ -25,9 +26,9 @@ impl Reporter {
     /// The node counts as started once it listens. A quorum is not up to this machine, so waiting
     /// for one must not hold up its boot.
     pub fn start(metrics: StatusMetrics) -> Self {
-        sd_notify::notify(&[NotifyState::Ready]).ok();
         Self {
             metrics,
+            notifier: Notifier::start(),
             deadline: Time::ZERO,
             summary: "",
             equivocations: Vec::new(),
@@ -67,7 +68,6 @@ impl Reporter {
             } else {
                 tracing::info!(round = status.round, "{summary}");
             }
-            sd_notify::notify(&[NotifyState::Status(summary)]).ok();
         }
         for slot in status.equivocations.iter().map(|proof| proof.0.entry.slot) {
             if !self.equivocations.contains(&slot) {
@@ -75,8 +75,6 @@ impl Reporter {
                 self.equivocations.push(slot);
             }
         }
-        if !is_hung {
-            sd_notify::notify(&[NotifyState::Watchdog]).ok();
-        }
+        self.notifier.report(summary, !is_hung);
     }
 }
