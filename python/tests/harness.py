@@ -107,6 +107,8 @@ class Cluster(Processes):
             shutil.copy(self.home(node) / "node.toml", new)
             shutil.rmtree(self.home(node))
             new.rename(self.home(node))
+        with self.client(node) as client:
+            wait_until_ready(client)
 
     def wait_until_ready(self) -> None:
         for node in self.nodes:
