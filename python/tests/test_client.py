@@ -178,6 +178,10 @@ def test_tls_and_a_token(cluster: Cluster) -> None:
             (home / name).write_bytes(content)
             print(f'{name} = "{name}"', file=settings)
     url, ca_file = cluster.urls[0].replace("http", "https"), home / "ca.pem"
+    for encoding in ("utf-16", "utf-8-sig"):
+        ca_file.write_text(authority.cert_pem.bytes().decode(), encoding, newline="\r\n")
+        with stillframe.Client(url, token=token, ca_file=ca_file) as node:
+            wait_until_ready(node)
     authority.cert_pem.write_to_path(ca_file)
 
     with stillframe.Client(url, token_file=home / "token_file", ca_file=ca_file) as node:

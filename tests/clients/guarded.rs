@@ -23,7 +23,7 @@ impl Guarded {
         let mut node = Self { cluster: Cluster::init(size), certificate: String::new() };
         node.write("token_file", TOKEN);
         node.write("read_token_file", READ_TOKEN);
-        node.renew_certificate("");
+        node.renew_certificate();
         let mut command = node.cluster.command(0);
         for setting in ["token_file", "read_token_file", "tls_certificate", "tls_key"] {
             command.arg(format!("--set=api.{setting}={setting}"));
@@ -39,12 +39,11 @@ impl Guarded {
         std::fs::write(self.cluster.folder(0).join(setting), text).unwrap();
     }
 
-    /// Both files begin with `mark`.
-    pub fn renew_certificate(&mut self, mark: &str) {
+    pub fn renew_certificate(&mut self) {
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
-        self.certificate = format!("{mark}{}", identity.cert.pem());
+        self.certificate = identity.cert.pem();
         self.write("tls_certificate", &self.certificate);
-        self.write("tls_key", &format!("{mark}{}", identity.signing_key.serialize_pem()));
+        self.write("tls_key", &identity.signing_key.serialize_pem());
     }
 
     pub fn url(&self) -> String {

@@ -1,12 +1,13 @@
 //! What each token may do, and how tokens and certificates are replaced.
 
+use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::Signal;
 use stillframe_client::Error;
 
-use crate::common::{Cluster, PATIENCE, Process, until};
+use crate::common::{Cluster, PATIENCE, PROGRAM, Process, succeed, until};
 use crate::guarded::{Guarded, READ_TOKEN, TOKEN};
 
 /// The body and then the status.
@@ -39,7 +40,7 @@ async fn the_read_only_token_reads_everything_and_changes_nothing() {
 #[tokio::test]
 async fn a_read_only_token_that_would_protect_nothing_is_refused() {
     let cluster = Cluster::init(1);
-    std::fs::write(cluster.folder(0).join("token"), TOKEN).unwrap();
+    fs::write(cluster.folder(0).join("token"), TOKEN).unwrap();
     for (settings, cause) in [
         ("api.read_token_file=token", "until `token_file` is set"),
         ("api.read_token_file=token,api.token_file=token", "it is the token that can write"),
@@ -77,7 +78,7 @@ async fn sighup_replaces_tokens_and_the_certificate_or_nothing() {
     node.cluster.process(0).logs("kept the old tokens").await;
     node.client(READ_TOKEN).scan().await.unwrap();
 
-    node.renew_certificate("");
+    node.renew_certificate();
     node.cluster.process(0).signal(Signal::HUP);
     node.cluster.process(0).logs("reloaded").await;
     node.client(new_token).scan().await.unwrap();
@@ -91,4 +92,28 @@ async fn sighup_replaces_tokens_and_the_certificate_or_nothing() {
         }
     };
     tokio::time::timeout(PATIENCE, ends).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_pem_file_may_have_a_byte_order_mark() {
+    let utf8 = |text: &str| text.as_bytes().to_vec();
+    let little = |text: &str| text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let big = |text: &str| text.encode_utf16().flat_map(u16::to_be_bytes).collect();
+    for encode in [utf8, little, big] {
+        let mut node = Guarded::running(1).await;
+        let (folder, other) = (node.cluster.folder(0), node.certificate.clone());
+        node.renew_certificate();
+        let marked = |text: &str| encode(&format!("\u{feff}{}", text.replace('\n', "\r\n")));
+        for file in ["tls_certificate", "tls_key"].map(|name| folder.join(name)) {
+            fs::write(&file, marked(&fs::read_to_string(&file).unwrap())).unwrap();
+        }
+        node.cluster.process(0).signal(Signal::HUP);
+        node.cluster.process(0).logs("reloaded").await;
+
+        // Files that were joined with `cat` each keep their mark.
+        fs::write(folder.join("ca"), [marked(&other), marked(&node.certificate)].concat()).unwrap();
+        let mut scan = Command::new(PROGRAM);
+        scan.args(["scan", "--ca-file=ca", "--token-file=read_token_file", "--node", &node.url()]);
+        succeed(scan.current_dir(folder));
+    }
 }

@@ -123,7 +123,7 @@ pub(crate) async fn healthz() -> &'static str {
     responses(
         (status = 200, description = "It has", body = String),
         (status = "4XX", description = "Refused", body = Problem),
-        (status = 503, description = "Why not", body = Problem),
+        (status = 503, description = "Why not, if the request has a token or needs none", body = Problem),
     )
 )]
 pub(crate) async fn readyz(State(app): State<Arc<App>>) -> Result<&'static str, Failure> {

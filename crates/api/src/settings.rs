@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use stillframe_client::wire::token_in;
+use stillframe_client::wire::{pem_in, token_in};
 use stillframe_core::crypto::Digest;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
@@ -87,13 +87,16 @@ impl Settings {
 
 impl TlsFiles {
     fn load(&self) -> Result<TlsAcceptor, ServeError> {
-        let chain: Vec<_> = CertificateDer::pem_file_iter(&self.certificate)
-            .and_then(Iterator::collect)
+        let read = |role, path: &PathBuf| {
+            std::fs::read(path).map(|file| pem_in(&file)).map_err(|why| bad_file(role, path, why))
+        };
+        let chain = CertificateDer::pem_slice_iter(&read("certificate", &self.certificate)?)
+            .collect::<Result<Vec<_>, _>>()
             .map_err(|cause| bad_file("certificate", &self.certificate, cause))?;
         if chain.is_empty() {
             return Err(bad_file("certificate", &self.certificate, "it holds no PEM certificate"));
         }
-        let key = PrivateKeyDer::from_pem_file(&self.key)
+        let key = PrivateKeyDer::from_pem_slice(&read("key", &self.key)?)
             .map_err(|cause| bad_file("key", &self.key, cause))?;
         #[expect(
             deprecated,

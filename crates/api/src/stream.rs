@@ -23,6 +23,9 @@ use crate::handle::{Handle, Newest};
 
 const JSON_LINES: &str = "application/x-ndjson";
 
+/// Without this, nginx passes on nothing until its buffer is full.
+const UNBUFFERED: (&str, &str) = ("x-accel-buffering", "no");
+
 /// A quiet watch sends a heartbeat this often, so that each end notices when the other is gone.
 const HEARTBEAT_GAP: Duration = Duration::from_secs(5);
 
@@ -104,7 +107,7 @@ impl Reader {
             None => stream::iter([Bytes::from(vec![heartbeat])]).right_stream(),
         };
         let views = stream::unfold((newest, Instant::now(), None), next);
-        respond(content_type, views.flat_map(send))
+        ([UNBUFFERED], respond(content_type, views.flat_map(send))).into_response()
     }
 
     fn chunks(

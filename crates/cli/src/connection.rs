@@ -1,5 +1,6 @@
 //! The options of every command that talks to a node.
 
+use std::fs::{read, read_to_string};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -30,15 +31,15 @@ pub struct Connection {
 
 impl Connection {
     pub fn client(&self) -> Result<Client> {
-        let read = |path: &PathBuf| {
-            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-        };
+        let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
         let mut client = match &self.ca_file {
-            Some(path) => Client::trusting(&self.node, read(path)?.as_bytes())?,
+            Some(path) => {
+                Client::trusting(&self.node, &read(path).with_context(|| unreadable(path))?)?
+            }
             None => Client::new(&self.node)?,
         };
         if let Some(path) = &self.token_file {
-            client = client.with_token(&read(path)?)?;
+            client = client.with_token(&read_to_string(path).with_context(|| unreadable(path))?)?;
         }
         Ok(client.with_timeout(Duration::from_millis(self.timeout_ms)))
     }

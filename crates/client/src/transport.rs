@@ -22,6 +22,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tower_service::Service;
 
 use crate::error::{Error, causes};
+use crate::wire::pem_in;
 
 type Sender = SendRequest<Full<Bytes>>;
 type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -154,7 +155,7 @@ async fn handshake(
 
 fn connector(authorities: Option<&[u8]>) -> Result<TlsConnector, Error> {
     let certificates = match authorities {
-        Some(pem) => CertificateDer::pem_slice_iter(pem).flatten().collect(),
+        Some(pem) => CertificateDer::pem_slice_iter(&pem_in(pem)).flatten().collect(),
         None => rustls_native_certs::load_native_certs().certs,
     };
     let mut roots = RootCertStore::empty();

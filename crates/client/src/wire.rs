@@ -37,6 +37,11 @@ pub fn token_in(text: &str) -> &str {
     text.trim_start_matches('\u{feff}').trim()
 }
 
+/// A PEM file as plain ASCII, without the byte-order marks or the UTF-16 that editors can give it.
+pub fn pem_in(file: &[u8]) -> Vec<u8> {
+    file.iter().copied().filter(|byte| (1..0x80).contains(byte)).collect()
+}
+
 /// An update is saved: every later scan shows `slot` at `seq` or above.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]

@@ -38,7 +38,7 @@ class Transport:
             raise ValueError(f"a node's URL looks like http://127.0.0.1:7400, not {url!r}")
         if ca_file is not None and self._url.scheme != "https":
             raise ValueError(f"ca_file needs an https:// URL, not {url!r}")
-        self._tls = ssl.create_default_context(cafile=ca_file) if ca_file is not None else True
+        self._tls = _trusting(ca_file) if ca_file is not None else True
         self._headers = _authorization(token, token_file)
         self._session: aiohttp.ClientSession | None = None
 
@@ -123,6 +123,13 @@ async def _read(response: aiohttp.ClientResponse) -> bytearray:
         length += len(chunk)
     del body[length:]
     return body
+
+
+def _trusting(ca_file: FilePath) -> ssl.SSLContext:
+    """PEM is ASCII, so dropping the rest undoes byte-order marks and UTF-16."""
+    pem = Path(ca_file).read_bytes().decode("ascii", "ignore").replace("\0", "")
+    # With no text at all, the context would trust what the system does.
+    return ssl.create_default_context(cadata=f"{pem}\n")
 
 
 def _authorization(token: str | None, token_file: FilePath | None) -> dict[str, str]:
