@@ -71,6 +71,26 @@ A node that treated each new roster as a restart would need a fresh poll and two
 has ever been answered by a quorum began before any hand-over existed, so no earlier process can have signed under the next roster.
 Such a node votes at once. Only one that restarts in the middle of a change takes the long way.
 
+## Old disks that revive an old roster
+
+Four sites grew to ten, and three founders got their old `data/` back: no more than the new f, but a quorum of the first roster. They
+believed the disk over the file, mustered, and served beside the fleet. The file could not simply win, since it may list a change that was never submitted.
+
+| Design | Outcome |
+|---|---|
+| The file wins | A change that is copied out and never submitted stalls the fleet at the next blackout |
+| Nodes mark the file that they rewrite | Not enough alone: the operator's copy has no mark. Kept as `roster.proof`, so that the file's format stays and all copies of it stay equal |
+| Wait for every member of the old roster | Three old disks and one stolen key, or one founder that missed the changes, are all four |
+| Wait for a quorum of the file's last roster | Safe, but 4 to 6 then needs all four founders where three prove enough |
+| Count denials against each later roster (H6) | Chosen. The model breaks it if it allows only for the old f, forgets laggards, or counts what was said before the start |
+
+Four founders whose file lists an unsubmitted growth to ten cannot tell themselves from three old disks and a laggard, so they wait for
+three new sites or for the shorter file. That is the price.
+
+The fleet also could not tell such a node, because TLS refused keys that either end did not list. Now any key finishes the handshake, and
+an unlisted one gets one frame each way. The same frames name the line in which two files differ, and show a retiring site the
+certificate that lets its `submit` succeed.
+
 ## A liar that bids faster than a disk
 
 A member pledged only once its newest bid was synced. An independent reader had one liar gather backing from the quick members and bid level after level, with no rival at all. A member with a disk of 10 ms

@@ -8,6 +8,7 @@ mod disks;
 mod formats;
 mod mistakes;
 mod neighbours;
+mod old_rosters;
 mod restarts;
 mod rosters;
 mod systemd;

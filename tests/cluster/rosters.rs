@@ -20,27 +20,27 @@ fn run(dir: &Path, args: &str) -> Result<String, String> {
 }
 
 #[track_caller]
-fn assert_says(text: String, expected: &str) {
+pub fn assert_says(text: String, expected: &str) {
     assert!(text.contains(expected), "expected {expected:?} in: {text}");
 }
 
 impl Cluster {
-    fn operate(&self, args: &str) -> Result<String, String> {
+    pub fn operate(&self, args: &str) -> Result<String, String> {
         run(self.dir.path(), args)
     }
 
-    fn submit(&self, node: usize, file: &str) -> Result<String, String> {
+    pub fn submit(&self, node: usize, file: &str) -> Result<String, String> {
         let node = format!("--node=http://127.0.0.1:{}", self.ports.api(node));
         self.operate(&format!("roster submit {node} --timeout-ms=30000 --roster={file}"))
     }
 
-    fn copy(&self, from: &str, to: &str) {
+    pub fn copy(&self, from: &str, to: &str) {
         fs::remove_file(self.dir.path().join(to)).ok();
         fs::copy(self.dir.path().join(from), self.dir.path().join(to)).unwrap();
     }
 
     /// As a second operator might, whose key does not know what the first has signed.
-    fn sign_with_a_copy_of_the_key(&self, change: &str) {
+    pub fn sign_with_a_copy_of_the_key(&self, change: &str) {
         self.copy("operator.key", "copy.key");
         self.operate(&format!("roster {change} --operator-key=copy.key")).unwrap();
     }
@@ -54,12 +54,12 @@ impl Cluster {
         }
     }
 
-    fn last_change(&self, file: &str) -> Vec<u8> {
+    pub fn last_change(&self, file: &str) -> Vec<u8> {
         encode(read_roster(&self.dir.path().join(file)).unwrap().changes().last().unwrap())
     }
 
     /// Makes a folder with a new key, and returns its number and the flags that describe it.
-    fn new_site(&mut self) -> (usize, String) {
+    pub fn new_site(&mut self) -> (usize, String) {
         let node = self.nodes.len();
         self.nodes.push(None);
         let mut keygen = stillframe("keygen", &self.folder(node));
@@ -70,14 +70,14 @@ impl Cluster {
         )
     }
 
-    async fn start_with_roster(&mut self, node: usize) {
+    pub async fn start_with_roster(&mut self, node: usize) {
         self.copy("roster.toml", &format!("node-{node}/roster.toml"));
         self.start(node);
         self.ready(node).await;
     }
 
     /// Adds a site and starts it.
-    async fn grow(&mut self) -> usize {
+    pub async fn grow(&mut self) -> usize {
         let (node, site) = self.new_site();
         self.operate(&format!("roster add {site}")).unwrap();
         self.submit_once_all_are_heard(0).await;
@@ -85,7 +85,7 @@ impl Cluster {
         node
     }
 
-    async fn submit_once_all_are_heard(&self, node: usize) {
+    pub async fn submit_once_all_are_heard(&self, node: usize) {
         let (client, stopped) = (self.client(node), |id: &u16| self.nodes[*id as usize].is_none());
         let is_heard = async || client.status().await.unwrap().unheard.iter().all(stopped);
         until("every running node is heard", is_heard).await;

@@ -97,7 +97,7 @@ pub fn channel(
     });
     let halted = Arc::<OnceLock<String>>::default();
     let keys = roster.keys(slot).cloned();
-    let roster = watch::Sender::new(roster);
+    let (roster, in_force) = (watch::Sender::new(roster), watch::Sender::new(0));
     let handle = Handle(Arc::new(Shared {
         slot,
         keys,
@@ -107,10 +107,11 @@ pub fn channel(
         next_request: AtomicU64::new(0),
         newest: newest.subscribe(),
         roster: roster.subscribe(),
+        in_force: in_force.subscribe(),
         metrics: Box::new(metrics),
         halted: halted.clone(),
     }));
-    (handle, Inbox { letters, waiters: HashMap::new(), newest, roster, halted })
+    (handle, Inbox { letters, waiters: HashMap::new(), newest, roster, in_force, halted })
 }
 
 /// The driver's end. Dropping it fails every request, now and later.
@@ -120,6 +121,7 @@ pub struct Inbox {
     newest: watch::Sender<Newest>,
     halted: Arc<OnceLock<String>>,
     roster: watch::Sender<Arc<Roster>>,
+    in_force: watch::Sender<u32>,
 }
 
 impl Inbox {
@@ -190,6 +192,11 @@ impl Inbox {
     pub fn set_roster(&self, roster: Arc<Roster>) {
         self.roster.send_replace(roster);
     }
+
+    /// The node has seen a certificate of the roster with that number.
+    pub fn set_in_force(&self, number: u32) {
+        self.in_force.send_replace(number);
+    }
 }
 
 /// The server's end.
@@ -206,6 +213,7 @@ struct Shared {
     newest: watch::Receiver<Newest>,
     halted: Arc<OnceLock<String>>,
     roster: watch::Receiver<Arc<Roster>>,
+    in_force: watch::Receiver<u32>,
     metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
 
@@ -287,15 +295,17 @@ impl Handle {
         self.0.outbox.send(letter).map_err(|_| self.0.stopped())
     }
 
-    /// Waits until this node holds a view of the roster with that number, or has been retired.
+    /// Waits until this node has seen a certificate of the roster with that number or a later one,
+    /// and either holds its view or has been retired.
     pub(crate) async fn reach_roster(&self, number: u32) {
         let (mut newest, mut roster) = (self.newest(), self.0.roster.clone());
         let (slot, keys) = (self.0.slot, self.0.keys.as_ref());
         let holds = |newest: &Newest| number_at(newest.snapshot.round()) >= number;
         let drops = |roster: &Arc<Roster>| roster.keys(slot) != keys;
+        let is_certified = self.0.in_force.clone().wait_for(|it| *it >= number).await.is_ok();
         tokio::select! {
-            true = async { newest.wait_for(holds).await.is_ok() } => {}
-            true = async { roster.wait_for(drops).await.is_ok() } => {}
+            true = async { newest.wait_for(holds).await.is_ok() }, if is_certified => {}
+            true = async { roster.wait_for(drops).await.is_ok() }, if is_certified => {}
             else => std::future::pending().await,
         }
     }

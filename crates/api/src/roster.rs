@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
-use stillframe_client::Status;
 use stillframe_client::wire::Problem;
+use stillframe_client::{Standing, Status};
 use stillframe_core::Roster;
 use stillframe_core::roster::{RosterError, SignedChange};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -36,7 +36,7 @@ pub(crate) struct RosterQuery {
     params(RosterQuery),
     request_body(content = Option<crate::operations::Value>, content_type = "application/octet-stream"),
     responses(
-        (status = 200, description = "It is in force", body = Status),
+        (status = 200, description = "It has a certificate, and needs no site that left", body = Status),
         (status = "4XX", description = "Refused, with no effect", body = Problem),
         (status = 503, description = "Refused, with no effect", body = Problem),
         (status = 504, description = "It may still take effect", body = Problem),
@@ -61,7 +61,7 @@ pub(crate) async fn submit(
         app.handle.submit(signed.clone()).await?;
     }
     if timeout_at(deadline, app.handle.reach_roster(number)).await.is_err() {
-        let why = app.status().await.map(|status| diagnosis(&status).1).unwrap_or_default();
+        let why = app.status().await.map(|status| delay(&status, number)).unwrap_or_default();
         let message = format!("Roster {number} is not in force yet, but still may be. {why}");
         return Err(Failure::new(StatusCode::GATEWAY_TIMEOUT, "timeout", message));
     }
@@ -69,6 +69,16 @@ pub(crate) async fn submit(
         return Err(conflict(format!("another roster number {number} came into force first")));
     }
     app.status().await.map(Json)
+}
+
+fn delay(status: &Status, number: u32) -> String {
+    let has_only_its_file = status.roster == number && status.standing != Standing::Voting;
+    let advice = if has_only_its_file {
+        " A site that was started ahead of a change cannot pass it on: submit to a site that stays."
+    } else {
+        ""
+    };
+    diagnosis(status).1 + advice
 }
 
 fn conflict(message: impl ToString) -> Failure {

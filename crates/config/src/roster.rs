@@ -5,15 +5,17 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use stillframe_core::crypto::{Digest, Signature};
+use stillframe_core::crypto::{Digest, Signature, encode};
+use stillframe_core::handover::Note;
 use stillframe_core::roster::{
     Change, Edit, Listing, Member, OperatorKey, RosterError, SignedChange,
 };
 use stillframe_core::{NodeId, Roster};
 
-use crate::{Address, keys, text};
+use crate::{Address, Folder, keys, text};
 
 pub const ROSTER_FILE: &str = "roster.toml";
+const PROOF_FILE: &str = "roster.proof";
 pub const OPERATOR_KEY_FILE: &str = "operator.key";
 
 const HEADING: &str = "\
@@ -176,4 +178,15 @@ pub fn write_roster(path: &Path, roster: &Roster) -> Result<()> {
 /// Puts `roster` in the place of an earlier one, whole or not at all.
 pub fn replace_roster(path: &Path, roster: &Roster) -> Result<()> {
     text::replace(path, &format(roster)?)
+}
+
+/// What shows the newest roster that the folder's node has seen in force. It lies outside `data/`,
+/// so that an old copy of that does not undo it. The core checks it.
+pub fn read_proof(folder: &Folder) -> Option<Note> {
+    let bytes = hex::decode(text::read(&folder.0.join(PROOF_FILE)).ok()?.trim()).ok()?;
+    borsh::from_slice(&bytes).ok().filter(|note| matches!(note, Note::InForce { .. }))
+}
+
+pub fn replace_proof(folder: &Folder, proof: &Note) -> Result<()> {
+    text::replace(&folder.0.join(PROOF_FILE), &(hex::encode(encode(proof)) + "\n"))
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::handover::Tidings;
 use crate::lattice::{Equivocation, Round, Seq};
 use crate::{Chore, Message, NodeId, Roster, Snapshot};
 
@@ -75,6 +76,8 @@ pub enum Output {
     /// The outputs that follow belong to this roster. If it does not list the node's key, the node
     /// is retired: it serves no client, but still helps the last roster's members across.
     Roster(Arc<Roster>),
+    /// What the driver is to say from now on to whomever it meets (H7).
+    Tidings(Box<Tidings>),
     /// The node must stop. Updates in flight have an unknown outcome.
     Halt(Halt),
 }

@@ -16,7 +16,7 @@ pub use crate::spread::Delta;
 use crate::{NodeId, Roster, handover};
 
 /// The version of the wire format. Peers must agree on it before they exchange messages.
-pub const WIRE_VERSION: u16 = 5;
+pub const WIRE_VERSION: u16 = 6;
 
 /// The kind of [`Message::Skipping`], on which a transport acts too.
 pub const SKIPPING: &str = "skipping";

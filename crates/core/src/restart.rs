@@ -23,6 +23,8 @@ pub(crate) struct Restart {
     /// The round of a fresh muster that this node's lock covers.
     muster: Option<Round>,
     pub wants_muster: bool,
+    /// H6: a later roster may be in force, so the disk is not to be trusted.
+    pub is_in_doubt: bool,
 }
 
 impl Restart {
@@ -36,6 +38,7 @@ impl Restart {
             mustered_views: Recent::default(),
             muster: None,
             wants_muster: false,
+            is_in_doubt: false,
         }
     }
 
@@ -87,6 +90,7 @@ impl Node {
         let progress_at = self.restart.horizon.map(|_| self.chain.round_at).unwrap_or_default();
         let stalled_at = progress_at.max(self.restart.started_at) + MUSTER_AFTER;
         self.restart.wants_muster = self.restart.standing == Standing::CatchingUp
+            && !self.restart.is_in_doubt
             && self.cx.is_due(stalled_at + self.patience());
         // The others may be voting with a liar's help, and have no quorum for this node alone.
         let is_joined = || self.scans.has_answers(self.cx.roster.correct() - 1, snapshot);

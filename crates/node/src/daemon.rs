@@ -93,7 +93,7 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
         reporter: Reporter::start(status),
         metrics: requests,
         asked: HashMap::new(),
-        roster_file: RosterFile::spawn(config.folder.clone(), config.roster.number())?,
+        roster_file: RosterFile::spawn(config.folder.clone(), config.roster.clone())?,
         config,
     };
     let outcome = driver.run();

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use prometheus_client::metrics::histogram::Histogram;
 use stillframe_api::{Command, Inbox};
-use stillframe_config::Config;
-use stillframe_core::handover::Note;
+use stillframe_config::{Config, read_proof};
+use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::{Chore, Machine, Message, NodeId, Output, RequestId, Roster, Time};
 
 use crate::allowance::Allowances;
@@ -53,13 +53,18 @@ impl<P: Machine> Driver<P> {
     }
 
     fn turn_over(&mut self) -> Result<()> {
-        let waker = self.transport.waker();
+        let (waker, me) = (self.transport.waker(), self.config.me);
+        if let Some(proof) = read_proof(&self.config.folder) {
+            self.core.handle_message(self.epoch.elapsed(), me, proof.into());
+        }
+        self.carry_out()?;
         loop {
             let (core, now) = (&mut self.core, self.epoch.elapsed());
             if let Some(number) = self.store.poll_synced()? {
                 core.handle_synced(now, number);
             }
-            self.transport.receive(&mut Delivery { core, allowances: &mut self.allowances, now });
+            let allowances = &mut self.allowances;
+            self.transport.receive(&mut Delivery { core, allowances, me, now });
             if !self.take_commands(now, &waker) {
                 return Ok(());
             }
@@ -139,6 +144,7 @@ impl<P: Machine> Driver<P> {
                 }
                 Output::Advanced(snapshot) => self.inbox.advanced(snapshot),
                 Output::Roster(roster) => self.change_roster(roster)?,
+                Output::Tidings(tidings) => self.set_tidings(*tidings),
                 Output::Halt(cause) => return Err(cause.into()),
             }
         }
@@ -147,12 +153,32 @@ impl<P: Machine> Driver<P> {
         Ok(())
     }
 
+    fn set_tidings(&mut self, tidings: Tidings) {
+        if let Some(((roster, _), proof)) = tidings.in_force.as_ref().zip(tidings.proof_for(0)) {
+            self.roster_file.save_proof(proof);
+            self.inbox.set_in_force(roster.number());
+        }
+        self.transport.tidings = tidings;
+    }
+
     fn change_roster(&mut self, roster: Arc<Roster>) -> Result<()> {
         self.inbox.set_roster(roster.clone());
         let (me, number) = (self.config.me, roster.number());
         if roster.keys(me) != self.config.roster.keys(me) {
+            tracing::warn!(
+                number,
+                "the cluster has moved on, and this node's key is not in its roster"
+            );
             self.reporter.retire();
             return Ok(());
+        }
+        let listed = self.config.roster.number();
+        if number < listed {
+            tracing::warn!(
+                "roster.toml ends at roster {listed}, but data/ is under roster {number}: this node \
+                 votes only once enough members have said which is in force. If those changes are \
+                 not meant to be, give it the file without them"
+            );
         }
         tracing::info!(number, members = roster.voters().len(), "under another roster");
         self.reporter.set_roster(&roster);
@@ -166,6 +192,7 @@ impl<P: Machine> Driver<P> {
 struct Delivery<'a, P> {
     core: &'a mut P,
     allowances: &'a mut Allowances,
+    me: NodeId,
     now: Time,
 }
 
@@ -179,5 +206,9 @@ impl<P: Machine> Sink for Delivery<'_, P> {
 
     fn handle_link(&mut self, peer: NodeId, up: bool) {
         self.core.handle_link(self.now, peer, up);
+    }
+
+    fn handle_note(&mut self, note: Note) {
+        self.core.handle_message(self.now, self.me, note.into());
     }
 }

@@ -1,27 +1,37 @@
-//! Keeps the roster in a node's folder up to date.
+//! Keeps the roster in a node's folder up to date, with the proof that it is in force.
 
 use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
-use stillframe_config::{Folder, replace_roster};
+use stillframe_config::{Folder, read_proof, replace_proof, replace_roster};
 use stillframe_core::Roster;
+use stillframe_core::handover::Note;
 
-/// The store holds the roster too, so this copy matters only if `data/` is lost. Rosters come
-/// one a change, and are written on a thread of their own.
-pub struct RosterFile(mpsc::Sender<Arc<Roster>>);
+enum Chore {
+    Roster(Arc<Roster>),
+    Proof(Box<Note>),
+}
+
+/// The store holds all this too, so these copies matter only if `data/` is lost or old. They change
+/// once a roster, and are written on a thread of their own.
+pub struct RosterFile(mpsc::Sender<Chore>);
 
 impl RosterFile {
-    /// The folder's roster has that `number`.
-    pub fn spawn(folder: Folder, mut number: u32) -> Result<Self> {
-        let (sender, rosters) = mpsc::channel::<Arc<Roster>>();
+    /// `listed` is the folder's roster.
+    pub fn spawn(folder: Folder, mut listed: Arc<Roster>) -> Result<Self> {
+        let (sender, chores) = mpsc::channel();
         let write_all = move || {
-            for roster in rosters {
-                if roster.number() > number {
-                    number = roster.number();
-                    match replace_roster(&folder.roster(), &roster) {
-                        Ok(()) => folder.note_checked(&roster),
-                        Err(error) => tracing::warn!("copy the new roster by hand: {error:#}"),
+            for chore in chores {
+                match chore {
+                    Chore::Roster(roster) if listed.descends_from(&roster) => {}
+                    Chore::Roster(roster) => {
+                        match replace_roster(&folder.roster(), &roster) {
+                            Ok(()) => folder.note_checked(&roster),
+                            Err(error) => tracing::warn!("copy the new roster by hand: {error:#}"),
+                        }
+                        listed = roster;
                     }
+                    Chore::Proof(proof) => keep(&folder, &proof),
                 }
             }
         };
@@ -30,6 +40,21 @@ impl RosterFile {
     }
 
     pub fn save(&self, roster: Arc<Roster>) {
-        self.0.send(roster).ok();
+        self.0.send(Chore::Roster(roster)).ok();
+    }
+
+    pub fn save_proof(&self, proof: Note) {
+        self.0.send(Chore::Proof(proof.into())).ok();
+    }
+}
+
+/// One certificate of a roster is as good as another.
+fn keep(folder: &Folder, proof: &Note) {
+    let is_kept = matches!(
+        (read_proof(folder), proof),
+        (Some(Note::InForce { changes: kept, .. }), Note::InForce { changes, .. }) if kept == *changes
+    );
+    if !is_kept && let Err(error) = replace_proof(folder, proof) {
+        tracing::warn!("cannot note that the roster is in force: {error:#}");
     }
 }

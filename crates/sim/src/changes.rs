@@ -10,9 +10,10 @@ use stillframe_core::{Message, Node, NodeId, Roster};
 
 use crate::chaos::{Ending, Plan, RECOVERY_MAX};
 use crate::nemesis::Nemesis;
-use crate::process::{Input, Parcel, Pid};
+use crate::process::Pid;
+use crate::revival::Backup;
 use crate::trace::Trace;
-use crate::{Verdict, Violation, World, any_ms, ms, wire};
+use crate::{Verdict, Violation, World, any_ms, ms};
 
 /// What an operator does to a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,14 +51,9 @@ impl World {
     /// Hands the last change of `roster` to process `pid`, as its client port would.
     pub fn submit(&mut self, pid: Pid, roster: &Roster) {
         let next = roster.changes().last().expect("a later roster").clone();
-        let (from, message) = (self.processes[pid].id, Message::from(Note::Next(next)));
-        self.note(&[from], "fault", format_args!("is GIVEN {roster:?}"));
-        let (kind, lane) = (wire::kind(&message), message.lane());
+        self.note(&[self.processes[pid].id], "fault", format_args!("is GIVEN {roster:?}"));
         if self.processes[pid].is_up() {
-            self.feed(
-                pid,
-                Input::Message(Arc::new(Parcel { from, kind, lane, bytes: 0, message })),
-            );
+            self.hand_note(pid, Note::Next(next));
         }
     }
 
@@ -70,7 +66,7 @@ impl World {
             self.wrappers.remove(&id);
             let process = &mut self.processes[pid];
             process.disk.durable = vec![Node::first_record().into()];
-            (process.listed, process.amnesiac) = (roster.clone(), false);
+            (process.listed, process.proof, process.amnesiac) = (roster.clone(), None, false);
             self.start(pid);
         }
     }
@@ -92,13 +88,13 @@ pub struct Changes {
 }
 
 impl Plan {
-    /// A run in which the roster changes a few times.
+    /// A run in which the roster changes a few times, and old disks then come back.
     pub fn with_changes(seed: u64) -> Self {
         let rng = &mut Rng::with_seed(!seed);
         let founders = [4, 4, 5, 5, 6, 7, 8, 10, 14][rng.usize(..9)];
         // Someone who was off throughout needs one correct peer that it still knows.
         let mut movable = Vec::from_iter((founders as NodeId - 1) / 3 + 2..founders as NodeId);
-        let (mut slots, mut voters, mut steps) = (founders, founders, Vec::new());
+        let (mut voters, mut steps) = (founders, Vec::new());
         for _ in 0..rng.usize(1..=4) {
             let mut change = Vec::new();
             rng.shuffle(&mut movable);
@@ -110,15 +106,30 @@ impl Plan {
                     }
                     (1, Some(id)) => Step::Rekey(id),
                     _ => {
-                        (slots, voters) = (slots + 1, voters + 1);
+                        voters += 1;
                         Step::Add
                     }
                 });
             }
             steps.push(change);
         }
-        let mut plan = Plan::new(seed, Some(slots));
-        plan.setup.spare = slots - founders;
+        Self::with_steps(seed, founders, steps, rng)
+    }
+
+    /// A run in which four sites grow until f of them could be a quorum of the first roster.
+    pub fn with_growth(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(!seed);
+        let mut steps = vec![vec![Step::Add; 2]; rng.usize(3..=5)];
+        if rng.bool() {
+            steps.insert(rng.usize(..=steps.len()), vec![Step::Rekey(3)]);
+        }
+        Self::with_steps(seed, 4, steps, rng)
+    }
+
+    fn with_steps(seed: u64, founders: usize, steps: Vec<Vec<Step>>, rng: &mut Rng) -> Self {
+        let spare = steps.iter().flatten().filter(|step| **step == Step::Add).count();
+        let mut plan = Plan::new(seed, Some(founders + spare));
+        plan.setup.spare = spare;
         plan.faults.retain(|fault| *fault != crate::Fault::Twin);
         let hiding = [0.0, 0.3, 0.9][rng.usize(..3)];
         Self { changes: Some(Changes { steps, hiding, are_rivals: false }), ..plan }
@@ -148,9 +159,13 @@ impl Changes {
         // The operator acts at random moments, and moves on only once a roster is in force.
         let mut nemesis = Nemesis::new(rng.fork());
         let (end, mut installed) = (plan.span * 2, 0);
+        let mut backups = vec![Backup::of(&world)];
         while world.now() < end {
             nemesis.rage(&mut world, &plan.faults, plan.fault_gap, any_ms(&mut rng, 5.0, 500.0))?;
             let in_force = world.roster_in_force() as usize;
+            if backups.len() == in_force + 1 {
+                backups.push(Backup::of(&world));
+            }
             match rng.u8(..4) {
                 0 => world.release(),
                 1 if installed <= in_force && installed < rosters.len() => {
@@ -181,7 +196,10 @@ impl Changes {
         }
         let last = rosters.last().unwrap_or(&world.roster).clone();
         healed.retain(|pid| last.voters().contains(*pid as NodeId));
-        plan.finish(world, &healed)
+        let ending = plan.finish(world, &healed)?;
+        backups
+            .swap_remove(rng.usize(..backups.len()))
+            .revive(plan, ending, &healed, &last, &mut rng)
     }
 
     fn run_rivals(&self, plan: &Plan, mut world: World, mut rng: Rng) -> Result<Ending, Violation> {

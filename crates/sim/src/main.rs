@@ -69,9 +69,12 @@ struct Overrides {
     /// Have no liars
     #[arg(long, conflicts_with = "lie")]
     honest: bool,
-    /// Add, retire and re-key members during the run
+    /// Add, retire and re-key members during the run, and then bring old disks back
     #[arg(long, conflicts_with = "n")]
     changes: bool,
+    /// With --changes: grow from four members until f old disks are a quorum of the first roster
+    #[arg(long, requires = "changes")]
+    growth: bool,
     /// Submit rival changes at once during the run
     #[arg(long, conflicts_with_all = ["n", "changes"])]
     rivals: bool,
@@ -80,6 +83,7 @@ struct Overrides {
 impl Overrides {
     fn plan(&self, seed: u64) -> Plan {
         let mut plan = match self {
+            Self { growth: true, .. } => Plan::with_growth(seed),
             Self { changes: true, .. } => Plan::with_changes(seed),
             Self { rivals: true, .. } => Plan::with_rivals(seed),
             _ => Plan::new(seed, self.n),

@@ -1,8 +1,10 @@
 //! One machine, and the node that runs on it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::io::Standing;
 use stillframe_core::message::Lane;
 use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Roster, Status, Time};
@@ -49,6 +51,11 @@ pub struct Process {
     /// The roster in its folder, and the one that it runs under.
     pub listed: Arc<Roster>,
     pub roster: Arc<Roster>,
+    /// The folder's proof that a roster is in force.
+    pub proof: Option<Note>,
+    pub(crate) tidings: Tidings,
+    /// When it last heard each peer's tidings, in this life.
+    pub(crate) met: BTreeMap<Pid, Time>,
     pub clock: Clock,
     pub disk: Disk,
     pub uplink: Pipe,
@@ -80,6 +87,9 @@ impl Process {
             id,
             listed: roster.clone(),
             roster,
+            proof: None,
+            tidings: Tidings::default(),
+            met: BTreeMap::new(),
             clock: Clock::new(Time::ZERO, Time::ZERO),
             disk,
             uplink: Pipe::default(),

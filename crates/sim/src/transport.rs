@@ -108,6 +108,10 @@ impl World {
         if verdict == Verdict::Hold {
             self.transport.held.push((to, parcel.clone()));
         }
+        if verdict == Verdict::Pass && self.processes[recipient].is_up() {
+            self.meet(sender, recipient);
+            self.meet(recipient, sender);
+        }
         if verdict != Verdict::Pass || !is_open {
             return;
         }

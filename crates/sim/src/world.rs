@@ -156,11 +156,15 @@ impl World {
         });
         (process.clock, process.wake_at) = (Clock::new(self.now, local), None);
         process.voting_since = None;
+        (process.tidings, process.met) = Default::default();
         process.links = vec![None; self.setup.members];
         if !self.setup.measuring {
             self.watch.status(process);
         }
         self.note(&[id], "fault", format_args!("STARTS"));
+        if let Some(proof) = self.processes[pid].proof.clone() {
+            self.hand_note(pid, proof);
+        }
         self.wake(pid, self.now);
         self.announce(pid, true);
         self.begin_load(pid);
@@ -362,11 +366,18 @@ impl World {
                 let process = &mut self.processes[pid];
                 if roster.keys(id) == process.roster.keys(id) {
                     // The folder's copy is rewritten too, unless the power fails first.
-                    if roster.number() > process.listed.number() && self.rng.u8(..4) > 0 {
+                    if !process.listed.descends_from(&roster) && self.rng.u8(..4) > 0 {
                         process.listed = roster.clone();
                     }
                     process.roster = roster;
                 }
+            }
+            Output::Tidings(tidings) => {
+                let process = &mut self.processes[pid];
+                if let Some(proof) = tidings.proof_for(0).filter(|_| self.rng.u8(..4) > 0) {
+                    process.proof = Some(proof);
+                }
+                process.tidings = *tidings;
             }
             Output::Halt(halt) => {
                 self.note(&[id], "fault", format_args!("HALTS: {halt}"));

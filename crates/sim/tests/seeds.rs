@@ -95,6 +95,11 @@ fn rosters_change_among_faults_and_liars() {
 }
 
 #[test]
+fn old_disks_revive_no_roster_after_growth() {
+    (0..60).into_par_iter().for_each(|seed| _ = passes(&Plan::with_growth(seed)));
+}
+
+#[test]
 fn one_of_several_rival_rosters_comes_into_force_among_faults_and_liars() {
     (0..300).into_par_iter().for_each(|seed| _ = passes(&Plan::with_rivals(seed)));
 }

@@ -1,9 +1,12 @@
 //! What a site keeps on disk beside its node's records. It goes in front of each checkpoint, and
 //! of the records that the node writes as it takes a bid or closes.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::choice::Choice;
+use crate::Roster;
 use crate::crypto::encode;
 use crate::lattice::Certificate;
 use crate::roster::SignedChange;
@@ -25,6 +28,21 @@ pub(super) struct Header {
 }
 
 impl Header {
+    /// That of a store that has seen nothing of `roster` yet.
+    pub fn under(roster: &Roster) -> Self {
+        Self { changes: roster.changes().to_vec(), ..Self::default() }
+    }
+
+    /// The roster that the records belong to, unless they were made under another first roster.
+    pub fn roster(&self, listed: &Arc<Roster>) -> Option<Arc<Roster>> {
+        let roster = if self.changes == listed.changes() {
+            listed.clone()
+        } else {
+            Arc::new(listed.replay(&self.changes).ok()?)
+        };
+        self.next.iter().all(|next| next.change.previous == roster.digest()).then_some(roster)
+    }
+
     /// A store has no header until its first roster is to change.
     pub fn put_before(&self, record: &mut Vec<u8>) {
         if self.choice != Choice::default() {

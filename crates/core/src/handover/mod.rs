@@ -1,4 +1,4 @@
-//! Moves a site from one roster to the next. The rules (H1 to H5) are in `docs/roster.md`.
+//! Moves a site from one roster to the next. The rules (H1 to H7) are in `docs/roster.md`.
 //!
 //! The members first **choose** one of the changes that the operator has signed, and serve meanwhile.
 //! A voter that sees the decision **closes**: from then on it answers no scan, and votes only to
@@ -8,14 +8,17 @@
 
 mod campaign;
 mod choice;
+mod doubt;
 mod fetch;
 mod header;
 mod news;
 mod node;
 mod note;
 mod site;
+mod tidings;
 
 pub use choice::{Bid, Decision, Pledge, Rank};
 pub(crate) use node::Closing;
 pub use note::{Enclosed, Note};
 pub use site::Site;
+pub use tidings::{Progress, Tidings};

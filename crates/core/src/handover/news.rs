@@ -33,7 +33,7 @@ pub(super) struct News {
     /// Messages of the next roster, from peers that reached it a moment sooner.
     early: VecDeque<(NodeId, Message)>,
     allowed_at: BTreeMap<(NodeId, Favour), Time>,
-    gossip_at: Time,
+    pub gossip_at: Time,
 }
 
 impl News {
@@ -66,11 +66,16 @@ impl Site {
             Some(next) if next > number + 1 => return self.ask(from),
             _ => {}
         }
+        let is_own = from == self.node.cx.me;
         match note {
+            Note::InForce { changes, proof } if is_own => self.on_proof(&changes, proof),
+            Note::Met(key, progress) => {
+                self.doubt.iter_mut().filter(|_| is_own).for_each(|it| it.hear(key, progress));
+            }
             Note::Behind(theirs) => self.tell(from, theirs),
             Note::WantValues { view, seqs } => self.on_want_values(from, view, &seqs),
             _ if is_retired => {}
-            Note::Next(next) if from == self.node.cx.me => self.on_submitted(next),
+            Note::Next(next) if is_own => self.on_submitted(next),
             Note::Next(next) => self.on_bid(from, Bid::first(next)),
             Note::Bid(bid) => self.on_bid(from, bid),
             Note::WantPledge(rank) => self.on_want_pledge(from, rank),
@@ -142,8 +147,7 @@ impl Site {
         if theirs >= roster.number() || !self.allows(peer, Favour::Tell) {
             return;
         }
-        let best = &self.node.chain.best;
-        let proof = (best.ballot.round > roster.first_round()).then(|| best.clone());
+        let proof = self.in_force().map(|(_, certificate)| certificate.clone());
         if let Some(proof) = proof.or_else(|| Some(self.hand_over()?.certificate)) {
             let changes = roster.changes()[theirs as usize..].to_vec();
             self.send(vec![peer], Note::InForce { changes, proof });
@@ -179,7 +183,7 @@ impl Site {
             return;
         }
         let Some(roster) = self.build(changes) else { return self.node.shun(from) };
-        if proof.ballot.round > roster.first_round() && proof.is_valid(&roster) {
+        if proof.is_made_under(&roster) {
             self.enter(roster, Ground::Certificate(from, proof));
         } else if self.fetch.knows(&proof, &roster) || proof.is_hand_over_to(&roster) {
             self.on_hand_over(from, roster, proof);

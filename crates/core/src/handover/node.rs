@@ -34,6 +34,16 @@ impl Node {
         self.restart.may_vote() && self.closing.successor.is_none()
     }
 
+    /// The best that this roster has made, as far as the node knows.
+    pub(super) fn certificate(&self) -> Option<&Certificate> {
+        Some(&self.chain.best).filter(|best| best.ballot.round > self.cx.roster.first_round())
+    }
+
+    /// Whether the node has voted under this roster, or seen a quorum do so.
+    pub(super) fn has_begun(&self) -> bool {
+        self.certificate().is_some() || self.lock.voted.round > self.cx.roster.first_round()
+    }
+
     /// The round that the node asks for, so that a change finishes even if no client waits.
     pub(crate) fn handover_round(&self) -> Round {
         let (best, first) = (self.chain.best.ballot.round, self.cx.roster.first_round());

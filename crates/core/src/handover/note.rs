@@ -8,10 +8,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::choice::{Bid, Decision, Pledge, Rank};
+use super::tidings::Progress;
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Seq};
 use crate::message::Lane;
-use crate::roster::SignedChange;
+use crate::roster::{SignedChange, SigningKey};
 use crate::{Message, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +44,9 @@ pub enum Note {
     Pledge(Pledge),
     /// This change has been chosen, and the sender has closed for it.
     Chosen(SignedChange, Decision),
+    /// The holder of this key has stated its progress, on a connection made since this process
+    /// began. Only a driver submits one, as a note from its own node.
+    Met(SigningKey, Progress),
 }
 
 impl Note {

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::choice::Choosing;
+use super::choice::{Choice, Choosing};
+use super::doubt::Doubt;
 use super::fetch::Fetch;
 use super::header::Header;
 use super::news::News;
 use super::node::Whole;
+use super::tidings::Progress;
 use crate::crypto::SecretKeys;
 use crate::io::{Standing, Write};
 use crate::lattice::Certificate;
@@ -25,9 +27,11 @@ pub struct Site {
     pub(super) news: News,
     pub(super) fetch: Fetch,
     pub(super) retirement: Option<Retirement>,
-    /// Whether this process has seen a roster answer a scan. If so it began before any later
-    /// roster did, and no earlier process can have signed anything under those (H3).
-    has_seen_service: bool,
+    pub(super) doubt: Option<Doubt>,
+    /// The last tidings: the progress, and whether there was a certificate.
+    pub(super) told: Option<(Progress, bool)>,
+    /// [`Site::has_seen_service`], under earlier rosters.
+    had_seen_service: bool,
     has_dropped_records: bool,
     /// Until the driver has taken the outputs, it still knows these slots by their old keys.
     rekeyed: Members,
@@ -42,6 +46,8 @@ pub(super) struct Retirement {
     pub roster: Arc<Roster>,
     /// The other members may have no one else to get it from.
     pub hand_over: Option<Whole>,
+    /// One of `roster`, which then needs no one who left.
+    pub certificate: Option<Certificate>,
 }
 
 /// Why a roster is known to be in force.
@@ -64,27 +70,34 @@ impl Site {
         now: Time,
     ) -> Self {
         let (public, had_records) = (keys.public(), !records.is_empty());
-        let mut header = Header::take_from(&mut records).unwrap_or_else(|| {
+        let header = Header::take_from(&mut records).unwrap_or_else(|| {
             // Records with no header have never left the roster in which their key arrived.
             let arrival = listed.arrival_of(&public).filter(|_| !records.is_empty());
             let changes = listed.changes()[..arrival.unwrap_or(listed.number()) as usize].to_vec();
             Header { changes, ..Header::default() }
         });
-        let mut outputs = VecDeque::new();
-        let mut roster = listed;
-        if header.changes != roster.changes() {
-            match roster.replay(&header.changes) {
-                Ok(stored) if stored.keys(me) == Some(&public) => {
-                    roster = Arc::new(stored);
-                    outputs.push_back(Output::Roster(roster.clone()));
-                }
-                _ => {
-                    records.clear();
-                    header = Header { changes: roster.changes().to_vec(), ..Header::default() };
-                }
-            }
+        let start = |roster, records| {
+            Node::new(roster, me, keys.clone(), tuning.clone(), records, entropy, now)
+        };
+        let stored = header.roster(&listed).filter(|stored| stored.keys(me) == Some(&public));
+        // If only an earlier file put the store under its roster, the present one counts instead.
+        let resumed = stored.map(|stored| start(stored, records)).filter(|node| {
+            listed.descends_from(&node.cx.roster) || header.proof.is_some() || node.has_begun()
+        });
+        let (mut node, mut header) = match resumed {
+            Some(node) => (node, header),
+            None => (start(listed.clone(), Vec::new()), Header::under(&listed)),
+        };
+        let roster = node.cx.roster.clone();
+        // A bid that was taken under a wrong file would look like a lie to the other members.
+        if header.choice.best.iter().any(|bid| bid.next.change.previous != roster.digest()) {
+            header.choice = Choice::default();
         }
-        let mut node = Node::new(roster, me, keys, tuning, records, entropy, now);
+        let mut outputs = VecDeque::new();
+        outputs
+            .extend((roster.digest() != listed.digest()).then(|| Output::Roster(roster.clone())));
+        let doubt = (listed.number() > roster.number()).then(|| Doubt::new(&listed));
+        node.restart.is_in_doubt = doubt.is_some();
         node.closing.successor = header.next.as_ref().map(|next| next.change.digest());
         Self {
             has_dropped_records: had_records && node.began_empty(),
@@ -95,7 +108,9 @@ impl Site {
             news: News::default(),
             fetch: Fetch::default(),
             retirement: None,
-            has_seen_service: false,
+            doubt,
+            told: None,
+            had_seen_service: false,
             rekeyed: Members::default(),
             writes_before: 0,
             writes: 0,
@@ -113,6 +128,12 @@ impl Site {
         &self.node.cx.roster
     }
 
+    /// Whether this process has seen a roster answer a scan. If so it began before any later
+    /// roster did, and no earlier process can have signed anything under those (H3).
+    pub(super) fn has_seen_service(&self) -> bool {
+        self.had_seen_service || self.node.restart.floor().is_some()
+    }
+
     /// Leaves the current roster for `roster`, a later one.
     pub(super) fn enter(&mut self, roster: Arc<Roster>, ground: Ground) {
         if let Ground::HandOver(whole) = &ground {
@@ -124,8 +145,11 @@ impl Site {
         let cx = &mut self.node.cx;
         let (me, now, entropy) = (cx.me, cx.now, cx.nonce().0);
         if roster.keys(me) != cx.roster.keys(me) {
-            let hand_over = if let Ground::HandOver(whole) = ground { Some(whole) } else { None };
-            self.retirement = Some(Retirement { roster, hand_over });
+            let (hand_over, certificate) = match ground {
+                Ground::HandOver(whole) => (Some(whole), None),
+                Ground::Certificate(_, certificate) => (None, Some(certificate)),
+            };
+            self.retirement = Some(Retirement { roster, hand_over, certificate });
             return;
         }
 
@@ -133,14 +157,16 @@ impl Site {
         let records = Vec::from_iter(self.node.restart.is_sound().then(Node::first_record));
         let (keys, tuning) = (cx.keys.clone(), cx.tuning.clone());
         let mut node = Node::new(roster.clone(), me, keys, tuning, records, entropy, now);
-        self.has_seen_service |= self.node.restart.floor().is_some();
-        if self.has_seen_service {
+        self.had_seen_service = self.has_seen_service();
+        node.restart.is_in_doubt = self.doubt.is_some();
+        self.doubt.iter_mut().for_each(Doubt::weigh_again);
+        if self.had_seen_service {
             node.restart.learn_horizon(roster.first_round());
         }
         let proof = match ground {
             Ground::HandOver(whole) => {
                 node.begin_with(&whole);
-                if self.has_seen_service {
+                if self.had_seen_service {
                     node.restart.standing = Standing::Voting;
                 }
                 whole.certificate
@@ -154,8 +180,7 @@ impl Site {
         self.rekeyed.extend(old.voters().iter().filter(|id| old.keys(*id) != roster.keys(*id)));
         node.succeed(&mut self.node);
         node.save_checkpoint();
-        let changes = roster.changes().to_vec();
-        self.header = Header { changes, proof: Some(proof), ..Header::default() };
+        self.header = Header { proof: Some(proof), ..Header::under(&roster) };
         self.choosing = Choosing::default();
         (self.node, self.writes_before) = (node, self.writes);
         for (from, message) in self.news.begin_again() {
@@ -230,6 +255,7 @@ impl Machine for Site {
         while self.retirement.is_none() {
             let number = self.roster().number();
             self.node.advance(now);
+            self.advance_doubt();
             self.advance_choice();
             self.advance_news();
             self.advance_fetch();
@@ -237,13 +263,12 @@ impl Machine for Site {
                 break;
             }
         }
-        if self.retirement.is_some() {
-            self.node.cx.deadline = now + self.node.quorum_silence_max();
-        }
+        self.node.cx.now = now;
+        self.advance_retirement();
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front().or_else(|| {
+        self.take_tidings().or_else(|| self.outputs.pop_front()).or_else(|| {
             self.rekeyed = Members::default();
             self.take_output()
         })

@@ -278,7 +278,8 @@ impl Machine for Node {
             let acted = self.cx.outputs.len() > outputs
                 || self.chain.best.height() > height
                 || (had_work && !self.admission.has_admitted());
-            if !acted && self.cx.loopback.is_empty() {
+            // A hand-over ends this node. A sole voter would otherwise make one after another.
+            if (!acted && self.cx.loopback.is_empty()) || self.closing.hand_over.is_some() {
                 self.has_yielded = self.cx.deadline <= now;
                 return;
             }

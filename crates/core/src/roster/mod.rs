@@ -2,6 +2,7 @@
 
 mod change;
 mod commons;
+mod past;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::change::Edition;
 pub use self::change::{Change, Edit, NUMBER_MAX, OperatorKey, SignedChange};
+pub(crate) use self::past::Past;
+pub use self::past::SigningKey;
 use crate::crypto::{Digest, KeyFault, PublicKeys, Verifier};
 use crate::lattice::Round;
 use crate::members::Members;

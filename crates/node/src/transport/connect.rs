@@ -7,13 +7,16 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use mio::{Interest, Token};
 use stillframe_core::NodeId;
+use stillframe_core::handover::Note;
 use stillframe_core::message::Lane;
+use stillframe_core::roster::SigningKey;
 
 use super::hello::Hello;
 use super::link::LinkId;
 use super::queue::Queue;
 use super::stream::Stream;
-use super::{Connection, Fault, Stage, Transport, hello};
+use super::twins::Card;
+use super::{Connection, Fault, Sink, Stage, Transport, hello};
 
 const ACCEPTS_MAX: usize = 16;
 
@@ -131,6 +134,7 @@ impl Transport {
         entry.insert(Connection {
             stream,
             stage: Stage::Handshake,
+            visit: None,
             dialled_for,
             remote,
             began: self.now,
@@ -142,25 +146,48 @@ impl Transport {
         Ok(key)
     }
 
-    /// The handshake has shown `peer` to be at the other end.
-    pub(super) fn prove(&mut self, key: usize, peer: NodeId) -> Result<(), Fault> {
-        let connection = &mut self.connections[key];
-        if peer == self.me || connection.dialled_for.is_some_and(|id| id.peer != peer) {
+    /// The handshake has shown `holder` to be at the other end.
+    pub(super) fn prove(&mut self, key: usize, holder: &SigningKey) -> Result<(), Fault> {
+        let (connection, peer) = (&mut self.connections[key], self.directory.tls.member(holder));
+        if let Some(peer) = peer
+            && (peer == self.me || connection.dialled_for.is_some_and(|id| id.peer != peer))
+        {
             return Err(Fault::Refused(format!("it holds the key of member {peer}")));
         }
-        connection.stage = Stage::Proven(peer);
-        let lane = connection.dialled_for.map_or(Lane::Control, |id| id.lane);
-        let hello = Hello { lane, cards: self.twins.cards_for(peer) };
+        connection.stage = peer.map_or(Stage::Unlisted, Stage::Proven);
+        let hello = Hello {
+            is_bulk: connection.dialled_for.is_some_and(|id| id.lane == Lane::Bulk),
+            cards: peer.map(|peer| self.twins.cards_for(peer)),
+            lineage: self.directory.lineage.clone(),
+            progress: self.tidings.progress,
+        };
         connection.stream.greet(&hello::encode(&self.directory.cluster, hello))?;
         // The end that dialled need not wait a round trip for the other's hello.
-        if let Some(id) = connection.dialled_for {
+        if let Some(id) = connection.dialled_for.filter(|_| peer.is_some()) {
             self.choose_writer(id, key);
         }
         Ok(())
     }
 
-    /// The peer's hello is in order.
-    pub(super) fn open(&mut self, key: usize, peer: NodeId, Hello { lane, cards }: Hello) {
+    /// The other end's hello is of this cluster and version.
+    pub(super) fn meet(
+        &mut self,
+        key: usize,
+        holder: &SigningKey,
+        hello: &Hello,
+        sink: &mut impl Sink,
+    ) -> Result<(), Fault> {
+        if self.directory.lineage.agrees_with(&hello.lineage) {
+            sink.handle_note(Note::Met(*holder, hello.progress));
+            if let (Stage::Proven(peer), Some(cards)) = (self.connections[key].stage, hello.cards) {
+                self.open(key, peer, hello.lane(), cards);
+                return Ok(());
+            }
+        }
+        self.begin_visit(key, holder, hello)
+    }
+
+    fn open(&mut self, key: usize, peer: NodeId, lane: Lane, cards: [Card; 2]) {
         if self.twins.handle_cards(peer, cards) {
             self.part_from(peer);
         }
@@ -210,8 +237,9 @@ impl Transport {
 
     pub(super) fn close(&mut self, key: usize, fault: Fault) {
         self.note_stall(key, &fault);
-        let Connection { mut stream, stage, dialled_for, remote, is_in_line, .. } =
+        let Connection { mut stream, stage, visit, dialled_for, remote, is_in_line, .. } =
             self.connections.remove(key);
+        let fault = visit.map_or(fault, |visit| Fault::Refused(visit.cause));
         self.inbox_bytes -= stream.held_bytes();
         if is_in_line {
             self.lines.iter_mut().for_each(|line| line.retain(|waiting| *waiting != key));
@@ -238,7 +266,9 @@ impl Transport {
         for held in [&mut link.dialled, &mut link.accepted, &mut link.writer] {
             held.take_if(|held| *held == key);
         }
-        let is_proven = |other: &usize| self.connections[*other].stage != Stage::Handshake;
+        let is_proven = |other: &usize| {
+            matches!(self.connections[*other].stage, Stage::Proven(_) | Stage::Open(_))
+        };
         link.writer = link.writer.or(link.accepted).or(link.dialled.filter(is_proven));
         let is_agreed = link.discarded_at.take().is_some() || matches!(fault, Fault::Parted);
         if !(is_agreed && matches!(stage, Stage::Open(_))) {

@@ -1,20 +1,33 @@
 //! The first frame on a connection, in each direction.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_core::crypto::encode as to_bytes;
+use stillframe_core::handover::Progress;
 use stillframe_core::message::{Lane, WIRE_VERSION};
 
 use super::Fault;
-use super::twins::{CARD_BYTES, Card};
+use super::lineage::Lineage;
+use super::twins::Card;
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
     /// It counts only if the sender dialled.
-    pub lane: Lane,
-    pub cards: [Card; 2],
+    pub is_bulk: bool,
+    /// None if the sender's roster does not list the recipient's key.
+    pub cards: Option<[Card; 2]>,
+    pub lineage: Lineage,
+    pub progress: Progress,
+}
+
+impl Hello {
+    pub fn lane(&self) -> Lane {
+        if self.is_bulk { Lane::Bulk } else { Lane::Control }
+    }
 }
 
 /// The version comes first, so that every later version can still read it.
-pub fn encode(cluster: &[u8; 16], Hello { lane, cards }: Hello) -> Vec<u8> {
-    [&WIRE_VERSION.to_le_bytes()[..], cluster, cards.as_flattened(), &[lane as u8]].concat()
+pub fn encode(cluster: &[u8; 16], hello: Hello) -> Vec<u8> {
+    to_bytes(&(WIRE_VERSION, cluster, hello))
 }
 
 pub fn check(cluster: &[u8; 16], hello: &[u8]) -> Result<Hello, Fault> {
@@ -35,7 +48,5 @@ pub fn check(cluster: &[u8; 16], hello: &[u8]) -> Result<Hello, Fault> {
             hex::encode(cluster)
         )));
     }
-    let (&[own, returned], lane) = rest.as_chunks::<CARD_BYTES>() else { return Err(malformed()) };
-    let lane = super::LANES.into_iter().find(|known| lane == [*known as u8]);
-    Ok(Hello { lane: lane.ok_or_else(malformed)?, cards: [own, returned] })
+    borsh::from_slice(rest).map_err(|_| malformed())
 }

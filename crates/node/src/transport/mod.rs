@@ -8,6 +8,7 @@ mod complaints;
 mod connect;
 mod discard;
 mod hello;
+mod lineage;
 mod link;
 mod packets;
 mod queue;
@@ -21,6 +22,7 @@ mod tests;
 mod tls;
 mod twins;
 mod upkeep;
+mod visit;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io::{self, ErrorKind};
@@ -35,6 +37,7 @@ use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 use stillframe_config::Config;
 use stillframe_core::NodeId;
+use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::message::Lane;
 
 use self::complaints::Complaints;
@@ -45,6 +48,7 @@ use self::roster::Directory;
 use self::stream::Stream;
 pub use self::twins::Twin;
 use self::twins::Twins;
+use self::visit::Visit;
 use crate::metrics::PeerMetrics;
 
 const LANES: [Lane; 2] = [Lane::Control, Lane::Bulk];
@@ -56,6 +60,8 @@ pub trait Sink {
     /// Returns how long to mute the connection, if at all. An error ends it.
     fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> io::Result<Option<Duration>>;
     fn handle_link(&mut self, peer: NodeId, up: bool);
+    /// What a meeting has shown about rosters, whoever was met.
+    fn handle_note(&mut self, note: Note);
 }
 
 /// Why a connection ends.
@@ -68,7 +74,7 @@ enum Fault {
     Closed,
     #[error("{0}")]
     Io(#[from] io::Error),
-    #[error("{}", tls::explain(.0))]
+    #[error("TLS failed: {0}")]
     Tls(#[from] rustls::Error),
     #[error("{0}")]
     Refused(String),
@@ -88,11 +94,16 @@ enum Stage {
     /// The other end is this member, and its hello has yet to come.
     Proven(NodeId),
     Open(LinkId),
+    /// The other end holds a key that the roster lacks, and its hello has yet to come.
+    Unlisted,
+    /// See [`visit`].
+    Visit,
 }
 
 struct Connection {
     stream: Stream,
     stage: Stage,
+    visit: Option<Box<Visit>>,
     /// The link that this node dialled it for.
     dialled_for: Option<LinkId>,
     remote: SocketAddr,
@@ -110,6 +121,8 @@ struct Connection {
 pub struct Transport {
     me: NodeId,
     directory: Directory,
+    /// What this node says of rosters to whomever it meets.
+    pub tidings: Tidings,
     poll: Poll,
     events: Events,
     waker: Waker,
@@ -161,6 +174,7 @@ impl Transport {
         Ok(Self {
             me: config.me,
             directory: Directory::new(&config.roster, config)?,
+            tidings: Tidings::default(),
             poll,
             events: Events::with_capacity(1024),
             resolver: Resolver::new(config.folder.addresses(), waker.clone()),

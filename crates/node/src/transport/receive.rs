@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 
 use stillframe_core::message::Lane;
+use stillframe_core::roster::SigningKey;
 
 use super::link::LinkId;
+use super::tls::Tls;
 use super::{Connection, Fault, Sink, Stage, Transport, hello};
 
 /// The most that one connection may have read from it, and handed on, in one turn.
@@ -94,6 +96,25 @@ impl Transport {
         }
     }
 
+    fn read_opening(
+        &mut self,
+        key: usize,
+        holder: &SigningKey,
+        sink: &mut impl Sink,
+    ) -> Result<(), Fault> {
+        if self.connections[key].stage == Stage::Handshake {
+            self.prove(key, holder)?;
+        }
+        let connection = &mut self.connections[key];
+        if connection.stage != Stage::Visit {
+            let check = |hello: &[u8]| hello::check(&self.directory.cluster, hello);
+            if let Some(hello) = connection.stream.take_frame(HELLO_BYTES_MAX, self.now, check)? {
+                self.meet(key, holder, &hello, sink)?;
+            }
+        }
+        self.read_visit(key, sink)
+    }
+
     fn read(&mut self, key: usize, sink: &mut impl Sink) -> Result<usize, Fault> {
         let (now, connection) = (self.now, &mut self.connections[key]);
         if connection.muted_until.is_some() {
@@ -104,17 +125,10 @@ impl Transport {
             connection.heard = Some(now);
             self.metrics.bytes_received.inc_by(bytes as u64);
         }
-        if connection.stage == Stage::Handshake
-            && let Some(peer) = self.directory.tls.peer(&connection.stream.session)
+        if !matches!(connection.stage, Stage::Open(_))
+            && let Some(holder) = Tls::key(&connection.stream.session)
         {
-            self.prove(key, peer)?;
-        }
-        let connection = &mut self.connections[key];
-        if let Stage::Proven(peer) = connection.stage {
-            let check = |hello: &[u8]| hello::check(&self.directory.cluster, hello);
-            if let Some(hello) = connection.stream.take_frame(HELLO_BYTES_MAX, now, check)? {
-                self.open(key, peer, hello);
-            }
+            self.read_opening(key, &holder, sink)?;
         }
         let connection = &mut self.connections[key];
         let Stage::Open(id) = connection.stage else { return Ok(bytes) };

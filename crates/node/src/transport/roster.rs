@@ -1,9 +1,12 @@
 //! What the transport takes from a roster, and how it follows a change.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use stillframe_config::{Address, Config};
 use stillframe_core::{Message, NodeId, Roster};
 
+use super::lineage::Lineage;
 use super::link::LinkId;
 use super::tls::Tls;
 use super::{Connection, Fault, Stage, Transport};
@@ -11,13 +14,15 @@ use super::{Connection, Fault, Stage, Transport};
 /// All that the transport takes from a roster.
 pub struct Directory {
     pub cluster: [u8; 16],
+    pub roster: Arc<Roster>,
+    pub lineage: Lineage,
     pub tls: Tls,
     pub addresses: Vec<Address>,
     pub frame_bytes_max: usize,
 }
 
 impl Directory {
-    pub fn new(roster: &Roster, config: &Config) -> Result<Self> {
+    pub fn new(roster: &Arc<Roster>, config: &Config) -> Result<Self> {
         let listed = (0..).zip(&roster.listing().members);
         let addresses = listed.map(|(peer, member)| match config.routes.get(&peer) {
             Some(route) => Ok(route.clone()),
@@ -25,6 +30,8 @@ impl Directory {
         });
         Ok(Self {
             cluster: roster.listing().cluster,
+            roster: roster.clone(),
+            lineage: Lineage::of(roster),
             tls: Tls::new(roster, &config.keys)?,
             addresses: addresses.collect::<Result<_>>()?,
             frame_bytes_max: Message::bytes_max(roster),
@@ -48,6 +55,7 @@ impl Transport {
             | (_, Some(LinkId { peer, .. })) => gone.contains(&peer),
             // It would be checked against the old roster's keys.
             (Stage::Handshake, None) => true,
+            (Stage::Unlisted | Stage::Visit, None) => false,
         };
         let cut = self.connections.iter().filter(|(_, connection)| is_cut(connection));
         for key in Vec::from_iter(cut.map(|(key, _)| key)) {

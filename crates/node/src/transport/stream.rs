@@ -152,8 +152,11 @@ impl Stream {
         Ok(Some(parsed))
     }
 
-    /// Sends a small frame ahead of any queue, once the handshake allows it.
+    /// Sends a frame ahead of any queue, once the handshake allows it.
     pub fn greet(&mut self, body: &[u8]) -> io::Result<()> {
+        if let Some((frame, start)) = self.sending.take() {
+            self.session.writer().write_all(&frame.body[start..])?;
+        }
         self.session.writer().write_all(&[&length_of(body), body].concat())
     }
 

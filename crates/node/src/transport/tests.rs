@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use prometheus_client::registry::Registry;
 use stillframe_config::{ApiSettings, Config};
 use stillframe_core::crypto::SecretKeys;
+use stillframe_core::handover::{Note, Progress};
 use stillframe_core::message::Lane::{self, Bulk, Control};
 use stillframe_core::message::SKIPPING;
 use stillframe_core::roster::{Listing, Member};
@@ -38,6 +39,8 @@ impl Sink for Heard {
     fn handle_link(&mut self, peer: NodeId, up: bool) {
         self.links.push((peer, up));
     }
+
+    fn handle_note(&mut self, _: Note) {}
 }
 
 struct End {
@@ -245,7 +248,12 @@ fn an_outsider_neither_hears_nor_is_heard() {
 
 #[test]
 fn another_wire_version_is_named() {
-    let hello = || hello::Hello { lane: Bulk, cards: [[2; _], [3; _]] };
+    let hello = || hello::Hello {
+        is_bulk: true,
+        cards: Some([[2; _], [3; _]]),
+        lineage: Default::default(),
+        progress: Progress::UNKNOWN,
+    };
     let mut greeting = hello::encode(&[1; 16], hello());
     assert_eq!(hello::check(&[1; 16], &greeting).unwrap(), hello());
     greeting[..2].copy_from_slice(&999u16.to_le_bytes());

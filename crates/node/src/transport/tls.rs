@@ -1,4 +1,5 @@
-//! Mutual TLS 1.3 with raw public keys (RFC 7250), pinned to the roster's signing keys.
+//! Mutual TLS 1.3 with raw public keys (RFC 7250). Only the roster's signing keys get a link, and
+//! any other gets no further than a visit.
 
 use std::collections::HashMap;
 use std::net::Ipv4Addr;
@@ -16,6 +17,7 @@ use rustls::{
     DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
 use stillframe_core::crypto::SecretKeys;
+use stillframe_core::roster::SigningKey;
 use stillframe_core::{NodeId, Roster};
 
 /// The DER that precedes an Ed25519 key's 32 bytes (RFC 8410).
@@ -26,7 +28,7 @@ const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\
 pub struct Tls {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
-    pins: Arc<Pins>,
+    members: HashMap<SigningKey, NodeId>,
 }
 
 impl Tls {
@@ -38,7 +40,7 @@ impl Tls {
             ..ring::default_provider()
         });
         let members = roster.voters().iter().flat_map(|id| Some((roster.keys(id)?.signing, id)));
-        let pins = Arc::new(Pins { members: members.collect(), provider: provider.clone() });
+        let verifier = Arc::new(AnyKey { provider: provider.clone() });
 
         let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &keys.signing_secret()].concat());
         let signer = ring::sign::any_eddsa_type(&secret)?;
@@ -48,18 +50,18 @@ impl Tls {
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(pins.clone())
+            .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 identity.clone(),
             )));
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(pins.clone())
+            .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
-        // A resumed session would skip the check against the roster.
+        // A resumed session would not show its key.
         client.resumption = Resumption::disabled();
         server.send_tls13_tickets = 0;
-        Ok(Self { client: client.into(), server: server.into(), pins })
+        Ok(Self { client: client.into(), server: server.into(), members: members.collect() })
     }
 
     pub fn dial(&self) -> Result<Connection, Error> {
@@ -72,35 +74,26 @@ impl Tls {
         ServerConnection::new(self.server.clone()).map(Into::into)
     }
 
-    /// The member that a finished handshake has proven to be at the other end.
-    pub fn peer(&self, session: &Connection) -> Option<NodeId> {
+    /// The key that a finished handshake has proven to be at the other end.
+    pub fn key(session: &Connection) -> Option<SigningKey> {
         let key = session.peer_certificates().filter(|_| !session.is_handshaking())?.first()?;
-        self.pins.member(key).ok()
+        raw_key(key).ok()
+    }
+
+    pub fn member(&self, key: &SigningKey) -> Option<NodeId> {
+        self.members.get(key).copied()
     }
 }
 
-/// Says what a failed handshake means for an operator.
-pub fn explain(error: &Error) -> String {
-    match error {
-        Error::InvalidCertificate(_) => "its key is not in this node's roster".into(),
-        Error::AlertReceived(rustls::AlertDescription::AccessDenied) => {
-            "this node's key is not in its roster".into()
-        }
-        error => format!("TLS failed: {error}"),
-    }
+fn raw_key(key: &CertificateDer) -> Result<SigningKey, Error> {
+    let raw = key.strip_prefix(PUBLIC_PREFIX).and_then(|key| key.try_into().ok());
+    raw.ok_or(CertificateError::BadEncoding.into())
 }
 
+/// Checks that the other end holds the key that it shows. [`Tls::member`] says whose that is.
 #[derive(Debug)]
-struct Pins {
-    members: HashMap<[u8; 32], NodeId>,
+struct AnyKey {
     provider: Arc<CryptoProvider>,
-}
-
-impl Pins {
-    fn member(&self, key: &CertificateDer) -> Result<NodeId, Error> {
-        let member = key.strip_prefix(PUBLIC_PREFIX).and_then(|key| self.members.get(key));
-        member.copied().ok_or(CertificateError::ApplicationVerificationFailure.into())
-    }
 }
 
 /// The methods that rustls's two verifier traits have in common.
@@ -135,7 +128,7 @@ macro_rules! verify_raw_ed25519 {
     };
 }
 
-impl ServerCertVerifier for Pins {
+impl ServerCertVerifier for AnyKey {
     fn verify_server_cert(
         &self,
         key: &CertificateDer,
@@ -144,13 +137,13 @@ impl ServerCertVerifier for Pins {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.member(key).map(|_| ServerCertVerified::assertion())
+        raw_key(key).map(|_| ServerCertVerified::assertion())
     }
 
     verify_raw_ed25519!();
 }
 
-impl ClientCertVerifier for Pins {
+impl ClientCertVerifier for AnyKey {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
     }
@@ -161,7 +154,7 @@ impl ClientCertVerifier for Pins {
         _: &[CertificateDer],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.member(key).map(|_| ClientCertVerified::assertion())
+        raw_key(key).map(|_| ClientCertVerified::assertion())
     }
 
     verify_raw_ed25519!();

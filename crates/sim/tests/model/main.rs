@@ -6,6 +6,7 @@
 mod beginnings;
 mod choices;
 mod hand_overs;
+mod old_disks;
 mod schedules;
 mod seals;
 mod votes;

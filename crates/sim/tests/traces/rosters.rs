@@ -1,12 +1,12 @@
-//! Changes of roster (H1 to H5).
+//! Changes of roster (H1 to H7).
 
 use std::sync::Arc;
 
 use stillframe_core::crypto::{Digest, SecretKeys, Statement, encode};
-use stillframe_core::handover::{Bid, Decision, Note, Pledge};
+use stillframe_core::handover::{Bid, Decision, Note, Pledge, Progress};
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::Certificate;
-use stillframe_core::roster::number_at;
+use stillframe_core::roster::{Change, number_at};
 use stillframe_core::{Message, NodeId, Roster};
 use stillframe_sim::changes::Step;
 use stillframe_sim::load::{Load, ValueKind};
@@ -258,6 +258,56 @@ fn a_change_finishes_that_half_have_closed_for_without_a_decision() {
     script.start_all();
     script.until("it is in force", |world| world.roster_in_force() == 1);
     script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn a_bid_that_was_taken_under_a_wrong_file_is_dropped() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let change = Change { previous: Digest::of(b"edited"), ..script.roster.propose(Vec::new()) };
+    let bid = Bid::first(change.sign(&SecretKeys::from_seed(&[0; 32])));
+    // No changes, proof or successor, and then the bid with no rival or decision.
+    let header = encode(&(0xfe_u8, 0_u32, [0_u8; 2], Some(bid), [0_u8; 2]));
+    script.blackout(&[]);
+    for pid in [b, x] {
+        let record = &mut script.processes[pid].disk.durable[0];
+        *record = [&header[..], &record[..]].concat().into();
+    }
+    script.start_all();
+    script.wait(ms(5000));
+    assert!((0..4).all(|pid| script.status(pid).unwrap().shunned.is_empty()));
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn a_change_finishes_after_a_blackout_at_any_step_though_every_file_lists_it() {
+    for millis in (0..60).step_by(2) {
+        let (mut script, [b, x, y, z]) = cluster();
+        let next = renewal(&script);
+        script.processes.iter_mut().for_each(|process| process.listed = next.clone());
+        script.submit(b, &next);
+        script.wait(ms(millis));
+        script.blackout(&[x, y, z]);
+        script.until("X could take a change", |world| is(world, x, Standing::Voting));
+        script.submit(x, &next);
+        script.until("it is in force", |world| world.roster_in_force() == 1);
+        script.finish(&[x, y, z]);
+    }
+}
+
+#[test]
+fn no_member_can_speak_for_another_to_a_node_in_doubt() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.watch.dishonest.insert(b as NodeId);
+    let next = script.sign(&script.roster, &[Step::Rekey(z as NodeId)]).unwrap();
+    script.processes[x].listed = next;
+    script.blackout(&[b, x, z]);
+    script.wait(ms(10));
+    let word = Note::Met(script.keys[y].public().signing, Progress::default());
+    script.send(b, &[x as NodeId], word.into());
+    script.wait(ms(5000));
+    assert!(is(&script, x, Standing::CatchingUp), "the key that may be stolen is no witness");
+    script.start(y);
+    script.finish(&[x, y, z]);
 }
 
 #[test]

@@ -1,0 +1,126 @@
+//! What a site has its driver say to whomever it meets, whether or not they list each other (H7).
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::news::Favour;
+use super::site::Ground;
+use super::{Note, Site};
+use crate::lattice::Certificate;
+use crate::roster::SignedChange;
+use crate::{Output, Roster};
+
+/// How far through the rosters a site has gone. It only rises, unless the disk is replaced.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Progress(u32);
+
+impl Progress {
+    /// Denies nothing.
+    pub const UNKNOWN: Self = Self(u32::MAX);
+
+    pub(super) fn entered(number: u32) -> Self {
+        Self(2 * number)
+    }
+
+    pub(super) fn closed(number: u32) -> Self {
+        Self(2 * number + 1)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Tidings {
+    pub progress: Progress,
+    /// The newest roster but the first that the site holds a certificate of.
+    pub in_force: Option<(Arc<Roster>, Certificate)>,
+}
+
+impl Default for Tidings {
+    fn default() -> Self {
+        Self { progress: Progress::UNKNOWN, in_force: None }
+    }
+}
+
+impl Tidings {
+    /// Shows a node under roster number `theirs` that a later one is in force. It needs no trust in
+    /// its bearer, so that node's driver submits it as a note from its own node.
+    pub fn proof_for(&self, theirs: u32) -> Option<Note> {
+        let (roster, proof) = self.in_force.as_ref().filter(|(it, _)| it.number() > theirs)?;
+        let changes = roster.changes()[theirs as usize..].to_vec();
+        Some(Note::InForce { changes, proof: proof.clone() })
+    }
+}
+
+impl Site {
+    /// A site that only its file has put under a roster has gone nowhere yet.
+    pub(super) fn progress(&self) -> Progress {
+        let number = self.roster().number();
+        match &self.retirement {
+            Some(retirement) => Progress::entered(retirement.roster.number()),
+            None if self.header.next.is_some() => Progress::closed(number),
+            None if self.header.proof.is_some() || self.node.has_begun() => {
+                Progress::entered(number)
+            }
+            None => Progress::default(),
+        }
+    }
+
+    pub(super) fn in_force(&self) -> Option<(&Arc<Roster>, &Certificate)> {
+        match &self.retirement {
+            Some(retirement) => Some((&retirement.roster, retirement.certificate.as_ref()?)),
+            None => Some((self.roster(), self.node.certificate()?)),
+        }
+        .filter(|(roster, _)| roster.number() > 0)
+    }
+
+    /// The tidings, if they have changed. They go out before any vote that would belie the last.
+    pub(super) fn take_tidings(&mut self) -> Option<Output> {
+        let (progress, in_force) = (self.progress(), self.in_force());
+        let gist = Some((progress, in_force.is_some()));
+        if gist == self.told {
+            return None;
+        }
+        let in_force = in_force.map(|(roster, proof)| (roster.clone(), proof.clone()));
+        self.told = gist;
+        Some(Output::Tidings(Box::new(Tidings { progress, in_force })))
+    }
+
+    /// Anyone may have brought this, so a false one is no member's fault.
+    pub(super) fn on_proof(&mut self, changes: &[SignedChange], proof: Certificate) {
+        let (me, number) = (self.node.cx.me, self.roster().number());
+        let changes = &changes[changes.partition_point(|it| it.change.number <= number)..];
+        let is_told = self.retirement.as_ref().is_some_and(|it| it.certificate.is_some());
+        if changes.is_empty() || is_told || !self.allows(me, Favour::CheckProof) {
+            return;
+        }
+        let Some(roster) = self.build(changes).filter(|it| proof.is_made_under(it)) else { return };
+        match &mut self.retirement {
+            Some(retirement) if roster.number() < retirement.roster.number() => {}
+            Some(retirement) => (retirement.roster, retirement.certificate) = (roster, Some(proof)),
+            None => self.enter(roster, Ground::Certificate(me, proof)),
+        }
+    }
+
+    /// A retired site calls on those who stay, until one of them shows that they do without it.
+    pub(super) fn advance_retirement(&mut self) {
+        let Some(retirement) = &self.retirement else { return };
+        self.node.cx.deadline = self.node.cx.now + self.node.quorum_silence_max();
+        if retirement.certificate.is_none() && self.node.cx.is_due(self.news.gossip_at) {
+            let (old, new) = (self.roster(), &retirement.roster);
+            let stays = |id: &_| old.keys(*id) == new.keys(*id);
+            let staying = Vec::from_iter(old.voters().iter().filter(stays));
+            let peer = self.node.cx.pick(&staying);
+            self.send(Vec::from_iter(peer), Note::Behind(self.roster().number()));
+            self.news.gossip_at = self.node.cx.after(self.node.heartbeat());
+        }
+    }
+}
+
+impl Certificate {
+    /// Whether a quorum of `roster` made it, which shows that all earlier rosters have ended.
+    pub(super) fn is_made_under(&self, roster: &Roster) -> bool {
+        self.ballot.round > roster.first_round() && self.is_valid(roster)
+    }
+}

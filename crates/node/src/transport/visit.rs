@@ -1,0 +1,98 @@
+//! A connection that cannot carry messages: one end does not list the other, or their rosters differ.
+//!
+//! After the hellos the end that dialled says one word, the other answers with one, and the first
+//! hangs up. That is how a node learns of a roster in which it knows no one, or which has no place
+//! for it. Nothing else that a visitor sends is read.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_core::crypto::encode;
+use stillframe_core::handover::Note;
+use stillframe_core::roster::SigningKey;
+
+use super::hello::Hello;
+use super::{Fault, Sink, Stage, Transport, lineage};
+
+/// No message begins with this. The end that dialled may have sent some before it knew better.
+const MARK: u8 = 0xff;
+
+const UNLISTED: &str = "its key is not in this node's roster";
+const DISOWNED: &str = "this node's key is not in its roster";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Word {
+    Nothing,
+    /// The recipient's roster has ended.
+    Proof(Box<Note>),
+    Outline(Vec<String>),
+}
+
+pub struct Visit {
+    /// What the log will say of the connection.
+    pub cause: String,
+    is_listed: bool,
+    /// This end's, until it is said.
+    word: Option<Word>,
+}
+
+impl Transport {
+    /// Both hellos have been sent.
+    pub(super) fn begin_visit(
+        &mut self,
+        key: usize,
+        visitor: &SigningKey,
+        hello: &Hello,
+    ) -> Result<(), Fault> {
+        let (directory, connection) = (&self.directory, &mut self.connections[key]);
+        let is_listed = matches!(connection.stage, Stage::Proven(_));
+        let word = if directory.lineage.agrees_with(&hello.lineage) {
+            let is_owed = self.tidings.in_force.iter().any(|(it, _)| it.has_ever_listed(visitor));
+            is_owed
+                .then(|| self.tidings.proof_for(hello.lineage.number))
+                .flatten()
+                .map(|proof| Word::Proof(proof.into()))
+        } else {
+            is_listed.then(|| Word::Outline(lineage::outline(&directory.roster)))
+        };
+        let cause = match (is_listed, hello.cards) {
+            (false, _) => UNLISTED.into(),
+            (true, None) => DISOWNED.into(),
+            (true, Some(_)) => lineage::difference(&directory.roster, &[]),
+        };
+        let mut word = Some(word.unwrap_or(Word::Nothing));
+        if let Some(id) = connection.dialled_for {
+            let link = &mut self.links[id];
+            link.writer = link.writer.filter(|writer| *writer != key).or(link.accepted);
+            connection.stream.greet(&encode(&(MARK, word.take())))?;
+        }
+        connection.stage = Stage::Visit;
+        connection.visit = Some(Box::new(Visit { cause, is_listed, word }));
+        Ok(())
+    }
+
+    /// Takes one frame, if one has come.
+    pub(super) fn read_visit(&mut self, key: usize, sink: &mut impl Sink) -> Result<(), Fault> {
+        let (directory, connection) = (&self.directory, &mut self.connections[key]);
+        let Some(visit) = &mut connection.visit else { return Ok(()) };
+        let has_dialled = connection.dialled_for.is_some();
+        let is_awaited = has_dialled || visit.word.is_some();
+        let parse = |frame: &[u8]| match frame {
+            _ if !is_awaited => Err(Fault::Closed),
+            [MARK, word @ ..] => Ok(borsh::from_slice::<Option<Word>>(word)?),
+            _ => Ok(None),
+        };
+        match connection.stream.take_frame(directory.frame_bytes_max, self.now, parse)?.flatten() {
+            None => return Ok(()),
+            Some(Word::Proof(proof)) if matches!(*proof, Note::InForce { .. }) => {
+                sink.handle_note(*proof)
+            }
+            Some(Word::Outline(theirs)) if visit.is_listed => {
+                visit.cause = lineage::difference(&directory.roster, &theirs);
+            }
+            Some(_) => {}
+        }
+        if has_dialled {
+            return Err(Fault::Closed);
+        }
+        Ok(connection.stream.greet(&encode(&(MARK, visit.word.take())))?)
+    }
+}

@@ -1,0 +1,283 @@
+//! Old disks, wrong files and early starts never put a node under the wrong roster.
+
+use std::fs;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::common::{Cluster, until};
+use crate::rosters::assert_says;
+
+/// Long enough for a quorum of old disks to muster and serve, if they would.
+const REVIVAL: Duration = Duration::from_secs(4);
+
+impl Cluster {
+    /// Four founders that have grown to ten. The first three have kept their old log and roster.
+    async fn grown_from_four() -> Self {
+        let mut cluster = Self::running(4).await;
+        cluster.update(0, "old").await;
+        cluster.back_up().await;
+        cluster.copy("roster.toml", "first.toml");
+        for _ in 4..10 {
+            cluster.grow().await;
+        }
+        cluster.update(0, "new").await;
+        cluster
+    }
+
+    async fn back_up(&mut self) {
+        self.blackout();
+        (0..3).for_each(|node| self.copy(&format!("node-{node}/data/log"), &format!("log-{node}")));
+        self.start_all().await;
+    }
+
+    /// Leaves the node nothing that is newer than its old log, except for `roster`.
+    fn restore(&mut self, node: usize, roster: &str) {
+        self.kill(node);
+        self.copy(&format!("log-{node}"), &format!("node-{node}/data/log"));
+        self.copy(roster, &format!("node-{node}/roster.toml"));
+        fs::remove_file(self.folder(node).join("roster.proof")).ok();
+    }
+
+    fn blackout(&mut self) {
+        (0..self.nodes.len()).for_each(|node| self.kill(node));
+    }
+
+    async fn assert_serves_nothing(&self, node: usize) {
+        self.ready_to_listen(node).await;
+        let client = self.client(node).with_timeout(REVIVAL);
+        let (scan, update) = tokio::join!(client.scan(), client.update("lost"));
+        assert!(scan.is_err() && update.is_err(), "{scan:?}, {update:?}");
+        assert!(!client.is_ready().await);
+    }
+
+    async fn reaches(&self, node: usize, roster: u32) {
+        let client = self.client(node);
+        let is_there = async || client.status().await.is_ok_and(|it| it.roster == roster);
+        until(&format!("node {node} is under roster {roster}"), is_there).await;
+    }
+
+    fn edit_roster(&self, node: usize, from: &str, to: &str) {
+        let path = self.folder(node).join("roster.toml");
+        let text = fs::read_to_string(&path).unwrap();
+        assert!(text.contains(from));
+        // `init` links the copies.
+        fs::remove_file(&path).unwrap();
+        fs::write(path, text.replace(from, to)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn old_disks_that_start_first_after_a_blackout_wait_for_the_rest() {
+    let mut cluster = Cluster::grown_from_four().await;
+    cluster.blackout();
+    (0..3).for_each(|node| cluster.restore(node, "roster.toml"));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.assert_serves_nothing(1).await;
+    cluster.process(1).logs("data/ is under roster 0").await;
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(1).await[0], "new");
+}
+
+#[tokio::test]
+async fn old_disks_are_told_by_members_whose_keys_they_never_knew() {
+    let mut cluster = Cluster::grown_from_four().await;
+    let (new, site) = cluster.new_site();
+    cluster.operate(&format!("roster rekey 3 {site}")).unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.kill(3);
+    cluster.start_with_roster(new).await;
+    (0..3).for_each(|node| cluster.restore(node, "first.toml"));
+    // Alone, it is no quorum of the first roster, and it knows no one who runs.
+    cluster.start(0);
+    cluster.reaches(0, 7).await;
+    for node in [1, 2] {
+        cluster.copy("roster.toml", &format!("node-{node}/roster.toml"));
+    }
+    [1, 2].into_iter().for_each(|node| cluster.start(node));
+    assert_eq!(cluster.scan(0).await[0], "new");
+    for node in [1, 2] {
+        cluster.ready(node).await;
+        cluster.update(node, "back").await;
+    }
+    assert_eq!(cluster.scan(9).await[..3], ["new", "back", "back"]);
+}
+
+#[tokio::test]
+async fn a_folder_remembers_that_a_roster_has_ended() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.back_up().await;
+    cluster.operate("roster move 0 --region=north").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    for node in 0..4 {
+        cluster.update(node, "new").await;
+        let proof = cluster.folder(node).join("roster.proof");
+        until("the proof is saved", async || proof.exists()).await;
+    }
+    cluster.blackout();
+    (0..3).for_each(|node| cluster.copy(&format!("log-{node}"), &format!("node-{node}/data/log")));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.assert_serves_nothing(1).await;
+    cluster.reaches(1, 1).await;
+}
+
+#[tokio::test]
+async fn a_retired_key_is_told_so() {
+    let mut cluster = Cluster::running(5).await;
+    cluster.kill(4);
+    cluster.operate("roster retire 4").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.start(4);
+    cluster.process(4).logs("its key is retired").await;
+    cluster.blackout();
+    cluster.start(4);
+    cluster.process(4).logs("its key is retired").await;
+}
+
+#[tokio::test]
+async fn changes_that_were_never_submitted_stall_no_recovery() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(0, "kept").await;
+    let restart_with_roster = |cluster: &mut Cluster, count: usize| {
+        cluster.blackout();
+        for node in 0..count {
+            cluster.copy("roster.toml", &format!("node-{node}/roster.toml"));
+            cluster.start(node);
+        }
+    };
+    for added in 1..=6 {
+        let (_, site) = cluster.new_site();
+        cluster.operate(&format!("roster add {site}")).unwrap();
+        if added == 2 {
+            restart_with_roster(&mut cluster, 3);
+            cluster.ready(0).await;
+        }
+    }
+    // Four founders could all be old disks or laggards of ten, so the new sites must speak up.
+    restart_with_roster(&mut cluster, 10);
+    cluster.ready(0).await;
+    assert_eq!(cluster.scan(0).await, ["kept", "", "", ""]);
+}
+
+#[tokio::test]
+async fn a_site_that_was_started_early_reports_no_success() {
+    let mut cluster = Cluster::running(4).await;
+    let (new, site) = cluster.new_site();
+    cluster.operate(&format!("roster rekey 3 {site}")).unwrap();
+    cluster.copy("roster.toml", &format!("node-{new}/roster.toml"));
+    cluster.start(new);
+    cluster.ready_to_listen(new).await;
+    let node = format!("--node=http://127.0.0.1:{}", cluster.ports.api(new));
+    let refusal = cluster.operate(&format!("roster submit {node} --timeout-ms=1000")).unwrap_err();
+    assert_says(refusal, "submit to a site that stays");
+    cluster.submit_once_all_are_heard(0).await;
+    assert_says(cluster.submit(new, "roster.toml").unwrap(), "Roster 1 is in force");
+}
+
+#[tokio::test]
+async fn success_at_a_retiring_site_means_that_no_one_needs_it() {
+    for _ in 0..3 {
+        let mut cluster = Cluster::running(7).await;
+        cluster.update(0, "kept").await;
+        cluster.operate("roster retire 4 5 6").unwrap();
+        let client = cluster.client(6);
+        until("all are heard", async || client.status().await.unwrap().unheard.is_empty()).await;
+        // The old roster has a quorum without these two, and the new one has none.
+        [2, 3].into_iter().for_each(|node| cluster.process(node).signal(Signal::STOP));
+        let hasty = client.clone().with_timeout(Duration::from_secs(2));
+        assert!(hasty.submit_roster(cluster.last_change("roster.toml")).await.is_err());
+        [2, 3].into_iter().for_each(|node| cluster.process(node).signal(Signal::CONT));
+        until("it is in force", async || cluster.submit(6, "roster.toml").is_ok()).await;
+
+        cluster.blackout();
+        (0..4).for_each(|node| cluster.start(node));
+        cluster.ready(3).await;
+        assert_eq!(cluster.scan(3).await[0], "kept");
+    }
+}
+
+#[tokio::test]
+async fn members_whose_rosters_differ_name_the_line_and_return_with_the_right_file() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(3, "kept").await;
+    let port = cluster.ports.peer(1);
+    let (right, wrong) = (format!("127.0.0.1:{port}"), format!("localhost:{port}"));
+    for (from, to, line) in
+        [(&right[..], &wrong[..], "slot 1's address"), ("faults = 1", "faults = 0", "`faults`")]
+    {
+        for node in [2, 3] {
+            cluster.kill(node);
+            cluster.edit_roster(node, from, to);
+            cluster.start(node);
+        }
+        for node in [0, 3] {
+            cluster.process(node).logs(line).await;
+        }
+        assert_says(cluster.process(3).log(), to.trim_start_matches("faults = "));
+        assert!(!cluster.client(3).is_ready().await);
+        cluster.blackout();
+        [2, 3].into_iter().for_each(|node| cluster.edit_roster(node, to, from));
+        cluster.start_all().await;
+    }
+    cluster.copy("roster.toml", "first.toml");
+    cluster.operate("roster move 0 --region=north").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    assert_eq!(cluster.scan(2).await[3], "kept");
+
+    // Their data does not follow from this file, and must outlast it.
+    for node in 1..4 {
+        cluster.kill(node);
+        cluster.copy("first.toml", &format!("node-{node}/roster.toml"));
+        cluster.edit_roster(node, &right, &wrong);
+        cluster.start(node);
+    }
+    cluster.assert_serves_nothing(1).await;
+    cluster.kill(0);
+    for node in 1..4 {
+        cluster.kill(node);
+        cluster.copy("roster.toml", &format!("node-{node}/roster.toml"));
+        cluster.start(node);
+    }
+    cluster.ready(2).await;
+    assert_eq!(cluster.scan(2).await[3], "kept");
+}
+
+#[tokio::test]
+async fn a_node_that_was_given_a_withdrawn_change_returns_with_the_right_file() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(3, "kept").await;
+    cluster.copy("roster.toml", "rival.toml");
+    cluster.sign_with_a_copy_of_the_key("move 0 --region=rival --roster=rival.toml");
+    cluster.kill(3);
+    cluster.copy("rival.toml", "node-3/roster.toml");
+    cluster.start_all().await;
+    cluster.operate("roster move 0 --region=north").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    let (ours, theirs) =
+        (cluster.dir.path().join("roster.toml"), cluster.folder(3).join("roster.toml"));
+    until("it drops the rival", async || fs::read(&ours).ok() == fs::read(&theirs).ok()).await;
+
+    cluster.kill(3);
+    fs::remove_dir_all(cluster.folder(3).join("data")).unwrap();
+    cluster.copy("rival.toml", "node-3/roster.toml");
+    cluster.start(3);
+    cluster.process(3).logs("change 1").await;
+    cluster.kill(3);
+    cluster.start_with_roster(3).await;
+    assert_eq!(cluster.scan(3).await[3], "kept");
+}
+
+#[tokio::test]
+async fn a_cluster_of_one_grows() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.update(0, "alone").await;
+    cluster.operate("roster move 0 --region=north").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    let (new, site) = cluster.new_site();
+    cluster.operate(&format!("roster add {site}")).unwrap();
+    cluster.copy("roster.toml", &format!("node-{new}/roster.toml"));
+    cluster.start(new);
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.update(new, "second").await;
+    assert_eq!(cluster.scan(0).await, ["alone", "second"]);
+}
