@@ -108,7 +108,7 @@ impl Host {
             Output::Send { message, .. } => 1 + u8::from(message.lane() == Lane::Bulk),
             _ => 0,
         });
-        outputs.into_iter().for_each(|output| self.give_out(node, role, process.id, output));
+        outputs.into_iter().for_each(|output| self.give_out(node, role, process, output));
         self.push(node, role, Duration::ZERO, Then::TurnEnds(role));
         // A wait on sockets is given in whole milliseconds.
         let wait = process.deadline(now).saturating_sub(now + Duration::from_micros(1));
@@ -129,7 +129,7 @@ impl Host {
         costs::of_work(work)
     }
 
-    fn give_out(&mut self, node: usize, role: Role, me: NodeId, output: Output) {
+    fn give_out(&mut self, node: usize, role: Role, process: &Process, output: Output) {
         let emit = |output| Then::Emit(Effect::Output(output));
         let answer = |bytes, output| {
             let read = emit(output).after(Role::Clients, costs::ASKING.of(bytes));
@@ -137,9 +137,10 @@ impl Host {
         };
         let (role, then) = match output {
             Output::Send { to, message } => {
-                let bytes = message.encode().len();
+                let (me, bytes) = (process.id, message.encode().len());
                 let parcel = Arc::new(Parcel::new(me, message, bytes));
-                to.iter().filter(|to| **to != me).for_each(|to| self.send(node, *to, &parcel));
+                let is_peer = |to: &&NodeId| **to != me && usize::from(**to) < process.links.len();
+                to.iter().filter(is_peer).for_each(|to| self.send(node, *to, &parcel));
                 return self.effects.push((node, Effect::Sent(to, parcel)));
             }
             Output::Chore(_) if self.tenants[node].chores == CHORES_MAX => return,
