@@ -1,4 +1,4 @@
-# Simulating work, and 10,000 members
+# Simulating work, the fleet, and 10,000 members
 
 ## Charging for work
 
@@ -11,8 +11,46 @@
 | The stand-in cryptography counts what it is asked, and the simulator prices that | Built in `493ffa3` |
 
 **A wrong guess** was that a factor of 2.5 would give the fleet's 98 / 400 ms for scan / acknowledgment p99, as the throwaway model had. It gave 59 / 310, and 74 / 320 with
-no spare thread, although it charged 0.20 core where the fleet's median node used 0.11. We did not find the difference. The fleet's nodes share two cores among four or five,
-which the simulator leaves out. So `--work` is for comparing designs and finding storms, and does not predict the fleet's waits.
+no spare thread, although it charged 0.20 core where the fleet's median node used 0.11. The fleet's nodes share two cores among four or five,
+which that model left out.
+
+## Predicting the fleet
+
+**The problem.** The simulator gave a scan p99 near 50 ms where the fleet had 125 to 156, so it could not choose between designs for a faster scan.
+
+| Option | Verdict |
+|---|---|
+| A larger factor | The wrong guess above |
+| A random delay on each hop, fitted to the fleet | It would not shrink when a design does less work, or moves work to another thread. Not built |
+| Threads that wait for a machine's cores | Built, in `crates/sim/src/host` |
+
+**Unit costs** are in `host/costs.rs`.
+
+| Cost | Source |
+|---|---|
+| Pairings, signatures, hashing and coding | Timed alone in [processor](processor.md) |
+| A message, and a thread's waking | The profile in [runtime](runtime.md): 30 µs at each end, half of it waking. The cost of a byte is reckoned from the same profile |
+| HTTP, and the client | [sending-a-view](sending-a-view.md) and [load-generator-cost](load-generator-cost.md) |
+| The tunnel | Reckoned: it takes about a third of a machine's busy time, and about a core for a few hundred Mbit/s of 1,500-byte packets |
+| Two busy cores are each 1.5 times as slow | A guess. With all cores busy a wave took twice what the table predicts |
+| A turn, a write, the 3 ms slice, a round trip of bulk in a link's queue | Guesses, never changed |
+
+**What was fitted,** to the rows for no fault, no updates and 32-byte values: the machines' speed and its spread, the pauses, and once the three costs of a byte.
+
+| Attempt: scan p50 / p99, and acknowledgment p50 | No fault | 32-byte values | No updates |
+|---|---|---|---|
+| The real fleet | 68-79 / 125-156, 332-374 | 67 / 116, 294 | 42 / 60 |
+| Shared cores, and one pause a second | 64 / 111, 360 | | 41 / 55 |
+| Four pauses a second | 60 / 100, 322, on faster machines | 50 / 84, 276 | 44 / 72 |
+| Pauses come mostly while both cores work | 74 / 152, 432 | 55 / 99, 333 | 42 / 77 |
+| Bytes cost about half as much, on slower machines with fewer pauses. Kept | 71 / 117, 361 | 55 / 92, 316 | 42 / 60 |
+
+Pauses at random were a wrong guess: they spoil the idle fleet before they explain the busy one. A real driver waits 220 ms a second for a core, which is more than its three
+neighbours' waves can account for. We take the rest for time that the virtual machine itself waits, when all of them compute at the same moment. That is an inference, not a measurement.
+
+With 2 s of warm-up, one 32-byte run had a scan p99 of 202, all from its first second. The preset now warms up for 5 s, as the real runs did.
+
+The preset was then fixed, and the other rows in [docs/testing.md](../docs/testing.md#the-fleets) were run against it. Its first use was [the stall among 19 liars](stall-among-19-liars.md).
 
 ## 10,000 members in one process
 
