@@ -4,16 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use stillframe_kernel::{Halt, RequestId, Standing, Write};
 
 use crate::handover::Tidings;
 use crate::lattice::{Equivocation, Round, Seq};
-use crate::{Chore, Message, NodeId, Roster, Snapshot};
+use crate::{Message, NodeId, Roster, Snapshot};
 
 /// Time since any fixed moment, on a clock that never steps. No answer depends on it.
 pub type Time = Duration;
-
-/// The driver's name for a client's request. It must not be used twice in a node's life.
-pub type RequestId = u64;
 
 /// A [`Node`](crate::Node) as a driver sees it. Tests wrap nodes in liars behind this.
 ///
@@ -58,8 +56,8 @@ pub enum Output {
     /// Store the record, sync it, then call [`Machine::handle_synced`].
     /// Writes must become durable in the order in which they were given out.
     Write(Write),
-    /// Run it on the spare thread, then call [`Machine::advance`]. It may be late, or dropped.
-    Chore(Chore),
+    /// The other half of a site whose [`Reader`](crate::Reader) was taken out has work to do.
+    Wake,
     /// The update is saved (R2). `snapshot` shows it, and is a valid scan for the same request.
     Updated {
         request: RequestId,
@@ -70,6 +68,7 @@ pub enum Output {
     Scanned {
         request: RequestId,
         snapshot: Arc<Snapshot>,
+        stages: ScanStages,
     },
     /// The node holds a newer certified view. It covers all earlier ones, but may not be fresh.
     Advanced(Arc<Snapshot>),
@@ -82,35 +81,15 @@ pub enum Output {
     Halt(Halt),
 }
 
-/// One record for the store, which treats it as opaque bytes.
-#[derive(Clone, Debug)]
-pub struct Write {
-    /// Rises by one with each write.
-    pub number: u64,
-    /// Whether this record replaces all earlier ones, atomically, or follows them.
-    pub checkpoint: bool,
-    pub record: Vec<u8>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Halt {
-    #[error(
-        "another process is signing for slot {slot} with this node's key (seen at seq {seq}): \
-         stop the copy, or replace the key if it was stolen"
-    )]
-    Twin { slot: NodeId, seq: Seq },
-}
-
-/// How far a node has come since it started (R11, R12).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
-    /// Its disk is empty or damaged, so it needs a quorum of other nodes.
-    Blank,
-    /// Its disk looks sound, but it may not vote yet.
-    CatchingUp,
-    /// It votes from its disk, but signs and vouches for nothing yet.
-    Mustered,
-    Voting,
+/// Where a scan's time went.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ScanStages {
+    /// Until the poll that served it was sent.
+    pub queued: Duration,
+    /// Until a quorum had answered that poll.
+    pub polling: Duration,
+    /// Until the node held a view as high as the answers.
+    pub awaiting_view: Duration,
 }
 
 /// A node's own account of itself, for operators. Nothing here is agreed.
@@ -119,6 +98,7 @@ pub struct Status {
     pub standing: Standing,
     /// The round of the newest whole certified view.
     pub round: Round,
+    /// The first cutter of the current round.
     pub lead: NodeId,
     /// How long ago this node last saw a new certificate, which takes a quorum.
     pub quorum_heard_ago: Option<Duration>,
@@ -144,40 +124,46 @@ pub struct Tuning {
     pub wave_bytes_per_second: u64,
     /// Waves begin at least this far apart, and up to three times as far if they have many entries.
     pub wave_gap_min: Duration,
-    /// How many hops a value takes to reach every node. By default it follows the roster's size.
-    /// All members should agree on it.
-    pub grid_levels: Option<usize>,
-    /// In a large cluster, portals and heads each gather scans for this long. Longer means fewer
-    /// messages and slower scans.
+    /// In a large cluster, a hub gathers scans for this long. Longer means fewer messages and slower
+    /// scans.
     pub poll_gap: Duration,
-    /// Owners sign a wave together if it has at least this many entries.
-    pub claims_from: usize,
+    /// A hub asks about this many voters at most. All members must agree on it.
+    pub poll_block: usize,
+    /// Up to this many voters, everyone talks to everyone. All members must agree on it.
+    pub flat_voters_max: usize,
     /// A wave with at least this many bytes of values is stored as one shard a voter.
     pub code_from_bytes: usize,
-    /// The least time that a node waits on a lead. Measured delays add to it.
+    /// The least time that a node waits before it takes a lasting need for a fault. Measured delays
+    /// add to it.
     pub patience_min: Duration,
     /// The store is rewritten once it has grown by this much.
     pub checkpoint_after_bytes: u64,
-    /// Every node proposes for itself at once and serves everyone, as if there were no lead.
-    /// Slow, but it shows that progress rests on no lead.
+    /// One order of cutters stands for this many rounds. Above 1 the first cutter is a standing one,
+    /// which gains nothing on a calm fleet and costs a stand-in's wait in every round once it has
+    /// failed. Raise it only to repeat the comparison in `journal/cutters.md`.
+    pub cutter_rounds: u64,
+    /// Every node cuts and collects at once, whatever its rank. Slow, but it shows that progress
+    /// rests on no cutter and no timetable.
     pub leaderless: bool,
-    /// Whether the driver takes [`Output::Chore`]s.
-    pub has_spare_thread: bool,
+    /// Shrinks every cache and every peer's place to the least that can work. It is for tests, which
+    /// show that progress rests on none of them.
+    pub least_caps: bool,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            wave_bytes_per_second: 8_000_000,
+            wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
-            grid_levels: None,
-            code_from_bytes: 24 << 10,
-            claims_from: 64,
             poll_gap: Duration::from_millis(10),
+            poll_block: 75,
+            flat_voters_max: 12,
+            code_from_bytes: 24 << 10,
             patience_min: Duration::from_millis(150),
             checkpoint_after_bytes: 8 << 20,
+            cutter_rounds: 1,
             leaderless: false,
-            has_spare_thread: false,
+            least_caps: false,
         }
     }
 }

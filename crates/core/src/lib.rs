@@ -1,48 +1,43 @@
 //! Stillframe's protocol, with no I/O, clock or threads of its own.
 //!
-//! [`Node`] is the whole state machine under one roster, and [`Site`] carries it from one roster to
-//! the next. The daemon and the simulator both drive that. Comments cite
-//! the numbered rules (R1, R2, ...) of `docs/protocol.md`.
+//! The rules that answers depend on are in `stillframe-kernel`. This crate decides what to try and
+//! when, so a bug here can cost time but not a right answer. [`Node`] wires the components together
+//! under one roster, and [`Site`] carries it from one roster to the next. The daemon and the
+//! simulator both drive that.
 //!
-//! | Module | Step |
+//! Each module uses only those above it:
+//!
+//! | Module | Job |
 //! |---|---|
-//! | `owner` | signs this node's updates and acknowledges them |
-//! | `spread` | carries values to every node |
-//! | `seal` | has a quorum vouch for batches of entries |
-//! | `agree` | lattice agreement over sealed entries |
-//! | `scan` | proves a certified view fresh |
-//! | `restart`, `disk` | what survives a crash, and how a node comes back |
-//! | `handover` | moves from one roster to the next |
-//! | `calls`, `lead` | who speaks first and through whom; these affect only speed |
+//! | `read` | polls, on a thread of their own |
+//! | `base` | what every other component shares: the kernel, the pace, the order of a round, the peers |
+//! | `spread` | pushes values to every node |
+//! | `fetch` | pulls what a node lacks, and supplies it |
+//! | `agree` | cuts batches, and turns shares into seals and certificates |
+//! | `publisher`, `restart` | when to sign, and how to come back |
+//! | `node`, `handover` | the wiring, and the move to the next roster |
 
 mod agree;
-mod calls;
-mod chores;
-pub mod crypto;
-mod disk;
+mod base;
+mod context;
+mod fetch;
 pub mod grid;
 pub mod handover;
 pub mod io;
-pub mod lattice;
-mod lead;
-pub mod members;
 pub mod message;
 mod node;
-mod owner;
-mod peers;
-mod recent;
+mod publisher;
+mod read;
 mod restart;
-pub mod roster;
-mod scan;
-mod seal;
 mod spread;
-mod timing;
-mod waiting;
 
-pub use chores::Chore;
+pub use base::Order;
 pub use handover::Site;
 pub use io::{Machine, Output, RequestId, Status, Time, Tuning};
-pub use lattice::{Snapshot, VALUE_BYTES_MAX};
 pub use message::Message;
 pub use node::Node;
-pub use roster::{NodeId, Roster};
+pub use read::Reader;
+pub use stillframe_kernel as kernel;
+pub use stillframe_kernel::{
+    NodeId, Roster, Snapshot, VALUE_BYTES_MAX, crypto, lattice, members, roster,
+};

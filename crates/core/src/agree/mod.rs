@@ -1,14 +1,39 @@
-//! Lattice agreement over sealed entries (R6 to R8).
+//! Takes a round from its cut to its certificate, with no one in charge.
+//!
+//! The round's first member **cuts** a batch. Every voter vouches for it, and sends that share to the
+//! round's **collectors**, any one of which can make the seal. Every voter then votes for the join of
+//! the seals that it holds, and the collectors make the certificate. If the round stays open, the other
+//! members **stand in** one after another, as cutter and as collector, and **recaps** make up for
+//! whatever was lost.
 
-mod catch_up;
-mod certifier;
-mod chain;
-mod lock;
-mod proposer;
+mod collector;
+mod cuts;
+mod cutter;
+mod pleas;
+mod probe;
+mod recaps;
+mod ripening;
+mod seals;
+mod tally;
 mod voter;
 
-pub(crate) use catch_up::CatchUp;
-pub(crate) use certifier::Certifier;
-pub(crate) use chain::Chain;
-pub(crate) use lock::{Contents, Lock};
-pub(crate) use proposer::Proposer;
+pub(crate) use collector::{Collector, Outcome};
+pub(crate) use cuts::Cuts;
+pub(crate) use cutter::{Cutter, RoundState};
+pub(crate) use pleas::Pleas;
+pub(crate) use probe::answer_probe;
+pub(crate) use recaps::Recaps;
+pub(crate) use ripening::Ripening;
+pub(crate) use seals::Seals;
+pub(crate) use voter::Voter;
+
+use crate::fetch::{Batches, Fetcher};
+use crate::spread::{Pool, Wave};
+
+/// The values that a node has and gets, which every step of a round draws on.
+pub(crate) struct Stock {
+    pub pool: Pool,
+    pub wave: Wave,
+    pub fetcher: Fetcher,
+    pub batches: Batches,
+}

@@ -1,113 +1,102 @@
-//! Joins proposals into the lock, and votes or refuses (R6, R7).
+//! When to vote, and where this node's shares go.
 
-use crate::calls::{After, Lack, Reply};
-use crate::lattice::{Ballot, Certificate, Seal, SealName};
-use crate::message::{Refusal, Wanted};
-use crate::{Message, Node, NodeId};
+use stillframe_kernel::{NoVote, Sealed};
 
-impl Node {
-    /// `base` has been learnt already.
-    pub(crate) fn consider_ballot(
-        &mut self,
-        base: &Certificate,
-        ballot: &Ballot,
-        seals: &[SealName],
-        muster: bool,
-    ) -> Result<Reply, Lack> {
-        // R6.
-        if ballot.round > self.chain.current_round() {
-            return Ok(Reply::Nothing);
+use crate::base::Base;
+use crate::lattice::{Height, Round};
+use crate::members::Members;
+use crate::message::{Share, Subject};
+use crate::{Message, NodeId, Time};
+
+/// A collector keeps twice as many of each voter's.
+pub(super) const SHARES_SENT_MAX: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Voter {
+    /// Those whose seal or certificate it has not seen, oldest first.
+    shares: Vec<Share>,
+    /// Stand-ins that collect in this round.
+    stand_ins: Members,
+    /// When it first voted in this round, and last.
+    pub first_vote_at: Option<Time>,
+    pub last_vote_at: Option<Time>,
+    round: Round,
+    /// What the kernel held when it last had nothing to add.
+    settled: Option<(Height, usize, bool)>,
+}
+
+impl Voter {
+    /// R6. A round needs a seal of its own or one that adds something, so an idle fleet writes nothing.
+    pub fn advance(&mut self, base: &mut Base) {
+        let (kernel, round) = (&base.kernel, base.round());
+        if std::mem::replace(&mut self.round, round) != round {
+            let took = self.last_vote_at.map(|at| base.cx.now.saturating_sub(at));
+            took.into_iter().for_each(|took| base.pace.to_certify.add(took));
+            (self.stand_ins, self.first_vote_at, self.last_vote_at) = Default::default();
         }
-        if self.rebuild.is_some() {
-            return Err(Lack::Time);
+        let state = Some((kernel.snapshot().height(), kernel.seals().len(), kernel.closed_for().is_some()));
+        if self.settled == state {
+            return;
         }
-        // H1. The news that closes this node may be just behind the ballot.
-        if !muster && ballot.successor != self.closing.successor {
-            return if self.closing.successor.is_none() {
-                Err(Lack::Time)
-            } else {
-                Err(Lack::Hope)
-            };
+        let is_sealed = |cut| kernel.seals().iter().any(|sealed| sealed.warrant().cut() == Some(cut));
+        self.shares.retain(|share| match &share.subject {
+            Subject::Cut(cut) => cut.is_live_in(round) && !is_sealed(cut),
+            Subject::Ballot(ballot) => ballot.round == round,
+        });
+        let calls_for_vote = |sealed: &Sealed| sealed.warrant().is_live_in(round) && matters(base, sealed);
+        let is_due = kernel.closed_for().is_some() || kernel.seals().iter().any(calls_for_vote);
+        match if is_due { base.kernel.vote() } else { Err(NoVote::Repeated) } {
+            Err(NoVote::NotYet) => return,
+            Err(NoVote::Repeated) => {}
+            Ok(_) | Err(NoVote::Bound) => {
+                self.first_vote_at.get_or_insert(base.cx.now);
+                self.last_vote_at = Some(base.cx.now);
+            }
         }
-        if self.lock.contents.hash != ballot.view {
-            self.join_seals(ballot.proposer, base, seals)?;
-        }
-        // R7.
-        let lock = &self.lock;
-        if lock.contents.hash != ballot.view || lock.voted.round > ballot.round {
-            let is_shown = |seal: &&Seal| seals.iter().any(|name| name.batch.id == seal.batch.id());
-            return Ok(Reply::Refuse(Message::Refusal(Box::new(Refusal {
-                certificate: self.chain.snapshot.certificate.clone(),
-                round: lock.voted.round,
-                seals: lock.seals.iter().filter(|seal| !is_shown(seal)).map(Seal::name).collect(),
-            }))));
-        }
-        if lock.contents.view.weight() != ballot.weight {
-            return Ok(Reply::Nothing);
-        }
-        if muster && self.restart.is_sound() {
-            self.restart.mustered_views.insert(ballot.view, ());
-            return Ok(Reply::Sign(After::Nothing));
-        }
-        if muster || !self.restart.may_vote() {
-            return Ok(Reply::Nothing);
-        }
-        if self.disk.is_backlogged() {
-            return Err(Lack::Time);
-        }
-        self.lock.raise_voted(ballot.round);
-        Ok(Reply::Sign(After::Lock))
+        self.settled = state;
     }
 
-    /// R7: joins all of `names` into the lock, or none. `shower` holds `base` joined with them, so
-    /// it can supply every value that this takes.
-    pub(crate) fn join_seals(
-        &mut self,
-        shower: NodeId,
-        base: &Certificate,
-        names: &[SealName],
-    ) -> Result<(), Lack> {
-        let slots = self.cx.roster.slots();
-        if names.len() > slots {
-            return Err(Lack::Hope);
-        }
-        if self.chain.snapshot.certificate.height() < base.height() {
-            self.catch_up.note_holder(shower);
-            return Err(Lack::Time);
-        }
-        let mut seals = Vec::new();
-        for name in names {
-            let places = name.batch.places(slots).ok_or(Lack::Hope)?;
-            let view = &self.lock.contents.view;
-            if places.iter().all(|(slot, seq)| *seq <= view.seq(*slot)) {
-                continue;
-            }
-            if let Some(ballot) = &name.origin {
-                seals.push(self.check_hand_over(shower, name, ballot)?);
-                continue;
-            }
-            if !self.check_later(name.attestation(&self.cx.roster))? {
-                self.shun(shower);
-                return Err(Lack::Hope);
-            }
-            let batch = self.resolve(&name.batch, false)?;
-            seals.push(Seal {
-                batch,
-                coding: name.batch.coding,
-                vouchers: name.vouchers.clone(),
-                origin: None,
-            });
-        }
-        self.join_sealed(seals)
+    /// The kernel has released `share`.
+    pub fn send(&mut self, base: &mut Base, share: Share) {
+        let mut to = base.order(share.subject.round()).collectors().to_vec();
+        to.extend(Vec::from_iter(self.stand_ins.iter().filter(|id| !to.contains(id))));
+        // Other regions are further away.
+        to.sort_by_key(|id| base.cx.grid.region_of(*id) == base.cx.grid.region_of(base.cx.me));
+        base.cx.send_all(to, Message::Share(Box::new(share.clone())));
+        let is_vote = |share: &Share| matches!(share.subject, Subject::Ballot(_));
+        self.shares.retain(|held| held.subject != share.subject && !(is_vote(held) && is_vote(&share)));
+        self.shares.push(share);
     }
 
-    /// `seals` must be valid.
-    pub(crate) fn join_sealed(&mut self, seals: Vec<Seal>) -> Result<(), Lack> {
-        let joined = self.lock.joined(&seals, |entry| self.find_value(entry));
-        let joined =
-            joined.map_err(|lacking| Lack::Entries(lacking.iter().map(Wanted::from).collect()))?;
-        let joined = self.cx.roster.intern(joined.hash, || joined);
-        self.lock.accept(joined, seals, &self.chain.snapshot.view);
-        Ok(())
+    pub fn has_vouched(&self, subject: &Subject) -> bool {
+        self.shares.iter().any(|share| share.subject == *subject)
     }
+
+    pub fn add_stand_in(&mut self, id: NodeId) {
+        self.stand_ins.insert(id);
+    }
+
+    /// Sends `to` the shares that matter most. Voters that have the same pick the same.
+    pub fn send_again(&self, base: &mut Base, to: NodeId) {
+        let mut shares: Vec<_> = self.shares.iter().rev().collect();
+        shares.sort_by_key(|share| match share.subject {
+            Subject::Ballot(_) => (0, None),
+            Subject::Cut(cut) if cut.renewed => (1, Some(cut)),
+            Subject::Cut(_) => (2, None),
+        });
+        for share in shares.into_iter().take(SHARES_SENT_MAX) {
+            base.cx.send(to, Message::Share(Box::new(share.clone())));
+        }
+    }
+
+    /// Whether this node has a share out that the current round may be waiting for.
+    pub fn is_waiting(&self, base: &Base) -> bool {
+        self.first_vote_at.is_some() || self.shares.iter().any(|it| it.subject.round() == base.round())
+    }
+}
+
+/// Whether a seal is of the current round, or would add to the snapshot.
+pub(super) fn matters(base: &Base, sealed: &Sealed) -> bool {
+    sealed.warrant().cut().is_some_and(|cut| cut.round >= base.round())
+        || sealed.filled().raises(&base.kernel.snapshot().view)
 }

@@ -1,319 +1,352 @@
-//! The state machine: it routes events to the protocol's steps and runs them in order.
+//! Routes events to the components, and runs them in order.
 
-mod context;
+mod skipping;
+mod status;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use rand_chacha::ChaCha20Rng;
-use rand_chacha::rand_core::SeedableRng;
+use stillframe_kernel::{Effect, Kernel};
 
-pub(crate) use context::Context;
-
-use crate::agree::{CatchUp, Certifier, Chain, Lock, Proposer};
-use crate::calls::{Admission, Caller, Head, Heads, Jobs};
-use crate::chores::Chores;
-use crate::crypto::SecretKeys;
-use crate::disk::{self, Disk, Rebuild, Shards};
-use crate::grid::Grid;
-use crate::handover::Closing;
-use crate::io::{Machine, Standing};
-use crate::lead::{Asker, Follower, Misdeeds, Pleaders, Pleas, RowAsks};
-use crate::owner::Owner;
-use crate::peers::Peers;
+use self::skipping::Skipping;
+use crate::agree::{
+    Collector, Cuts, Cutter, Outcome, Pleas, Recaps, Ripening, RoundState, Seals, Stock, Voter, answer_probe,
+};
+use crate::base::Base;
+use crate::context::Context;
+use crate::crypto::Digest;
+use crate::fetch::{Batches, Fetcher, Supply, Views};
+use crate::lattice::{Certificate, Cut};
+use crate::message::Goods;
+use crate::publisher::Publisher;
+use crate::read::Board;
 use crate::restart::Restart;
-use crate::scan::Scans;
-use crate::scan::poll::Polls;
-use crate::seal::{Sealer, Voucher};
-use crate::spread::{Forgeries, Pool, Relay, Sources, Supply};
-use crate::{Message, NodeId, Output, RequestId, Roster, Status, Time, Tuning};
+use crate::spread::{Evidence, Pool, Relay, Sources, Wave};
+use crate::{Message, NodeId, Output, RequestId, Snapshot, Time};
 
-/// One member's protocol state. Drive it through [`Machine`].
+/// A node looks at what the read path has found at least this often.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// One member's update path under one roster. A [`Site`](crate::Site) drives it.
 pub struct Node {
-    pub(crate) cx: Context,
-    pub(crate) peers: Peers,
-    pub(crate) chores: Chores,
-    pub(crate) disk: Disk,
-    pub(crate) shards: Shards,
-    pub(crate) rebuild: Option<Rebuild>,
+    pub(crate) base: Base,
+    pub(crate) board: Arc<Board>,
+    stock: Stock,
+    relay: Relay,
+    sources: Sources,
+    skipping: Skipping,
+    evidence: Evidence,
+    pub(crate) views: Views,
+    supply: Supply,
+    pleas: Pleas,
+    ripening: Ripening,
+    cutter: Cutter,
+    cuts: Cuts,
+    seals: Seals,
+    voter: Voter,
+    collector: Collector,
+    recaps: Recaps,
+    publisher: Publisher,
     pub(crate) restart: Restart,
-    pub(crate) owner: Owner,
-    pub(crate) scans: Scans,
-    pub(crate) polls: Polls,
-    pub(crate) closing: Closing,
-    // Spread.
-    pub(crate) pool: Pool,
-    pub(crate) relay: Relay,
-    pub(crate) sources: Sources,
-    pub(crate) forgeries: Forgeries,
-    pub(crate) supply: Supply,
-    // Seal.
-    pub(crate) voucher: Voucher,
-    pub(crate) sealer: Sealer,
-    // Agree.
-    pub(crate) chain: Chain,
-    pub(crate) lock: Lock,
-    pub(crate) catch_up: CatchUp,
-    pub(crate) proposer: Proposer,
-    pub(crate) certifier: Certifier,
-    // Calls and leads.
-    pub(crate) admission: Admission,
-    pub(crate) jobs: Jobs,
-    pub(crate) head: Head,
-    pub(crate) heads: Heads,
-    pub(crate) caller: Caller,
-    pub(crate) follower: Follower,
-    pub(crate) misdeeds: Misdeeds,
-    pub(crate) asker: Asker,
-    pub(crate) row_asks: RowAsks,
-    pub(crate) pleas: Pleas,
-    pub(crate) pleaders: Pleaders,
-    /// The last turn ended early, with heavy work left for this one.
-    has_yielded: bool,
+    /// The snapshot that the components last heard of.
+    snapshot: Arc<Snapshot>,
+    /// When each write that is not synced yet was given out.
+    writes: VecDeque<(u64, Time)>,
+    look_at: Time,
+    /// A hand-over that has been shown or made, for the site to take, and who showed it (H2).
+    pub(crate) hand_over: Option<(NodeId, Certificate)>,
 }
 
 impl Node {
     /// The record to store, as a checkpoint, when a member's key is generated (R12).
     pub fn first_record() -> Vec<u8> {
-        disk::first_record()
+        Kernel::first_record()
     }
 
-    /// `records` are what the store holds: its last checkpoint and all that follows. Pass none if
-    /// it is empty or damaged. `entropy` must be fresh at every start.
-    pub fn new(
-        roster: Arc<Roster>,
-        me: NodeId,
-        keys: SecretKeys,
-        tuning: Tuning,
-        records: Vec<Vec<u8>>,
-        entropy: [u8; 32],
-        now: Time,
-    ) -> Self {
-        let stored = disk::recover(&roster, records);
-        let mut cx = Context {
-            grid: roster.intern(roster.digest(), || Arc::new(Grid::new(&roster))),
-            roster,
-            me,
-            keys,
-            tuning,
-            rng: ChaCha20Rng::from_seed(entropy),
-            now,
-            deadline: now,
-            outputs: Default::default(),
-            loopback: Default::default(),
-        };
-        let lock = Lock::new(&stored.snapshot, stored.voted);
-        let chain = Chain::new(stored.best, stored.snapshot);
-        disk::prepare_coding(&cx.roster);
+    pub(crate) fn new(cx: Context, kernel: Kernel) -> Self {
+        let (now, slots, board) = (cx.now, cx.roster.slots(), Board::new(kernel.witness().clone()));
+        let (snapshot, stored) = (kernel.snapshot().clone(), kernel.stored_certificate().cloned());
+        let mut base = Base::new(cx, kernel);
+        let mut views = Views::default();
+        base.kernel.advance_recovery();
+        let me = base.cx.me;
+        stored.iter().for_each(|stored| _ = views.handle_certificate(&mut base, me, stored));
         Self {
-            peers: Peers::new(&cx),
-            chores: Chores::default(),
-            disk: Disk::default(),
-            shards: stored.shards,
-            rebuild: stored.rebuild,
-            restart: Restart::new(stored.sound, now),
-            owner: Owner::default(),
-            scans: Scans::default(),
-            polls: Polls::new(&cx),
-            closing: Closing::default(),
-            pool: Pool::new(cx.roster.slots()),
-            relay: Relay::new(&cx),
-            sources: Sources::new(&cx),
-            forgeries: Forgeries::default(),
+            stock: Stock { pool: Pool::new(slots), wave: Wave::default(), fetcher: Fetcher::new(&base), batches: Batches::default() },
+            relay: Relay::new(&base),
+            sources: Sources::new(&base),
+            skipping: Skipping::default(),
+            evidence: Evidence::default(),
+            views,
             supply: Supply::default(),
-            voucher: Voucher::new(cx.roster.slots()),
-            sealer: Sealer::new(cx.roster.slots()),
-            lock,
-            catch_up: CatchUp::default(),
-            proposer: Proposer::default(),
-            certifier: Certifier::default(),
-            admission: Admission::default(),
-            jobs: Jobs::default(),
-            head: Head::default(),
-            heads: Heads::new(&cx),
-            caller: Caller::new(&mut cx),
-            follower: Follower::new(chain.best.ballot.term, now),
-            misdeeds: Misdeeds::default(),
-            asker: Asker::default(),
-            row_asks: RowAsks::default(),
             pleas: Pleas::default(),
-            pleaders: Pleaders::default(),
-            has_yielded: false,
-            chain,
-            cx,
+            ripening: Ripening::default(),
+            cutter: Cutter::default(),
+            cuts: Cuts::default(),
+            seals: Seals::default(),
+            voter: Voter::default(),
+            collector: Collector::default(),
+            recaps: Recaps::default(),
+            publisher: Publisher::default(),
+            restart: Restart::new(now),
+            snapshot,
+            writes: VecDeque::new(),
+            look_at: now,
+            hand_over: None,
+            board,
+            base,
         }
     }
 
-    fn dispatch(&mut self, from: NodeId, message: Message) {
-        match message {
-            Message::Ping { number, above } => self.on_ping(from, number, above),
-            Message::Pong { number, certificate, usual_micros } => {
-                self.on_pong(from, number, certificate, usual_micros)
-            }
-            Message::Bundle { level, entries, deltas } => {
-                self.on_bundle(from, level, entries, deltas)
-            }
-            Message::Subscribe { on } => self.on_subscribe(from, on),
-            Message::Forged => self.on_forged(from),
-            Message::Crowded => self.on_crowded(from),
-            Message::Skipping => self.on_skipping(from),
-            Message::Resumed => self.on_resumed(from),
-            Message::Offer(entry) => self.on_offer(from, *entry),
-            Message::Evidence(proof) => self.on_evidence(from, *proof),
-            Message::WantEntries(wanted) => self.on_want_entries(from, wanted),
-            Message::Entries(entries) => self.on_entries(from, entries),
-            Message::WantBatch(id) => self.on_want_batch(from, id),
-            Message::Batch(entries) => self.on_batch(entries),
-            Message::Certificate(certificate) | Message::Won(certificate) => {
-                _ = self.learn(from, &certificate)
-            }
-            Message::WantView(above) => self.on_want_view(from, above),
-            Message::View(certificate, view) => self.on_view(from, *certificate, view),
-            Message::WantShard(coding) => self.on_want_shard(from, coding),
-            Message::Shard(shard) => self.on_shard(*shard),
-            Message::Call(call, route) => self.on_call(from, call, route),
-            Message::Share { topic, share } => self.on_share(from, topic, share),
-            Message::Sum { topic, sum, checked } => self.on_sum(from, topic, sum, checked),
-            Message::Refusal(refusal) => self.on_refusal(from, *refusal),
-            Message::Outdated(newer) => self.on_outdated(from, *newer),
-            Message::Misdeed(call) => self.on_misdeed(from, call),
-            Message::Ask(ask, addressee) => self.on_ask(from, ask, addressee),
-            Message::Plea(plea) => self.on_plea(from, *plea),
-            Message::Present { nonce, voted } => self.scans.note_present(from, nonce, voted),
-            Message::Answer { nonce, voted, certificate } => {
-                self.on_answer(from, nonce, voted, &certificate);
-            }
-            Message::Handover(_) | Message::Under(..) => {}
-            Message::Poll { nonce, singly } => self.on_poll(from, nonce, singly),
-            Message::PollRow(question) => self.on_poll_row(from, question),
-            Message::PollMore(root) => self.on_poll_more(from, root),
-            Message::Beat => self.on_beat(from),
-            Message::Questions { number, questions } => self.on_questions(from, number, &questions),
-            Message::Tagged { number, voted, tags } => self.on_tagged(from, number, voted, &tags),
-            Message::RowTags(answers) => self.on_row_tags(from, answers),
-            Message::PollResult { nonces, parts } => self.on_poll_result(from, &nonces, parts),
-        }
-    }
-
-    /// Pairings and coding take milliseconds, so what is ready to be sent goes out first, once.
-    fn advance_heavy_steps(&mut self) {
-        let has_work = self.admission.has_admitted() || self.jobs.has_work();
-        if has_work && !self.cx.outputs.is_empty() && !self.has_yielded {
-            self.cx.deadline = self.cx.now;
-        } else {
-            self.take_admitted_calls();
-            self.advance_jobs();
-        }
-    }
-
-    /// One pass over every step. Steps that answer clients come first.
-    fn run_steps(&mut self) {
-        self.advance_chores();
-        self.advance_restart();
-        self.advance_catch_up();
-        self.advance_scans();
-        self.advance_polls();
-        self.advance_owner();
-        self.advance_relay();
-        self.advance_rivals();
-        self.advance_heavy_steps();
-        self.advance_head();
-        self.advance_asker();
-        self.advance_pleaders();
-        self.advance_pleas();
-        self.advance_follower();
-        self.advance_proposer();
-        self.advance_sources();
-        self.advance_supply();
-        self.advance_pings();
-    }
-}
-
-impl Machine for Node {
-    fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
-        self.cx.now = now;
-        if self.cx.roster.voters().contains(from) && self.peers.admit(from, &message, now) {
+    /// `from` must be a voter.
+    pub(crate) fn handle_message(&mut self, from: NodeId, message: Message) {
+        let (peers, now) = (&mut self.base.peers, self.base.cx.now);
+        peers.note_heard(from, now);
+        if message.is_read_from_shunned() || !peers.is_banned(from, now) {
             self.dispatch(from, message);
         }
     }
 
-    fn handle_link(&mut self, now: Time, peer: NodeId, up: bool) {
-        self.cx.now = now;
-        if self.cx.roster.voters().contains(peer) && peer != self.cx.me {
-            self.peers.set_link(peer, up, now);
-            self.on_source_link(peer, up);
+    fn dispatch(&mut self, from: NodeId, message: Message) {
+        let Self { base, stock, .. } = self;
+        match message {
+            Message::Under(..) | Message::Handover(_) | Message::Read(_) => {}
+            Message::Bundle(bundle) if self.sources.admits(base, from) => {
+                self.relay.handle_bundle(base, &mut stock.pool, &mut stock.wave, from, bundle);
+            }
+            Message::Bundle(_) => {}
+            Message::Subscribe { on } => self.relay.handle_subscribe(base, from, on),
+            Message::Skipping => self.relay.handle_subscribe(base, from, false),
+            Message::Plea(entry) => {
+                let slot = entry.slot;
+                self.pleas.handle_plea(base, stock, from, *entry).then(|| self.ripening.note_plea(slot));
+            }
+            Message::Probe { salt, places, prints } => answer_probe(base, &stock.pool, from, salt, &places, &prints),
+            Message::Lacking { salt, slots } => self.cutter.handle_lacking(from, salt, &slots),
+            Message::Cut(proposal) => {
+                (proposal.cut.round > base.round()).then(|| self.recaps.note_ahead(base, from));
+                self.cuts.handle_cut(base, &self.voter, from, *proposal);
+            }
+            Message::Share(share) => self.collector.handle_share(base, from, *share),
+            Message::Seal(seal) => {
+                let is_ahead = seal.warrant.cut().is_some_and(|cut| cut.round > base.round());
+                is_ahead.then(|| self.recaps.note_ahead(base, from));
+                self.seals.handle_seal(base, from, *seal, None);
+            }
+            Message::Certificate(it) if it.ballot.successor.is_some() => {
+                let is_awaited = it.ballot.successor == base.kernel.closed_for();
+                self.hand_over = self.hand_over.take().or(is_awaited.then_some((from, *it)));
+            }
+            Message::Certificate(certificate) => {
+                if self.views.handle_certificate(base, from, &certificate) {
+                    self.pass_on(&certificate, false);
+                }
+            }
+            Message::Recap(recap) => self.recaps.handle_recap(base, &mut self.voter, from, *recap),
+            Message::Proofs(proofs) => self.evidence.handle_proofs(base, from, proofs),
+            Message::Want { job, want } => self.supply.handle_want(base, from, job, want),
+            Message::Supply { job, goods } if stock.fetcher.has_asked(job, from) => self.take_goods(from, job, goods),
+            Message::Supply { .. } => {}
+            Message::Inquiry(nonce) => {
+                let answer = base.kernel.answer(nonce);
+                answer.into_iter().for_each(|answer| base.cx.send(from, Message::Answer(Box::new(answer))));
+            }
+            Message::Answer(answer) => {
+                let is_held = |id: &Digest| base.kernel.seals().iter().any(|sealed| sealed.id() == *id);
+                if answer.base > base.kernel.snapshot().height() || !answer.seals.iter().all(is_held) {
+                    self.recaps.note_ahead(base, from);
+                }
+                base.kernel.handle_answer(from, *answer);
+            }
         }
     }
 
-    fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes) {
-        assert!(value.len() <= crate::VALUE_BYTES_MAX, "the driver refuses oversized values");
-        self.cx.now = now;
-        self.owner.push(request, value, now);
+    fn take_goods(&mut self, from: NodeId, job: Digest, goods: Goods) {
+        let Self { base, stock, .. } = self;
+        let size = Fetcher::size_of(&goods);
+        let gained = match goods {
+            Goods::Shard(shard) => base.kernel.handle_shard(*shard).into(),
+            goods if Ripening::has_job(job) => self.ripening.handle_goods(base, &mut stock.pool, goods),
+            goods if self.views.has_job(job) => self.views.handle_goods(base, job, from, goods),
+            goods => stock.batches.handle_goods(base, job, from, goods),
+        };
+        stock.fetcher.note_answer(base, job, from, size, gained);
     }
 
-    fn handle_scan(&mut self, now: Time, request: RequestId) {
-        self.cx.now = now;
-        self.scans.waiting.push(request);
+    /// The round's collectors send each certificate to all, whoever made it. Among a few, all make their own.
+    fn pass_on(&mut self, certificate: &Certificate, is_own: bool) {
+        let (base, round) = (&mut self.base, certificate.ballot.round);
+        let collects = round == base.round() && base.order(round).collectors().contains(&base.cx.me);
+        let is_usual = base.cx.grid.is_flat() && !self.cutter.stands_in;
+        if (is_own || collects) && !(is_usual && is_own) {
+            base.cx.broadcast(Message::Certificate(Box::new(certificate.clone())));
+        }
     }
 
-    fn handle_cancel(&mut self, request: RequestId) {
-        self.owner.waiting.cancel(request);
-        self.scans.waiting.cancel(request);
+    pub(crate) fn handle_update(&mut self, request: RequestId, value: Bytes) {
+        self.base.kernel.handle_update(request, value);
     }
 
-    fn handle_synced(&mut self, now: Time, number: u64) {
-        self.cx.now = now;
-        self.on_synced(number);
+    pub(crate) fn handle_synced(&mut self, number: u64) {
+        while let Some((_, at)) = self.writes.pop_front_if(|(write, _)| *write <= number) {
+            self.base.pace.sync.add(self.base.cx.now.saturating_sub(at));
+        }
+        self.base.kernel.handle_synced(number);
     }
 
-    fn advance(&mut self, now: Time) {
-        self.cx.now = now;
-        self.peers.pings.note_late(now.saturating_sub(self.cx.deadline));
+    pub(crate) fn advance(&mut self) {
         loop {
-            self.cx.deadline = now + self.heartbeat();
-            let (outputs, height) = (self.cx.outputs.len(), self.chain.best.height());
-            let had_work = self.admission.has_admitted();
-            self.run_steps();
-            // A step that acted may have set a timer, or made work for an earlier step.
-            let acted = self.cx.outputs.len() > outputs
-                || self.chain.best.height() > height
-                || (had_work && !self.admission.has_admitted());
-            // A hand-over ends this node. A sole voter would otherwise make one after another.
-            if (!acted && self.cx.loopback.is_empty()) || self.closing.hand_over.is_some() {
-                self.has_yielded = self.cx.deadline <= now;
+            let outputs = self.base.cx.outputs.len();
+            self.base.cx.deadline = Time::MAX;
+            let has_acted = self.run_steps() || self.base.cx.outputs.len() > outputs;
+            // A hand-over ends this node, and what is ready to be sent must not wait for further pairings.
+            let must_pause = self.hand_over.is_some() || self.base.cx.outputs.iter().any(is_urgent);
+            if has_acted || !self.base.cx.loopback.is_empty() {
+                self.base.cx.go_on_soon();
+            }
+            if must_pause || (!has_acted && self.base.cx.loopback.is_empty()) {
                 return;
             }
-            self.has_yielded = false;
-            while let Some(message) = self.cx.loopback.pop_front() {
-                self.dispatch(self.cx.me, message);
+        }
+    }
+
+    /// One pass over every component, those that scans wait for first. Says whether the kernel has news.
+    fn run_steps(&mut self) -> bool {
+        while let Some(message) = self.base.cx.loopback.pop_front() {
+            self.dispatch(self.base.cx.me, message);
+        }
+        let awaits_view = self.look_at_board();
+        let mut has_news = self.take_effects();
+        if self.collect() {
+            // The result goes out before this node uses it itself.
+            self.views.adopt_held(&mut self.base);
+            self.take_effects();
+            return true;
+        }
+        self.views.adopt_held(&mut self.base);
+        has_news |= self.take_effects();
+
+        let Self { base, stock, .. } = self;
+        let takes_part = self.skipping.advance(base, &self.views, &mut self.sources);
+        if takes_part && self.seals.advance(base, stock, &self.voter, self.cutter.stands_in) {
+            self.relay.retry_differences(base, &mut stock.pool, &mut stock.wave);
+            self.views.adopt_held(base);
+            self.take_effects();
+            has_news = true;
+        }
+        let Self { base, stock, .. } = self;
+        self.voter.advance(base);
+        if takes_part {
+            self.cuts.advance(base, stock, &self.pleas, &mut self.voter);
+        }
+        let is_wanted = self.publisher.advance(base, stock, &mut self.relay)
+            | self.restart.advance(base, &mut stock.fetcher, |base| self.sources.neighbours(base))
+            | awaits_view
+            | (base.kernel.voted() > base.kernel.snapshot().height() && base.kernel.may_vote())
+            | (base.round() == base.cx.roster.first_round() + 1 && base.cx.roster.number() > 0);
+        self.relay.advance(base, &mut stock.pool, &stock.wave);
+        // A node that is far behind has nothing to tell the rest about their round.
+        if takes_part && self.views.lag(base) <= 1 && base.kernel.may_vote() {
+            let is_wanted = is_wanted || self.recaps.is_urged(base);
+            let state = RoundState { cuts: &self.cuts, voter: &self.voter, pleas: &self.pleas, is_wanted };
+            if self.cutter.advance(base, stock, &mut self.ripening, state) {
+                Recaps::stand_in(base, &mut self.voter);
             }
         }
+        let is_open = self.cuts.first.is_some() || self.voter.is_waiting(base);
+        self.recaps.advance(base, &self.voter, is_wanted, is_open);
+
+        let awaits_seals = self.seals.is_pending() || stock.batches.is_gathering();
+        self.views.advance(base, &stock.pool, &mut stock.fetcher, awaits_seals, self.sources.is_skipping());
+        self.supply.advance(base, &stock.pool, &stock.batches);
+        let missed = std::mem::take(&mut stock.batches.missed);
+        (!missed.is_empty()).then(|| self.sources.note_missed(base, &missed));
+        self.sources.advance(base);
+        self.evidence.advance(base, &self.relay);
+        stock.batches.sweep(base);
+        stock.fetcher.sweep();
+        self.take_effects() || has_news
     }
 
-    fn poll_output(&mut self) -> Option<Output> {
-        self.cx.outputs.pop_front()
-    }
-
-    fn deadline(&self) -> Time {
-        self.cx.deadline
-    }
-
-    fn status(&self, now: Time) -> Status {
-        let quorum_heard_ago = self.chain.quorum_heard_at.map(|at| now.saturating_sub(at));
-        let standing = self.saved_standing();
-        let others = || self.cx.roster.voters().iter().filter(|id| *id != self.cx.me);
-        Status {
-            standing,
-            round: self.chain.snapshot.round(),
-            lead: self.lead(),
-            quorum_heard_ago,
-            ready: standing == Standing::Voting
-                && quorum_heard_ago.is_some_and(|ago| ago < self.quorum_silence_max()),
-            unheard: others().filter(|id| !self.peers.seems_alive(*id, now)).collect(),
-            equivocations: self.peers.proofs.all(),
-            shunned: others().filter(|id| self.peers.is_caught(*id, now)).collect(),
-            unread: others().filter(|id| self.peers.is_shunned(*id, now)).collect(),
-            round_trip: self.peers.round_trip,
+    /// Says whether a seal or a certificate has been made.
+    fn collect(&mut self) -> bool {
+        let Self { base, stock, cuts, .. } = self;
+        let owners = |base: &Base, cut: &Cut| {
+            let batch = stock.batches.batch(base, cut.batch);
+            batch.map(|it| it.entries().iter().map(|entry| entry.slot).collect()).or_else(|| cuts.owners(base, cut))
+        };
+        match self.collector.advance(base, &self.evidence, owners) {
+            None => return false,
+            Some(Outcome::Seal(quorate)) => {
+                if !base.cx.grid.is_flat() || self.cutter.stands_in {
+                    self.seals.announce(base, quorate.seal());
+                }
+                self.seals.handle_seal(base, base.cx.me, quorate.seal().clone(), Some(quorate));
+            }
+            Some(Outcome::Certificate(certified)) => {
+                self.pass_on(&certified, true);
+                let me = self.base.cx.me;
+                self.views.learn(&mut self.base, me, certified);
+            }
+            Some(Outcome::HandOver(certificate)) => {
+                base.cx.broadcast(Message::Certificate(Box::new(certificate.clone())));
+                self.hand_over = Some((base.cx.me, certificate));
+            }
         }
+        true
+    }
+
+    /// Carries out what the kernel has given, and says whether there was any.
+    pub(crate) fn take_effects(&mut self) -> bool {
+        let mut has_any = false;
+        while let Some(effect) = self.base.kernel.poll_effect() {
+            has_any = true;
+            let output = match effect {
+                Effect::Share(share) => {
+                    self.voter.send(&mut self.base, *share);
+                    continue;
+                }
+                Effect::Write(write) => {
+                    self.writes.push_back((write.number, self.base.cx.now));
+                    Output::Write(write)
+                }
+                Effect::Updated { request, seq, superseded, snapshot } => Output::Updated { request, seq, superseded, snapshot },
+                Effect::Advanced(snapshot) => {
+                    self.base.cx.outputs.push_front(Output::Wake);
+                    self.note_snapshot();
+                    Output::Advanced(snapshot)
+                }
+                Effect::Halt(halt) => Output::Halt(halt),
+            };
+            self.base.cx.outputs.push_back(output);
+        }
+        has_any
+    }
+
+    fn note_snapshot(&mut self) {
+        let Self { base, stock, .. } = self;
+        let old = std::mem::replace(&mut self.snapshot, base.kernel.snapshot().clone());
+        if self.snapshot.height() == old.height() {
+            return;
+        }
+        if self.snapshot.round() > old.round() {
+            base.pace.round_at = base.cx.now;
+        }
+        stock.wave.note_snapshot(base, &old);
+        stock.pool.forget_covered(base);
+        self.pleas.forget_covered(base);
+        self.relay.retry_differences(base, &mut stock.pool, &mut stock.wave);
+        self.supply.note_passed(base, old);
+    }
+}
+
+/// Whether scans, or the whole round, wait for `output`.
+fn is_urgent(output: &Output) -> bool {
+    match output {
+        Output::Send { to, message } => to.len() > 1 && !matches!(message, Message::Recap(_)),
+        Output::Write(_) | Output::Wake => true,
+        _ => false,
     }
 }

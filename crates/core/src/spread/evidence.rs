@@ -1,50 +1,90 @@
-//! Finds owners that sign two values for one seq, and makes the proof known (R5).
+//! Checks the proofs that peers show, and passes new ones along the grid (R5).
 
-use super::Check;
-use crate::lattice::{Entry, Equivocation, Seq, SignedEntry};
-use crate::{Message, Node, NodeId};
+use std::collections::{BTreeMap, VecDeque};
 
-impl Node {
-    pub(super) fn look_for_equivocation(&mut self, slot: NodeId, seq: Seq) {
-        if self.peers.is_proven_liar(slot) || self.rivals(slot, seq).nth(1).is_none() {
+use super::Relay;
+use crate::base::Base;
+use crate::members::Members;
+use crate::message::Proof;
+use crate::{Message, NodeId, Time};
+
+const PROOFS_PER_MESSAGE_MAX: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Evidence {
+    /// What each peer has shown. Its first false one loses it the rest.
+    unchecked: BTreeMap<NodeId, VecDeque<Proof>>,
+    checked_for: NodeId,
+    check_at: Time,
+    tell_at: Time,
+}
+
+impl Evidence {
+    pub fn handle_proofs(&mut self, base: &Base, from: NodeId, proofs: Vec<Proof>) {
+        let place = self.unchecked.entry(from).or_default();
+        place.extend(proofs.into_iter().take(PROOFS_PER_MESSAGE_MAX).filter(|it| !base.peers.has(it)));
+        place.truncate(base.cx.cap(4 * PROOFS_PER_MESSAGE_MAX, 1));
+    }
+
+    /// Those whose shares are said to be bad. A collector leaves them out if it can do without them.
+    pub fn accused(&self) -> Members {
+        let accused = |proof: &Proof| if let Proof::BadShare(share) = proof { Some(share.voter) } else { None };
+        self.unchecked.values().flatten().flat_map(accused).collect()
+    }
+
+    /// The proofs against members other than `known`.
+    pub fn proofs_beyond(base: &Base, known: &Members) -> Vec<Proof> {
+        let equivocations = base.peers.equivocations.iter().filter(|(id, _)| !known.contains(**id));
+        let shares = base.peers.bad_shares.iter().filter(|(id, _)| !known.contains(**id));
+        (equivocations.map(|(_, pair)| Proof::Equivocation(*pair)))
+            .chain(shares.map(|(_, share)| Proof::BadShare(share.clone())))
+            .take(PROOFS_PER_MESSAGE_MAX)
+            .collect()
+    }
+
+    pub fn advance(&mut self, base: &mut Base, relay: &Relay) {
+        if !self.unchecked.is_empty() && base.cx.is_due(self.check_at) {
+            self.check_next(base);
+            // Each may take a pairing, and the round goes first.
+            self.check_at = base.cx.after(base.pace.linger());
+        }
+        if base.peers.untold.is_empty() || !base.cx.is_due(self.tell_at) {
             return;
         }
-        let entries: Vec<_> = self.rivals(slot, seq).map(|signed| signed.entry).collect();
-        self.check_signatures(&entries);
-        if let [first, second, ..] = Vec::from_iter(self.rivals(slot, seq))[..] {
-            self.convict(Equivocation(first, second));
-        }
-    }
-
-    fn rivals(&self, slot: NodeId, seq: Seq) -> impl Iterator<Item = SignedEntry> {
-        let held = self.pool.held(slot).iter().filter(|held| held.check != Check::Invalid);
-        held.map(|held| held.signed).filter(move |signed| signed.entry.seq == seq)
-    }
-
-    pub(crate) fn on_evidence(&mut self, from: NodeId, proof: Equivocation) {
-        let slot = proof.0.entry.slot;
-        let is_known = self.peers.is_proven_liar(slot) && slot != self.cx.me;
-        if is_known || self.peers.is_disbelieved(from, self.cx.now) {
-            return;
-        }
-        match proof.is_valid(&self.cx.roster) {
-            true => self.convict(proof),
-            false => self.peers.disbelieve(from, self.cx.now),
-        }
-    }
-
-    /// `proof` must be valid. It climbs to the lead, who tells everyone.
-    fn convict(&mut self, proof: Equivocation) {
-        let Entry { slot, seq, .. } = proof.0.entry;
-        if slot == self.cx.me {
-            self.halt_if_twin(seq);
-        }
-        if self.peers.proofs.keep(proof) {
-            self.sealer.note_unsealable(slot);
-            self.leave_source(slot);
-            if self.heads_upward() != self.cx.me {
-                self.cx.send(self.heads_upward(), Message::Evidence(Box::new(proof)));
+        self.tell_at = base.cx.now + base.pace.step();
+        base.pace.note_trouble(base.cx.now);
+        let to = [relay.listeners(base), relay.subscribers(base)].concat();
+        for proofs in std::mem::take(&mut base.peers.untold).chunks(PROOFS_PER_MESSAGE_MAX) {
+            base.cx.send_all(to.clone(), Message::Proofs(proofs.to_vec()));
+            for proof in proofs {
+                if let Proof::Equivocation(pair) = proof
+                    && pair.0.entry.slot == base.cx.me
+                {
+                    base.kernel.halt_if_twin(pair.0.entry.seq);
+                }
             }
+        }
+    }
+
+    /// Peers take turns.
+    fn check_next(&mut self, base: &mut Base) {
+        self.unchecked.retain(|_, place| {
+            place.retain(|proof| !base.peers.has(proof));
+            !place.is_empty()
+        });
+        let later = self.unchecked.range(self.checked_for + 1..).chain(&self.unchecked);
+        let Some(peer) = later.map(|(peer, _)| *peer).next() else { return };
+        self.checked_for = peer;
+        let Some(proof) = self.unchecked.get_mut(&peer).and_then(VecDeque::pop_front) else { return };
+        let is_valid = match &proof {
+            Proof::Equivocation(pair) => pair.is_valid(&base.cx.roster),
+            Proof::BadShare(share) => share.convicts(&base.cx.roster),
+        };
+        if is_valid {
+            base.peers.convict(proof);
+        } else {
+            self.unchecked.remove(&peer);
+            base.ban(peer);
         }
     }
 }

@@ -1,176 +1,134 @@
-//! The few entries a slot that this node has received and no snapshot of its covers yet.
+//! Each slot's last few entries that were pushed to this node. It is only a cache: what a job needs,
+//! the job holds.
 
-use std::ops::Deref;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::lattice::{Entry, Hashed, Published, Seq, View};
-use crate::{Node, NodeId, VALUE_BYTES_MAX};
+use stillframe_kernel::Held;
 
-const HELD_PER_SLOT_MAX: usize = 4;
-/// What an entry carries if it is supplied from a view, which keeps no signatures.
-pub(super) const NO_SIGNATURE: [u8; 64] = [0; 64];
+use super::delta::Packer;
+use crate::base::Base;
+use crate::crypto::Digest;
+use crate::lattice::{Entry, Equivocation, Published, Round, Seq, may_cut};
+use crate::message::{Proof, Pushed};
+use crate::{NodeId, Time, VALUE_BYTES_MAX};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Check {
-    Unchecked,
-    Valid,
-    Invalid,
-}
+const ENTRIES_PER_SLOT_MAX: usize = 4;
 
-#[derive(Clone)]
-pub(crate) struct Held {
-    pub hashed: Arc<Hashed>,
-    pub check: Check,
-    /// The relay that pushed it here.
-    pub source: Option<NodeId>,
-}
-
-impl Deref for Held {
-    type Target = Hashed;
-
-    fn deref(&self) -> &Hashed {
-        &self.hashed
-    }
-}
-
-impl Held {
-    pub fn published(&self) -> Published {
-        let Entry { slot, seq, .. } = self.signed.entry;
-        Published { slot, seq, signature: self.signed.signature, value: self.value.clone() }
-    }
-}
-
-#[derive(Clone, Default)]
-struct Slot {
-    /// In order of arrival.
-    held: Vec<Held>,
-    /// The highest seq pushed here, even if it has been forgotten since.
-    pushed: Seq,
+struct Item {
+    held: Arc<Held>,
+    /// Who is to blame if it is forged. No one is for a difference, which may have met another base.
+    sender: Option<NodeId>,
 }
 
 pub(crate) struct Pool {
-    slots: Vec<Slot>,
-    /// Rises whenever there may be something new to batch.
+    /// In order of arrival.
+    slots: Vec<Vec<Item>>,
+    /// Each slot's last difference whose base this node lacked, and its sender.
+    parked: BTreeMap<NodeId, (NodeId, Pushed)>,
+    pub(super) packer: Packer,
+    /// Rises with every change, so that others need look only then.
     pub changes: u64,
-    bytes: usize,
+    pub arrived_at: Time,
 }
 
 impl Pool {
     pub fn new(slots: usize) -> Self {
-        let slots = vec![Slot::default(); slots];
-        Self { slots, changes: 0, bytes: 0 }
+        let (parked, packer) = Default::default();
+        let slots = (0..slots).map(|_| Vec::new()).collect();
+        Self { slots, parked, packer, changes: 0, arrived_at: Time::ZERO }
     }
 
-    /// The size of all values held.
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    /// With no digest, any entry at this slot and seq will do.
+    pub fn find(&self, slot: NodeId, seq: Seq, digest: Option<Digest>) -> Option<&Arc<Held>> {
+        let is_it = |entry: &Entry| entry.seq == seq && digest.is_none_or(|it| it == entry.digest);
+        let items = self.slots.get(usize::from(slot))?;
+        items.iter().map(|item| &item.held).find(|held| is_it(held.entry()))
     }
 
-    pub fn note_change(&mut self) {
+    /// The slot's highest entry that a batch of `round` may hold.
+    pub fn newest(&self, slot: NodeId, round: Round) -> Option<&Arc<Held>> {
+        let held = self.slots[usize::from(slot)].iter().map(|item| &item.held);
+        held.filter(|held| may_cut(held.entry().seq, round) && held.verdict() != Some(false))
+            .max_by_key(|held| held.entry().seq)
+    }
+
+    /// Returns the entry, unless it is of no use or must wait for its base. Its slot must be a voter's.
+    pub(super) fn take_pushed(&mut self, base: &mut Base, from: NodeId, pushed: &Pushed) -> Option<Arc<Held>> {
+        let Pushed { slot, seq, signature, .. } = *pushed;
+        if seq <= base.kernel.snapshot().view.seq(slot) || pushed.bytes.len() > VALUE_BYTES_MAX {
+            return None;
+        }
+        let value = if pushed.base == 0 {
+            pushed.bytes.clone()
+        } else {
+            let known = base.kernel.find(slot, pushed.base, None);
+            let Some(earlier) = known.or_else(|| self.find(slot, pushed.base, None).cloned()) else {
+                self.parked.insert(slot, (from, pushed.clone()));
+                return None;
+            };
+            self.packer.unpack(&pushed.bytes, earlier.value())?
+        };
+        let held = Held::new(Published { slot, seq, signature, value })?;
+        self.insert(base, held, (pushed.base == 0).then_some(from))
+    }
+
+    /// The differences whose bases have come since, each with its sender.
+    pub(super) fn unpark(&mut self, base: &Base) -> Vec<(NodeId, Pushed)> {
+        self.parked.retain(|slot, (_, pushed)| pushed.seq > base.kernel.snapshot().view.seq(*slot));
+        let has_base = |slot: &NodeId, (_, it): &mut (_, Pushed)| base.kernel.find(*slot, it.base, None).is_some();
+        self.parked.extract_if(.., has_base).map(|(_, parked)| parked).collect()
+    }
+
+    /// Returns the pool's copy, unless the entry is of no use. Its slot must be a voter's.
+    pub fn insert(&mut self, base: &mut Base, held: Arc<Held>, sender: Option<NodeId>) -> Option<Arc<Held>> {
+        let Entry { slot, seq, .. } = *held.entry();
+        if base.peers.is_equivocator(slot) || seq <= base.kernel.snapshot().view.seq(slot) {
+            return None;
+        }
+        if let Some(same) = self.find(slot, seq, None).filter(|same| same.signed() == held.signed()) {
+            return Some(same.clone());
+        }
+        self.compare(base, &held);
+        if self.find(slot, seq, None).is_some() {
+            sender.into_iter().filter(|_| held.verdict() == Some(false)).for_each(|it| base.ban(it));
+            return None;
+        }
+        let items = &mut self.slots[usize::from(slot)];
+        if items.len() >= base.cx.cap(ENTRIES_PER_SLOT_MAX, 1) {
+            items.remove(0);
+        }
+        items.push(Item { held: held.clone(), sender });
+        (self.changes, self.arrived_at) = (self.changes + 1, base.cx.now);
+        Some(held)
+    }
+
+    /// If the pool has something else at `other`'s slot and seq, either is forged or their owner lies.
+    pub fn compare(&mut self, base: &mut Base, other: &Held) {
+        let Entry { slot, seq, digest } = *other.entry();
+        let Some(own) = self.find(slot, seq, None).filter(|own| own.signed() != other.signed()) else { return };
+        if !own.is_signed(&base.cx.roster) {
+            self.drop_forged(base, slot);
+        } else if other.is_signed(&base.cx.roster) && own.entry().digest != digest {
+            base.peers.convict(Proof::Equivocation(Equivocation(*own.signed(), *other.signed())));
+        }
+    }
+
+    /// Drops the slot's entries that have turned out to be forged. Correct relays check what they send.
+    pub fn drop_forged(&mut self, base: &mut Base, slot: NodeId) {
+        for item in self.slots[usize::from(slot)].extract_if(.., |it| it.held.verdict() == Some(false)) {
+            base.pace.note_trouble(base.cx.now);
+            item.sender.into_iter().for_each(|sender| base.ban(sender));
+            self.changes += 1;
+        }
+    }
+
+    /// The snapshot has risen.
+    pub fn forget_covered(&mut self, base: &Base) {
+        let view = &base.kernel.snapshot().view;
+        for (items, version) in self.slots.iter_mut().zip(&view.0) {
+            items.retain(|item| item.held.entry().seq > version.seq);
+        }
         self.changes += 1;
-    }
-
-    pub fn held(&self, slot: NodeId) -> &[Held] {
-        self.slots.get(usize::from(slot)).map_or(&[], |slot| &slot.held)
-    }
-
-    pub fn get(&self, entry: &Entry) -> Option<&Held> {
-        self.held(entry.slot).iter().find(|held| held.signed.entry == *entry)
-    }
-
-    /// The latest arrival for a slot and seq, unless its signature is known to be bad.
-    pub fn at(&self, slot: NodeId, seq: Seq) -> Option<&Held> {
-        let is_there = |held: &&Held| held.signed.entry.seq == seq && held.check != Check::Invalid;
-        self.held(slot).iter().rfind(is_there)
-    }
-
-    /// The entry with the highest seq up to `seq_max`, unless its signature is known to be bad.
-    pub fn newest(&self, slot: NodeId, seq_max: Seq) -> Option<&Held> {
-        let fits = |held: &&Held| held.signed.entry.seq <= seq_max && held.check != Check::Invalid;
-        self.held(slot).iter().filter(fits).max_by_key(|held| held.signed.entry.seq)
-    }
-
-    pub fn pushed(&self, slot: NodeId) -> Seq {
-        self.slots[usize::from(slot)].pushed
-    }
-
-    pub fn note_pushed(&mut self, slot: NodeId, seq: Seq) {
-        let slot = &mut self.slots[usize::from(slot)];
-        slot.pushed = slot.pushed.max(seq);
-    }
-
-    /// Entries at the view's own seqs stay, so that their signatures can still be passed on.
-    pub fn forget_below(&mut self, view: &View) {
-        self.bytes = 0;
-        for (slot, version) in self.slots.iter_mut().zip(&view.0) {
-            slot.held.retain(|held| held.signed.entry.seq >= version.seq);
-            let above = slot.held.iter().filter(|held| held.signed.entry.seq > version.seq);
-            self.bytes += above.map(|held| held.value.len()).sum::<usize>();
-        }
-        self.note_change();
-    }
-
-    /// Says whether the entry, or its signature, is new.
-    fn insert(&mut self, new: Held) -> bool {
-        let held = &mut self.slots[usize::from(new.signed.entry.slot)].held;
-        if let Some(old) = held.iter_mut().find(|old| old.signed.entry == new.signed.entry) {
-            let is_other =
-                old.signed.signature != new.signed.signature && new.check != Check::Invalid;
-            let replaces = is_other && old.check != Check::Valid;
-            if replaces {
-                *old = new;
-            }
-            return replaces;
-        }
-        if held.len() == HELD_PER_SLOT_MAX {
-            let worth = |at: &usize| (held[*at].check == Check::Valid, *at);
-            let victim = (0..held.len()).min_by_key(worth).unwrap_or(0);
-            // If even the least is valid, or the rest are, keep room for entries that are fetched.
-            let valid = held.iter().filter(|held| held.check == Check::Valid).count();
-            let old = held.remove(if valid >= HELD_PER_SLOT_MAX - 1 { 0 } else { victim });
-            self.bytes = self.bytes.saturating_sub(old.value.len());
-        }
-        self.bytes += new.value.len();
-        held.push(new);
-        true
-    }
-
-    /// Takes over the verdict on a copy of a held entry.
-    pub(super) fn note_check(&mut self, checked: &Held) {
-        let slot = &mut self.slots[usize::from(checked.signed.entry.slot)];
-        if let Some(held) = slot.held.iter_mut().find(|held| held.signed == checked.signed) {
-            held.check = checked.check;
-        }
-    }
-}
-
-impl Node {
-    /// Hashes an entry that arrived, unless it could not be any slot's.
-    pub(crate) fn unpack(&self, entry: Published) -> Option<Held> {
-        let fits = self.cx.roster.slots() > usize::from(entry.slot)
-            && entry.value.len() <= VALUE_BYTES_MAX
-            && entry.seq > 0;
-        let check = if entry.signature == NO_SIGNATURE { Check::Invalid } else { Check::Unchecked };
-        fits.then(|| Held {
-            hashed: self.cx.roster.intern_entry(entry.hashed()),
-            check,
-            source: None,
-        })
-    }
-
-    /// Says whether the entry is new. Its signature is checked only when something rests on it.
-    pub(crate) fn hold(&mut self, held: Held) -> bool {
-        let (entry, value) = (held.signed.entry, held.value.clone());
-        if !self.pool.insert(held) {
-            return false;
-        }
-        self.pool.note_change();
-        self.relay.packer.note_value(entry.slot, entry.seq, &value);
-        self.jobs.retry();
-        if self.jobs.wants(&entry) {
-            self.jobs.fed_at = self.cx.now;
-        }
-        self.look_for_equivocation(entry.slot, entry.seq);
-        true
     }
 }

@@ -1,247 +1,159 @@
-//! Pushes entries to this node's subscribers, in bundles.
+//! Sends this node's entries along its row, and the row's to its subscribers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use super::delta::Packer;
-use super::{CHUNK_BYTES, Delta, ENTRY_OVERHEAD_BYTES};
-use crate::grid::Level;
-use crate::lattice::{Published, Seq};
-use crate::node::Context;
-use crate::{Message, Node, NodeId, Time};
+use stillframe_kernel::Held;
 
-/// A relay with this many times its fair number of subscribers takes only those that it is owed to.
-const SUBSCRIBERS_FACTOR_MAX: usize = 3;
-/// The lead receives such entries twice, on a link that is probably slow.
-const SHORTCUT_BYTES_MAX: usize = 512;
-/// Every voter receives such entries twice, while the quorum is slow.
-const SCATTERED_BYTES_MAX: usize = 4 << 10;
+use super::delta::whole;
+use super::{Pool, Wave, may_spread};
+use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
+use crate::lattice::{Round, Seq, seq_of};
+use crate::members::Members;
+use crate::message::Pushed;
+use crate::{Message, NodeId, Time};
 
-/// An entry in the form in which its owner sent it.
-#[derive(Clone)]
-pub(super) enum Parcel {
-    Whole(Published),
-    Packed(Delta),
-}
+/// A subscription that is not the default, or the end of one that is, lasts this long.
+pub(super) const LEASE: Duration = Duration::from_secs(30);
+const BUNDLE_BYTES_MAX: usize = 256 << 10;
+/// An owner that is behind may sign for two rounds within one of this node's.
+const RELAYS_PER_ROUND_MAX: u32 = 2;
 
-impl Parcel {
-    pub fn place(&self) -> (NodeId, Seq) {
-        match self {
-            Self::Whole(entry) => (entry.slot, entry.seq),
-            Self::Packed(delta) => (delta.slot, delta.seq),
-        }
-    }
-
-    pub fn len(&self) -> usize {
-        match self {
-            Self::Whole(entry) => entry.value.len(),
-            Self::Packed(delta) => delta.packed.len(),
-        }
-    }
-}
-
-/// What this node relays at one level of the grid.
-struct Outlet {
-    subscribers: BTreeSet<NodeId>,
-    /// Only the newest entry of each slot waits, so a slow relay skips.
-    waiting: BTreeMap<NodeId, Parcel>,
-    waiting_since: Time,
-    sent_at: Time,
-    has_news: bool,
-}
-
+#[derive(Default)]
 pub(crate) struct Relay {
-    pub levels: Vec<Level>,
-    outlets: Vec<Outlet>,
-    /// When a bundle last brought something new.
-    pub arrived_at: Time,
-    /// The highest seq that a bundle has brought.
-    pub wave: Seq,
-    pub(super) packer: Packer,
+    /// Those in other rows that hear from this node unless they say otherwise.
+    defaults: Members,
+    /// What each peer last asked for, and until when that holds.
+    wishes: BTreeMap<NodeId, (bool, Time)>,
+    /// Each row mate's newest entry that has yet to be passed on.
+    pending: BTreeMap<NodeId, (Pushed, Arc<Held>)>,
+    pending_since: Option<Time>,
+    sent_at: Time,
+    /// Each row mate's last entry that was, and how many were in which round.
+    relayed: BTreeMap<NodeId, (Seq, Round, u32)>,
 }
 
 impl Relay {
-    pub fn new(cx: &Context) -> Self {
-        let levels = cx.grid.levels(cx.me, cx.tuning.grid_levels);
-        let outlet = |level: &Level| Outlet {
-            subscribers: cx.grid.subscribers(cx.me, level).into_iter().collect(),
-            waiting: BTreeMap::new(),
-            waiting_since: cx.now,
-            sent_at: cx.now,
-            has_news: false,
-        };
-        Self {
-            outlets: levels.iter().map(outlet).collect(),
-            levels,
-            arrived_at: cx.now,
-            wave: 0,
-            packer: Packer::default(),
+    pub fn new(base: &Base) -> Self {
+        let (cx, row) = (&base.cx, base.cx.row());
+        let is_default = |id: &NodeId| cx.grid.row_of(*id) != row && cx.grid.sources(*id, row).next() == Some(cx.me);
+        Self { defaults: cx.others().filter(is_default).collect(), ..Self::default() }
+    }
+
+    pub fn handle_subscribe(&mut self, base: &Base, from: NodeId, on: bool) {
+        let (cx, row) = (&base.cx, base.cx.row());
+        if cx.grid.row_of(from) == row || cx.grid.sources(from, row).any(|id| id == cx.me) {
+            self.wishes.insert(from, (on, cx.now + LEASE));
         }
     }
 
-    /// The level at which `peer`'s group is a sibling of this node's, and which sibling it is.
-    pub fn locate(&self, cx: &Context, peer: NodeId) -> Option<(usize, usize)> {
-        self.levels.iter().enumerate().find_map(|(at, level)| {
-            Some((at, level.siblings.iter().position(|group| cx.grid.contains(group, peer))?))
-        })
+    fn wish(&self, base: &Base, id: NodeId) -> Option<bool> {
+        self.wishes.get(&id).filter(|(_, until)| base.cx.now < *until).map(|(on, _)| *on)
     }
 
-    /// Whether what comes at `level` goes on to others.
-    pub(super) fn passes_on(&self, level: usize) -> bool {
-        level + 1 < self.levels.len()
+    /// The row mates that take this node's entries.
+    pub fn listeners(&self, base: &Base) -> Vec<NodeId> {
+        base.cx.row_mates().filter(|id| self.wish(base, *id) != Some(false)).collect()
     }
 
-    pub(crate) fn serves(&self, peer: NodeId) -> bool {
-        self.outlets.iter().any(|outlet| outlet.subscribers.contains(&peer))
+    pub fn subscribers(&self, base: &Base) -> Vec<NodeId> {
+        let (grid, row) = (&base.cx.grid, base.cx.row());
+        let all: Members = self.defaults.iter().chain(self.wishes.keys().copied()).collect();
+        let subscribes = |id: &NodeId| grid.row_of(*id) != row && self.wish(base, *id).unwrap_or(self.defaults.contains(*id));
+        let mut subscribers: Vec<_> = all.iter().filter(subscribes).collect();
+        // Each row starts with a different other, so that no one is sent to by all at once.
+        subscribers.sort_by_key(|id| (grid.row_of(*id) + grid.rows() - row) % grid.rows());
+        subscribers
     }
 
-    pub(super) fn enqueue(&mut self, first_level: usize, parcel: &Parcel, now: Time) {
-        let (slot, seq) = parcel.place();
-        for outlet in self.outlets.iter_mut().skip(first_level) {
-            if outlet.waiting.is_empty() {
-                outlet.waiting_since = now;
-            }
-            if outlet.waiting.get(&slot).is_none_or(|old| old.place().1 < seq) {
-                outlet.waiting.insert(slot, parcel.clone());
-                outlet.has_news = true;
-            }
-        }
-    }
-}
-
-impl Node {
-    /// Starts this node's own entry on its way.
-    pub(crate) fn publish(&mut self, entry: Published) {
-        let parcel = self.pack(&entry).map_or_else(|| Parcel::Whole(entry.clone()), Parcel::Packed);
-        self.relay.enqueue(0, &parcel, self.cx.now);
-        self.pool.note_pushed(entry.slot, entry.seq);
-        if let Some(held) = self.unpack(entry) {
-            self.hold(held);
-        }
+    /// Sends this node's own entry. One that is sent `again` goes whole, in case its base was the trouble.
+    pub fn publish(&mut self, base: &mut Base, pool: &mut Pool, held: Arc<Held>, again: bool) {
+        let pushed = if again { whole(&held) } else { pool.packer.pack(&held, base.kernel.snapshot()) };
+        base.cx.send_all(self.listeners(base), Message::Bundle(vec![pushed.clone()]));
+        pool.insert(base, held.clone(), None);
+        self.pending.insert(base.cx.me, (pushed, held));
     }
 
-    pub(crate) fn on_subscribe(&mut self, from: NodeId, on: bool) {
-        if on {
-            self.sources.skipping.peers.remove(&from);
-        }
-        let Some((at, sibling)) = self.relay.locate(&self.cx, from) else { return };
-        let Level { own, siblings } = &self.relay.levels[at];
-        let is_owed = from == self.lead()
-            || self.owed_sources(from, &siblings[sibling], own).contains(&self.cx.me);
-        let subscribers = &mut self.relay.outlets[at].subscribers;
-        if !on {
-            subscribers.remove(&from);
-            return;
-        }
-        let is_lead = |id: &NodeId| self.peers.lead == Some(*id);
-        subscribers.retain(|id| !self.peers.is_down(*id) || is_lead(id));
-        let places = SUBSCRIBERS_FACTOR_MAX * siblings.len();
-        if subscribers.len() >= places {
-            subscribers.retain(|id| self.peers.is_usable(*id, self.cx.now) || is_lead(id));
-        }
-        let is_full = subscribers.len() >= places;
-        if (!is_full || is_owed) && subscribers.insert(from) {
-            let subscribers = Vec::from_iter(subscribers.iter().copied());
-            self.thin_crowd(at, &subscribers);
-        }
-    }
-
-    /// A member that restarts expects its default sources, and has forgotten any others.
-    pub(super) fn restore_subscriber(&mut self, peer: NodeId) {
-        let Some((at, sibling)) = self.relay.locate(&self.cx, peer) else { return };
-        let Level { own, siblings } = &self.relay.levels[at];
-        if self.cx.grid.source(peer, &siblings[sibling], own) == self.cx.me {
-            self.relay.outlets[at].subscribers.insert(peer);
-        }
-    }
-
-    pub(crate) fn advance_relay(&mut self) {
-        self.retry_deltas();
-        for level in 0..self.relay.outlets.len() {
-            let outlet = &mut self.relay.outlets[level];
-            if outlet.waiting.is_empty() {
-                continue;
-            }
-            let (since, sent_at) = (outlet.waiting_since, outlet.sent_at);
-            let has_news = std::mem::take(&mut outlet.has_news);
-            let own = &self.relay.levels[level].own;
-            let skew = if self.cx.grid.is_in_one_region(own) {
-                self.peers.pings.near / 2
-            } else {
-                self.peers.round_trip
-            };
-            // Where packets are lost, a group is seldom complete, and voters fetch what comes late.
-            let linger = match self.peers.pings.is_row_far() {
-                true => self.linger() * level.min(1) as u32,
-                false => (self.linger() + skew) * level as u32,
-            };
-            let is_rested = self.cx.now >= sent_at + linger;
-            if (has_news && is_rested && self.is_wave_complete(level))
-                || self.cx.is_due(since + linger)
+    /// `from` must be a row mate, or this node's source for its row.
+    pub fn handle_bundle(&mut self, base: &mut Base, pool: &mut Pool, wave: &mut Wave, from: NodeId, bundle: Vec<Pushed>) {
+        let (grid, row) = (base.cx.grid.clone(), base.cx.grid.row_of(from));
+        let is_mate = row == base.cx.row();
+        for pushed in bundle.into_iter().take(if is_mate { 1 } else { grid.row_members(row).len() }) {
+            let Pushed { slot, seq, .. } = pushed;
+            let is_its = base.cx.roster.voters().contains(slot) && if is_mate { slot == from } else { grid.row_of(slot) == row };
+            if is_its
+                && may_spread(base, wave, slot, seq, pushed.bytes.len())
+                && let Some(held) = pool.take_pushed(base, from, &pushed)
             {
-                self.send_bundle(level);
-            }
-        }
-    }
-
-    /// Whether every member of the group that took part in the last wave is in this one, or lags.
-    fn is_wave_complete(&self, level: usize) -> bool {
-        let seqs = self.relay.outlets[level].waiting.values().map(|parcel| parcel.place().1);
-        // In a far fleet, a round may end while its wave still travels.
-        let round = self.chain.current_round() - Seq::from(self.peers.pings.is_fleet_far());
-        let wave = seqs.min().unwrap_or(0).max(round);
-        let members = self.cx.grid.members(&self.relay.levels[level].own);
-        let awaited = members.iter().filter(|id| !self.peers.laggards.contains(**id));
-        awaited.map(|id| self.pool.pushed(*id)).all(|seq| seq == 0 || seq + 1 != wave)
-    }
-
-    /// Who gets this node's waiting entry straight from it, as well as by the grid.
-    fn shortcuts(&self) -> Vec<NodeId> {
-        let fits = |most| self.relay.outlets[0].waiting.values().all(|it| it.len() <= most);
-        if self.goes_direct() && fits(SCATTERED_BYTES_MAX) {
-            let voters = self.cx.roster.voters().iter();
-            voters.filter(|id| !self.is_skipping_neighbour(*id)).collect()
-        } else if self.peers.pings.is_row_far() && fits(SHORTCUT_BYTES_MAX) {
-            // The lead can then call for vouchers while the wave still travels.
-            vec![self.lead()]
-        } else {
-            Vec::new()
-        }
-    }
-
-    fn send_bundle(&mut self, level: usize) {
-        let (me, lead, now) = (self.cx.me, self.lead(), self.cx.now);
-        let mut to = if level == 0 { self.shortcuts() } else { Vec::new() };
-        let outlet = &mut self.relay.outlets[level];
-        outlet.sent_at = now;
-        to.retain(|id| *id != me && !outlet.subscribers.contains(id));
-        to.extend(&outlet.subscribers);
-        // The lead first, since everyone waits for its batch; then each relay in its own order.
-        to.sort_by_key(|id| (*id != lead, id.wrapping_sub(me)));
-        for chunk in chunks(std::mem::take(&mut outlet.waiting).into_values(), Parcel::len) {
-            let (mut entries, mut deltas) = (Vec::new(), Vec::new());
-            for parcel in chunk {
-                match parcel {
-                    Parcel::Whole(entry) => entries.push(entry),
-                    Parcel::Packed(delta) => deltas.push(delta),
+                wave.note_entry(base, seq);
+                if is_mate && self.pending.get(&slot).is_none_or(|(older, _)| older.seq <= seq) {
+                    self.pending.insert(slot, (pushed, held));
                 }
             }
-            self.cx.send_all(to.clone(), Message::Bundle { level: level as u8, entries, deltas });
         }
     }
-}
 
-/// Splits `entries` among messages. `len` gives the size of an entry's value.
-pub(super) fn chunks<T>(
-    entries: impl Iterator<Item = T>,
-    len: fn(&T) -> usize,
-) -> impl Iterator<Item = Vec<T>> {
-    let mut entries = entries.peekable();
-    std::iter::from_fn(move || {
-        let (mut chunk, mut bytes) = (Vec::new(), 0);
-        while let Some(entry) = entries.next_if(|_| bytes < CHUNK_BYTES) {
-            bytes += len(&entry) + ENTRY_OVERHEAD_BYTES;
-            chunk.push(entry);
+    /// The kernel has new values, which differences may have been waiting for.
+    pub fn retry_differences(&mut self, base: &mut Base, pool: &mut Pool, wave: &mut Wave) {
+        for (from, pushed) in pool.unpark(base) {
+            self.handle_bundle(base, pool, wave, from, vec![pushed]);
         }
-        (!chunk.is_empty()).then_some(chunk)
-    })
+    }
+
+    pub fn advance(&mut self, base: &mut Base, pool: &mut Pool, wave: &Wave) {
+        let (round, view) = (base.round(), &base.kernel.snapshot().view);
+        self.pending.retain(|slot, (pushed, _)| {
+            let relayed = self.relayed.get(slot).map_or(0, |(seq, ..)| *seq);
+            !base.cx.grid.is_flat() && pushed.seq > relayed.max(view.seq(*slot))
+        });
+        let is_ready = |slot: &NodeId, (pushed, _): &(Pushed, _)| {
+            let is_spent = |(_, at, count): &(Seq, Round, u32)| *at == round && *count >= RELAYS_PER_ROUND_MAX;
+            pushed.seq <= seq_of(round + 2) && !self.relayed.get(slot).is_some_and(is_spent)
+        };
+        let ready: Members = self.pending.iter().filter(|(slot, it)| is_ready(slot, it)).map(|(slot, _)| *slot).collect();
+        if ready.is_empty() {
+            return self.pending_since = None;
+        }
+        let (since, linger) = (*self.pending_since.get_or_insert(base.cx.now), base.pace.linger());
+        let is_in = |id: &NodeId| {
+            !wave.awaited().contains(*id)
+                || ready.contains(*id)
+                || self.relayed.get(id).is_some_and(|(seq, ..)| *seq >= seq_of(round))
+        };
+        let send_at = match base.cx.grid.row_members(base.cx.row()).iter().all(is_in) {
+            true if wave.awaited().is_empty() => self.sent_at + linger,
+            true => self.sent_at + linger / 2,
+            false => since + linger,
+        };
+        if base.cx.is_due(send_at) {
+            let entries = self.pending.extract_if(.., |slot, _| ready.contains(*slot));
+            let entries = entries.map(|(_, entry)| entry).collect();
+            self.send_bundles(base, pool, entries);
+        }
+    }
+
+    fn send_bundles(&mut self, base: &mut Base, pool: &mut Pool, entries: Vec<(Pushed, Arc<Held>)>) {
+        (self.pending_since, self.sent_at) = (None, base.cx.now);
+        Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng);
+        let (to, round) = (self.subscribers(base), base.round());
+        let (mut bundle, mut bytes) = (Vec::new(), 0);
+        for (pushed, held) in entries {
+            if held.verdict() != Some(true) {
+                pool.drop_forged(base, pushed.slot);
+                continue;
+            }
+            let (seq, at, count) = self.relayed.entry(pushed.slot).or_default();
+            (*seq, *count, *at) = (pushed.seq, if *at == round { *count + 1 } else { 1 }, round);
+            bytes += pushed.bytes.len() + ENTRY_OVERHEAD_BYTES;
+            bundle.push(pushed);
+            if bytes >= BUNDLE_BYTES_MAX {
+                base.cx.send_all(to.clone(), Message::Bundle(std::mem::take(&mut bundle)));
+                bytes = 0;
+            }
+        }
+        if !bundle.is_empty() {
+            base.cx.send_all(to, Message::Bundle(bundle));
+        }
+    }
 }

@@ -1,0 +1,122 @@
+//! Adds up the shares that voters send this node. Any node may, so no one needs to be trusted with it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use stillframe_kernel::{Certified, Quorate};
+
+use super::tally::Tally;
+use super::voter::SHARES_SENT_MAX;
+use crate::NodeId;
+use crate::base::Base;
+use crate::crypto::{Digest, MultiSignature, hash_of};
+use crate::lattice::{Certificate, Cut, Seal, Warrant};
+use crate::members::Members;
+use crate::message::{Share, Subject};
+use crate::spread::Evidence;
+
+/// Every voter must check the signature of an owner that is not in a seal (R4), which takes about this
+/// long. So a collector waits as long for each.
+const OWNER_WORTH: Duration = Duration::from_micros(60);
+
+pub(crate) enum Outcome {
+    Seal(Quorate),
+    Certificate(Certified),
+    HandOver(Certificate),
+}
+
+#[derive(Default)]
+pub(crate) struct Collector {
+    tallies: BTreeMap<Digest, Tally>,
+    /// The tallies that each voter has shares in, oldest first. It can push out only its own.
+    places: BTreeMap<NodeId, VecDeque<Digest>>,
+}
+
+impl Collector {
+    pub fn handle_share(&mut self, base: &Base, from: NodeId, share: Share) {
+        if share.voter != from || base.peers.bad_shares.contains_key(&from) || !is_open(base, &share.subject) {
+            return;
+        }
+        let key = hash_of("tally", &share.subject);
+        let tally = self.tallies.entry(key).or_insert_with(|| Tally::new(share.subject));
+        if tally.is_done || tally.voters.contains(from) {
+            return;
+        }
+        tally.voters.insert(from);
+        tally.unchecked.insert(from, share);
+        let place = self.places.entry(from).or_default();
+        place.push_back(key);
+        if place.len() > base.cx.cap(2 * SHARES_SENT_MAX, SHARES_SENT_MAX)
+            && let Some(oldest) = place.pop_front()
+            && let Some(tally) = self.tallies.get_mut(&oldest)
+            && tally.unchecked.remove(&from).is_some()
+        {
+            tally.voters.remove(from);
+            if tally.voters.is_empty() {
+                self.tallies.remove(&oldest);
+            }
+        }
+    }
+
+    /// `owners` gives those in a cut, if it knows them.
+    pub fn advance(&mut self, base: &mut Base, evidence: &Evidence, owners: impl Fn(&Base, &Cut) -> Option<Members>) -> Option<Outcome> {
+        // A search goes on after its sum is made, so that the liar is not met again in every round.
+        self.tallies.retain(|_, tally| {
+            tally.is_done |= !is_open(base, &tally.subject);
+            is_open(base, &tally.subject) || (tally.is_searching() && tally.subject.round() + 8 > base.round())
+        });
+        for tally in self.tallies.values_mut() {
+            if !tally.may_have_quorum(base) {
+                continue;
+            }
+            let quorum_at = *tally.quorum_at.get_or_insert(base.cx.now);
+            if let Subject::Cut(cut @ Cut { renewed: false, .. }) = &tally.subject {
+                let owners = owners(base, cut).unwrap_or_else(|| base.cx.roster.voters().clone());
+                let missing = owners.iter().filter(|id| !tally.voters.contains(*id)).count();
+                if missing > 8 && !base.cx.is_due(quorum_at + OWNER_WORTH * missing as u32) {
+                    continue;
+                }
+            }
+            let (shares, sum) = tally.take_sum(base, &evidence.accused());
+            base.cx.go_on_soon();
+            match conclude(base, tally.subject, sum) {
+                Some(outcome) => {
+                    tally.is_done = true;
+                    return Some(outcome);
+                }
+                None => tally.begin_search(base, shares),
+            }
+        }
+        let searching = self.tallies.values_mut().filter(|tally| tally.is_searching());
+        if let Some(tally) = searching.min_by_key(|tally| tally.is_done) {
+            tally.search(base);
+            base.cx.go_on_soon();
+        }
+        None
+    }
+}
+
+/// Whether a sum on `subject` could still be of use to this node or its peers.
+fn is_open(base: &Base, subject: &Subject) -> bool {
+    let (kernel, round) = (&base.kernel, base.round());
+    subject.round() <= round + 3
+        && match subject {
+            Subject::Cut(cut) => {
+                cut.renewal().round > round && kernel.seals().iter().all(|it| it.warrant().cut() != Some(cut))
+            }
+            Subject::Ballot(ballot) => ballot.height() > kernel.snapshot().height(),
+        }
+}
+
+/// It takes a pairing.
+fn conclude(base: &mut Base, subject: Subject, sum: MultiSignature) -> Option<Outcome> {
+    let roster = &base.cx.roster;
+    match subject {
+        Subject::Cut(cut) => Quorate::check(roster, &Seal { warrant: Warrant::Cut(cut), vouchers: sum }).map(Outcome::Seal),
+        Subject::Ballot(ballot) if ballot.successor.is_some() => {
+            let is_valid = roster.is_multi_signed(subject.topic(roster), &sum, roster.quorum());
+            is_valid.then_some(Outcome::HandOver(Certificate { ballot, votes: sum }))
+        }
+        Subject::Ballot(ballot) => base.kernel.check_certificate(&Certificate { ballot, votes: sum }).map(Outcome::Certificate),
+    }
+}

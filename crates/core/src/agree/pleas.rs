@@ -1,0 +1,77 @@
+//! Keeps an owner from being left out for ever, whoever cuts and however the rounds are timed.
+//!
+//! An owner that is passed over **pleads**: it sends its entry to every voter, so that any correct cutter
+//! takes it. Liars that outrun every correct cutter could still leave it out. So each slot in turn has a
+//! run of rounds in which voters that hold its plea vouch for no cut without it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stillframe_kernel::{Filled, Held};
+
+use super::Stock;
+use crate::base::Base;
+use crate::lattice::{Cut, Entry, LIVE_ROUNDS, Published, Round, may_cut};
+use crate::spread::may_spread;
+use crate::{Message, NodeId};
+
+/// A slot's run begins this often, and a plea counts only once it is half as old. So a liar that pleads
+/// with only some voters seldom costs a cut.
+const RUN_EVERY_ROUNDS: Round = 32;
+
+#[derive(Default)]
+pub(crate) struct Pleas {
+    /// Each slot's last plea that the snapshot does not cover, and the round of its first.
+    pleaded: BTreeMap<NodeId, (Arc<Held>, Round)>,
+}
+
+impl Pleas {
+    /// Says whether it is a signed entry that would raise the snapshot.
+    pub fn handle_plea(&mut self, base: &mut Base, stock: &mut Stock, from: NodeId, entry: Published) -> bool {
+        let (slot, seq, round) = (entry.slot, entry.seq, base.round());
+        let is_news = base.cx.roster.voters().contains(slot)
+            && seq > base.kernel.snapshot().view.seq(slot)
+            && (may_cut(seq, round) || may_cut(seq, round + 1));
+        let Some(held) = is_news.then(|| Held::new(entry)).flatten() else { return false };
+        let known = stock.pool.find(slot, seq, None).filter(|known| known.signed() == held.signed());
+        let held = known.cloned().unwrap_or(held);
+        if !held.is_signed(&base.cx.roster) {
+            base.ban(from);
+            return false;
+        }
+        self.pleaded.entry(slot).or_insert((held.clone(), round));
+        if may_spread(base, &stock.wave, slot, seq, held.value().len()) {
+            stock.pool.insert(base, held, None);
+        }
+        true
+    }
+
+    /// The snapshot has risen.
+    pub fn forget_covered(&mut self, base: &Base) {
+        let (view, round) = (&base.kernel.snapshot().view, base.round());
+        self.pleaded.retain(|slot, (held, _)| held.entry().seq > view.seq(*slot) && may_cut(held.entry().seq, round));
+    }
+
+    /// The plea of the slot whose run `round` is in, and since when this node has had it.
+    fn due(&self, base: &Base, round: Round) -> Option<&(Arc<Held>, Round)> {
+        let voters = base.cx.roster.voters();
+        let turn = (round / RUN_EVERY_ROUNDS % voters.len() as u64) as usize;
+        // The run's last ballot can rest on no seal from before the run.
+        let slot = voters.iter().nth(turn).filter(|_| round % RUN_EVERY_ROUNDS < LIVE_ROUNDS)?;
+        let is_sound = |(held, _): &&(Arc<Held>, Round)| may_cut(held.entry().seq, round) && !base.peers.is_equivocator(slot);
+        self.pleaded.get(&slot).filter(is_sound)
+    }
+
+    /// The entry that a cut of this round must have, or a newer one.
+    pub fn required(&self, base: &Base) -> Option<&Arc<Held>> {
+        self.due(base, base.round()).map(|(held, _)| held)
+    }
+
+    /// If so, the cutter is sent the plea.
+    pub fn objects_to(&self, base: &mut Base, cutter: NodeId, cut: &Cut, filled: &Filled) -> bool {
+        let due = self.due(base, cut.round).filter(|(_, since)| since + RUN_EVERY_ROUNDS / 2 <= cut.round);
+        let is_left_out = |Entry { slot, seq, .. }: Entry| filled.batch().entry(slot).is_none_or(|it| it.seq < seq);
+        let plea = due.filter(|(held, _)| is_left_out(*held.entry())).map(|(held, _)| held.published());
+        plea.map(|plea| base.cx.send(cutter, Message::Plea(Box::new(plea)))).is_some()
+    }
+}

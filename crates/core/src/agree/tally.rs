@@ -1,0 +1,100 @@
+//! The shares on one subject, and the search for bad ones among them.
+
+use std::collections::BTreeMap;
+
+use crate::base::Base;
+use crate::context::shuffle;
+use crate::crypto::MultiSignature;
+use crate::members::Members;
+use crate::message::{Proof, Share, Subject};
+use crate::{NodeId, Time};
+
+/// Shares whose voters have put their names to them, and whether their sum is known to be bad.
+struct Group {
+    shares: Vec<Share>,
+    is_bad: bool,
+}
+
+pub(super) struct Tally {
+    pub subject: Subject,
+    /// Every voter whose share has been taken, good or bad.
+    pub voters: Members,
+    pub unchecked: BTreeMap<NodeId, Share>,
+    groups: Vec<Group>,
+    good: Vec<Share>,
+    pub quorum_at: Option<Time>,
+    pub is_done: bool,
+}
+
+impl Tally {
+    pub fn new(subject: Subject) -> Self {
+        let (voters, unchecked, groups, good) = Default::default();
+        Self { subject, voters, unchecked, groups, good, quorum_at: None, is_done: false }
+    }
+
+    /// Whether the shares that are good or unchecked could make a quorum.
+    pub fn may_have_quorum(&self, base: &Base) -> bool {
+        !self.is_done && self.good.len() + self.unchecked.len() >= base.cx.roster.quorum()
+    }
+
+    pub fn is_searching(&self) -> bool {
+        !self.groups.is_empty()
+    }
+
+    /// Takes the unchecked shares for a try, and returns them with their sum and the good ones'. Those of
+    /// the `accused` are searched instead, if the rest are enough.
+    pub fn take_sum(&mut self, base: &mut Base, accused: &Members) -> (Vec<Share>, MultiSignature) {
+        let (apart, mut shares): (Vec<_>, Vec<_>) =
+            std::mem::take(&mut self.unchecked).into_values().partition(|it| accused.contains(it.voter));
+        if self.good.len() + shares.len() >= base.cx.roster.quorum() {
+            self.unchecked.extend(apart.into_iter().map(|share| (share.voter, share)));
+        } else {
+            shares.extend(apart);
+        }
+        let parts: Vec<_> = self.good.iter().chain(&shares).map(Share::multi).collect();
+        (shares, base.cx.roster.add_up(parts.iter()))
+    }
+
+    /// The sum of `shares` and the good ones is bad.
+    pub fn begin_search(&mut self, base: &mut Base, mut shares: Vec<Share>) {
+        let (roster, before) = (base.cx.roster.clone(), shares.len());
+        // Collectors then find different liars first, and tell each other.
+        shuffle(&mut shares, &mut base.cx.rng);
+        let mut signed = Vec::new();
+        for some in shares.chunks(64) {
+            let items: Vec<_> = some.iter().map(|it| (it.voter, it.signed_topic(&roster), it.signature)).collect();
+            let are_signed = roster.are_signed(&items, &mut base.cx.rng);
+            for (share, (voter, topic, signature)) in some.iter().zip(&items) {
+                match are_signed || roster.is_signed(*voter, *topic, signature) {
+                    true => signed.push(share.clone()),
+                    false => base.ban(*voter),
+                }
+            }
+        }
+        self.groups.push(Group { is_bad: signed.len() == before, shares: signed });
+    }
+
+    /// Takes one pairing at most. Groups that may be good go first, since a quorum can do without the rest.
+    pub fn search(&mut self, base: &mut Base) {
+        let key = |at: &usize| match &self.groups[*at] {
+            Group { is_bad: false, shares } => (0, usize::MAX - shares.len()),
+            Group { is_bad: true, shares } => (1, shares.len()),
+        };
+        let Some(at) = (0..self.groups.len()).min_by_key(key) else { return };
+        let Group { mut shares, is_bad } = self.groups.swap_remove(at);
+        let before = shares.len();
+        shares.retain(|share| !base.peers.bad_shares.contains_key(&share.voter));
+        let is_bad = is_bad && shares.len() == before;
+        let rest = if is_bad && shares.len() > 1 { shares.split_off(shares.len() / 2) } else { Vec::new() };
+        let parts: Vec<_> = shares.iter().map(Share::multi).collect();
+        let (roster, topic) = (&base.cx.roster, self.subject.topic(&base.cx.roster));
+        // A point that does not decode is left out of a sum.
+        let is_good = shares.is_empty() || roster.is_multi_signed(topic, &roster.add_up(parts.iter()), shares.len());
+        self.groups.extend((!rest.is_empty()).then_some(Group { shares: rest, is_bad: is_good }));
+        match &shares[..] {
+            _ if is_good => self.good.append(&mut shares),
+            [share] => base.peers.convict(Proof::BadShare(share.clone())),
+            _ => self.groups.push(Group { shares, is_bad: true }),
+        }
+    }
+}

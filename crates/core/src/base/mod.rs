@@ -1,0 +1,76 @@
+//! What the components of the update path share.
+
+mod order;
+mod pace;
+mod peers;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub use order::Order;
+pub(crate) use pace::{Pace, stagger};
+pub(crate) use peers::Peers;
+use stillframe_kernel::Kernel;
+
+use crate::NodeId;
+use crate::context::Context;
+use crate::lattice::Round;
+
+/// What an entry takes on the wire besides its value.
+pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 86;
+
+pub(crate) struct Base {
+    pub cx: Context,
+    pub kernel: Kernel,
+    pub pace: Pace,
+    pub peers: Peers,
+    orders: BTreeMap<Round, Arc<Order>>,
+}
+
+impl Base {
+    pub fn new(cx: Context, kernel: Kernel) -> Self {
+        let (pace, peers) = (Pace::new(&cx), Peers::new(&cx));
+        Self { cx, kernel, pace, peers, orders: BTreeMap::new() }
+    }
+
+    pub fn round(&self) -> Round {
+        self.kernel.round()
+    }
+
+    pub fn order(&mut self, round: Round) -> Arc<Order> {
+        let current = self.round();
+        self.orders.retain(|held, _| held.abs_diff(current) < 4);
+        let Context { roster, grid, tuning, .. } = &self.cx;
+        let make = || Arc::new(Order::new(roster, grid, tuning, round));
+        self.orders.entry(round).or_insert_with(make).clone()
+    }
+
+    /// How many come before `id` in the order of `round`, not counting those that seem absent.
+    pub fn rank(&mut self, round: Round, id: NodeId) -> u32 {
+        let order = self.order(round);
+        let before = order.members().iter().take_while(|other| **other != id);
+        before.filter(|other| !self.peers.is_passed_over(**other, self.cx.now)).count() as u32
+    }
+
+    /// One of `among` other than this node, at random among those that have served it best.
+    pub fn pick_peer(&mut self, among: impl Iterator<Item = NodeId>) -> Option<NodeId> {
+        let (me, now) = (self.cx.me, self.cx.now);
+        let mut best: Vec<_> = among.filter(|id| *id != me).map(|id| (self.peers.demerits(id, now), id)).collect();
+        let least = best.iter().map(|(demerits, _)| *demerits).min()?;
+        best.retain(|(demerits, _)| *demerits == least);
+        Some(best[self.cx.below(best.len())].1)
+    }
+
+    pub fn pick_voter(&mut self) -> Option<NodeId> {
+        let roster = self.cx.roster.clone();
+        self.pick_peer(roster.voters().iter())
+    }
+
+    /// `peer` sent what no correct member sends.
+    pub fn ban(&mut self, peer: NodeId) {
+        if peer != self.cx.me {
+            self.peers.ban(peer, self.cx.now);
+            self.pace.note_trouble(self.cx.now);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The waits that the update path's components share. No answer depends on any.
+//!
+//! They follow pings, this node's own disk, and how long its shares usually take to come back as
+//! seals and certificates. That is up to the quickest correct collector, so liars can stretch it only
+//! to what a quorum would take without them.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::context::{Context, Samples};
+use crate::read::RoundTrips;
+
+/// After a sign of liars, cutters check entries and ask who holds them, for this long.
+const TROUBLED_FOR: Duration = Duration::from_secs(20);
+/// Stand-ins follow each other ever more slowly, down to this.
+const STAGGER_MAX: Duration = Duration::from_millis(500);
+
+pub(crate) struct Pace {
+    pub trips: RoundTrips,
+    pub sync: Samples<9>,
+    /// From a cut's arrival to its seal's, and from a vote to its certificate.
+    pub to_seal: Samples<9>,
+    pub to_certify: Samples<9>,
+    /// When the current round began here.
+    pub round_at: Time,
+    patience_min: Duration,
+    troubled_until: Time,
+}
+
+impl Pace {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            trips: RoundTrips::default(),
+            sync: Samples::default(),
+            to_seal: Samples::default(),
+            to_certify: Samples::default(),
+            round_at: cx.now,
+            patience_min: cx.tuning.patience_min,
+            troubled_until: Time::ZERO,
+        }
+    }
+
+    /// How long to wait for something that set out together with what has come.
+    pub fn linger(&self) -> Duration {
+        Duration::from_millis(3) + self.trips.near / 2 + self.quorum() / 6
+    }
+
+    /// How long a quorum takes to answer, its own work included.
+    pub fn quorum(&self) -> Duration {
+        let measured = if self.to_certify.is_empty() { self.patience_min / 4 } else { self.to_certify.usual() };
+        measured.max(self.trips.far)
+    }
+
+    /// How long a stand-in waits for each cutter before it, while there is no cut.
+    pub fn cut_step(&self) -> Duration {
+        self.quorum() + self.linger() * 2 + self.patience_min / 15
+    }
+
+    /// How long a cut or a vote may take before someone else steps in.
+    pub fn step(&self) -> Duration {
+        self.quorum().max(self.to_seal.usual()) * 2 + self.linger() + self.sync.usual() + self.patience_min / 10
+    }
+
+    /// How long a need may last before it is taken for a fault.
+    pub fn patience(&self) -> Duration {
+        self.patience_min + self.step() * 2
+    }
+
+    pub fn note_trouble(&mut self, now: Time) {
+        self.troubled_until = now + TROUBLED_FOR;
+    }
+
+    pub fn is_troubled(&self, now: Time) -> bool {
+        now < self.troubled_until
+    }
+}
+
+/// How long the stand-in with `rank` members before it waits.
+pub(crate) fn stagger(rank: u32, step: Duration) -> Duration {
+    let longest = step.max(STAGGER_MAX);
+    let growing = (0..rank.min(64)).map(|at| (step + step * at / 8).min(longest));
+    growing.sum::<Duration>() + longest * rank.saturating_sub(64)
+}

@@ -1,0 +1,116 @@
+//! What this node holds against each peer: one set of proofs, one ban and one decaying score.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::lattice::Equivocation;
+use crate::members::Members;
+use crate::message::{Proof, Share};
+use crate::{NodeId, Time};
+
+/// Long enough that a liar gains little by lying again; short enough that a repaired site returns.
+const BAN_FOR: Duration = Duration::from_secs(600);
+/// One strike is forgiven in this time.
+const STRIKE_FOR: Duration = Duration::from_secs(60);
+const STRIKES_MAX: u32 = 12;
+
+#[derive(Clone, Default)]
+struct Peer {
+    /// When it last sent this node a message, or was in a certificate.
+    heard_at: Option<Time>,
+    is_down: bool,
+    banned_until: Time,
+    /// When its last strike will be forgiven.
+    forgiven_at: Time,
+}
+
+pub(crate) struct Peers {
+    peers: Vec<Peer>,
+    /// Those that polls have not lately found able to vote.
+    pub absent: Members,
+    pub equivocations: BTreeMap<NodeId, Equivocation>,
+    pub bad_shares: BTreeMap<NodeId, Share>,
+    /// Proofs that this node has not passed on yet.
+    pub untold: Vec<Proof>,
+}
+
+impl Peers {
+    pub fn new(cx: &Context) -> Self {
+        let (absent, equivocations, bad_shares, untold) = Default::default();
+        Self { peers: vec![Peer::default(); cx.roster.slots()], absent, equivocations, bad_shares, untold }
+    }
+
+    pub fn note_heard(&mut self, id: NodeId, now: Time) {
+        let peer = &mut self.peers[usize::from(id)];
+        (peer.heard_at, peer.is_down) = (Some(now), false);
+    }
+
+    pub fn heard_at(&self, id: NodeId) -> Option<Time> {
+        self.peers[usize::from(id)].heard_at
+    }
+
+    pub fn set_link(&mut self, id: NodeId, up: bool) {
+        self.peers[usize::from(id)].is_down = !up;
+    }
+
+    pub fn ban(&mut self, id: NodeId, now: Time) {
+        self.peers[usize::from(id)].banned_until = now + BAN_FOR;
+    }
+
+    pub fn is_banned(&self, id: NodeId, now: Time) -> bool {
+        self.peers[usize::from(id)].banned_until > now
+    }
+
+    /// `proof` must have been checked.
+    pub fn convict(&mut self, proof: Proof) {
+        if !self.has(&proof) {
+            match &proof {
+                Proof::Equivocation(pair) => _ = self.equivocations.insert(pair.0.entry.slot, *pair),
+                Proof::BadShare(share) => _ = self.bad_shares.insert(share.voter, share.clone()),
+            }
+            self.untold.push(proof);
+        }
+    }
+
+    /// Whether it has a proof of that kind against that member.
+    pub fn has(&self, proof: &Proof) -> bool {
+        match proof {
+            Proof::Equivocation(pair) => self.is_equivocator(pair.0.entry.slot),
+            Proof::BadShare(share) => self.bad_shares.contains_key(&share.voter),
+        }
+    }
+
+    pub fn is_equivocator(&self, id: NodeId) -> bool {
+        self.equivocations.contains_key(&id)
+    }
+
+    pub fn convicted(&self) -> Members {
+        self.equivocations.keys().chain(self.bad_shares.keys()).copied().collect()
+    }
+
+    pub fn is_caught(&self, id: NodeId, now: Time) -> bool {
+        self.is_banned(id, now) || self.is_equivocator(id) || self.bad_shares.contains_key(&id)
+    }
+
+    /// Whether its turn is not worth waiting for.
+    pub fn is_passed_over(&self, id: NodeId, now: Time) -> bool {
+        self.absent.contains(id) || self.is_caught(id, now)
+    }
+
+    /// `id` seems to have let this node down. That proves nothing, so it only sends the node to peers
+    /// with fewer strikes.
+    pub fn strike(&mut self, id: NodeId, now: Time) {
+        let at = &mut self.peers[usize::from(id)].forgiven_at;
+        *at = (now.max(*at) + STRIKE_FOR).min(now + STRIKE_FOR * STRIKES_MAX);
+    }
+
+    /// What speaks against relying on `id`.
+    pub fn demerits(&self, id: NodeId, now: Time) -> u32 {
+        let peer = &self.peers[usize::from(id)];
+        let strikes = peer.forgiven_at.saturating_sub(now).as_secs().div_ceil(STRIKE_FOR.as_secs());
+        strikes as u32
+            + 2 * u32::from(peer.is_down || self.absent.contains(id))
+            + 2 * STRIKES_MAX * u32::from(self.is_caught(id, now))
+    }
+}

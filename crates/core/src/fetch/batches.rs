@@ -1,0 +1,220 @@
+//! Gathers the entries and values of the batches that cuts and seals name.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use stillframe_kernel::{Filled, Held};
+
+use super::{Fetcher, Route};
+use crate::base::Base;
+use crate::crypto::Digest;
+use crate::lattice::{Batch, Places, View};
+use crate::members::Members;
+use crate::message::{Goods, Want, Wanted};
+use crate::spread::Pool;
+use crate::{NodeId, Time};
+
+/// Batches that no job needs any more are kept for a while, for the seal that follows and for peers.
+const DONE_MAX: usize = 4;
+/// A cutter's name for a batch may be false, so after this many tries the list is asked for.
+const TRIES_BY_NAME: u32 = 3;
+
+pub(crate) struct Need<'a> {
+    pub batch: Digest,
+    pub places: Option<&'a Places>,
+    pub holders: &'a Members,
+    /// Only the entries that raise this view are needed (R14).
+    pub beyond: Option<&'a View>,
+}
+
+#[derive(Default)]
+struct Gathering {
+    batch: Option<Arc<Batch>>,
+    /// Whether `lacking` and `items` together are all that is needed.
+    is_listed: bool,
+    lacking: Vec<Wanted>,
+    items: BTreeMap<NodeId, Arc<Held>>,
+    /// Entries that were taken for the batch's by their slots and seqs, and are not.
+    rivals: Vec<Arc<Held>>,
+    filled: Option<Arc<Filled>>,
+    /// The slots whose entries row mates have supplied.
+    missed: Members,
+    pool_changes: Option<u64>,
+    /// Nothing is fetched while pushes keep bringing what it lacks.
+    gained_at: Time,
+    is_needed: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Batches {
+    open: BTreeMap<Digest, Gathering>,
+    done: VecDeque<Arc<Filled>>,
+    /// Slots that the grid brought to a row mate and not to this node.
+    pub missed: Members,
+}
+
+impl Batches {
+    pub fn filled(&self, base: &Base, id: Digest) -> Option<Arc<Filled>> {
+        let sealed = base.kernel.seals().iter().map(|sealed| sealed.filled());
+        let open = self.open.get(&id).and_then(|gathering| gathering.filled.as_ref());
+        sealed.chain(open).chain(&self.done).find(|filled| filled.batch().id() == id).cloned()
+    }
+
+    pub fn batch(&self, base: &Base, id: Digest) -> Option<Arc<Batch>> {
+        self.filled(base, id).map(|filled| filled.batch().clone()).or_else(|| self.open.get(&id)?.batch.clone())
+    }
+
+    /// An entry that has been gathered for a batch whose list is known.
+    pub fn item(&self, id: Digest, slot: NodeId) -> Option<&Arc<Held>> {
+        self.open.get(&id).filter(|gathering| gathering.batch.is_some())?.items.get(&slot)
+    }
+
+    pub fn is_gathering(&self) -> bool {
+        self.open.values().any(|gathering| gathering.filled.is_none())
+    }
+
+    /// Keeps a batch that this node has, for this turn.
+    pub fn hold(&mut self, filled: &Arc<Filled>) {
+        let gathering = self.open.entry(filled.batch().id()).or_default();
+        gathering.filled.get_or_insert_with(|| filled.clone());
+        gathering.is_needed = true;
+    }
+
+    /// Call this in every turn for as long as the batch is needed.
+    pub fn need(&mut self, base: &mut Base, pool: &mut Pool, fetcher: &mut Fetcher, need: Need) -> Option<Arc<Filled>> {
+        let id = need.batch;
+        let whole = (!self.open.contains_key(&id)).then(|| self.filled(base, id)).flatten();
+        let whole = whole.filter(|filled| filled.is_whole());
+        let new = || Gathering { filled: whole, gained_at: base.cx.now, ..Gathering::default() };
+        let gathering = self.open.entry(id).or_insert_with(new);
+        gathering.is_needed = true;
+        if gathering.filled.is_none() {
+            gathering.advance(base, pool, fetcher, &need);
+            if gathering.filled.is_some() {
+                self.missed.extend(gathering.missed.iter());
+            }
+        }
+        gathering.filled.clone()
+    }
+
+    /// Fetches these entries of a batch that is filled again, for the sake of their signatures (R4).
+    pub fn mend(&mut self, base: &mut Base, fetcher: &mut Fetcher, id: Digest, slots: &[NodeId], holders: &Members) {
+        let Some(filled) = self.filled(base, id) else { return };
+        let wanted = slots.iter().flat_map(|slot| filled.batch().entry(*slot)).map(Wanted::from);
+        fetcher.want_entries(base, id, Route::Holders(holders), wanted);
+    }
+
+    /// Takes an answer to the job for batch `id`, and says how many of its things were of use.
+    pub fn handle_goods(&mut self, base: &mut Base, id: Digest, from: NodeId, goods: Goods) -> usize {
+        let Some(gathering) = self.open.get_mut(&id) else { return 0 };
+        match goods {
+            Goods::Batch(entries) if gathering.batch.is_none() && entries.len() <= base.cx.roster.slots() => {
+                gathering.batch = Batch::new(entries).filter(|batch| batch.id() == id).map(Arc::new);
+                gathering.is_listed &= gathering.batch.is_none();
+                gathering.batch.is_some().into()
+            }
+            Goods::Entries(entries) => {
+                let is_mate = base.cx.grid.row_of(from) == base.cx.row();
+                let fetched = entries.into_iter().take(base.cx.roster.slots()).flat_map(Held::new);
+                match gathering.filled.clone() {
+                    Some(filled) => gathering.take_signatures(base, &filled, fetched),
+                    None => fetched.filter(|held| gathering.take(held, is_mate)).count(),
+                }
+            }
+            _ => 0,
+        }
+    }
+
+    /// Ends the gatherings that no one has needed since the last call.
+    pub fn sweep(&mut self, base: &Base) {
+        for (id, gathering) in self.open.extract_if(.., |_, it| !std::mem::take(&mut it.is_needed)) {
+            if let Some(filled) = gathering.filled {
+                self.done.retain(|done| done.batch().id() != id);
+                self.done.push_front(filled);
+            }
+        }
+        self.done.truncate(base.cx.cap(DONE_MAX, 0));
+    }
+}
+
+impl Gathering {
+    fn advance(&mut self, base: &mut Base, pool: &mut Pool, fetcher: &mut Fetcher, need: &Need) {
+        if !self.is_listed {
+            self.list(base, need);
+        }
+        if self.pool_changes.replace(pool.changes) != Some(pool.changes) {
+            let before = self.lacking.len();
+            self.lacking.retain(|&Wanted { slot, seq, digest }| {
+                let void = (digest == Some(Digest::VOID)).then(|| Held::void(slot, seq));
+                let held = pool.find(slot, seq, digest).cloned().or(void).or_else(|| base.kernel.find(slot, seq, digest));
+                held.map(|held| self.items.insert(slot, held)).is_none()
+            });
+            if self.lacking.len() < before {
+                self.gained_at = base.cx.now;
+            }
+        }
+        if self.is_listed && self.lacking.is_empty() {
+            let items = self.items.values().cloned().collect();
+            let filled = match &self.batch {
+                Some(batch) => Filled::part_of(batch.clone(), items),
+                None => Filled::new(items).filter(|filled| filled.batch().id() == need.batch),
+            };
+            if let Some(filled) = filled {
+                let slots = self.rivals.drain(..).map(|rival| rival.entry().slot);
+                slots.flat_map(|slot| filled.item(slot)).for_each(|held| pool.compare(base, held));
+                return self.filled = Some(Arc::new(filled));
+            }
+        }
+        let tries = fetcher.tries(need.batch);
+        let is_name_doubted = self.lacking.is_empty() || (tries >= TRIES_BY_NAME && tries.is_multiple_of(2));
+        if self.batch.is_none() && is_name_doubted {
+            fetcher.want(base, need.batch, Route::Near(need.holders), Want::Batch);
+        } else if self.batch.is_some() || base.cx.is_due(self.gained_at + base.pace.linger()) {
+            fetcher.want_entries(base, need.batch, Route::Near(need.holders), self.lacking.iter().copied());
+        } else {
+            fetcher.keep(need.batch);
+        }
+    }
+
+    fn list(&mut self, base: &Base, need: &Need) {
+        let slots = base.cx.roster.slots();
+        if let Some(batch) = &self.batch {
+            let rivals = self.items.extract_if(.., |slot, held| batch.entry(*slot) != Some(held.entry()));
+            self.rivals.extend(rivals.map(|(_, held)| held));
+            let needed = batch.entries().iter().filter(|it| need.beyond.is_none_or(|view| view.is_raised_by(it)));
+            self.lacking = needed.filter(|it| !self.items.contains_key(&it.slot)).map(Wanted::from).collect();
+        } else if let Some(places) = need.places.and_then(|places| places.list(slots)) {
+            self.lacking = places.into_iter().map(|(slot, seq)| Wanted { slot, seq, digest: None }).collect();
+        } else {
+            return;
+        }
+        (self.is_listed, self.pool_changes) = (true, None);
+    }
+
+    fn take(&mut self, held: &Arc<Held>, is_from_mate: bool) -> bool {
+        let slot = held.entry().slot;
+        let at = self.lacking.binary_search_by_key(&slot, |wanted| wanted.slot).ok();
+        let Some(at) = at.filter(|at| self.lacking[*at].matches(held.entry())) else { return false };
+        self.lacking.remove(at);
+        self.items.insert(slot, held.clone());
+        self.missed.extend(is_from_mate.then_some(slot));
+        true
+    }
+
+    fn take_signatures(&mut self, base: &Base, filled: &Filled, fetched: impl Iterator<Item = Arc<Held>>) -> usize {
+        let (mut items, mut gained) = (filled.items().to_vec(), 0);
+        for held in fetched {
+            let Ok(at) = items.binary_search_by_key(held.entry(), |item| *item.entry()) else { continue };
+            if items[at].verdict() == Some(false) {
+                if !held.is_signed(&base.cx.roster) {
+                    continue;
+                }
+                (items[at], gained) = (held, gained + 1);
+            }
+        }
+        if gained > 0 {
+            self.filled = Filled::part_of(filled.batch().clone(), items).map(Arc::new);
+        }
+        gained
+    }
+}

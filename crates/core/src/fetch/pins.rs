@@ -1,0 +1,79 @@
+//! The older snapshots that peers are still fetching values from.
+//!
+//! Each peer holds at most one. No request can end another peer's hold before that has had its time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::base::Base;
+use crate::crypto::Digest;
+use crate::{NodeId, Snapshot, Time};
+
+/// Once half of them are taken, new pins come so slowly that each lasts its whole time.
+const PINS_MAX: usize = 8;
+/// A quick peer needs no pin.
+const RECENT_MAX: usize = 3;
+/// A hold ends when it has not been used for this long.
+const IDLE_MAX: Duration = Duration::from_secs(10);
+/// A pin lasts long enough for a link of this rate.
+const BYTES_PER_SECOND_MIN: u64 = 12_000;
+
+struct Pin {
+    snapshot: Arc<Snapshot>,
+    /// When each holder last used it.
+    holders: BTreeMap<NodeId, Time>,
+}
+
+#[derive(Default)]
+pub(super) struct Pins {
+    recent: VecDeque<Arc<Snapshot>>,
+    pins: VecDeque<Pin>,
+    next_at: Time,
+}
+
+impl Pins {
+    pub fn note_passed(&mut self, base: &Base, old: Arc<Snapshot>) {
+        self.recent.push_front(old);
+        self.recent.truncate(base.cx.cap(RECENT_MAX, 0));
+        self.release(base, None);
+    }
+
+    fn release(&mut self, base: &Base, peer: Option<NodeId>) {
+        self.pins.retain_mut(|pin| {
+            pin.holders.retain(|id, at| Some(*id) != peer && base.cx.now < *at + IDLE_MAX);
+            !pin.holders.is_empty()
+        });
+    }
+
+    /// The newest snapshot that can be kept for `peer`.
+    pub fn pin(&mut self, base: &Base, peer: NodeId) -> Arc<Snapshot> {
+        self.release(base, Some(peer));
+        let (snapshot, most, now) = (base.kernel.snapshot(), base.cx.cap(PINS_MAX, 2), base.cx.now);
+        let is_pinned = self.pins.back().is_some_and(|pin| Arc::ptr_eq(&pin.snapshot, snapshot));
+        let is_scarce = self.pins.len() >= most / 2;
+        if !is_pinned && (!is_scarce || now >= self.next_at) {
+            if is_scarce {
+                let bytes: usize = snapshot.values.iter().map(|value| value.len()).sum();
+                let lasts = Duration::from_secs(2 + bytes as u64 / BYTES_PER_SECOND_MIN);
+                self.next_at = now + lasts / (most / 2) as u32;
+            }
+            self.pins.drain(..(self.pins.len() + 1).saturating_sub(most));
+            self.pins.push_back(Pin { snapshot: snapshot.clone(), holders: BTreeMap::new() });
+        }
+        let pin = self.pins.back_mut().expect("there was one, or it has just been made");
+        pin.holders.insert(peer, now);
+        pin.snapshot.clone()
+    }
+
+    /// `peer` wants values of the view with this hash.
+    pub fn note_use(&mut self, now: Time, peer: NodeId, view: Digest) {
+        for pin in self.pins.iter_mut().filter(|pin| pin.snapshot.certificate.ballot.view == view) {
+            pin.holders.entry(peer).and_modify(|at| *at = now);
+        }
+    }
+
+    pub fn snapshots(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
+        self.recent.iter().chain(self.pins.iter().map(|pin| &pin.snapshot))
+    }
+}

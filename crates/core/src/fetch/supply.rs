@@ -1,0 +1,110 @@
+//! Answers peers' requests. Each peer has its own place, and whoever has had least goes first.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::pins::Pins;
+use super::{Batches, CHUNK_BYTES};
+use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
+use crate::context::Budget;
+use crate::crypto::Digest;
+use crate::lattice::{Entry, Published};
+use crate::message::{Goods, Want, Wanted};
+use crate::spread::Pool;
+use crate::{Message, NodeId, Snapshot, Time};
+
+const REQUESTS_PER_PEER_MAX: usize = 8;
+/// Answers may take as many bytes as the waves do, and this long can be saved up.
+const SAVED: Duration = Duration::from_millis(400);
+/// What looking for nothing costs.
+const REQUEST_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Supply {
+    requests: BTreeMap<NodeId, VecDeque<(Digest, Want)>>,
+    budget: Budget,
+    /// What each peer has had, charged as if it were one of many.
+    had: BTreeMap<NodeId, Budget>,
+    pins: Pins,
+}
+
+impl Supply {
+    pub fn handle_want(&mut self, base: &Base, from: NodeId, job: Digest, mut want: Want) {
+        if let Want::Entries { wanted, .. } = &mut want {
+            wanted.truncate(base.cx.roster.slots());
+            wanted.shrink_to_fit();
+        }
+        let place = self.requests.entry(from).or_default();
+        place.retain(|(earlier, _)| *earlier != job);
+        if place.len() < base.cx.cap(REQUESTS_PER_PEER_MAX, 1) {
+            place.push_back((job, want));
+        }
+    }
+
+    /// The snapshot has risen from `old`.
+    pub fn note_passed(&mut self, base: &Base, old: Arc<Snapshot>) {
+        self.pins.note_passed(base, old);
+    }
+
+    pub fn advance(&mut self, base: &mut Base, pool: &Pool, batches: &Batches) {
+        while !self.requests.is_empty() && base.cx.is_due(self.budget.ready_at(SAVED)) {
+            let had = |peer: &NodeId| self.had.get(peer).map_or(Time::ZERO, |it| it.ready_at(Duration::ZERO));
+            let peer = self.requests.keys().copied().min_by_key(had).expect("there are requests");
+            let request = self.requests.get_mut(&peer).and_then(VecDeque::pop_front);
+            self.requests.retain(|_, place| !place.is_empty());
+            let Some((job, want)) = request else { continue };
+            let looked_for = if let Want::Entries { wanted, .. } = &want { wanted.len() } else { 0 };
+            let goods = self.goods(base, pool, batches, peer, job, want).unwrap_or(Goods::Nothing);
+            let bytes = borsh::object_length(&goods).unwrap_or_default() + REQUEST_BYTES + 16 * looked_for;
+            let cost = base.cx.time_for(bytes);
+            self.budget.spend(base.cx.now, cost);
+            self.had.entry(peer).or_default().spend(base.cx.now, cost * 16);
+            base.cx.send(peer, Message::Supply { job, goods });
+        }
+    }
+
+    fn goods(&mut self, base: &mut Base, pool: &Pool, batches: &Batches, peer: NodeId, job: Digest, want: Want) -> Option<Goods> {
+        match want {
+            Want::Batch => Some(Goods::Batch(batches.batch(base, job)?.entries().to_vec())),
+            Want::Entries { wanted, bytes_max } => {
+                self.pins.note_use(base.cx.now, peer, job);
+                let (mut room, filled) = (CHUNK_BYTES.min(bytes_max as usize).max(1), batches.filled(base, job));
+                let find = |wanted: &Wanted| {
+                    let own = filled.as_ref().and_then(|it| it.item(wanted.slot)).or(batches.item(job, wanted.slot));
+                    let own = own.filter(|held| wanted.matches(held.entry()));
+                    own.map(|held| held.published()).or_else(|| self.find(base, pool, wanted))
+                };
+                let fits = |entry: &Published| {
+                    let left = room.saturating_sub(entry.value.len() + ENTRY_OVERHEAD_BYTES);
+                    std::mem::replace(&mut room, left) > 0
+                };
+                Some(Goods::Entries(wanted.iter().flat_map(find).take_while(fits).collect()))
+            }
+            Want::View { above, keep } => {
+                let newest = Some(base.kernel.snapshot().clone()).filter(|it| it.height() > above)?;
+                let snapshot = if keep { self.pins.pin(base, peer) } else { newest };
+                let view = || Goods::View(Box::new(snapshot.certificate.clone()), snapshot.view.clone());
+                (snapshot.height() > above).then(view)
+            }
+            Want::Shard(coding) => {
+                let shard = base.kernel.shard(&coding).cloned();
+                // R15: a shard is dropped only for a snapshot that makes it needless.
+                let snapshot = base.kernel.snapshot().certificate.clone();
+                if shard.is_none() && snapshot.ballot.round >= coding.round {
+                    base.cx.send(peer, Message::Certificate(Box::new(snapshot)));
+                }
+                Some(Goods::Shard(Box::new(shard?)))
+            }
+        }
+    }
+
+    fn find(&self, base: &Base, pool: &Pool, &Wanted { slot, seq, digest }: &Wanted) -> Option<Published> {
+        let held = pool.find(slot, seq, digest).cloned().or_else(|| base.kernel.find(slot, seq, digest));
+        held.map(|held| held.published()).or_else(|| {
+            let entry = Entry { slot, seq, digest: digest? };
+            let value = self.pins.snapshots().find_map(|it| it.view.value(&it.values, &entry))?;
+            Some(Published { slot, seq, signature: [0; 64], value: value.clone() })
+        })
+    }
+}

@@ -1,0 +1,184 @@
+//! Brings the snapshot up to the certificates that this node has seen.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stillframe_kernel::{Certified, Contents, Held};
+
+use super::{Fetcher, Route};
+use crate::base::Base;
+use crate::crypto::Digest;
+use crate::lattice::{Certificate, Entry, Height, Round, View};
+use crate::members::Members;
+use crate::message::{Goods, Want, Wanted};
+use crate::spread::Pool;
+use crate::{NodeId, Time};
+
+/// The job that asks for a peer's newest view.
+const NEWEST: Digest = Digest([0; 32]);
+/// The best certificate is kept, and the lowest few others, whose views may be made from seals.
+const AHEAD_MAX: usize = 4;
+/// A view whose values this many peers have failed to supply is given up for a newer one.
+const TRIES_MAX: u32 = 4;
+
+struct Partial {
+    certified: Certified,
+    view: View,
+    holder: Members,
+    lacking: Vec<Entry>,
+    /// The best round known when it was begun.
+    begun_in: Round,
+}
+
+#[derive(Default)]
+pub(crate) struct Views {
+    /// Certificates above the snapshot, and who has shown the best of them.
+    ahead: BTreeMap<Height, Certified>,
+    holders: Members,
+    /// The kernel's seals and snapshot when it was last asked for their views.
+    tried_with: Option<(usize, Height)>,
+    /// Since when the snapshot has been below a certificate without rising.
+    stuck_since: Option<Time>,
+    pub best_at: Time,
+    partial: Option<Partial>,
+    /// Values found or fetched so far, one a slot. They outlive a peer that fails half way.
+    values: BTreeMap<NodeId, Arc<Held>>,
+    has_failed: bool,
+    /// How many rounds the fleet went on by while the last view was fetched.
+    pub rounds_per_fetch: Round,
+}
+
+impl Views {
+    /// The highest certificate that this node has checked.
+    pub fn best<'a>(&'a self, base: &'a Base) -> &'a Certificate {
+        let snapshot = &base.kernel.snapshot().certificate;
+        let best = self.ahead.values().next_back().map(|certified| &**certified);
+        best.filter(|best| best.height() > snapshot.height()).unwrap_or(snapshot)
+    }
+
+    /// How many rounds the snapshot is behind that.
+    pub fn lag(&self, base: &Base) -> Round {
+        self.best(base).ballot.round - base.kernel.snapshot().round()
+    }
+
+    /// Says whether it was news. A false one gets its sender banned.
+    pub fn handle_certificate(&mut self, base: &mut Base, from: NodeId, certificate: &Certificate) -> bool {
+        let (height, best) = (certificate.height(), self.best(base).height());
+        if height == best && from != base.cx.me {
+            self.holders.insert(from);
+        }
+        let is_near = height.round <= base.round() + 1 && height > base.kernel.snapshot().height();
+        if self.ahead.contains_key(&height) || !(height > best || is_near) {
+            return false;
+        }
+        let Some(certified) = base.kernel.check_certificate(certificate) else {
+            base.ban(from);
+            return false;
+        };
+        self.learn(base, from, certified);
+        true
+    }
+
+    pub fn learn(&mut self, base: &mut Base, from: NodeId, certified: Certified) {
+        if certified.height() > self.best(base).height() {
+            (self.holders, self.best_at) = ([from].into_iter().collect(), base.cx.now);
+        }
+        self.ahead.insert(certified.height(), certified);
+        if self.ahead.len() > base.cx.cap(AHEAD_MAX, 1) {
+            let second_best = self.ahead.keys().nth_back(1).copied();
+            second_best.into_iter().for_each(|height| _ = self.ahead.remove(&height));
+        }
+        self.tried_with = None;
+    }
+
+    /// Adopts the highest view that the kernel can make from what it holds.
+    pub fn adopt_held(&mut self, base: &mut Base) {
+        let held = base.kernel.snapshot().height();
+        self.ahead.retain(|height, _| *height > held);
+        let state = Some((base.kernel.seals().len(), held));
+        if self.ahead.is_empty() || std::mem::replace(&mut self.tried_with, state) == state {
+            return;
+        }
+        let with_contents = |certified| Some((certified, base.kernel.contents_of(&Certified::clone(certified).ballot)?));
+        if let Some((certified, contents)) = self.ahead.values().rev().find_map(with_contents) {
+            base.kernel.adopt(certified, &contents);
+            self.stuck_since = None;
+            self.adopt_held(base);
+        }
+    }
+
+    /// Fetches a whole view, unless the seals that make it up are likely to come. `is_slow`: this node's
+    /// link is.
+    pub fn advance(&mut self, base: &mut Base, pool: &Pool, fetcher: &mut Fetcher, awaits_seals: bool, is_slow: bool) {
+        let held = base.kernel.snapshot().height();
+        self.partial.take_if(|partial| partial.certified.height() <= held);
+        if self.best(base).height() <= held {
+            (self.stuck_since, self.has_failed) = (None, false);
+            return self.values.clear();
+        }
+        if let Some(partial) = self.partial.take() {
+            if fetcher.tries(partial.certified.ballot.view) < TRIES_MAX {
+                return self.fetch_values(base, pool, fetcher, partial);
+            }
+            self.has_failed = true;
+        }
+        let since = *self.stuck_since.get_or_insert(base.cx.now);
+        let grace = if awaits_seals && self.lag(base) <= 3 { base.pace.step() } else { base.pace.linger() };
+        if is_slow || base.cx.is_due(since + grace) {
+            let want = Want::View { above: held, keep: is_slow || self.has_failed };
+            fetcher.want(base, NEWEST, Route::Near(&self.holders), want);
+        }
+    }
+
+    fn fetch_values(&mut self, base: &mut Base, pool: &Pool, fetcher: &mut Fetcher, mut partial: Partial) {
+        partial.lacking.retain(|entry| {
+            let Entry { slot, seq, digest } = *entry;
+            let fetched = self.values.get(&slot).filter(|held| held.entry() == entry);
+            let held = fetched.or(pool.find(slot, seq, Some(digest))).cloned();
+            let held = held.or_else(|| base.kernel.find(slot, seq, Some(digest)));
+            held.map(|held| self.values.insert(slot, held)).is_none()
+        });
+        if !partial.lacking.is_empty() {
+            let (job, lacking) = (partial.certified.ballot.view, partial.lacking.iter().map(Wanted::from));
+            fetcher.want_entries(base, job, Route::Holders(&partial.holder), lacking);
+            return self.partial = Some(partial);
+        }
+        if let Ok(contents) = Contents::gather(partial.view, |entry| self.values.get(&entry.slot).cloned()) {
+            self.rounds_per_fetch = self.best(base).ballot.round.saturating_sub(partial.begun_in);
+            base.kernel.adopt(&partial.certified, &contents);
+            self.stuck_since = None;
+        }
+    }
+
+    /// Takes an answer to one of its jobs, and says how many of its things were of use.
+    pub fn handle_goods(&mut self, base: &mut Base, job: Digest, from: NodeId, goods: Goods) -> usize {
+        match (goods, &self.partial) {
+            (Goods::View(certificate, view), None) if certificate.height() > base.kernel.snapshot().height() => {
+                let known = self.ahead.get(&certificate.height()).filter(|it| it.ballot == certificate.ballot);
+                let certified = known.cloned().or_else(|| base.kernel.check_certificate(&certificate));
+                let Some(certified) = certified.filter(|it| it.ballot.view == view.hash()) else {
+                    base.ban(from);
+                    return 0;
+                };
+                self.learn(base, from, certified.clone());
+                let lacking = view.entries().filter(|entry| !entry.is_void()).collect();
+                let (holder, begun_in) = ([from].into_iter().collect(), self.best(base).ballot.round);
+                self.partial = Some(Partial { certified, view, holder, lacking, begun_in });
+                1
+            }
+            (Goods::Entries(entries), Some(partial)) if job == partial.certified.ballot.view => {
+                let fetched = entries.into_iter().take(base.cx.roster.slots()).flat_map(Held::new);
+                let needed = fetched.filter(|held| partial.view.holds(held.entry()));
+                let is_new = |held: &Arc<Held>| {
+                    self.values.insert(held.entry().slot, held.clone()).is_none_or(|old| old.entry() != held.entry())
+                };
+                needed.filter(is_new).count()
+            }
+            _ => 0,
+        }
+    }
+
+    pub fn has_job(&self, job: Digest) -> bool {
+        job == NEWEST || self.partial.as_ref().is_some_and(|partial| partial.certified.ballot.view == job)
+    }
+}

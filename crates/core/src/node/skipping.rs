@@ -1,0 +1,47 @@
+//! Decides when a node's link cannot carry the waves, so that it had better fetch whole views.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::base::Base;
+use crate::context::doubled;
+use crate::fetch::Views;
+use crate::lattice::Round;
+use crate::spread::Sources;
+
+/// A node skips once it has been this many rounds behind for this long.
+const LAG_MAX: Round = 3;
+const LAG_FOR: Duration = Duration::from_millis(500);
+/// It tries the waves again after this time at the soonest, and waits longer each time that it fails.
+const SKIP_FOR: Duration = Duration::from_secs(1);
+const SKIP_FOR_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Skipping {
+    lags_since: Option<Time>,
+    relapses: u32,
+    resume_at: Time,
+}
+
+impl Skipping {
+    /// Says whether the node takes part in the rounds. One that skips still does if they stop without it.
+    pub fn advance(&mut self, base: &mut Base, views: &Views, sources: &mut Sources) -> bool {
+        let (now, lag) = (base.cx.now, views.lag(base));
+        if sources.is_skipping() {
+            let has_stopped = lag == 0 && base.cx.is_due(views.best_at + base.pace.step());
+            if (views.rounds_per_fetch < LAG_MAX && lag < LAG_MAX || has_stopped) && base.cx.is_due(self.resume_at) {
+                sources.set_skipping(base, false);
+            }
+            return has_stopped || !sources.is_skipping();
+        }
+        // A node that has just started is behind for another reason.
+        if lag < LAG_MAX || base.kernel.floor().is_none() && now < base.pace.round_at + SKIP_FOR {
+            self.lags_since.take_if(|_| lag <= 1);
+        } else if base.cx.is_due(*self.lags_since.get_or_insert(now) + LAG_FOR.max(base.pace.trips.far * 2).min(SKIP_FOR * 2)) {
+            self.relapses = if now < self.resume_at + SKIP_FOR_MAX { self.relapses + 1 } else { 0 };
+            (self.lags_since, self.resume_at) = (None, now + doubled(SKIP_FOR, self.relapses, SKIP_FOR_MAX));
+            sources.set_skipping(base, true);
+        }
+        !sources.is_skipping()
+    }
+}

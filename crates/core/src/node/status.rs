@@ -1,0 +1,75 @@
+//! What a node makes of the read path's findings, for itself and for operators.
+
+use std::time::Duration;
+
+use super::{LOOK_EVERY, Node};
+use crate::io::{DISK_HANGS_AFTER, Standing};
+use crate::members::Members;
+use crate::read::Notices;
+use crate::{NodeId, Order, Status, Time};
+
+/// A member or a quorum counts as heard for this long. Polls look for both about once a second.
+const HEARD_WITHIN: Duration = Duration::from_millis(2500);
+
+impl Node {
+    /// Says whether a scan waits for a higher view.
+    pub(super) fn look_at_board(&mut self) -> bool {
+        let (now, board) = (self.base.cx.now, self.board.clone());
+        let mut notices = board.notices();
+        (self.base.pace.trips, notices.abstains) = (notices.trips, !self.can_vote(now));
+        if self.base.cx.is_due(self.look_at) {
+            self.look_at = self.base.cx.after(LOOK_EVERY);
+            let is_absent = |id: &NodeId| {
+                let is_recent = notices.heard_at[usize::from(*id)].is_some_and(|at| now < at + self.silence_max());
+                !is_recent || notices.abstaining.contains(*id)
+            };
+            let (roster, absent) = (&self.base.cx.roster, Members::from_iter(self.base.cx.others().filter(is_absent)));
+            // If too many seem absent, it is this node that cannot tell.
+            let is_known = absent.len() + roster.quorum() <= roster.voters().len();
+            self.base.peers.absent = if is_known { absent } else { Members::default() };
+        }
+        notices.awaits_view
+    }
+
+    pub(crate) fn silence_max(&self) -> Duration {
+        HEARD_WITHIN + self.base.pace.trips.far * 4
+    }
+
+    fn disk_hangs(&self, now: Time) -> bool {
+        self.writes.front().is_some_and(|(_, at)| now > *at + DISK_HANGS_AFTER)
+    }
+
+    fn can_vote(&self, now: Time) -> bool {
+        self.base.kernel.saved_standing() == Standing::Voting && !self.disk_hangs(now)
+    }
+
+    fn is_heard(&self, notices: &Notices, id: NodeId, now: Time) -> bool {
+        let heard_at = notices.heard_at[usize::from(id)].max(self.base.peers.heard_at(id));
+        heard_at.is_some_and(|at| now < at + self.silence_max())
+    }
+
+    pub(crate) fn status(&self, now: Time) -> Status {
+        let (cx, peers, notices) = (&self.base.cx, &self.base.peers, self.board.notices());
+        let certified_at = (self.views.best_at > self.restart.started_at).then_some(self.views.best_at);
+        let quorum_heard_ago = notices.quorum_heard_at.max(certified_at).map(|at| now.saturating_sub(at));
+        let abstains = |id: &NodeId| match *id == cx.me {
+            true => !self.can_vote(now),
+            false => self.is_heard(&notices, *id, now) && notices.abstaining.contains(*id),
+        };
+        let is_shunned = |id: &NodeId| peers.is_banned(*id, now) || peers.bad_shares.contains_key(id);
+        Status {
+            standing: self.base.kernel.saved_standing(),
+            round: self.base.kernel.snapshot().round(),
+            lead: Order::new(&cx.roster, &cx.grid, &cx.tuning, self.base.round()).members()[0],
+            quorum_heard_ago,
+            ready: self.can_vote(now) && quorum_heard_ago.is_some_and(|ago| ago < self.silence_max()),
+            disk_hangs: self.disk_hangs(now),
+            unheard: cx.others().filter(|id| !self.is_heard(&notices, *id, now)).collect(),
+            not_voting: cx.roster.voters().iter().filter(abstains).collect(),
+            equivocations: peers.equivocations.values().copied().collect(),
+            shunned: cx.others().filter(is_shunned).collect(),
+            unread: cx.others().filter(|id| peers.is_banned(*id, now)).collect(),
+            round_trip: notices.trips.far,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! When to sign this node's updates (R1), and what to do if they are left out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillframe_kernel::Held;
+
+use crate::agree::{Recaps, Stock};
+use crate::base::Base;
+use crate::context::doubled;
+use crate::lattice::{Round, may_cut};
+use crate::spread::{Relay, is_own_turn};
+use crate::{Message, Time};
+
+/// With this many entries uncovered, the owner waits longer and longer between signings.
+const IN_FLIGHT_MAX: usize = 3;
+const WAIT_MAX: Duration = Duration::from_secs(4);
+/// A plea to all costs about this for each voter, besides its bytes.
+const PLEA_TAKES: Duration = Duration::from_micros(500);
+
+#[derive(Default)]
+pub(crate) struct Publisher {
+    /// The last entry signed, and when.
+    last: Option<(Arc<Held>, Time)>,
+    /// Since when, and since which round, the slot has had an uncovered entry without rising.
+    uncovered_since: Option<(Time, Round)>,
+    certified: u64,
+    /// How often it has sent an entry again since then, and when it last did.
+    repeats: u32,
+    repeated_at: Time,
+    /// The round and time since which there has been something to sign.
+    ready: Option<(Round, Time)>,
+}
+
+impl Publisher {
+    /// Says whether an update needs the current round to end.
+    pub fn advance(&mut self, base: &mut Base, stock: &mut Stock, relay: &mut Relay) -> bool {
+        let (round, certified) = (base.round(), base.kernel.snapshot().view.seq(base.cx.me));
+        if std::mem::replace(&mut self.certified, certified) != certified {
+            self.repeats = 0;
+            self.uncovered_since = (base.kernel.uncovered() > 0).then_some((base.cx.now, round));
+        }
+        let Some(bytes) = base.kernel.waiting_bytes() else { return false };
+        if base.kernel.may_sign()
+            && self.has_reason(base)
+            && is_own_turn(base, &stock.wave, bytes)
+            && self.is_time(base, stock)
+            && let Some(held) = base.kernel.sign_update()
+        {
+            (self.last, self.ready) = (Some((held.clone(), base.cx.now)), None);
+            self.uncovered_since.get_or_insert((base.cx.now, round));
+            stock.wave.note_entry(base, held.entry().seq);
+            relay.publish(base, &mut stock.pool, held, false);
+        }
+        let is_below_floor = base.kernel.floor().is_some_and(|floor| round < floor);
+        self.repeat(base, stock, relay) || is_below_floor
+    }
+
+    fn has_reason(&self, base: &mut Base) -> bool {
+        let uncovered = base.kernel.uncovered();
+        let Some((held, at)) = self.last.as_ref().filter(|_| uncovered > 0) else { return true };
+        if !may_cut(held.entry().seq, base.round()) {
+            return true;
+        }
+        let waits = uncovered.checked_sub(IN_FLIGHT_MAX);
+        base.kernel.has_unsigned_update()
+            && waits.is_none_or(|waits| base.cx.is_due(*at + doubled(base.pace.patience(), waits as u32, WAIT_MAX)))
+    }
+
+    /// Owners sign together. One that has missed the wave waits for the next, but not for long.
+    fn is_time(&mut self, base: &mut Base, stock: &Stock) -> bool {
+        let (round, wave) = (base.round(), &stock.wave);
+        let (ready_in, ready_at) = *self.ready.get_or_insert((round, base.cx.now));
+        // Rounds that are hurried must not make more bytes.
+        let spaced_at = self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + wave.period() * 2 / 3);
+        // Alone it would cost a message to every node, and be too late for the cut.
+        let is_late = |at: Time| ready_at.max(spaced_at) > at.max(wave.starts_at) + base.pace.linger();
+        let has_missed = wave.cut_at.is_some() || (!base.cx.grid.is_flat() && wave.first_entry_at.is_some_and(is_late));
+        let latest = ready_at + base.pace.patience();
+        base.cx.is_due(if has_missed && ready_in == round { latest } else { wave.starts_at }.max(spaced_at))
+    }
+
+    /// Says whether the slot is overdue.
+    fn repeat(&mut self, base: &mut Base, stock: &mut Stock, relay: &mut Relay) -> bool {
+        let (Some((held, _)), Some((since, since_round))) = (&self.last, self.uncovered_since) else { return false };
+        let wait = base.pace.patience() + stock.wave.period() * 2;
+        if !base.cx.is_due(since + wait) {
+            return false;
+        }
+        let voters = base.cx.roster.voters().len();
+        let to_all = PLEA_TAKES * voters as u32 + base.cx.time_for(held.value().len() * voters);
+        let again_at = self.repeated_at + doubled(wait, self.repeats / 4, WAIT_MAX).max(to_all);
+        if self.repeats == 0 || base.cx.is_due(again_at) {
+            let plea = Message::Plea(Box::new(held.published()));
+            relay.publish(base, &mut stock.pool, held.clone(), true);
+            // If the rounds have stopped, the fault is not this entry's, and every owner is as overdue.
+            let is_passed_over = base.round() > since_round + 3;
+            if is_passed_over && (self.repeats > 0 || base.cx.grid.is_flat()) {
+                base.cx.broadcast(plea);
+            } else {
+                let cutter = Recaps::stand_in_at(base, self.repeats as usize);
+                base.cx.send_all(Vec::from_iter(cutter), plea);
+            }
+            (self.repeats, self.repeated_at) = (self.repeats + 1, base.cx.now);
+            base.cx.after(wait);
+        }
+        true
+    }
+}

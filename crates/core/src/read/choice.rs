@@ -1,0 +1,93 @@
+//! Which hubs a scanner turns to.
+//!
+//! A late poll proves nothing, since the whole fleet may be late. So a hub loses only to another that
+//! was asked the same and brought more. It then rests. Scanners share one order of preference, so they
+//! gather at the first hub that works.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::{Context, doubled};
+use crate::{NodeId, Time};
+
+/// Each further loss makes the rest four times as long.
+const REST: Duration = Duration::from_secs(1);
+const REST_MAX: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Copy, Default)]
+struct Record {
+    losses: u32,
+    rests_until: Time,
+    /// Polls that it must still serve beside another hub.
+    owed: u32,
+}
+
+#[derive(Clone, Default)]
+struct Block {
+    /// Polls on end for which the first hub brought nothing in time.
+    silences: usize,
+    /// The most answers that the block has lately given to one poll in time.
+    usual: usize,
+}
+
+pub(super) struct Choice {
+    records: BTreeMap<NodeId, Record>,
+    blocks: Vec<Block>,
+}
+
+impl Choice {
+    pub fn new(cx: &Context) -> Self {
+        Self { records: BTreeMap::new(), blocks: vec![Block::default(); cx.grid.blocks()] }
+    }
+
+    fn record(&self, hub: NodeId) -> Record {
+        self.records.get(&hub).copied().unwrap_or_default()
+    }
+
+    /// The block's hubs, best first.
+    pub fn ranked<'a>(&'a self, cx: &'a Context, block: usize) -> impl Iterator<Item = NodeId> + 'a {
+        let (hubs, rests) = (cx.grid.hubs(block), |hub: &NodeId| self.record(*hub).rests_until > cx.now);
+        hubs.clone().filter(move |hub| !rests(hub)).chain(hubs.filter(rests))
+    }
+
+    /// The hubs that a poll goes to from the start.
+    pub fn pick(&self, cx: &Context, block: usize) -> Vec<NodeId> {
+        if cx.grid.is_flat() {
+            return vec![cx.me];
+        }
+        let mut ranked = self.ranked(cx, block);
+        let first = ranked.next().expect("a block has members");
+        let second = match self.blocks[block].silences {
+            0 | 1 if self.record(first).owed == 0 => None,
+            0 | 1 => ranked.take(8).min_by_key(|hub| self.record(*hub).owed > 0),
+            silences => ranked.nth((silences - 2) % 7),
+        };
+        [first].into_iter().chain(second).collect()
+    }
+
+    pub fn is_short(&self, block: usize, answers: usize) -> bool {
+        answers * 8 <= self.blocks[block].usual * 7
+    }
+
+    /// `answers` is what the block's first hub brought in time.
+    pub fn note_first(&mut self, block: usize, answers: usize) {
+        let Block { silences, usual } = &mut self.blocks[block];
+        *silences = if answers == 0 { *silences + 1 } else { 0 };
+        *usual = answers.max(*usual * 7 / 8);
+    }
+
+    pub fn note_held(&mut self, hub: NodeId) {
+        self.records.entry(hub).and_modify(|record| record.owed = record.owed.saturating_sub(1));
+    }
+
+    pub fn note_loss(&mut self, cx: &Context, block: usize, hub: NodeId) {
+        self.records.retain(|_, record| cx.now < record.rests_until + REST_MAX / 5 * record.losses);
+        let record = self.records.entry(hub).or_default();
+        if cx.now >= record.rests_until {
+            record.rests_until = cx.now + doubled(REST, 2 * record.losses, REST_MAX);
+            record.losses += 1;
+            record.owed = 1 << record.losses.min(6);
+        }
+        self.blocks[block].silences = 0;
+    }
+}

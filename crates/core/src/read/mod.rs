@@ -1,0 +1,35 @@
+//! The read path: R10 for a whole fleet's scans at once, with no signatures (R13).
+//!
+//! A scanner sends its nonce to one **hub** in each **block** of voters. A hub puts many scanners'
+//! nonces to its block at once, and hands each scanner the voters' tags. It can spoil a tag but not
+//! forge one, so each scanner picks its hubs by what they bring.
+//!
+//! It shares only the kernel's witness and a [`Board`] with the rest of the node.
+
+mod board;
+mod choice;
+mod hub;
+mod pings;
+mod reader;
+mod scanner;
+
+use std::time::Duration;
+
+pub(crate) use board::{Board, Notices};
+pub use reader::Reader;
+
+use crate::context::Context;
+
+/// Round trips to a quorum, and within the node's row.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RoundTrips {
+    pub far: Duration,
+    pub near: Duration,
+}
+
+/// How long a hub gathers scans. A small cluster can afford less, and slow links need more.
+fn gap(cx: &Context, trips: RoundTrips) -> Duration {
+    let most = cx.tuning.poll_gap;
+    let slow = if cx.grid.is_flat() { Duration::ZERO } else { (trips.near / 4).min(most * 4) };
+    (most * cx.roster.voters().len() as u32 / 400).min(most).max(slow)
+}

@@ -1,0 +1,68 @@
+//! How long a round trip takes. Every wait follows it, so liars must not be able to stretch it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand_chacha::rand_core::Rng;
+
+use super::RoundTrips;
+use crate::context::{Context, Samples};
+use crate::message::Read;
+use crate::{NodeId, Time};
+
+const PING_EVERY: Duration = Duration::from_millis(500);
+/// Until there are enough samples, and after a round trip that is unlike them, so many times as often.
+const HASTE: u32 = 16;
+const OPEN_MAX: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Pings {
+    far: Samples<15>,
+    near: Samples<7>,
+    /// Each ping's number, peer and time, and whether it went to the row.
+    open: VecDeque<(u64, NodeId, Time, bool)>,
+    sent: u32,
+    ping_at: Time,
+}
+
+impl Pings {
+    pub fn trips(&self) -> RoundTrips {
+        RoundTrips { far: self.far.usual().max(self.near.usual()), near: self.near.usual() }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        if !cx.is_due(self.ping_at) {
+            return;
+        }
+        let is_new = !self.far.is_full() && self.open.len() < OPEN_MAX;
+        self.ping_at = cx.after(if is_new { PING_EVERY / HASTE } else { PING_EVERY });
+        self.sent += 1;
+        let is_near = self.sent % 3 == 1;
+        let region = cx.grid.region_of(cx.me);
+        let (own, others): (Vec<_>, Vec<_>) = cx.others().partition(|id| cx.grid.region_of(*id) == region);
+        let among = match is_near {
+            true => cx.row_mates().collect(),
+            false if own.len() + 1 >= cx.roster.quorum() => own,
+            false => others,
+        };
+        let Some(peer) = cx.pick(&among) else { return self.ping_at = cx.now + PING_EVERY };
+        // Random, so that no pong can be sent ahead of its ping.
+        let number = cx.rng.next_u64();
+        self.open.truncate(OPEN_MAX - 1);
+        self.open.push_front((number, peer, cx.now, is_near));
+        cx.send(peer, Read::Ping(number));
+    }
+
+    pub fn handle_pong(&mut self, cx: &Context, from: NodeId, number: u64) {
+        let at = self.open.iter().position(|(sent, to, ..)| (*sent, *to) == (number, from));
+        let Some((.., sent_at, is_near)) = at.and_then(|at| self.open.remove(at)) else { return };
+        let (sample, usual) = (cx.now.saturating_sub(sent_at), self.trips().far);
+        if is_near {
+            return self.near.add(sample);
+        }
+        self.far.add(sample);
+        if sample > usual * 2 + PING_EVERY / HASTE || sample * 2 + PING_EVERY / HASTE < usual {
+            self.ping_at = self.ping_at.min(cx.now + PING_EVERY / HASTE);
+        }
+    }
+}

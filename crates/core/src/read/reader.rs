@@ -1,0 +1,156 @@
+//! Wires the read path together, and answers hubs as a voter.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillframe_kernel::Freshness;
+
+use super::hub::{Hub, Request};
+use super::pings::Pings;
+use super::scanner::Scanner;
+use super::{Board, gap};
+use crate::context::{Budget, Context};
+use crate::message::{Nonce, Read};
+use crate::{Message, NodeId, Output, RequestId, Time, Tuning};
+
+/// A member of another block may ask only for itself, and once in this time.
+const STRANGER_EVERY: Duration = Duration::from_millis(20);
+const QUESTIONS_SAVED: u32 = 64;
+
+/// A site's scans, and its part in everyone else's. It is driven like a [`Machine`](crate::Machine),
+/// and takes the messages of [`Lane::Read`](crate::message::Lane).
+pub struct Reader {
+    cx: Context,
+    board: Arc<Board>,
+    pings: Pings,
+    scanner: Option<Scanner>,
+    hubs: BTreeMap<usize, Hub>,
+    askers: BTreeMap<NodeId, Budget>,
+}
+
+impl Reader {
+    pub(crate) fn new(board: Arc<Board>, me: NodeId, tuning: Tuning, entropy: [u8; 32], now: Time) -> Self {
+        let cx = Context::new(board.witness.roster().clone(), me, tuning, entropy, now);
+        let scanner = Scanner::new(&cx, Freshness::new(board.witness.clone()), BTreeMap::new());
+        let (hubs, askers) = Default::default();
+        Self { cx, board, pings: Pings::default(), scanner: Some(scanner), hubs, askers }
+    }
+
+    fn scanner(&mut self) -> &mut Scanner {
+        self.scanner.as_mut().expect("it is taken only while it moves")
+    }
+
+    /// Sets the time, and follows the site to its present roster.
+    fn begin(&mut self, now: Time) {
+        self.cx.now = now;
+        while let Some(board) = self.board.successor.get().cloned() {
+            let (roster, entropy) = (board.witness.roster().clone(), self.cx.entropy());
+            let mut cx = Context::new(roster, self.cx.me, self.cx.tuning.clone(), entropy, now);
+            cx.outputs = self.cx.outputs.drain(..).filter(|it| !matches!(it, Output::Send { .. })).collect();
+            self.scanner = self.scanner.take().map(|scanner| scanner.move_to(&cx, &board));
+            (self.cx, self.board, self.hubs) = (cx, board, BTreeMap::new());
+        }
+    }
+
+    /// `from` must be authenticated.
+    pub fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
+        self.begin(now);
+        if let (number, Message::Read(read)) = message.opened()
+            && number == self.cx.roster.number()
+            && self.cx.roster.voters().contains(from)
+        {
+            self.dispatch(from, read);
+        }
+    }
+
+    pub fn handle_scan(&mut self, now: Time, request: RequestId) {
+        self.scanner().handle_scan(now, request);
+    }
+
+    pub fn handle_cancel(&mut self, request: RequestId) {
+        self.scanner().handle_cancel(request);
+    }
+
+    fn dispatch(&mut self, from: NodeId, read: Read) {
+        let (cx, trips) = (&mut self.cx, self.pings.trips());
+        match read {
+            Read::Ping(number) => cx.send(from, Read::Pong(number)),
+            Read::Pong(number) => {
+                self.pings.handle_pong(cx, from, number);
+                self.board.notices().trips = self.pings.trips();
+            }
+            Read::Poll { nonce, singly, thorough, idle } => {
+                let block = cx.grid.block_of(cx.me);
+                self.hub(block).handle_poll(from, Request { nonce, singly, thorough, idle });
+            }
+            Read::Question { number, scanners } => self.answer(from, number, &scanners),
+            Read::Stated { number, voted, tags, abstains } => {
+                if let Some(hub) = self.hubs.get_mut(&cx.grid.block_of(from)) {
+                    let place = cx.grid.place_in_block(from) as NodeId;
+                    hub.handle_stated(place, number, (voted, tags), abstains);
+                }
+            }
+            Read::Report(report) => {
+                let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
+                scanner.handle_report(cx, &self.board, trips, from, *report);
+            }
+        }
+    }
+
+    fn hub(&mut self, block: usize) -> &mut Hub {
+        self.hubs.entry(block).or_insert_with(|| Hub::new(&self.cx, block))
+    }
+
+    fn answer(&mut self, hub: NodeId, number: u64, scanners: &[(NodeId, Nonce)]) {
+        let cx = &mut self.cx;
+        let (most, every) = match cx.grid.block_of(hub) == cx.grid.block_of(cx.me) {
+            true => (cx.roster.voters().len(), gap(cx, Default::default()) / 2),
+            false => (1, STRANGER_EVERY),
+        };
+        let budget = self.askers.entry(hub).or_default();
+        if scanners.len() <= most && budget.try_spend(cx.now, every, every * QUESTIONS_SAVED) {
+            let (voted, tags) = self.board.witness.answer(scanners).unwrap_or_default();
+            let abstains = self.board.notices().abstains;
+            cx.send(hub, Read::Stated { number, voted, tags, abstains });
+        }
+    }
+
+    /// Does all the work that events and time have made due.
+    pub fn advance(&mut self, now: Time) {
+        self.begin(now);
+        loop {
+            self.cx.deadline = Time::MAX;
+            self.pings.advance(&mut self.cx);
+            let (trips, held) = (self.pings.trips(), self.board.witness.height());
+            let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
+            let outputs = self.cx.outputs.len();
+            scanner.advance(&mut self.cx, &self.board, trips);
+            for (block, request) in std::mem::take(&mut scanner.own_asks) {
+                let me = self.cx.me;
+                self.hub(block).handle_poll(me, request);
+            }
+            self.hubs.values_mut().for_each(|hub| hub.advance(&mut self.cx, trips, held));
+            // A step that acted may have set a timer.
+            if self.cx.loopback.is_empty() && self.cx.outputs.len() == outputs {
+                return;
+            }
+            while let Some(Message::Read(read)) = self.cx.loopback.pop_front() {
+                self.dispatch(self.cx.me, read);
+            }
+        }
+    }
+
+    /// Only [`Output::Send`], [`Output::Scanned`] and [`Output::Wake`].
+    pub fn poll_output(&mut self) -> Option<Output> {
+        Some(match self.cx.outputs.pop_front()? {
+            Output::Send { to, message } => Output::Send { to, message: message.under(self.cx.roster.number()) },
+            output => output,
+        })
+    }
+
+    /// When to call [`Reader::advance`] if nothing happens first.
+    pub fn deadline(&self) -> Time {
+        self.cx.deadline
+    }
+}

@@ -1,0 +1,345 @@
+//! Sends this node's nonces to hubs, and checks the tags that come back.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use stillframe_kernel::Freshness;
+
+use super::choice::Choice;
+use super::hub::{IDLE_GAP, POLLS_PER_SECOND_MAX, Request};
+use super::{Board, RoundTrips, gap};
+use crate::context::{Budget, Context, doubled};
+use crate::io::ScanStages;
+use crate::members::Members;
+use crate::message::{Nonce, Read, Report};
+use crate::{NodeId, Output, RequestId, Time};
+
+/// A poll asks for every voter's answer this often, scan or no scan, to see who is there.
+const CENSUS_EVERY: Duration = Duration::from_secs(1);
+/// Whoever meets a spoilt sum asks for single tags for this long.
+const SINGLY_FOR: Duration = Duration::from_secs(60);
+const THOROUGH_FOR: Duration = Duration::from_secs(10);
+const HEDGE_AFTER_MAX: Duration = Duration::from_millis(500);
+/// Hedges may cost, over time, half as many messages as five polls a second do.
+const HEDGES_PER_BLOCK_EVERY: Duration = Duration::from_millis(400);
+const HEDGES_SAVED: Duration = Duration::from_secs(6);
+const UNSERVED_MAX: usize = 16;
+const KEPT_MAX: usize = 64;
+
+/// One poll at one hub.
+struct Ask {
+    block: usize,
+    hub: NodeId,
+    at: Time,
+    was_thorough: bool,
+    /// The places of the voters whose tags were right, and of those that also came in time.
+    right: Members,
+    timely: Members,
+    /// The hub answered a later poll instead.
+    is_excused: bool,
+}
+
+struct Poll {
+    request: Request,
+    sent_at: Time,
+    /// Each block's first hub comes before its others.
+    asks: Vec<Ask>,
+    hedges: u32,
+    hedged_at: Time,
+    quorum_at: Option<Time>,
+    is_served: bool,
+}
+
+pub(super) struct Scanner {
+    pub freshness: Freshness,
+    begun_at: BTreeMap<RequestId, Time>,
+    polls: VecDeque<Poll>,
+    choice: Choice,
+    hedging: Budget,
+    /// Up by one for each report from a crowded hub, and down for each other.
+    crowding: usize,
+    polled_at: Time,
+    census_at: Time,
+    singly_until: Time,
+    thorough_until: Time,
+    /// The polls for which this node is its own hub, by block.
+    pub own_asks: Vec<(usize, Request)>,
+}
+
+impl Scanner {
+    pub fn new(cx: &Context, freshness: Freshness, begun_at: BTreeMap<RequestId, Time>) -> Self {
+        Self {
+            freshness,
+            begun_at,
+            polls: VecDeque::new(),
+            choice: Choice::new(cx),
+            hedging: Budget::default(),
+            crowding: 0,
+            polled_at: Time::ZERO,
+            census_at: Time::ZERO,
+            singly_until: Time::ZERO,
+            thorough_until: Time::ZERO,
+            own_asks: Vec::new(),
+        }
+    }
+
+    /// Goes on under the roster of `cx` and `board`, with the scans that wait.
+    pub fn move_to(self, cx: &Context, board: &Board) -> Self {
+        let Self { mut freshness, begun_at, .. } = self;
+        freshness.move_to(board.witness.clone());
+        Self::new(cx, freshness, begun_at)
+    }
+
+    pub fn handle_scan(&mut self, now: Time, request: RequestId) {
+        self.freshness.handle_scan(request);
+        self.begun_at.insert(request, now);
+    }
+
+    pub fn handle_cancel(&mut self, request: RequestId) {
+        self.freshness.cancel(request);
+        self.begun_at.remove(&request);
+    }
+
+    /// R13: a tag that checks is the voter's answer to the nonce.
+    pub fn handle_report(&mut self, cx: &mut Context, board: &Board, trips: RoundTrips, from: NodeId, report: Report) {
+        let (Report { nonce, parts, abstaining, crowded, .. }, block) = (&report, usize::from(report.block));
+        let is_its = |ask: &Ask| (ask.block, ask.hub) == (block, from);
+        let is_asked = |poll: &Poll| poll.request.nonce == *nonce && poll.asks.iter().any(is_its);
+        let Some(at) = self.polls.iter().position(is_asked) else { return };
+        let (grid, claimed) = (cx.grid.clone(), parts.iter().map(|part| part.voters.len()).sum());
+        let members = grid.block_members(block);
+        if members.len() < claimed {
+            return;
+        }
+        let ids = |places: &Members| {
+            Vec::from_iter(places.iter().flat_map(|place| members.get(usize::from(place)).copied()))
+        };
+        let (mut heard, mut usable) = (ids(abstaining), Members::default());
+        let (abstainers, round) = (heard.len(), board.witness.height().round);
+        for part in parts {
+            let right = self.freshness.take_tags(*nonce, part.voted, &ids(&part.voters), &part.tags);
+            // Votes of rounds that are far off will not be certified in time.
+            let near = right.iter().filter(|_| part.voted.round <= round + 2);
+            usable.extend(near.map(|id| grid.place_in_block(*id) as NodeId));
+            heard.extend(right);
+        }
+        let mut notices = board.notices();
+        heard.iter().for_each(|id| notices.heard_at[usize::from(*id)] = Some(cx.now));
+        heard[abstainers..].iter().for_each(|id| notices.abstaining.remove(*id));
+        notices.abstaining.extend(heard[..abstainers].iter().copied());
+        let poll = &mut self.polls[at];
+        if poll.quorum_at.is_none() && self.freshness.fresh_from(*nonce).is_some() {
+            poll.quorum_at = Some(cx.now);
+            notices.quorum_heard_at = notices.quorum_heard_at.max(Some(poll.sent_at));
+        }
+        drop(notices);
+
+        let late = poll.late(cx, trips);
+        let ask = poll.asks.iter_mut().find(|ask| is_its(ask)).expect("it was asked");
+        ask.right.extend(usable.iter());
+        if cx.now <= ask.at + late {
+            ask.timely.extend(usable.iter());
+        }
+        if heard.len() - abstainers < claimed {
+            self.singly_until = cx.now + SINGLY_FOR;
+            if !std::mem::replace(&mut poll.request.singly, true) && !poll.is_served {
+                (0..grid.blocks()).for_each(|block| poll.ask_again(cx, block, &mut self.own_asks));
+            }
+        }
+        let earlier = self.polls.range_mut(..at).flat_map(|poll| &mut poll.asks);
+        earlier.filter(|ask| is_its(ask)).for_each(|ask| ask.is_excused |= ask.right.is_empty());
+        self.crowding = if *crowded { (self.crowding + 1).min(32) } else { self.crowding.saturating_sub(1) };
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, board: &Board, trips: RoundTrips) {
+        self.release(cx);
+        self.retire(cx, trips);
+        self.begin_poll(cx, trips);
+        // The oldest has gathered the most answers, and the newest serves the most scans.
+        let unserved = || (0..self.polls.len()).filter(|at| !self.polls[*at].is_served);
+        let ends = [unserved().next(), unserved().next_back()];
+        let mut awaits_view = false;
+        for at in ends.into_iter().flatten() {
+            let poll = &self.polls[at];
+            let late = poll.late(cx, trips);
+            // An open ballot's certificate is usually just behind the answers.
+            let since = poll.hedged_at.max(poll.quorum_at.unwrap_or_default());
+            if cx.is_due(since + doubled(late, poll.hedges / 3, HEDGE_AFTER_MAX)) {
+                self.hedge(cx, at);
+            }
+            let poll = &self.polls[at];
+            awaits_view |= !poll.request.idle && poll.quorum_at.is_some_and(|at| cx.is_due(at + late));
+        }
+        if std::mem::replace(&mut board.notices().awaits_view, awaits_view) != awaits_view {
+            cx.outputs.push_back(Output::Wake);
+        }
+    }
+
+    fn release(&mut self, cx: &mut Context) {
+        if self.polls.iter().all(|poll| poll.is_served || poll.quorum_at.is_none()) {
+            return;
+        }
+        let Some((nonce, snapshot, scans)) = self.freshness.release() else { return };
+        let at = self.polls.iter().position(|poll| poll.request.nonce == nonce).expect("both have it");
+        self.polls.range_mut(..=at).for_each(|poll| poll.is_served = true);
+        let (sent_at, quorum_at) = (self.polls[at].sent_at, self.polls[at].quorum_at.unwrap_or(cx.now));
+        for request in scans {
+            let stages = ScanStages {
+                queued: sent_at.saturating_sub(self.begun_at.remove(&request).unwrap_or(sent_at)),
+                polling: quorum_at.saturating_sub(sent_at),
+                awaiting_view: cx.now.saturating_sub(quorum_at),
+            };
+            cx.outputs.push_back(Output::Scanned { request, snapshot: snapshot.clone(), stages });
+        }
+    }
+
+    fn begin_poll(&mut self, cx: &mut Context, trips: RoundTrips) {
+        let crowded = Duration::from_secs(1) * cx.roster.voters().len() as u32 / POLLS_PER_SECOND_MAX;
+        let mut pace = gap(cx, trips).max(if self.crowding > 8 { crowded } else { Duration::ZERO });
+        let is_full = self.polls.iter().filter(|it| !it.is_served).count() >= cx.cap(UNSERVED_MAX, 2);
+        if is_full {
+            pace = pace.max(self.polls.back().map_or(pace, |poll| poll.late(cx, trips) * 2));
+        }
+        let idle = !self.freshness.needs_poll();
+        let due_at = if idle { self.census_at + CENSUS_EVERY / 4 } else { self.polled_at + pace };
+        if (idle && self.freshness.has_scans()) || !cx.is_due(due_at) {
+            return;
+        }
+        if is_full {
+            self.end(cx, self.polls.len() - 1);
+        }
+        let is_census = cx.now >= self.census_at;
+        if is_census {
+            self.census_at = cx.now + CENSUS_EVERY;
+        }
+        let request = Request {
+            nonce: self.freshness.begin_poll(&mut cx.rng),
+            singly: cx.now < self.singly_until,
+            thorough: is_census || cx.now < self.thorough_until,
+            idle,
+        };
+        let (sent_at, asks) = (cx.now, Vec::new());
+        let mut poll = Poll { request, sent_at, asks, hedges: 0, hedged_at: sent_at, quorum_at: None, is_served: false };
+        let picks = (0..cx.grid.blocks()).flat_map(|at| self.choice.pick(cx, at).into_iter().map(move |hub| (at, hub)));
+        poll.ask(cx, &Vec::from_iter(picks), &mut self.own_asks);
+        self.polls.push_back(poll);
+        if !idle {
+            self.polled_at = cx.now;
+        }
+    }
+
+    /// The first time, it tries further hubs where a block has brought less than it usually does. After
+    /// that it does so wherever a voter is missing, and at last is its own hub.
+    fn hedge(&mut self, cx: &mut Context, at: usize) {
+        let poll = &mut self.polls[at];
+        let (step, blocks) = (poll.hedges, cx.grid.blocks());
+        (poll.hedges, poll.hedged_at, poll.request.thorough) = (step + 1, cx.now, true);
+        if !poll.request.idle {
+            self.thorough_until = cx.now + THOROUGH_FOR;
+        }
+        let may_spend = self.hedging.ready_at(HEDGES_SAVED) <= cx.now && !cx.grid.is_flat();
+        let (mut picks, mut cost) = (Vec::new(), 0);
+        for block in 0..blocks {
+            let asks = || poll.asks.iter().filter(|ask| ask.block == block);
+            let answers = Members::from_iter(asks().flat_map(|ask| ask.right.iter())).len();
+            let size = cx.grid.block_members(block).len();
+            let is_short = answers == 0 || self.choice.is_short(block, answers);
+            let is_needy = is_short || (step > 0 && answers < size && !poll.request.idle);
+            if is_needy && may_spend && (poll.quorum_at.is_none() || step > 0) {
+                let untried = self.choice.ranked(cx, block).filter(|hub| asks().all(|ask| ask.hub != *hub));
+                let count = if step == 0 || poll.request.idle { 2 } else { 4 };
+                picks.extend(untried.take(count).map(|hub| (block, hub)));
+                cost += count;
+                if step >= 2 && !poll.request.idle {
+                    picks.push((block, cx.me));
+                    cost += size / 16;
+                }
+            }
+            // A voter that stated too high a vote may have been the one that a quorum was waiting for.
+            if answers < size || step > 0 {
+                poll.ask_again(cx, block, &mut self.own_asks);
+            }
+        }
+        self.hedging.spend(cx.now, HEDGES_PER_BLOCK_EVERY * cost as u32 / blocks as u32);
+        poll.ask(cx, &picks, &mut self.own_asks);
+    }
+
+    /// Ends the polls that are served or needless, once their hubs have had their time.
+    fn retire(&mut self, cx: &mut Context, trips: RoundTrips) {
+        while let Some(poll) = self.polls.front() {
+            let asked_at = poll.asks.last().map_or(poll.sent_at, |ask| ask.at);
+            let late = poll.late(cx, trips);
+            // A census also hears the slowest voters, but its hubs are judged as soon as a poll needs it.
+            let is_patient = poll.request.thorough && poll.hedges == 0 && poll.asks.len() == cx.grid.blocks();
+            let ends_at = match poll.is_served {
+                true if self.polls.len() > KEPT_MAX => cx.now,
+                true if is_patient => asked_at + late.max(CENSUS_EVERY / 2),
+                true if poll.hedges > 0 => asked_at + late.min(cx.now.saturating_sub(asked_at) * 2 + late / 2),
+                true => asked_at + late,
+                false if poll.request.idle || !self.freshness.has_scans() => poll.sent_at + (late * 3).max(CENSUS_EVERY),
+                false => return,
+            };
+            if !cx.is_due(ends_at) {
+                return;
+            }
+            self.end(cx, 0);
+        }
+    }
+
+    fn end(&mut self, cx: &Context, at: usize) {
+        let Some(poll) = self.polls.remove(at) else { return };
+        self.freshness.end_poll(poll.request.nonce);
+        for block in 0..cx.grid.blocks() {
+            let asks = || poll.asks.iter().filter(|ask| ask.block == block && !ask.is_excused);
+            if let Some(first) = asks().next() {
+                self.choice.note_first(block, first.timely.len());
+            }
+            // While the poll is served in time, a few answers more or less are chance.
+            let margin = if poll.hedges > 1 { 0 } else { cx.grid.block_members(block).len() / 8 };
+            for ask in asks() {
+                let beats = |other: &Ask| {
+                    other.timely.iter().filter(|place| !ask.timely.contains(*place)).count() > margin
+                        || (ask.right.is_empty() && !other.right.is_empty())
+                };
+                if asks().any(beats) {
+                    self.choice.note_loss(cx, block, ask.hub);
+                } else if !ask.timely.is_empty() {
+                    self.choice.note_held(ask.hub);
+                }
+            }
+        }
+    }
+}
+
+impl Poll {
+    /// How long a hub may take over it.
+    fn late(&self, cx: &Context, trips: RoundTrips) -> Duration {
+        let gap = if self.request.idle { IDLE_GAP } else { gap(cx, trips) };
+        (trips.far + trips.near * 2 + gap) * 5 / 4 + Duration::from_millis(12)
+    }
+
+    fn ask(&mut self, cx: &mut Context, hubs: &[(usize, NodeId)], own: &mut Vec<(usize, Request)>) {
+        let Request { nonce, singly, thorough, idle } = self.request;
+        for &(block, hub) in hubs {
+            match self.asks.iter_mut().find(|ask| (ask.block, ask.hub) == (block, hub)) {
+                // A hub that was not asked to be thorough gets a second chance.
+                Some(ask) if !ask.was_thorough && !ask.timely.is_empty() => (ask.at, ask.was_thorough) = (cx.now, thorough),
+                Some(_) => {}
+                None => {
+                    let (right, timely) = Default::default();
+                    self.asks.push(Ask { block, hub, at: cx.now, was_thorough: thorough, right, timely, is_excused: false });
+                }
+            }
+            own.extend((hub == cx.me).then_some((block, self.request)));
+        }
+        let others = hubs.iter().map(|(_, hub)| *hub).filter(|hub| *hub != cx.me).collect();
+        cx.send_all(others, Read::Poll { nonce, singly, thorough, idle });
+    }
+
+    /// Asks the hub that has brought the most, or else the first.
+    fn ask_again(&mut self, cx: &mut Context, block: usize, own: &mut Vec<(usize, Request)>) {
+        let asks = self.asks.iter().rev().filter(|ask| ask.block == block);
+        let best = asks.max_by_key(|ask| ask.right.len()).map(|ask| (block, ask.hub));
+        self.ask(cx, best.as_slice(), own);
+    }
+}

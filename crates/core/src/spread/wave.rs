@@ -1,0 +1,92 @@
+//! When this round's wave of values starts, and who is expected in it.
+//!
+//! Owners sign together, so that relays send few bundles and one cut takes them all. The beat comes
+//! from the cuts, and no clock is shared.
+
+use std::time::Duration;
+
+use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
+use crate::context::Context;
+use crate::lattice::{Round, Seq, round_of, seq_of};
+use crate::members::Members;
+use crate::{Snapshot, Time};
+
+/// An owner is awaited until it has sat out this many rounds.
+const AWAITED_FOR_ROUNDS: Round = 3;
+
+#[derive(Default)]
+pub(crate) struct Wave {
+    /// When owners may sign in this round.
+    pub starts_at: Time,
+    /// When the first entry of this round arrived, and the first cut.
+    pub first_entry_at: Option<Time>,
+    pub cut_at: Option<Time>,
+    /// When that cut said that the next wave should start.
+    next_at: Option<Time>,
+    /// The periods of the last few waves, newest first.
+    periods: [Duration; 4],
+    /// Owners that have lately been in time for their round's cut.
+    awaited: Members,
+}
+
+/// The least time from a wave to the next. Waves run back to back would hardly speed updates up, and
+/// would keep every processor too busy to answer scans.
+pub(crate) fn period(cx: &Context, entries: usize, value_bytes: usize) -> Duration {
+    let gap = cx.tuning.wave_gap_min + cx.tuning.wave_gap_min * 2 * entries.min(600) as u32 / 600;
+    gap.max(cx.time_for(value_bytes + entries * ENTRY_OVERHEAD_BYTES))
+}
+
+impl Wave {
+    pub fn awaited(&self) -> &Members {
+        &self.awaited
+    }
+
+    /// That of the fullest recent wave.
+    pub fn period(&self) -> Duration {
+        self.periods.into_iter().max().unwrap_or_default()
+    }
+
+    pub fn note_entry(&mut self, base: &Base, seq: Seq) {
+        if seq == seq_of(base.round()) {
+            self.first_entry_at.get_or_insert(base.cx.now);
+        }
+    }
+
+    pub fn note_cut(&mut self, now: Time, wave_in: Duration) {
+        self.cut_at.get_or_insert(now);
+        self.next_at.get_or_insert(now + wave_in);
+    }
+
+    /// What a cutter of such a batch tells the owners.
+    pub fn next_in(&self, base: &Base, entries: usize, value_bytes: usize) -> Duration {
+        let began_at = self.first_entry_at.unwrap_or_default().saturating_sub(base.pace.trips.near);
+        (self.starts_at.max(began_at) + period(&base.cx, entries, value_bytes)).saturating_sub(base.cx.now)
+    }
+
+    /// The snapshot has risen from `old`.
+    pub fn note_snapshot(&mut self, base: &Base, old: &Snapshot) {
+        let (new, now) = (base.kernel.snapshot(), base.cx.now);
+        let changed = || new.slots().filter(|(slot, seq, _)| *seq > old.view.seq(*slot));
+        let is_in_time = |seq: Seq| round_of(seq) >= new.round();
+        // If most were late, it was the cut that was.
+        let was_cut_late = changed().filter(|(_, seq, _)| is_in_time(*seq)).count() * 2 < changed().count();
+        let is_awaited = |&(slot, seq, _): &(_, Seq, _)| match seq > old.view.seq(slot) {
+            _ if round_of(seq) + AWAITED_FOR_ROUNDS <= new.round() || base.peers.is_equivocator(slot) => false,
+            true => is_in_time(seq) || was_cut_late,
+            false => self.awaited.contains(slot),
+        };
+        self.awaited = new.slots().filter(is_awaited).map(|(slot, ..)| slot).filter(|id| base.cx.roster.voters().contains(*id)).collect();
+        if new.round() == old.round() {
+            return;
+        }
+        // A view that was fetched holds many waves' changes, and says nothing about their pace.
+        let bytes = changed().flat_map(|(.., value)| value).map(|value| value.len()).sum();
+        let period = period(&base.cx, changed().count(), if new.round() == old.round() + 1 { bytes } else { 0 });
+        self.periods.rotate_right(1);
+        self.periods[0] = period;
+        // A cutter can move the beat only so far.
+        let wanted = self.next_at.take().unwrap_or(self.starts_at + period);
+        self.starts_at = wanted.max(self.starts_at + period / 2).clamp(now, now + period);
+        (self.first_entry_at, self.cut_at) = (None, None);
+    }
+}

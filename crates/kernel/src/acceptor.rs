@@ -1,0 +1,286 @@
+//! Holds the snapshot and the seals, and votes for their join (R6, R7).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::crypto::Digest;
+use crate::lattice::{Ballot, Certificate, Entry, Height, Seq, View};
+use crate::{Certified, Effect, Held, Kernel, NodeId, Sealed, Snapshot, Subject};
+
+/// The last few views voted for are kept, since a certificate for any of them may yet come. One that
+/// has been forgotten is fetched, or passed by a higher one.
+const EARLIER_MAX: usize = 4;
+/// A view that it did not vote for is looked for among the joins of this many seals.
+const GUESSED_SEALS_MAX: usize = 4;
+
+/// A view with all its values, certified or not.
+#[derive(Debug)]
+pub struct Contents {
+    view: View,
+    values: Vec<Bytes>,
+    hash: Digest,
+}
+
+impl Contents {
+    /// The entries that `find` has nothing for, if there are any.
+    pub fn gather(
+        view: View,
+        find: impl Fn(&Entry) -> Option<Arc<Held>>,
+    ) -> Result<Arc<Self>, Vec<Entry>> {
+        let value = |entry: &Entry| Some(find(entry).filter(|it| it.entry() == entry)?.value().clone());
+        Ok(Arc::new(Self { values: view.values(value)?, hash: view.hash(), view }))
+    }
+
+    /// `snapshot` joined with `seals`.
+    fn join<'a>(snapshot: &Snapshot, seals: impl Iterator<Item = &'a Sealed>) -> Self {
+        let (mut view, mut values) = (snapshot.view.clone(), snapshot.values.clone());
+        for held in seals.flat_map(|sealed| sealed.filled().items()) {
+            if view.join(held.entry()) {
+                let is_its = view.holds(held.entry());
+                values[usize::from(held.entry().slot)] =
+                    if is_its { held.value().clone() } else { Bytes::new() };
+            }
+        }
+        Self { hash: view.hash(), view, values }
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn values(&self) -> &[Bytes] {
+        &self.values
+    }
+
+    pub fn hash(&self) -> Digest {
+        self.hash
+    }
+
+    /// Its entries, without their signatures.
+    pub fn items(&self) -> impl Iterator<Item = Arc<Held>> {
+        let held = |entry: Entry| Held::unsigned(entry, self.values[usize::from(entry.slot)].clone());
+        self.view.entries().map(held)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoVote {
+    /// The member may not vote, or its disk is busy.
+    NotYet,
+    /// Its last vote was for this very ballot.
+    Repeated,
+    /// The ballot would not cover a vote that may still be certified. It must be renewed first (R9).
+    Bound,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Acceptor {
+    pub snapshot: Arc<Snapshot>,
+    /// Every valid seal that it has been given, until that is dead.
+    pub seals: Vec<Sealed>,
+    /// The last vote. No earlier one was higher.
+    pub voted: Height,
+    /// What it tells scans of its last vote: a vote counts only once it is synced and can leave.
+    pub stated: Height,
+    /// The seals of the last vote that the snapshot does not cover, while that vote is above it.
+    pub lock: Vec<Sealed>,
+    /// The same of other members' votes, each with its height (R12).
+    pub inherited: Vec<(Height, Sealed)>,
+    last_ballot: Option<Ballot>,
+    earlier: VecDeque<Arc<Contents>>,
+    pub closed_for: Option<Digest>,
+}
+
+impl Acceptor {
+    pub fn new(snapshot: Arc<Snapshot>, voted: Height, closed_for: Option<Digest>) -> Self {
+        Self {
+            snapshot,
+            seals: Vec::new(),
+            voted,
+            stated: voted,
+            lock: Vec::new(),
+            inherited: Vec::new(),
+            last_ballot: None,
+            earlier: VecDeque::new(),
+            closed_for,
+        }
+    }
+
+    /// H3: it is as if the member had voted for the hand-over, so no scan takes the empty view for fresh.
+    pub fn begin_with(&mut self, hand_over: Sealed) {
+        let weight = Contents::join(&self.snapshot, [&hand_over].into_iter()).view.weight();
+        self.voted = Height { round: self.snapshot.round() + 1, weight };
+        self.stated = self.voted;
+        self.restore(vec![hand_over]);
+    }
+
+    /// `lock` holds the seals of the last vote.
+    pub fn restore(&mut self, lock: Vec<Sealed>) {
+        self.seals.retain(|held| lock.iter().all(|sealed| sealed.id() != held.id()));
+        self.seals.extend(lock.iter().cloned());
+        self.lock = lock;
+        self.forget();
+    }
+
+    /// Drops what the snapshot has made needless. R7: a vote that is no higher than a certificate is
+    /// covered by it, or is never certified.
+    fn forget(&mut self) {
+        let (view, height) = (&self.snapshot.view, self.snapshot.height());
+        self.lock.retain(|sealed| self.voted > height && sealed.filled().raises(view));
+        self.inherited.retain(|(voted, sealed)| *voted > height && sealed.filled().raises(view));
+        self.seals.retain(|sealed| match sealed.warrant().cut() {
+            Some(_) => !sealed.warrant().is_dead_in(height.round + 1),
+            None => sealed.filled().raises(view),
+        });
+        self.earlier.retain(|contents| contents.view.weight() > height.weight);
+    }
+
+    fn live(&self) -> impl Iterator<Item = &Sealed> {
+        let round = self.snapshot.round() + 1;
+        self.seals.iter().filter(move |sealed| sealed.warrant().is_live_in(round))
+    }
+
+    fn joined<'a>(&self, seals: impl Iterator<Item = &'a Sealed>) -> View {
+        let mut view = self.snapshot.view.clone();
+        seals.flat_map(|it| it.filled().items()).for_each(|held| _ = view.join(held.entry()));
+        view
+    }
+}
+
+impl Kernel {
+    /// The valid seals that it holds: those that are live, not yet live, or can be renewed.
+    pub fn seals(&self) -> &[Sealed] {
+        &self.acceptor.seals
+    }
+
+    /// The snapshot joined with the live seals: what it would vote for (R6).
+    pub fn joined_view(&self) -> View {
+        self.acceptor.joined(self.acceptor.live())
+    }
+
+    /// The snapshot joined with the seals that never lapse. Another of those needs values only for
+    /// the entries that raise this (R14).
+    pub fn lasting_view(&self) -> View {
+        self.acceptor.joined(self.seals().iter().filter(|it| it.warrant().cut().is_none()))
+    }
+
+    /// Takes a seal in. False if it is dead, held already, or lacks a value that a ballot would need.
+    pub fn join(&mut self, sealed: Sealed) -> bool {
+        let filled = sealed.filled();
+        let has_values = filled.is_whole() || {
+            let view = self.lasting_view();
+            let mut raising = filled.batch().entries().iter().filter(|it| view.is_raised_by(it));
+            raising.all(|entry| filled.item(entry.slot).is_some())
+        };
+        let is_new = has_values
+            && !sealed.warrant().is_dead_in(self.round())
+            && self.seals().iter().all(|held| held.id() != sealed.id());
+        self.acceptor.seals.extend(is_new.then_some(sealed));
+        is_new
+    }
+
+    /// R6, R7: votes in the current round for the snapshot joined with every live seal. The share
+    /// comes as an [`Effect`].
+    pub fn vote(&mut self) -> Result<Ballot, NoVote> {
+        let (round, acceptor) = (self.round(), &self.acceptor);
+        if !self.may_vote() || self.log.is_backlogged() || acceptor.voted.round > round {
+            return Err(NoVote::NotYet);
+        }
+        let contents = Contents::join(&acceptor.snapshot, acceptor.live());
+        let ballot = Ballot::new(round, contents.hash, contents.view.weight(), acceptor.closed_for);
+        if acceptor.last_ballot == Some(ballot) {
+            return Err(NoVote::Repeated);
+        }
+        let mut owed = acceptor.lock.iter().chain(acceptor.inherited.iter().map(|(_, it)| it));
+        if owed.any(|sealed| sealed.filled().raises(&contents.view)) {
+            return Err(NoVote::Bound);
+        }
+        // Only seals that the view needs are kept, which bounds them by twice the slots.
+        let mut shown = acceptor.snapshot.view.clone();
+        let is_needed = |sealed: &&Sealed| {
+            let entries = sealed.filled().items().iter().map(|held| held.entry());
+            let is_top = |entry: &Entry| entry.seq + 1 >= contents.view.seq(entry.slot);
+            entries.filter(|entry| is_top(entry) && shown.join(entry)).count() > 0
+        };
+        let lock = acceptor.live().filter(is_needed).cloned().collect();
+        let acceptor = &mut self.acceptor;
+        (acceptor.lock, acceptor.last_ballot) = (lock, Some(ballot));
+        acceptor.voted = acceptor.voted.max(ballot.height());
+        acceptor.earlier.truncate(EARLIER_MAX - 1);
+        acceptor.earlier.push_front(Arc::new(contents));
+        // R8.
+        let write = self.save_state();
+        self.sign_after(write, Subject::Ballot(ballot));
+        Ok(ballot)
+    }
+
+    /// It takes a pairing.
+    pub fn check_certificate(&mut self, certificate: &Certificate) -> Option<Certified> {
+        let is_valid = certificate.is_valid(&self.roster);
+        is_valid.then(|| {
+            self.check_disk_against(certificate);
+            Certified(certificate.clone())
+        })
+    }
+
+    /// The ballot's view, if the kernel has voted for it or can make it from what it holds.
+    pub fn contents_of(&self, ballot: &Ballot) -> Option<Arc<Contents>> {
+        let acceptor = &self.acceptor;
+        if let Some(voted) = acceptor.earlier.iter().find(|it| it.hash == ballot.view) {
+            return Some(voted.clone());
+        }
+        let snapshot = &acceptor.snapshot;
+        let may_be_in = |sealed: &&Sealed| {
+            sealed.warrant().cut().is_none_or(|cut| cut.round <= ballot.round)
+                && sealed.filled().raises(&snapshot.view)
+        };
+        let seals: Vec<_> = acceptor.seals.iter().filter(may_be_in).collect();
+        let picked = |picks: u32| {
+            // Any beyond the first few go with the last of those.
+            let is_picked = move |at: usize| picks >> at.min(GUESSED_SEALS_MAX - 1) & 1 == 1;
+            seals.iter().enumerate().filter(move |(at, _)| is_picked(*at)).map(|(_, it)| *it)
+        };
+        (0..1 << seals.len().min(GUESSED_SEALS_MAX))
+            .rev()
+            .filter(|picks| acceptor.joined(picked(*picks)).weight() == ballot.weight)
+            .map(|picks| Arc::new(Contents::join(snapshot, picked(picks))))
+            .find(|contents| contents.hash == ballot.view)
+    }
+
+    /// Makes the certified view the snapshot. False if it is no higher, or `contents` are another's.
+    pub fn adopt(&mut self, certified: &Certified, contents: &Contents) -> bool {
+        let is_higher = certified.height() > self.snapshot().height();
+        if !is_higher || contents.hash != certified.ballot.view {
+            return false;
+        }
+        let (view, values) = (contents.view.clone(), contents.values.clone());
+        self.advance_to(Snapshot { certificate: certified.0.clone(), view, values });
+        self.advance_recovery();
+        true
+    }
+
+    pub(crate) fn advance_to(&mut self, snapshot: Snapshot) {
+        let snapshot = Arc::new(snapshot);
+        self.log.note_certified(&self.acceptor, &snapshot);
+        self.shards.forget_for(snapshot.round());
+        self.acceptor.snapshot = snapshot.clone();
+        self.acceptor.forget();
+        self.publish();
+        self.acknowledge_updates();
+        self.effects.push_back(Effect::Advanced(snapshot));
+    }
+
+    /// The entry at this slot and seq in a seal or in the snapshot. With no digest, any one will do.
+    pub fn find(&self, slot: NodeId, seq: Seq, digest: Option<Digest>) -> Option<Arc<Held>> {
+        let is_it = |entry: &Entry| entry.seq == seq && digest.is_none_or(|it| it == entry.digest);
+        let mut sealed = self.seals().iter().rev().flat_map(|sealed| sealed.filled().item(slot));
+        sealed.find(|held| is_it(held.entry())).cloned().or_else(|| {
+            let snapshot = self.snapshot();
+            let version = snapshot.view.0.get(usize::from(slot)).filter(|it| it.seq > 0)?;
+            let entry = Entry { slot, seq: version.seq, digest: version.digest };
+            is_it(&entry).then(|| Held::unsigned(entry, snapshot.values[usize::from(slot)].clone()))
+        })
+    }
+}

@@ -1,0 +1,56 @@
+//! Hashes, keys and signatures: thin wrappers around BLAKE3, Ed25519 (ZIP 215) and BLS12-381.
+
+mod keys;
+mod multi;
+#[cfg(feature = "stand-in")]
+mod stand_in;
+mod statement;
+mod verifier;
+#[cfg(feature = "stand-in")]
+mod work;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use keys::{KeyFault, PublicKeys, SecretKeys};
+pub use multi::MultiSignature;
+pub use statement::{Rank, Statement};
+pub(crate) use verifier::Verifier;
+#[cfg(feature = "stand-in")]
+pub use work::Work;
+
+/// A BLAKE3 hash.
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    /// Marks a void slot. No value is known that hashes to it.
+    pub const VOID: Self = Self([0xff; 32]);
+
+    /// The digest of a slot's value.
+    pub fn of(value: &[u8]) -> Self {
+        #[cfg(feature = "stand-in")]
+        Work::count(|work| work.hashed_bytes += value.len() as u64);
+        Self(blake3::hash(value).into())
+    }
+}
+
+impl std::fmt::Debug for Digest {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0[..4].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+/// An Ed25519 signature.
+pub type Signature = [u8; 64];
+
+/// The one encoding of `item`.
+pub fn encode(item: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    borsh::to_vec(item).expect("writing to memory cannot fail")
+}
+
+/// Hashes `item` so that it cannot be mistaken for an item of another `kind`.
+pub fn hash_of(kind: &str, item: &(impl BorshSerialize + ?Sized)) -> Digest {
+    Digest::of(&encode(&(kind, item)))
+}

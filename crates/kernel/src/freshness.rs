@@ -1,0 +1,244 @@
+//! Shows that a certified view is no older than a scan (R10, R13).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand_chacha::rand_core::CryptoRng;
+
+use crate::crypto::SecretKeys;
+use crate::lattice::Height;
+use crate::members::Members;
+use crate::waiting::Waiting;
+use crate::{NodeId, RequestId, Roster, Snapshot};
+
+/// 96 bits, so that a relay that has stored answers for years still has none for the next scan.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Nonce(pub [u8; 12]);
+
+impl Nonce {
+    pub fn draw(rng: &mut impl CryptoRng) -> Self {
+        let mut nonce = Self::default();
+        rng.fill_bytes(&mut nonce.0);
+        nonce
+    }
+}
+
+/// The part of a kernel that the read path needs. Only the kernel changes it.
+pub struct Witness {
+    roster: Arc<Roster>,
+    me: NodeId,
+    /// The key shared with each member.
+    keys: Arc<[[u8; 32]]>,
+    /// The last synced vote, if the member may answer, and the snapshot.
+    state: Mutex<(Option<Height>, Arc<Snapshot>)>,
+}
+
+impl Witness {
+    pub(crate) fn new(
+        roster: Arc<Roster>,
+        me: NodeId,
+        keys: &SecretKeys,
+        snapshot: Arc<Snapshot>,
+    ) -> Self {
+        let keys = roster.listing().members.iter().map(|it| keys.shared_with(&it.keys)).collect();
+        Self { roster, me, keys, state: Mutex::new((None, snapshot)) }
+    }
+
+    #[cfg(feature = "lies")]
+    pub(crate) fn fork(&self) -> Self {
+        let (roster, keys) = (self.roster.clone(), self.keys.clone());
+        Self { roster, me: self.me, keys, state: Mutex::new((None, self.snapshot())) }
+    }
+
+    fn state(&self) -> std::sync::MutexGuard<'_, (Option<Height>, Arc<Snapshot>)> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn publish(&self, stated: Option<Height>, snapshot: Arc<Snapshot>) {
+        // The old snapshot is freed outside the lock.
+        let _old = std::mem::replace(&mut *self.state(), (stated, snapshot));
+    }
+
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    pub fn snapshot(&self) -> Arc<Snapshot> {
+        self.state().1.clone()
+    }
+
+    pub fn height(&self) -> Height {
+        self.state().1.height()
+    }
+
+    /// R13: the last vote and a tag for each scanner. `None` if the member may not answer, or a
+    /// scanner is no voter.
+    pub fn answer(&self, scanners: &[(NodeId, Nonce)]) -> Option<(Height, Vec<u64>)> {
+        let voted = self.state().0?;
+        let tag = |&(scanner, nonce): &(NodeId, Nonce)| {
+            self.roster.voters().contains(scanner).then(|| self.tag(scanner, self.me, nonce, voted))
+        };
+        Some((voted, scanners.iter().map(tag).collect::<Option<_>>()?))
+    }
+
+    /// A tag that no rule has allowed.
+    #[cfg(feature = "lies")]
+    pub fn forge_tag(&self, scanner: NodeId, nonce: Nonce, voted: Height) -> u64 {
+        self.tag(scanner, self.me, nonce, voted)
+    }
+
+    /// `voter`'s tag, under the key that this member shares with `peer`. Naming the voter keeps a
+    /// member's own tag from being handed back to it as the peer's.
+    fn tag(&self, peer: NodeId, voter: NodeId, nonce: Nonce, voted: Height) -> u64 {
+        let mut message = [0; 62];
+        message[..32].copy_from_slice(&self.roster.digest().0);
+        message[32..44].copy_from_slice(&nonce.0);
+        message[44..52].copy_from_slice(&voted.round.to_le_bytes());
+        message[52..60].copy_from_slice(&voted.weight.to_le_bytes());
+        message[60..].copy_from_slice(&voter.to_le_bytes());
+        let mac = blake3::keyed_hash(&self.keys[usize::from(peer)], &message);
+        u64::from_le_bytes(*mac.as_bytes().first_chunk().expect("a hash is longer than a tag"))
+    }
+}
+
+/// The last votes that voters stated after they saw one nonce.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Answers {
+    /// Each voter is under the lowest that it stated.
+    by_height: BTreeMap<Height, Members>,
+}
+
+impl Answers {
+    pub fn insert(&mut self, voter: NodeId, voted: Height) {
+        let old = self.by_height.iter_mut().find(|(_, voters)| voters.contains(voter));
+        match old {
+            Some((height, _)) if *height <= voted => return,
+            Some((_, voters)) => voters.remove(voter),
+            None => {}
+        }
+        self.by_height.retain(|_, voters| !voters.is_empty());
+        self.by_height.entry(voted).or_default().insert(voter);
+    }
+
+    pub fn up_to(&self, height: Height) -> impl Iterator<Item = &Members> {
+        self.by_height.range(..=height).map(|(_, voters)| voters)
+    }
+
+    /// R10: every earlier certificate has a correct signer among any q answers, and is no higher than
+    /// that signer's last vote. So any certificate of at least this height is fresh.
+    pub fn fresh_from(&self, quorum: usize) -> Option<Height> {
+        let mut count = 0;
+        let is_enough = |(_, voters): &(&Height, &Members)| {
+            count += voters.len();
+            count >= quorum
+        };
+        self.by_height.iter().find(is_enough).map(|(height, _)| *height)
+    }
+}
+
+/// Serves the scans numbered up to `scans`, all of which began before its nonce was drawn.
+struct Poll {
+    nonce: Nonce,
+    scans: u64,
+    answers: Answers,
+}
+
+/// One member's scans.
+pub struct Freshness {
+    witness: Arc<Witness>,
+    waiting: Waiting,
+    polls: VecDeque<Poll>,
+    /// The last scan that has a poll.
+    polled: u64,
+}
+
+impl Freshness {
+    pub fn new(witness: Arc<Witness>) -> Self {
+        Self { witness, waiting: Waiting::default(), polls: VecDeque::new(), polled: 0 }
+    }
+
+    /// Goes on under another roster. The scans that wait need a new poll.
+    pub fn move_to(&mut self, witness: Arc<Witness>) {
+        let waiting: Vec<_> = self.waiting.requests().collect();
+        *self = Self::new(witness);
+        waiting.into_iter().for_each(|request| self.handle_scan(request));
+    }
+
+    pub fn handle_scan(&mut self, request: RequestId) {
+        self.waiting.push(request);
+    }
+
+    pub fn cancel(&mut self, request: RequestId) {
+        self.waiting.cancel(request);
+    }
+
+    pub fn has_scans(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Whether a scan has begun since the last poll did.
+    pub fn needs_poll(&self) -> bool {
+        self.has_scans() && self.waiting.last() > self.polled
+    }
+
+    /// Begins a poll, which serves every scan that waits now.
+    pub fn begin_poll(&mut self, rng: &mut impl CryptoRng) -> Nonce {
+        let nonce = Nonce::draw(rng);
+        self.polled = self.waiting.last();
+        self.polls.push_back(Poll { nonce, scans: self.polled, answers: Answers::default() });
+        nonce
+    }
+
+    /// Forgets a poll. Its scans that still wait are served by a later one.
+    pub fn end_poll(&mut self, nonce: Nonce) {
+        self.polls.retain(|poll| poll.nonce != nonce);
+        self.polled = self.polls.back().map_or(0, |poll| poll.scans);
+    }
+
+    /// R13: counts each of `voters` whose tag is right, and returns those. `tags` has one for each,
+    /// or the XOR of all, which is right for all of them or for none.
+    pub fn take_tags(
+        &mut self,
+        nonce: Nonce,
+        voted: Height,
+        voters: &[NodeId],
+        tags: &[u64],
+    ) -> Vec<NodeId> {
+        let witness = &self.witness;
+        let distinct: Members = voters.iter().copied().collect();
+        let poll = self.polls.iter_mut().find(|poll| poll.nonce == nonce);
+        // A voter that is named twice would cancel its own tag.
+        let are_voters = distinct.len() == voters.len() && distinct.is_subset(witness.roster.voters());
+        let Some(poll) = poll.filter(|_| are_voters) else { return Vec::new() };
+        let expected = voters.iter().map(|id| witness.tag(*id, *id, nonce, voted));
+        let right: Vec<_> = if tags.len() == voters.len() {
+            let pairs = voters.iter().zip(expected.zip(tags));
+            pairs.filter(|(_, (own, tag))| own == *tag).map(|(id, _)| *id).collect()
+        } else if tags == [expected.fold(0, |sum, tag| sum ^ tag)] {
+            voters.to_vec()
+        } else {
+            Vec::new()
+        };
+        right.iter().for_each(|voter| poll.answers.insert(*voter, voted));
+        right
+    }
+
+    /// The height from which a view is fresh for that poll, once a quorum has answered it.
+    pub fn fresh_from(&self, nonce: Nonce) -> Option<Height> {
+        let poll = self.polls.iter().find(|poll| poll.nonce == nonce)?;
+        poll.answers.fresh_from(self.witness.roster.quorum())
+    }
+
+    /// The newest poll that the snapshot is fresh for, with that snapshot and the scans that may now
+    /// return it.
+    pub fn release(&mut self) -> Option<(Nonce, Arc<Snapshot>, Vec<RequestId>)> {
+        let (snapshot, quorum) = (self.witness.snapshot(), self.witness.roster.quorum());
+        let is_fresh =
+            |poll: &&Poll| poll.answers.fresh_from(quorum).is_some_and(|it| it <= snapshot.height());
+        let poll = self.polls.iter().rfind(is_fresh)?;
+        Some((poll.nonce, snapshot, self.waiting.take_up_to(poll.scans).into_values().collect()))
+    }
+}

@@ -1,0 +1,78 @@
+//! What a vote is for, and a quorum of them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Round, View};
+use crate::crypto::{Digest, MultiSignature, Statement};
+use crate::{NodeId, Roster};
+
+/// What a voter signs (R7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ballot {
+    pub round: Round,
+    /// [`View::hash`] of the proposed view.
+    pub view: Digest,
+    /// [`View::weight`] of the proposed view.
+    pub weight: u64,
+    /// These three are zero in every new ballot. Stored certificates and saved proofs sign others.
+    pub challenge: Digest,
+    pub term: u64,
+    pub proposer: NodeId,
+    /// The digest of the next roster, if the ballot hands the view over to it (H2).
+    pub successor: Option<Digest>,
+}
+
+/// Orders certificates: the view of a higher one covers the view of a lower one.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Height {
+    pub round: Round,
+    pub weight: u64,
+}
+
+impl Ballot {
+    pub fn new(round: Round, view: Digest, weight: u64, successor: Option<Digest>) -> Self {
+        Self { round, view, weight, challenge: Digest::default(), term: 0, proposer: 0, successor }
+    }
+
+    pub fn height(&self) -> Height {
+        Height { round: self.round, weight: self.weight }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    pub ballot: Ballot,
+    pub votes: MultiSignature,
+}
+
+impl Certificate {
+    /// A roster's first round certifies the empty view, and needs no votes.
+    pub fn genesis(roster: &Roster) -> Self {
+        let view = View::empty(roster.slots()).hash();
+        let ballot = Ballot::new(roster.first_round(), view, 0, None);
+        Self { ballot, votes: MultiSignature::none() }
+    }
+
+    /// Never true of a hand-over, which answers no scan and acknowledges nothing (H2).
+    pub fn is_valid(&self, roster: &Roster) -> bool {
+        (self.ballot.successor.is_none() && self.has_quorum(roster))
+            || *self == Self::genesis(roster)
+    }
+
+    /// Whether the roster before `roster` handed this view over to it.
+    pub fn is_hand_over_to(&self, roster: &Roster) -> bool {
+        self.ballot.successor == Some(roster.digest())
+            && roster.previous().is_some_and(|previous| self.has_quorum(previous))
+    }
+
+    fn has_quorum(&self, roster: &Roster) -> bool {
+        let topic = Statement::Vote(&self.ballot).topic(roster);
+        roster.is_multi_signed(topic, &self.votes, roster.quorum())
+    }
+
+    pub fn height(&self) -> Height {
+        self.ballot.height()
+    }
+}

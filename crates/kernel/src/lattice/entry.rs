@@ -1,0 +1,77 @@
+//! One value of one slot.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::Seq;
+use crate::crypto::{Digest, Signature, Statement};
+use crate::{NodeId, Roster};
+
+/// The largest value that a slot holds.
+pub const VALUE_BYTES_MAX: usize = 65_536;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Entry {
+    pub slot: NodeId,
+    pub seq: Seq,
+    pub digest: Digest,
+}
+
+impl Entry {
+    /// Whether it stands for two values at the seq below, and has none of its own (R5).
+    pub fn is_void(&self) -> bool {
+        self.digest == Digest::VOID
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedEntry {
+    pub entry: Entry,
+    pub signature: Signature,
+}
+
+impl SignedEntry {
+    pub fn is_valid(&self, roster: &Roster) -> bool {
+        let topic = Statement::Entry(&self.entry).topic(roster);
+        roster.is_signed(self.entry.slot, topic, &self.signature)
+    }
+}
+
+/// A signed entry as it travels: with the value in place of its digest.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Published {
+    pub slot: NodeId,
+    pub seq: Seq,
+    pub signature: Signature,
+    pub value: Bytes,
+}
+
+impl Published {
+    #[cfg(feature = "lies")]
+    pub fn sign(roster: &Roster, keys: &crate::crypto::SecretKeys, slot: NodeId, seq: Seq, value: Bytes) -> Self {
+        let entry = Entry { slot, seq, digest: Digest::of(&value) };
+        Self { slot, seq, signature: keys.sign(Statement::Entry(&entry).topic(roster)), value }
+    }
+
+    /// Hashes the value.
+    pub fn signed_entry(&self) -> SignedEntry {
+        let entry = Entry { slot: self.slot, seq: self.seq, digest: Digest::of(&self.value) };
+        SignedEntry { entry, signature: self.signature }
+    }
+}
+
+/// Two entries for one slot and seq: proof that the slot's key is misused (R5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Equivocation(pub SignedEntry, pub SignedEntry);
+
+impl Equivocation {
+    pub fn is_valid(&self, roster: &Roster) -> bool {
+        let (a, b) = (self.0.entry, self.1.entry);
+        (a.slot, a.seq) == (b.slot, b.seq)
+            && a.digest != b.digest
+            && self.0.is_valid(roster)
+            && self.1.is_valid(roster)
+    }
+}

@@ -1,0 +1,38 @@
+//! What the members agree on: entries, batches, views and certificates.
+
+mod batch;
+mod certificate;
+mod entry;
+mod seal;
+mod view;
+
+pub use batch::{Batch, Places};
+pub use certificate::{Ballot, Certificate, Height};
+pub use entry::{Entry, Equivocation, Published, SignedEntry, VALUE_BYTES_MAX};
+pub use seal::{Coding, Cut, LIVE_ROUNDS, Seal, Warrant};
+pub use view::{Snapshot, Version, View};
+
+use crate::roster::first_round_at;
+
+/// Counts certificates: each round can begin only once the one before it has a certificate.
+pub type Round = u64;
+
+/// Orders one slot's entries. 0 is "never written". Owners use even seqs, and the odd one above each
+/// is kept for its void (R5).
+pub type Seq = u64;
+
+/// The seq of an entry that is signed in `round` (R1).
+pub fn seq_of(round: Round) -> Seq {
+    round.saturating_add(round - first_round_at(round)).saturating_add(4)
+}
+
+/// The round in which an entry with this seq was signed.
+pub fn round_of(seq: Seq) -> Round {
+    first_round_at(seq) + (seq - first_round_at(seq)).saturating_sub(4) / 2
+}
+
+/// R3: whether a batch of `round` may hold this seq. The lower bound lies above all that disk format
+/// 2, whose seqs were rounds, can have sealed.
+pub fn may_cut(seq: Seq, round: Round) -> bool {
+    seq.is_multiple_of(2) && (round.saturating_add(4)..=seq_of(round)).contains(&seq)
+}

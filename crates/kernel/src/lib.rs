@@ -1,0 +1,46 @@
+//! The numbered rules of `docs/protocol.md`, and the keys. Every answer that a client gets depends on
+//! this crate, and on no other part of the protocol.
+//!
+//! [`Kernel`] is one member under one roster. It has no clock and sends nothing: its caller decides
+//! what to try and when, and may be wrong in any way without harm to an answer.
+//!
+//! | Module | Holds | Gives |
+//! |---|---|---|
+//! | `verified` | nothing | entries, seals and certificates that only a check can construct |
+//! | `owner` | its uncovered entries | signed entries, acknowledgments |
+//! | `voucher` | its shards | vouches |
+//! | `acceptor` | the snapshot, the seals, the last vote | votes |
+//! | `freshness` | nonces and answers | which scans may return which view |
+//! | `recovery` | the steps of a restart | the floor, the right to vote |
+//! | `log` | write numbers | records. It alone releases a share, once that is synced |
+
+#![cfg_attr(not(test), deny(clippy::unwrap_used))]
+
+mod acceptor;
+mod coding;
+pub mod crypto;
+mod freshness;
+mod kernel;
+pub mod lattice;
+mod log;
+pub mod members;
+mod owner;
+mod rebuild;
+mod recovery;
+pub mod roster;
+mod share;
+mod verified;
+mod voucher;
+mod waiting;
+
+pub use acceptor::{Contents, NoVote};
+pub use coding::{Code, Shard};
+pub use freshness::{Freshness, Nonce, Witness};
+pub use kernel::{Effect, Halt, Kernel, RequestId, Storage};
+pub use lattice::{Snapshot, VALUE_BYTES_MAX};
+pub use log::Write;
+pub use recovery::{Answer, Standing};
+pub use roster::{NodeId, Roster};
+pub use share::{Share, Subject};
+pub use verified::{Certified, Filled, HandOver, Held, Quorate, Sealed};
+pub use voucher::NoVouch;

@@ -1,0 +1,60 @@
+//! The records in a member's store.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::format2;
+use crate::crypto::{Digest, Signature, encode};
+use crate::lattice::{Certificate, Coding, Entry, Height, Places, Seal};
+use crate::{NodeId, Shard};
+
+/// The order of the variants is part of the disk format.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) enum Record {
+    /// The key was just generated, so the member has never signed anything (R12).
+    Born,
+    Format2Values(Vec<Bytes>),
+    Format2Shard(Coding, NodeId, Shard),
+    Format2Checkpoint(Box<format2::State>, Vec<(Coding, NodeId, Shard)>),
+    Format2State(Box<format2::State>),
+    /// This member's shard of a batch that it vouched for (R15).
+    Shard(Coding, Shard),
+    /// Starts the store: a state whose snapshot is whole, and the shards that are still needed.
+    Checkpoint(Box<State>, Vec<(Coding, Shard)>),
+    State(Box<State>),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct State {
+    /// Values that this state names, and no earlier record has.
+    pub values: Vec<Bytes>,
+    pub sound: bool,
+    pub voted: Height,
+    /// The snapshot is the join of `entries` and `coded`, over this state and all earlier ones.
+    pub snapshot: Certificate,
+    pub entries: Vec<Entry>,
+    pub coded: Vec<CodedBatch>,
+    pub lock: Vec<StoredSeal>,
+}
+
+/// A certified batch whose values are in the vouchers' shards.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CodedBatch {
+    pub id: Digest,
+    pub coding: Coding,
+    pub places: Places,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredSeal {
+    pub seal: Seal,
+    pub places: Places,
+    /// `None` if it rests on shards.
+    pub entries: Option<Vec<Entry>>,
+    /// Those of the owners that did not vouch (R4).
+    pub signatures: Vec<(NodeId, Signature)>,
+}
+
+pub(crate) fn first_record() -> Vec<u8> {
+    encode(&Record::Born)
+}

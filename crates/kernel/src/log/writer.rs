@@ -1,0 +1,209 @@
+//! Writes records, and holds each share back until the records that it rests on are synced (R8).
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+
+use super::record::{CodedBatch, Record, State, StoredSeal};
+use crate::acceptor::Acceptor;
+use crate::crypto::{Digest, encode};
+use crate::lattice::{Coding, Entry, Height, Round, Seq};
+use crate::{Effect, Kernel, NodeId, Sealed, Shard, Share, Snapshot, Subject};
+
+/// With this many writes unsynced, the member signs nothing new until the disk catches up.
+const UNSYNCED_MAX: usize = 4;
+/// A value that has rested on shards for this many rounds is written whole. That bounds the
+/// batches that a restarted member must decode.
+const SETTLE_AFTER_ROUNDS: Round = 16;
+
+/// One record for the store, which treats it as opaque bytes.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// Rises by one with each write. Writes must become durable in this order.
+    pub number: u64,
+    /// Whether this record replaces all earlier ones, atomically, or follows them.
+    pub checkpoint: bool,
+    pub record: Vec<u8>,
+}
+
+/// How the store has one slot of the snapshot.
+#[derive(Clone, Copy, Debug, Default)]
+struct Kept {
+    seq: Seq,
+    /// The round of the coded batch that it rests on, if its value is not in the store.
+    coded_in: Option<Round>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Log {
+    pub checkpoint_after_bytes: u64,
+    /// It differs from member to member, so that a quorum never rewrites its stores at once.
+    sixty_fourths_more: u64,
+    written: u64,
+    /// The number of each write that is not known to be synced, and the last vote then.
+    unsynced: VecDeque<(u64, Height)>,
+    /// Shares that wait for the write with this number.
+    held: VecDeque<(u64, Share)>,
+    // Since the last checkpoint:
+    kept: Vec<Kept>,
+    values: BTreeSet<Digest>,
+    appended_bytes: u64,
+    checkpoint_bytes: u64,
+    /// Coded batches that the snapshot has taken in since the last state was written.
+    certified: Vec<CodedBatch>,
+}
+
+impl Log {
+    pub fn new(checkpoint_after_bytes: u64, me: NodeId) -> Self {
+        let sixty_fourths_more = u64::from(me) * 37 % 64;
+        Self { checkpoint_after_bytes, sixty_fourths_more, ..Self::default() }
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.unsynced.len() >= UNSYNCED_MAX
+    }
+
+    /// R15: a batch that was certified while it was live is in every snapshot for which its shards
+    /// are dropped.
+    pub fn note_certified(&mut self, before: &Acceptor, snapshot: &Snapshot) {
+        let coded = |sealed: &Sealed| {
+            let (cut, filled) = (sealed.warrant().cut()?, sealed.filled());
+            let is_taken_in = cut.is_live_in(snapshot.round())
+                && filled.raises(&before.snapshot.view)
+                && !filled.raises(&snapshot.view);
+            let coding = cut.coding().filter(|_| is_taken_in)?;
+            Some(CodedBatch { id: cut.batch, coding, places: filled.batch().places() })
+        };
+        self.certified.extend(before.seals.iter().flat_map(coded));
+        self.certified.drain(..self.certified.len().saturating_sub(SETTLE_AFTER_ROUNDS as usize));
+    }
+
+    fn unwritten<'a>(&mut self, values: impl Iterator<Item = (Digest, &'a Bytes)>) -> Vec<Bytes> {
+        values.filter(|(digest, _)| self.values.insert(*digest)).map(|(_, v)| v.clone()).collect()
+    }
+
+    /// What the store lacks of `snapshot`: entries to write whole, and batches to name.
+    fn take_changes(&mut self, snapshot: &Snapshot) -> (Vec<Entry>, Vec<CodedBatch>) {
+        let slots = snapshot.values.len();
+        self.kept.resize(slots, Kept::default());
+        let coded = std::mem::take(&mut self.certified);
+        for batch in &coded {
+            for (slot, seq) in batch.places.list(slots).unwrap_or_default() {
+                let kept = &mut self.kept[usize::from(slot)];
+                if seq > kept.seq {
+                    *kept = Kept { seq, coded_in: Some(batch.coding.round) };
+                }
+            }
+        }
+        let mut is_due = |entry: &Entry| {
+            let kept = &mut self.kept[usize::from(entry.slot)];
+            let is_old = kept.coded_in.is_some_and(|it| it + SETTLE_AFTER_ROUNDS <= snapshot.round());
+            let is_due = entry.seq > kept.seq || is_old;
+            if is_due {
+                *kept = Kept { seq: entry.seq, coded_in: None };
+            }
+            is_due
+        };
+        (snapshot.view.entries().filter(|entry| is_due(entry)).collect(), coded)
+    }
+
+    /// R15: the shards of a live cut last until some member has a snapshot above this vote.
+    fn store_seal(&mut self, sealed: &Sealed, values: &mut Vec<Bytes>) -> StoredSeal {
+        let filled = sealed.filled();
+        let is_coded = sealed.warrant().cut().is_some_and(|cut| cut.root.is_some());
+        if !is_coded {
+            let items = filled.items().iter().map(|held| (held.entry().digest, held.value()));
+            values.extend(self.unwritten(items));
+        }
+        StoredSeal {
+            seal: sealed.seal().clone(),
+            places: filled.batch().places(),
+            entries: (!is_coded).then(|| filled.batch().entries().to_vec()),
+            signatures: sealed.signatures(),
+        }
+    }
+
+    /// The first write after a start is one too, so that restarts cannot make the store grow.
+    fn is_checkpoint_due(&self) -> bool {
+        let least = self.checkpoint_after_bytes.max(2 * self.checkpoint_bytes);
+        self.written == 0 || self.appended_bytes >= least + least / 64 * self.sixty_fourths_more
+    }
+}
+
+impl Kernel {
+    pub fn is_synced(&self, write: u64) -> bool {
+        self.log.unsynced.front().is_none_or(|(first, _)| *first > write)
+    }
+
+    /// Every write up to and including `number` is durable.
+    pub fn handle_synced(&mut self, number: u64) {
+        while let Some((_, voted)) = self.log.unsynced.pop_front_if(|(write, _)| *write <= number) {
+            self.acceptor.stated = self.acceptor.stated.max(voted);
+        }
+        // R10: scans are told of a vote before anyone can count it.
+        self.publish();
+        while let Some((_, share)) = self.log.held.pop_front_if(|(write, _)| *write <= number) {
+            self.effects.push_back(Effect::Share(Box::new(share)));
+        }
+    }
+
+    /// The one place where a vote or a vouch is signed.
+    pub(crate) fn sign_after(&mut self, write: u64, subject: Subject) {
+        let share = Share::sign(&self.roster, &self.keys, self.me, subject);
+        if self.is_synced(write) {
+            self.effects.push_back(Effect::Share(Box::new(share)));
+        } else {
+            self.log.held.push_back((write, share));
+        }
+    }
+
+    pub(crate) fn save_shard(&mut self, coding: Coding, shard: Shard) -> u64 {
+        if self.log.is_checkpoint_due() {
+            self.save_state();
+        }
+        self.write(false, &Record::Shard(coding, shard))
+    }
+
+    /// Replaces the whole store.
+    pub(crate) fn save_checkpoint(&mut self) -> u64 {
+        self.log.appended_bytes = u64::MAX;
+        self.save_state()
+    }
+
+    /// Writes the snapshot, the last vote and its seals, and returns the write's number.
+    ///
+    /// # Panics
+    /// If the kernel is rebuilding.
+    pub fn save_state(&mut self) -> u64 {
+        assert!(!self.is_rebuilding(), "the store holds more of the lock than memory does");
+        let (sound, is_checkpoint) = (self.is_sound(), self.log.is_checkpoint_due());
+        let (log, Acceptor { snapshot, voted, lock, .. }) = (&mut self.log, &self.acceptor);
+        if is_checkpoint {
+            (log.kept, log.values, log.certified) = Default::default();
+        }
+        let (entries, coded) = log.take_changes(snapshot);
+        let value = |entry: &Entry| (entry.digest, &snapshot.values[usize::from(entry.slot)]);
+        let mut values = log.unwritten(entries.iter().map(value));
+        let lock = lock.iter().map(|sealed| log.store_seal(sealed, &mut values)).collect();
+        let (voted, snapshot) = (*voted, snapshot.certificate.clone());
+        let state = Box::new(State { values, sound, voted, snapshot, entries, coded, lock });
+        let record = match is_checkpoint {
+            true => Record::Checkpoint(state, self.shards.all()),
+            false => Record::State(state),
+        };
+        self.write(is_checkpoint, &record)
+    }
+
+    fn write(&mut self, checkpoint: bool, record: &Record) -> u64 {
+        let (log, record) = (&mut self.log, encode(record));
+        if checkpoint {
+            (log.appended_bytes, log.checkpoint_bytes) = (0, record.len() as u64);
+        } else {
+            log.appended_bytes += record.len() as u64;
+        }
+        log.written += 1;
+        log.unsynced.push_back((log.written, self.acceptor.voted));
+        self.effects.push_back(Effect::Write(Write { number: log.written, checkpoint, record }));
+        log.written
+    }
+}

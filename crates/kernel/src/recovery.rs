@@ -1,0 +1,284 @@
+//! How a member comes back, whatever its disk says (R11, R12).
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::crypto::Digest;
+use crate::freshness::Answers;
+use crate::lattice::{Certificate, Coding, Height, LIVE_ROUNDS, Round};
+use crate::members::Members;
+use crate::rebuild::Rebuild;
+use crate::{Kernel, NodeId, Nonce, Sealed, Shard};
+
+/// How far a member has come since it started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// Its disk is empty or damaged, so it needs a quorum of other nodes.
+    Blank,
+    /// Its disk looks sound, but it may not vote yet.
+    CatchingUp,
+    /// It votes from its disk, before it has been able to catch up in full.
+    Mustered,
+    Voting,
+}
+
+/// What a member with a sound disk tells one that has just started.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answer {
+    pub nonce: Nonce,
+    /// Its last vote.
+    pub voted: Height,
+    /// Whether it may answer scans. Only then does this count under R10.
+    pub counts: bool,
+    /// Its lock is its snapshot, of this height, joined with the seals that have these ids.
+    pub base: Height,
+    pub seals: Vec<Digest>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Recovery {
+    standing: Standing,
+    /// The standing before this one, and the write that records the change.
+    before: (Standing, u64),
+    /// What the store holds beyond its checkpoint. Until it is restored, nothing is voted or written.
+    pub rebuild: Option<Rebuild>,
+    pub stored_certificate: Option<Certificate>,
+    /// r: no certificate made before this start has a higher round.
+    horizon: Option<Round>,
+    nonce: Nonce,
+    answers: Answers,
+    /// Each member's last answer.
+    locks: BTreeMap<NodeId, Answer>,
+    pub is_retired: bool,
+}
+
+impl Recovery {
+    pub fn new(
+        sound: bool,
+        rebuild: Option<Rebuild>,
+        stored_certificate: Option<Certificate>,
+        nonce: Nonce,
+    ) -> Self {
+        let standing = if sound { Standing::CatchingUp } else { Standing::Blank };
+        Self {
+            standing,
+            before: (standing, 0),
+            rebuild,
+            stored_certificate,
+            horizon: None,
+            nonce,
+            answers: Answers::default(),
+            locks: BTreeMap::new(),
+            is_retired: false,
+        }
+    }
+
+    /// H3: this process is older than the roster.
+    pub fn begin_in_service(&mut self, first_round: Round, has_hand_over: bool) {
+        self.horizon = Some(first_round);
+        if has_hand_over {
+            self.standing = Standing::Voting;
+        }
+    }
+}
+
+impl Kernel {
+    pub fn standing(&self) -> Standing {
+        self.recovery.standing
+    }
+
+    /// The standing that the disk has. An operator who sees that a node has caught up may take the
+    /// next one down.
+    pub fn saved_standing(&self) -> Standing {
+        let (before, write) = self.recovery.before;
+        if self.is_synced(write) { self.recovery.standing } else { before }
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.recovery.standing != Standing::Blank
+    }
+
+    pub fn is_rebuilding(&self) -> bool {
+        self.recovery.rebuild.is_some()
+    }
+
+    pub fn may_vote(&self) -> bool {
+        matches!(self.recovery.standing, Standing::Mustered | Standing::Voting)
+            && !self.recovery.is_retired
+    }
+
+    /// Answering counts as voting, and a closed voter may be in a hand-over already (H1).
+    pub fn may_answer(&self) -> bool {
+        self.may_vote() && self.acceptor.closed_for.is_none()
+    }
+
+    /// R11: the first round in which this member cannot have signed before it started.
+    pub fn floor(&self) -> Option<Round> {
+        self.recovery.horizon.map(|horizon| horizon + 2)
+    }
+
+    /// R11: a snapshot of this round covers all that an earlier life's votes and shards could matter to.
+    pub fn rejoin_round(&self) -> Option<Round> {
+        self.recovery.horizon.map(|horizon| horizon + 1 + LIVE_ROUNDS)
+    }
+
+    /// The nonce to put to the voters, and those whose answers are of use as they stand. `None` once
+    /// the member needs no more.
+    pub fn inquiry(&self) -> Option<(Nonce, Members)> {
+        let Recovery { standing, horizon, nonce, answers, locks, .. } = &self.recovery;
+        let settled = match horizon {
+            None => answers.up_to(self.snapshot().height()).flat_map(Members::iter).collect(),
+            Some(_) if *standing == Standing::CatchingUp => {
+                locks.iter().filter(|(_, it)| self.owed(it).is_some()).map(|(id, _)| *id).collect()
+            }
+            Some(_) => return None,
+        };
+        Some((*nonce, settled))
+    }
+
+    /// The lowest height from which a snapshot would end R11's first step, if a quorum has answered.
+    pub fn horizon_from(&self) -> Option<Height> {
+        let awaited = self.recovery.horizon.is_none().then_some(&self.recovery.answers)?;
+        awaited.fresh_from(self.roster.quorum())
+    }
+
+    /// This member's answer to another's inquiry. One with no sound disk has none.
+    pub fn answer(&self, nonce: Nonce) -> Option<Answer> {
+        let (base, seals) = match &self.recovery.rebuild {
+            Some(rebuild) => rebuild.lock(),
+            None => (self.snapshot().height(), self.acceptor.lock.iter().map(Sealed::id).collect()),
+        };
+        let answer = Answer { nonce, voted: self.acceptor.stated, counts: self.may_answer(), base, seals };
+        (self.is_sound() && !self.recovery.is_retired).then_some(answer)
+    }
+
+    /// `from` must be authenticated.
+    pub fn handle_answer(&mut self, from: NodeId, answer: Answer) {
+        let (roster, recovery) = (&self.roster, &mut self.recovery);
+        if answer.nonce != recovery.nonce
+            || !roster.voters().contains(from)
+            || answer.seals.len() > 2 * roster.slots()
+        {
+            return;
+        }
+        if answer.counts && recovery.horizon.is_none() {
+            recovery.answers.insert(from, answer.voted);
+        }
+        if recovery.standing == Standing::CatchingUp {
+            recovery.locks.insert(from, answer);
+        }
+        self.advance_recovery();
+    }
+
+    /// The seals that this member must cover to cover that lock. `None` unless it holds them all.
+    fn owed(&self, lock: &Answer) -> Option<Vec<&Sealed>> {
+        let height = self.snapshot().height();
+        if lock.voted <= height {
+            return Some(Vec::new());
+        }
+        if lock.base > height || lock.voted.round > self.round() {
+            return None;
+        }
+        // The lock may be that of a later vote than the one stated, which is not synced yet.
+        let may_be_in = |sealed: &&Sealed| {
+            (lock.voted.round..=self.round()).any(|round| sealed.warrant().is_live_in(round))
+        };
+        let held = |id: &Digest| self.seals().iter().find(|it| it.id() == *id).filter(may_be_in);
+        lock.seals.iter().map(held).collect()
+    }
+
+    /// R12: lets a sound disk vote, once it covers the locks of n − f members. R11 is safer against
+    /// an old disk, so call this only when that has stalled.
+    pub fn muster(&mut self) -> bool {
+        if self.recovery.standing != Standing::CatchingUp || self.is_rebuilding() {
+            return false;
+        }
+        let others = self.recovery.locks.iter().filter(|(id, _)| **id != self.me);
+        let covered: Vec<_> = others.flat_map(|(_, it)| Some((it.voted, self.owed(it)?))).collect();
+        if covered.len() + 1 < self.roster.correct() {
+            return false;
+        }
+        // Each seal is owed for as long as the highest vote that has it is above the snapshot.
+        let mut owed = BTreeMap::new();
+        for (voted, sealed) in covered.iter().flat_map(|(at, all)| all.iter().map(|it| (*at, *it))) {
+            let (until, _) = owed.entry(sealed.id()).or_insert((voted, sealed.clone()));
+            *until = voted.max(*until);
+        }
+        let highest = covered.iter().map(|(voted, _)| *voted).max().unwrap_or_default();
+        self.acceptor.inherited = owed.into_values().collect();
+        self.acceptor.stated = self.acceptor.stated.max(highest);
+        self.become_(Standing::Mustered);
+        true
+    }
+
+    /// The batch whose shards the member needs next, and the indexes of those that it has (R15).
+    pub fn wanted_shards(&self) -> Option<(Coding, Vec<u16>)> {
+        self.recovery.rebuild.as_ref()?.wanted(&self.snapshot().view)
+    }
+
+    /// False if the shard is of no use.
+    pub fn handle_shard(&mut self, shard: Shard) -> bool {
+        let Some(rebuild) = &mut self.recovery.rebuild else { return false };
+        let outcome = rebuild.take_shard(&self.roster, &self.acceptor.snapshot.view, shard);
+        match outcome {
+            Some(_) => self.advance_recovery(),
+            None => self.distrust_disk(),
+        }
+        outcome == Some(true)
+    }
+
+    /// Takes every step of a restart that needs no further news. Call it once after [`Kernel::new`].
+    pub fn advance_recovery(&mut self) {
+        self.advance_rebuild();
+        let height = self.snapshot().height();
+        if self.horizon_from().is_some_and(|from| from <= height) {
+            self.recovery.horizon = Some(height.round);
+        }
+        if self.recovery.standing != Standing::Voting
+            && !self.is_rebuilding()
+            && self.rejoin_round().is_some_and(|round| height.round >= round)
+        {
+            self.acceptor.voted = self.acceptor.voted.max(height);
+            self.acceptor.stated = self.acceptor.stated.max(height);
+            self.become_(Standing::Voting);
+        }
+    }
+
+    fn advance_rebuild(&mut self) {
+        let snapshot = self.snapshot().clone();
+        // R7: a snapshot that is as high as the last vote makes that vote's seals needless.
+        let is_passed = |it: &mut Rebuild| snapshot.height() >= self.acceptor.voted.max(it.lock().0);
+        self.recovery.rebuild.take_if(is_passed);
+        let is_ready = |rebuild: &mut Rebuild| rebuild.wanted(&snapshot.view).is_none();
+        let Some(rebuild) = self.recovery.rebuild.take_if(is_ready) else { return };
+        let Some((target, lock)) = rebuild.finish(&snapshot) else { return self.distrust_disk() };
+        target.into_iter().for_each(|target| self.advance_to(target));
+        self.acceptor.restore(lock);
+    }
+
+    fn become_(&mut self, standing: Standing) {
+        let before = self.saved_standing();
+        self.recovery.standing = standing;
+        self.recovery.locks.clear();
+        self.publish();
+        // R15: a whole snapshot stands in for any shards that an earlier life lost.
+        self.recovery.before = (before, self.save_checkpoint());
+    }
+
+    /// R12: a vote that the disk does not remember shows that the disk is old.
+    pub(crate) fn check_disk_against(&mut self, certificate: &Certificate) {
+        if matches!(self.recovery.standing, Standing::CatchingUp | Standing::Mustered)
+            && certificate.votes.signers.contains(self.me)
+            && certificate.height() > self.acceptor.voted
+        {
+            self.distrust_disk();
+        }
+    }
+
+    /// The member counts among the f until R11 ends.
+    pub fn distrust_disk(&mut self) {
+        self.recovery.rebuild = None;
+        self.become_(Standing::Blank);
+    }
+}

@@ -1,0 +1,332 @@
+//! Who the members are, and how many of them make a quorum.
+
+mod change;
+mod commons;
+mod past;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use self::change::Edition;
+pub use self::change::{Change, Edit, NUMBER_MAX, OperatorKey, SignedChange};
+pub use self::past::Past;
+pub use self::past::SigningKey;
+use crate::crypto::{Digest, KeyFault, PublicKeys, Verifier};
+use crate::lattice::Round;
+use crate::members::Members;
+
+/// A member's number, which is also the number of its slot.
+pub type NodeId = u16;
+
+/// The most slots that a roster can list.
+pub const SLOTS_MAX: usize = 16_384;
+
+/// Each roster has its own 2^36 rounds and seqs, so that nothing of an earlier one can pass them.
+const ROUND_BITS: u32 = 36;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    pub keys: PublicKeys,
+    /// Where peers reach it, as `host:port`.
+    pub address: String,
+    /// Members of one region are assumed to be near each other. This affects only speed.
+    pub region: String,
+}
+
+/// A roster as plain data. Member `i` owns slot `i`, or did until it was retired.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Listing {
+    /// Random, and part of every signed statement.
+    pub cluster: [u8; 16],
+    /// Part of every signed statement. The first roster is number 0.
+    pub number: u32,
+    /// How many faulty members the cluster tolerates: f.
+    pub faults: u16,
+    pub members: Vec<Member>,
+}
+
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+pub enum RosterError {
+    #[error("a roster needs 1 to {SLOTS_MAX} members, and this one has {0}")]
+    Size(usize),
+    #[error("{members} members cannot tolerate {faults} faults, which takes {}", 3 * faults + 1)]
+    TooManyFaults { members: usize, faults: usize },
+    #[error("member {member} has a bad key: {fault}")]
+    BadKey { member: NodeId, fault: KeyFault },
+    #[error("members {0} and {1} share a key")]
+    SharedKey(NodeId, NodeId),
+    #[error("the first roster must be number 0, and this one is number {0}")]
+    NotFirst(u32),
+    #[error("this cluster was made without an operator key, so its roster cannot change")]
+    NoOperator,
+    #[error("roster {0} is not signed by this cluster's operator key")]
+    NotSigned(u32),
+    #[error("roster {offered} was not made from this roster {current}")]
+    DoesNotFollow { offered: u32, current: u32 },
+    #[error("a cluster's roster can change only {NUMBER_MAX} times")]
+    TooManyChanges,
+    #[error("slot {0} has no member: it is retired, or was never given out")]
+    NoMember(NodeId),
+    #[error("the key for slot {0} has been in the roster before: make a new one")]
+    SpentKey(NodeId),
+    #[error(
+        "only {staying} members would keep their key and address, and a quorum of the new roster \
+         takes {needed}: make the change in smaller steps"
+    )]
+    TooFewStay { staying: usize, needed: usize },
+}
+
+/// A [`Listing`] with its keys parsed, and the changes that led to it.
+pub struct Roster {
+    edition: Edition,
+    pub(crate) verifier: Verifier,
+    /// Checks hand-overs. It has no such roster of its own.
+    previous: Option<Arc<Roster>>,
+    commons: Option<commons::Commons>,
+}
+
+impl std::fmt::Debug for Roster {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "roster {}", self.number())
+    }
+}
+
+impl Roster {
+    /// A cluster's first roster, which can change only if it names an `operator`.
+    ///
+    /// Parses the keys and refuses weak or shared ones. Call [`Roster::check_proofs`] as well
+    /// before trusting a listing for the first time.
+    pub fn new(listing: Listing, operator: Option<OperatorKey>) -> Result<Self, RosterError> {
+        Self::from_history(listing, operator, &[])
+    }
+
+    /// [`Roster::new`] and then [`Roster::follow`].
+    pub fn from_history(
+        first: Listing,
+        operator: Option<OperatorKey>,
+        changes: &[SignedChange],
+    ) -> Result<Self, RosterError> {
+        if first.number != 0 {
+            return Err(RosterError::NotFirst(first.number));
+        }
+        if !(1..=SLOTS_MAX).contains(&first.members.len()) {
+            return Err(RosterError::Size(first.members.len()));
+        }
+        Self::build(Edition::new(first, operator), changes, |listing| parse_keys(listing, None))
+    }
+
+    /// The roster that `changes` make of this one, each in turn. The proofs of their keys are
+    /// checked too.
+    pub fn follow(&self, changes: &[SignedChange]) -> Result<Self, RosterError> {
+        let roster = self.derive(self.edition.clone(), changes)?;
+        if matches!(roster.verifier, Verifier::Real { .. }) {
+            roster.check_proofs_where(|slot, keys| self.keys(slot) != Some(keys))?;
+        }
+        Ok(roster)
+    }
+
+    /// The roster that `changes` make of this cluster's first. No proof is checked.
+    pub fn replay(&self, changes: &[SignedChange]) -> Result<Self, RosterError> {
+        self.derive(Edition::new(self.first().clone(), self.operator()), changes)
+    }
+
+    /// This roster's ancestor with that number, or itself.
+    pub fn earlier(&self, number: u32) -> Option<Self> {
+        self.replay(self.changes().get(..number as usize)?).ok()
+    }
+
+    fn derive(&self, from: Edition, changes: &[SignedChange]) -> Result<Self, RosterError> {
+        match self.verifier {
+            Verifier::Real { .. } => {
+                Self::build(from, changes, |listing| parse_keys(listing, Some(self)))
+            }
+            #[cfg(feature = "stand-in")]
+            Verifier::StandIn => Self::build(from, changes, |_| Ok(Verifier::StandIn)),
+        }
+    }
+
+    fn build(
+        mut edition: Edition,
+        changes: &[SignedChange],
+        verifier: impl Fn(&Listing) -> Result<Verifier, RosterError>,
+    ) -> Result<Self, RosterError> {
+        let parse = |edition: Edition, previous| {
+            let (members, faults) = (edition.voters.len(), usize::from(edition.listing.faults));
+            if members <= 3 * faults {
+                return Err(RosterError::TooManyFaults { members, faults });
+            }
+            Ok(Self { verifier: verifier(&edition.listing)?, edition, previous, commons: None })
+        };
+        let Some((last, earlier)) = changes.split_last() else { return parse(edition, None) };
+        earlier.iter().try_for_each(|change| edition.apply(change))?;
+        let previous = edition.clone();
+        edition.apply(last)?;
+        parse(edition, Some(Arc::new(parse(previous, None)?)))
+    }
+
+    /// Checks every voting key's proof of possession, at about a millisecond a member.
+    pub fn check_proofs(&self) -> Result<(), RosterError> {
+        self.check_proofs_where(|_, _| true)
+    }
+
+    fn check_proofs_where(
+        &self,
+        is_new: impl Fn(NodeId, &PublicKeys) -> bool,
+    ) -> Result<(), RosterError> {
+        let keys = (0..).zip(&self.listing().members).map(|(slot, member)| (slot, &member.keys));
+        keys.filter(|(slot, keys)| is_new(*slot, keys)).try_for_each(|(member, keys)| {
+            keys.check().map_err(|fault| RosterError::BadKey { member, fault })
+        })
+    }
+
+    /// A roster of `members` in `regions` regions whose signatures are cheap and forgeable, with
+    /// each member's keys. Its operator's seed is all zeros.
+    #[cfg(feature = "stand-in")]
+    pub fn stand_in(members: usize, regions: usize) -> (Self, Vec<crate::crypto::SecretKeys>) {
+        use crate::crypto::SecretKeys;
+        let keys: Vec<_> = (0..members as NodeId).map(|id| SecretKeys::stand_in(id, 0)).collect();
+        let member = |(id, keys): (usize, &SecretKeys)| Member {
+            keys: keys.public(),
+            address: format!("member-{id}:1"),
+            region: format!("region-{}", id * regions / members),
+        };
+        let listing = Listing {
+            cluster: [0; 16],
+            number: 0,
+            faults: most_faults(members),
+            members: keys.iter().enumerate().map(member).collect(),
+        };
+        let operator = SecretKeys::from_seed(&[0; 32]).public().signing;
+        let edition = Edition::new(listing, Some(operator));
+        (Self { edition, verifier: Verifier::StandIn, previous: None, commons: None }, keys)
+    }
+
+    /// The change that makes `edits`, for the operator to sign.
+    pub fn propose(&self, edits: Vec<Edit>) -> Change {
+        self.edition.propose(edits)
+    }
+
+    pub fn listing(&self) -> &Listing {
+        &self.edition.listing
+    }
+
+    pub fn number(&self) -> u32 {
+        self.listing().number
+    }
+
+    /// Identifies the roster and its whole past.
+    pub fn digest(&self) -> Digest {
+        self.edition.digest
+    }
+
+    /// The cluster's first listing.
+    pub fn first(&self) -> &Listing {
+        &self.edition.first
+    }
+
+    pub fn operator(&self) -> Option<OperatorKey> {
+        self.edition.operator
+    }
+
+    /// All that lead from [`Roster::first`] to this roster.
+    pub fn changes(&self) -> &[SignedChange] {
+        &self.edition.changes
+    }
+
+    pub fn previous(&self) -> Option<&Roster> {
+        self.previous.as_deref()
+    }
+
+    /// The members that the last change left with their key and address.
+    pub fn staying(&self) -> &Members {
+        &self.edition.staying
+    }
+
+    /// How many of [`Roster::staying`] the roster cannot begin without.
+    pub fn staying_needed(&self) -> usize {
+        self.edition.staying_needed()
+    }
+
+    /// The keys of the slot's member, unless it is retired.
+    pub fn keys(&self, slot: NodeId) -> Option<&PublicKeys> {
+        self.voters().contains(slot).then(|| &self.listing().members[usize::from(slot)].keys)
+    }
+
+    /// The number of the first roster that listed `keys`.
+    pub fn arrival_of(&self, keys: &PublicKeys) -> Option<u32> {
+        self.edition.arrivals().find(|(_, member)| member.keys == *keys).map(|(number, _)| number)
+    }
+
+    /// The slots that had been retired by the roster with that number, in order.
+    pub fn retired_by(&self, number: u32) -> Vec<NodeId> {
+        let edits = self.changes().iter().take(number as usize).flat_map(|it| &it.change.edits);
+        let retired = edits.filter_map(|edit| match edit {
+            Edit::Retire(slot) => Some(*slot),
+            Edit::Add(_) | Edit::Replace(..) => None,
+        });
+        Members::from_iter(retired).iter().collect()
+    }
+
+    /// The round of this roster's empty view.
+    pub fn first_round(&self) -> Round {
+        Round::from(self.number()) << ROUND_BITS
+    }
+
+    /// How many slots a view has, retired ones included.
+    pub fn slots(&self) -> usize {
+        self.listing().members.len()
+    }
+
+    pub fn voters(&self) -> &Members {
+        &self.edition.voters
+    }
+
+    /// f: how many faulty members the cluster tolerates.
+    pub fn faults(&self) -> usize {
+        usize::from(self.listing().faults)
+    }
+
+    /// q: any two sets of this many voters share a correct one.
+    pub fn quorum(&self) -> usize {
+        quorum_of(self.voters().len(), self.faults())
+    }
+
+    /// n - f: the most voters that one can wait for.
+    pub fn correct(&self) -> usize {
+        self.voters().len() - self.faults()
+    }
+}
+
+fn parse_keys(listing: &Listing, known: Option<&Roster>) -> Result<Verifier, RosterError> {
+    let mut holders = BTreeMap::new();
+    for (id, Member { keys, .. }) in (0..).zip(&listing.members) {
+        for key in [&keys.signing[..], &keys.voting[..], &keys.exchange[..]] {
+            if let Some(first) = holders.insert(key, id) {
+                return Err(RosterError::SharedKey(first, id));
+            }
+        }
+    }
+    Verifier::new(listing.members.iter().map(|member| &member.keys), known)
+        .map_err(|(member, fault)| RosterError::BadKey { member, fault })
+}
+
+fn quorum_of(voters: usize, faults: usize) -> usize {
+    (voters + faults) / 2 + 1
+}
+
+/// The largest f that `members` members allow.
+pub fn most_faults(members: usize) -> u16 {
+    (members.saturating_sub(1) / 3) as u16
+}
+
+/// The first round of the roster that a round, or a seq, belongs to.
+pub fn first_round_at(round: Round) -> Round {
+    round >> ROUND_BITS << ROUND_BITS
+}
+
+/// The number of the roster that a round, or a seq, belongs to.
+pub fn number_at(round: Round) -> u32 {
+    (round >> ROUND_BITS) as u32
+}

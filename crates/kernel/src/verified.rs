@@ -1,0 +1,271 @@
+//! Values that only a check can construct. Any thread may make them, under the roster that they are
+//! then used with.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use rand_chacha::rand_core::CryptoRng;
+
+use crate::crypto::{Digest, Signature, Statement};
+use crate::lattice::{Batch, Certificate, Entry, Published, Seal, Seq, SignedEntry, View, Warrant};
+use crate::{Contents, NodeId, Roster, Shard, VALUE_BYTES_MAX};
+
+/// An entry with the value that has its digest. Its signature is checked on demand, and once.
+#[derive(Debug)]
+pub struct Held {
+    signed: SignedEntry,
+    value: Bytes,
+    is_signed: OnceLock<bool>,
+}
+
+impl Held {
+    /// Hashes the value. `None` if it is too long.
+    pub fn new(published: Published) -> Option<Arc<Self>> {
+        let fits = published.value.len() <= VALUE_BYTES_MAX;
+        fits.then(|| Self::trusted(published.signed_entry(), published.value, None))
+    }
+
+    pub fn void(slot: NodeId, seq: Seq) -> Arc<Self> {
+        Self::unsigned(Entry { slot, seq, digest: Digest::VOID }, Bytes::new())
+    }
+
+    /// `value` must have the entry's digest.
+    pub(crate) fn unsigned(entry: Entry, value: Bytes) -> Arc<Self> {
+        Self::trusted(SignedEntry { entry, signature: [0; 64] }, value, Some(false))
+    }
+
+    pub(crate) fn trusted(signed: SignedEntry, value: Bytes, is_signed: Option<bool>) -> Arc<Self> {
+        Arc::new(Self { signed, value, is_signed: is_signed.map_or_else(OnceLock::new, Into::into) })
+    }
+
+    pub fn entry(&self) -> &Entry {
+        &self.signed.entry
+    }
+
+    pub fn signed(&self) -> &SignedEntry {
+        &self.signed
+    }
+
+    pub fn value(&self) -> &Bytes {
+        &self.value
+    }
+
+    pub fn published(&self) -> Published {
+        let SignedEntry { entry: Entry { slot, seq, .. }, signature } = self.signed;
+        Published { slot, seq, signature, value: self.value.clone() }
+    }
+
+    pub fn is_signed(&self, roster: &Roster) -> bool {
+        *self.is_signed.get_or_init(|| self.signed.is_valid(roster))
+    }
+
+    /// What [`Held::is_signed`] has found, if it has been asked.
+    pub fn verdict(&self) -> Option<bool> {
+        self.is_signed.get().copied()
+    }
+
+    /// Gives each of `all` its verdict, more cheaply than one by one.
+    pub fn check_all<'a>(
+        roster: &Roster,
+        all: impl IntoIterator<Item = &'a Arc<Self>>,
+        rng: &mut impl CryptoRng,
+    ) {
+        let unchecked: Vec<_> = all.into_iter().filter(|held| held.verdict().is_none()).collect();
+        // One forgery then costs only its own group the slow way.
+        for group in unchecked.chunks(64) {
+            let item = |held: &&Arc<Self>| {
+                let SignedEntry { entry, signature } = &held.signed;
+                (entry.slot, Statement::Entry(entry).topic(roster), *signature)
+            };
+            let are_signed = roster.are_signed(&Vec::from_iter(group.iter().map(item)), &mut *rng);
+            for held in group {
+                held.is_signed.get_or_init(|| are_signed || held.signed.is_valid(roster));
+            }
+        }
+    }
+}
+
+/// A batch with its values. Only that of a seal that never lapses may lack some (R14).
+#[derive(Debug)]
+pub struct Filled {
+    batch: Arc<Batch>,
+    items: Vec<Arc<Held>>,
+    /// The kernel's own shard, so that it codes the values once.
+    pub(crate) shard: OnceLock<Shard>,
+}
+
+impl Filled {
+    /// `None` unless the slots rise strictly.
+    pub fn new(items: Vec<Arc<Held>>) -> Option<Self> {
+        let batch = Arc::new(Batch::new(items.iter().map(|held| *held.entry()).collect())?);
+        Some(Self { batch, items, shard: OnceLock::new() })
+    }
+
+    /// `None` unless `items` are some of the batch's entries, in order.
+    pub fn part_of(batch: Arc<Batch>, items: Vec<Arc<Held>>) -> Option<Self> {
+        let fits = items.is_sorted_by(|a, b| a.entry().slot < b.entry().slot)
+            && items.iter().all(|held| batch.entry(held.entry().slot) == Some(held.entry()));
+        fits.then(|| Self { batch, items, shard: OnceLock::new() })
+    }
+
+    pub fn batch(&self) -> &Arc<Batch> {
+        &self.batch
+    }
+
+    pub fn items(&self) -> &[Arc<Held>] {
+        &self.items
+    }
+
+    pub fn item(&self, slot: NodeId) -> Option<&Arc<Held>> {
+        let at = self.items.binary_search_by_key(&slot, |held| held.entry().slot).ok()?;
+        Some(&self.items[at])
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.items.len() == self.batch.entries().len()
+    }
+
+    pub fn value_bytes(&self) -> usize {
+        self.items.iter().map(|held| held.value.len()).sum()
+    }
+
+    pub fn raises(&self, view: &View) -> bool {
+        self.batch.entries().iter().any(|entry| view.is_raised_by(entry))
+    }
+}
+
+/// A seal whose quorum has been checked.
+#[derive(Clone, Debug)]
+pub struct Quorate(Seal);
+
+impl Quorate {
+    /// It takes a pairing.
+    pub fn check(roster: &Roster, seal: &Seal) -> Option<Self> {
+        let is_signed = |statement: Statement| {
+            roster.is_multi_signed(statement.topic(roster), &seal.vouchers, roster.quorum())
+        };
+        let is_valid = match seal.warrant {
+            Warrant::Cut(cut) => is_signed(Statement::Vouch(&cut)),
+            Warrant::Format2 { batch, coding } => is_signed(Statement::Format2Vouch(batch, coding)),
+            Warrant::HandOver { ballot, .. } => {
+                Certificate { ballot, votes: seal.vouchers.clone() }.is_hand_over_to(roster)
+            }
+        };
+        is_valid.then(|| Self(seal.clone()))
+    }
+
+    pub fn seal(&self) -> &Seal {
+        &self.0
+    }
+
+    /// Whether `batch` is what the quorum signed.
+    pub fn is_for(&self, roster: &Roster, batch: &Batch) -> bool {
+        let is_its_view = |hash: Digest| {
+            let mut view = View::empty(roster.previous().map_or(0, Roster::slots));
+            batch.entries().iter().all(|entry| view.join(entry)) && view.hash() == hash
+        };
+        batch.id() == self.0.warrant.batch()
+            && match self.0.warrant {
+                Warrant::HandOver { ballot, .. } => is_its_view(ballot.view),
+                Warrant::Cut(_) | Warrant::Format2 { .. } => true,
+            }
+    }
+
+    /// R4: whether the slot's entry needs its owner's signature, since the owner did not vouch.
+    pub fn needs_signature(&self, slot: NodeId) -> bool {
+        needs_signature(&self.0, slot)
+    }
+
+    /// R4. `None` if `filled` is not its batch, or lacks a value or a signature that it needs.
+    pub fn fill(&self, roster: &Roster, filled: Arc<Filled>) -> Option<Sealed> {
+        let is_owned =
+            |held: &Arc<Held>| !self.needs_signature(held.entry().slot) || held.is_signed(roster);
+        let is_valid = self.is_for(roster, &filled.batch)
+            && (filled.is_whole() || self.0.warrant.cut().is_none())
+            && filled.items.iter().all(is_owned);
+        is_valid.then(|| Sealed::trusted(self.0.clone(), filled))
+    }
+}
+
+fn needs_signature(seal: &Seal, slot: NodeId) -> bool {
+    seal.warrant.cut().is_some_and(|cut| !cut.renewed) && !seal.vouchers.signers.contains(slot)
+}
+
+/// A valid seal with its values.
+#[derive(Clone, Debug)]
+pub struct Sealed {
+    id: Digest,
+    seal: Seal,
+    filled: Arc<Filled>,
+}
+
+impl Sealed {
+    pub(crate) fn trusted(seal: Seal, filled: Arc<Filled>) -> Self {
+        Self { id: seal.warrant.id(), seal, filled }
+    }
+
+    /// [`Warrant::id`].
+    pub fn id(&self) -> Digest {
+        self.id
+    }
+
+    pub fn seal(&self) -> &Seal {
+        &self.seal
+    }
+
+    pub fn warrant(&self) -> &Warrant {
+        &self.seal.warrant
+    }
+
+    pub fn filled(&self) -> &Arc<Filled> {
+        &self.filled
+    }
+
+    /// The owners' signatures that its validity rests on.
+    pub(crate) fn signatures(&self) -> Vec<(NodeId, Signature)> {
+        let signed = self.filled.items.iter().map(|held| (held.entry().slot, held.signed.signature));
+        signed.filter(|(slot, _)| needs_signature(&self.seal, *slot)).collect()
+    }
+}
+
+/// A valid certificate, from [`Kernel::check_certificate`](crate::Kernel::check_certificate).
+#[derive(Clone, Debug)]
+pub struct Certified(pub(crate) Certificate);
+
+impl std::ops::Deref for Certified {
+    type Target = Certificate;
+
+    fn deref(&self) -> &Certificate {
+        &self.0
+    }
+}
+
+/// A valid hand-over with its values (H2).
+#[derive(Clone, Debug)]
+pub struct HandOver {
+    certificate: Certificate,
+    contents: Arc<Contents>,
+}
+
+impl HandOver {
+    /// `roster` is the one that it leads to. It takes a pairing.
+    pub fn check(roster: &Roster, certificate: Certificate, contents: Arc<Contents>) -> Option<Self> {
+        (contents.hash() == certificate.ballot.view && certificate.is_hand_over_to(roster))
+            .then_some(Self { certificate, contents })
+    }
+
+    pub fn certificate(&self) -> &Certificate {
+        &self.certificate
+    }
+
+    pub fn contents(&self) -> &Arc<Contents> {
+        &self.contents
+    }
+
+    /// H3: in the next roster it is a seal on the entries of its view.
+    pub(crate) fn sealed(&self) -> Sealed {
+        let filled = Filled::new(self.contents.items().collect()).expect("a view is in slot order");
+        let warrant = Warrant::HandOver { ballot: self.certificate.ballot, batch: filled.batch.id() };
+        Sealed::trusted(Seal { warrant, vouchers: self.certificate.votes.clone() }, Arc::new(filled))
+    }
+}

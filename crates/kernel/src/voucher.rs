@@ -1,0 +1,105 @@
+//! Vouches for cuts (R3), renews seals (R9), and keeps the shards that it did so with (R15).
+
+use std::collections::BTreeMap;
+
+use crate::crypto::Digest;
+use crate::lattice::{Coding, Cut, LIVE_ROUNDS, Round, may_cut};
+use crate::{Code, Filled, Kernel, Sealed, Shard, Subject};
+
+/// Beyond this only cuts with no coding are vouched for. Those still open new rounds, which free it.
+const SHARD_BYTES_MAX: usize = 24 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoVouch {
+    /// The member may not vote, its snapshot is behind the cut, or its disk is busy.
+    NotYet,
+    /// The cut has lapsed, or holds an entry that the rules forbid.
+    Never,
+    /// The root is not that of the values. No correct cutter makes such a cut.
+    Miscoded,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Shards(BTreeMap<Coding, Shard>);
+
+impl Shards {
+    pub fn new(shards: Vec<(Coding, Shard)>) -> Self {
+        Self(shards.into_iter().collect())
+    }
+
+    pub fn all(&self) -> Vec<(Coding, Shard)> {
+        self.0.iter().map(|(coding, shard)| (*coding, shard.clone())).collect()
+    }
+
+    /// R15: a snapshot of `round` covers every view that was certified while these were live. The
+    /// copies on disk stay until a checkpoint stores it.
+    pub fn forget_for(&mut self, round: Round) {
+        self.0.retain(|coding, _| coding.round + LIVE_ROUNDS > round);
+    }
+}
+
+impl Kernel {
+    /// The root of the batch's shards, unless the roster is too small to gain by them.
+    pub fn code(&self, filled: &Filled) -> Option<Digest> {
+        self.own_shard(filled).map(Shard::claimed_root)
+    }
+
+    fn own_shard<'a>(&self, filled: &'a Filled) -> Option<&'a Shard> {
+        let code = Code::new(&self.roster)?;
+        Some(filled.shard.get_or_init(|| {
+            let values = Vec::from_iter(filled.items().iter().map(|held| held.value().clone()));
+            code.encode(&values, code.index(&self.roster, self.me))
+        }))
+    }
+
+    pub fn shard(&self, coding: &Coding) -> Option<&Shard> {
+        self.shards.0.get(coding)
+    }
+
+    /// R3. The share comes as an [`Effect`](crate::Effect).
+    pub fn vouch(&mut self, cut: &Cut, filled: &Filled) -> Result<(), NoVouch> {
+        let voters = self.roster.voters();
+        let is_allowed = |slot, seq| voters.contains(slot) && may_cut(seq, cut.round);
+        // The vouch stands in for this member's signature on its own entry (R4).
+        let is_own = |held: &std::sync::Arc<crate::Held>| {
+            self.owner.has_signed(held.entry()) || held.is_signed(&self.roster)
+        };
+        if cut.renewed
+            || !filled.batch().entries().iter().all(|it| is_allowed(it.slot, it.seq) && !it.is_void())
+            || !filled.item(self.me).is_none_or(is_own)
+        {
+            return Err(NoVouch::Never);
+        }
+        self.sign_cut(cut, filled)
+    }
+
+    /// R9: vouches again for a seal that has just lapsed.
+    pub fn renew(&mut self, sealed: &Sealed) -> Result<(), NoVouch> {
+        let renewal = sealed.warrant().cut().ok_or(NoVouch::Never)?.renewal();
+        if renewal.round < self.round() {
+            return Err(NoVouch::Never);
+        }
+        self.sign_cut(&renewal, sealed.filled())
+    }
+
+    fn sign_cut(&mut self, cut: &Cut, filled: &Filled) -> Result<(), NoVouch> {
+        if !self.may_vote() || cut.round > self.round() || self.log.is_backlogged() {
+            return Err(NoVouch::NotYet);
+        }
+        if !cut.is_live_in(self.round()) || cut.batch != filled.batch().id() || !filled.is_whole() {
+            return Err(NoVouch::Never);
+        }
+        let mut write = 0;
+        if let Some(coding) = cut.coding() {
+            if self.shards.0.values().map(|it| it.bytes.len()).sum::<usize>() >= SHARD_BYTES_MAX {
+                return Err(NoVouch::NotYet);
+            }
+            let shard = self.own_shard(filled).filter(|it| it.claimed_root() == coding.root);
+            let shard = shard.ok_or(NoVouch::Miscoded)?.clone();
+            write = self.save_shard(coding, shard.clone());
+            self.shards.0.insert(coding, shard);
+        }
+        self.sign_after(write, Subject::Cut(*cut));
+        Ok(())
+    }
+}
