@@ -75,6 +75,8 @@ async fn old_disks_that_start_first_after_a_blackout_wait_for_the_rest() {
     (0..3).for_each(|node| cluster.start(node));
     cluster.assert_serves_nothing(1).await;
     cluster.process(1).logs("data/ is under roster 0").await;
+    let warnings = cluster.client(1).status().await.unwrap().warnings;
+    assert_says(warnings.join(" "), "ends at roster 6 and its data at roster 0");
     cluster.start_all().await;
     assert_eq!(cluster.scan(1).await[0], "new");
 }

@@ -42,6 +42,9 @@ impl App {
             Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
         })??;
         let mut report = status::report(self.handle.slot(), &self.handle.roster(), &status);
+        if status.standing == stillframe_core::io::Standing::CatchingUp {
+            report.warnings.extend(self.handle.doubt());
+        }
         if let Some(why) = self.handle.retirement() {
             report.summary = format!("Node {} serves no more: {why}.", report.slot);
             report.warnings.clear();

@@ -96,11 +96,12 @@ pub fn channel(
         changed: Vec::new(),
     });
     let halted = Arc::<OnceLock<String>>::default();
-    let keys = roster.keys(slot).cloned();
+    let (keys, listed) = (roster.keys(slot).cloned(), roster.number());
     let (roster, in_force) = (watch::Sender::new(roster), watch::Sender::new(0));
     let handle = Handle(Arc::new(Shared {
         slot,
         keys,
+        listed,
         outbox,
         places: Arc::new(Semaphore::new(REQUESTS_MAX)),
         room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
@@ -206,6 +207,8 @@ pub struct Handle(Arc<Shared>);
 struct Shared {
     slot: NodeId,
     keys: Option<PublicKeys>,
+    /// The number of the last roster in the file that the node started with.
+    listed: u32,
     outbox: mpsc::UnboundedSender<Letter>,
     places: Arc<Semaphore>,
     room: Arc<Semaphore>,
@@ -315,6 +318,18 @@ impl Handle {
         let roster = self.0.roster.borrow();
         (roster.keys(self.0.slot) != self.0.keys.as_ref())
             .then(|| format!("its key is retired, and is not in roster {}", roster.number()))
+    }
+
+    /// What holds up a start, if the node's file is ahead of its disk (H6).
+    pub(crate) fn doubt(&self) -> Option<String> {
+        let (listed, own) = (self.0.listed, self.0.roster.borrow().number());
+        (listed > own).then(|| {
+            format!(
+                "Its roster.toml ends at roster {listed} and its data at roster {own}, so it also \
+                 needs word from members of the later rosters: start them, or give it the file \
+                 that ends at the roster in force."
+            )
+        })
     }
 
     fn check_membership(&self) -> Result<(), Stopped> {

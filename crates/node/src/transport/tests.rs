@@ -9,13 +9,15 @@ use prometheus_client::registry::Registry;
 use stillframe_config::{ApiSettings, Config};
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::handover::{Note, Progress};
+use stillframe_core::lattice::Certificate;
 use stillframe_core::message::Lane::{self, Bulk, Control};
 use stillframe_core::message::SKIPPING;
-use stillframe_core::roster::{Listing, Member};
+use stillframe_core::roster::{Edit, Listing, Member};
 use stillframe_core::{NodeId, Roster, Tuning};
 
 use super::caps::HELD_BYTES_MAX;
 use super::link::LinkId;
+use super::roster::Directory;
 use super::send::QUEUE_FRAMES_MAX;
 use super::{Fault, Sink, Transport, hello};
 use crate::daemon::listen;
@@ -28,6 +30,7 @@ const MUTE_FOR: Duration = Duration::from_secs(40);
 struct Heard {
     frames: Vec<(NodeId, Vec<u8>)>,
     links: Vec<(NodeId, bool)>,
+    notes: Vec<Note>,
 }
 
 impl Sink for Heard {
@@ -40,7 +43,9 @@ impl Sink for Heard {
         self.links.push((peer, up));
     }
 
-    fn handle_note(&mut self, _: Note) {}
+    fn handle_note(&mut self, note: Note) {
+        self.notes.push(note);
+    }
 }
 
 struct End {
@@ -243,6 +248,31 @@ fn an_outsider_neither_hears_nor_is_heard() {
             assert!(ends.iter().all(|end| end.heard.frames.is_empty()));
             assert!(!ends[0].heard.links.contains(&(2, true)));
         }
+    }
+}
+
+#[test]
+fn only_a_key_that_was_once_listed_is_shown_a_later_roster() {
+    for (dialler, is_stranger) in [(2, false), (2, true), (0, false)] {
+        let (mut ends, operator) = (ends(3), keys(50));
+        let listing = ends[0].config.roster.listing().clone();
+        let first = Arc::new(Roster::new(listing, Some(operator.public().signing)).unwrap());
+        // Member 0 gets a new key, or member 2 is retired.
+        let new = Member { keys: keys(60).public(), ..first.listing().members[0].clone() };
+        let edit = if dialler == 0 { Edit::Replace(0, new) } else { Edit::Retire(2) };
+        let next = Arc::new(first.follow(&[first.propose(vec![edit]).sign(&operator)]).unwrap());
+        let secrets = [if dialler == 0 { 60 } else { 0 }, if is_stranger { 99 } else { 2 }];
+        for ((at, roster), seed) in [(0, &next), (2, &first)].into_iter().zip(secrets) {
+            let End { transport, config, .. } = &mut ends[at];
+            config.keys = keys(seed);
+            transport.directory = Directory::new(roster, config).unwrap();
+        }
+        ends[0].transport.tidings.in_force = Some((next.clone(), Certificate::genesis(&next)));
+        ends[dialler].send(2 - dialler as NodeId, Control, b"secret");
+        run_until(&mut ends, |ends| ends[0].refusals() > 0 && ends[2].refusals() > 0);
+        let is_shown = ends[2].heard.notes.iter().any(|it| matches!(it, Note::InForce { .. }));
+        assert_eq!(is_shown, !is_stranger);
+        assert!(ends.iter().all(|end| end.heard.frames.is_empty()));
     }
 }
 
