@@ -16,8 +16,8 @@ DOCUMENTED_ERRORS = {
     408: {"request_timeout"},
     409: {"fenced"},
     413: {"value_too_large"},
-    503: {"overloaded", "stopped", "no_quorum", "empty_disk", "catching_up"},
-    504: {"stopped", "no_quorum", "empty_disk", "catching_up", "timeout"},
+    503: {"overloaded", "stopped", "no_quorum", "empty_disk", "catching_up", "disk_hangs"},
+    504: {"stopped", "no_quorum", "empty_disk", "catching_up", "disk_hangs", "timeout"},
 }
 FINAL_WINDOW = 15_000_000  # Every node must be served this near the end of its record.
 

@@ -7,7 +7,7 @@ groups:
   - name: stillframe-fleet
     rules:
       - record: stillframe:margin
-        expr: quantile(0.5, stillframe_members - stillframe_members_unheard - stillframe_quorum)
+        expr: quantile(0.5, stillframe_margin)
 
       - alert: StillframeNoQuorum
         expr: quantile(0.5, stillframe_ready) < 1
@@ -54,7 +54,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is cut off or still catching up"
+          summary: "{{ $labels.instance }} is cut off, still catching up, or waiting for its disk"
           runbook: A node is down or not ready
 
       - alert: StillframeScansSlow

@@ -18,7 +18,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: c }
             exp_annotations:
-              summary: c is cut off or still catching up
+              summary: c is cut off, still catching up, or waiting for its disk
               runbook: A node is down or not ready
 
   - name: a lost quorum is one alert, not one a node
@@ -41,7 +41,7 @@ tests:
     input_series:
       - { series: 'stillframe_members{instance="a"}', values: 600+0x20 }
       - { series: 'stillframe_quorum{instance="a"}', values: 400+0x20 }
-      - { series: 'stillframe_members_unheard{instance="a"}', values: 50+0x10 150+0x10 }
+      - { series: 'stillframe_margin{instance="a"}', values: 150+0x10 50+0x10 }
     alert_rule_test:
       - { eval_time: 10m, alertname: StillframeMarginLow }
       - eval_time: 20m

@@ -11,7 +11,7 @@ use stillframe_node::store::{Locked, Log};
 use crate::common::{Cluster, Process, succeed};
 
 /// Four nodes, of which `faulty` has a disk that breaks while a file in the returned folder says so.
-async fn with_faulty_disk(faulty: usize) -> (Cluster, PathBuf) {
+pub async fn with_faulty_disk(faulty: usize) -> (Cluster, PathBuf) {
     let mut cluster = Cluster::init(4);
     let faults = cluster.dir.path().to_owned();
     let library = faults.join("faulty_disk.so");

@@ -11,5 +11,7 @@ mod neighbours;
 mod old_rosters;
 mod restarts;
 mod rosters;
+mod status;
 mod systemd;
 mod twins;
+mod volatile;

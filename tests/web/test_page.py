@@ -72,6 +72,21 @@ def test_it_follows_failures_and_recovery(cluster: Cluster, page: Page) -> None:
     expect(page.locator("#calm")).to_be_visible()
 
 
+def test_it_does_not_guess_an_age(cluster: Cluster, page: Page) -> None:
+    cluster.call(1, "/v1/slot", b"before")
+    cluster.kill(0)
+    cluster.call(1, "/v1/slot", b"while node 0 was away")
+    cluster.start(0)
+    cluster.wait_until_ready(0)
+    page.goto(cluster.url(0))
+    page.get_by_label("Slot 1:").click()
+    expect(page.locator("#slot-value")).to_have_text("while node 0 was away")
+    expect(page.locator("#slot-age")).to_contain_text("Unknown, but at least")
+    cluster.call(0, "/v1/scan")
+    cluster.call(1, "/v1/slot", b"in plain view")
+    expect(page.locator("#slot-age")).to_contain_text("Between")
+
+
 def test_it_marks_a_retired_slot(cluster: Cluster, page: Page) -> None:
     cluster.call(2, "/v1/slot", b"its last value")
     page.goto(cluster.url(0))

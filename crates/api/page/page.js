@@ -6,11 +6,21 @@ const STATES = {
   fresh: "Under 1 s",
   recent: "Under 10 s",
   old: "Older",
+  unsure: "Age unknown",
   empty: "Never written",
   unheard: "Unheard",
+  unable: "Cannot vote",
   shunned: "Ignored",
   lying: "Caught lying",
   retired: "Retired",
+};
+const HEADLINES = {
+  serving: "Serving",
+  retired: "Retired",
+  disk_hangs: "Disk hangs",
+  empty_disk: "Empty disk",
+  catching_up: "Catching up",
+  no_quorum: "No quorum",
 };
 
 const $ = (id) => document.getElementById(id);
@@ -81,10 +91,10 @@ function drawTiles(status) {
 }
 
 function statesOf({ status, slots }) {
-  const byAge = (age) => (age < 1000 ? "fresh" : age < 10_000 ? "recent" : "old");
-  const states = slots.map((slot) => (slot.seq ? byAge(slot.age_ms ?? Infinity) : "empty"));
-  const { unheard, shunned, equivocators: lying, retired } = status;
-  for (const [state, ids] of Object.entries({ unheard, shunned, lying, retired })) ids.forEach((id) => (states[id] = state));
+  const byAge = (least, most) => (most < 1000 ? "fresh" : most < 10_000 ? "recent" : least >= 10_000 ? "old" : "unsure");
+  const states = slots.map((slot) => (slot.seq ? byAge(slot.age_min_ms, slot.age_ms ?? Infinity) : "empty"));
+  const { unheard, not_voting: unable, shunned, equivocators: lying, retired } = status;
+  for (const [state, ids] of Object.entries({ unheard, unable, shunned, lying, retired })) ids.forEach((id) => (states[id] = state));
   return states;
 }
 
@@ -104,9 +114,10 @@ function drawMap(slots, states) {
   if (layout !== wanted) layOut(slots);
   layout = wanted;
   cells.forEach((cell, id) => {
-    const age = slots[id].age_ms;
+    const { age_min_ms: least, age_ms: most } = slots[id];
+    const bound = most === null || states[id] === "old" ? `≥ ${span(least ?? 0)}` : `≤ ${span(most)}`;
     cell.dataset.state = states[id];
-    cell.dataset.note = age === null ? STATES[states[id]] : span(age);
+    cell.dataset.note = ["empty", "unsure"].includes(states[id]) || least === null ? STATES[states[id]] : bound;
     cell.title = cell.ariaLabel = `Slot ${id}: ${STATES[states[id]]}`;
     cell.ariaPressed = id === chosen;
   });
@@ -150,11 +161,12 @@ function readable(base64) {
 function drawSlot({ status, slots, chosen: { slot: id, value } }, states) {
   const slot = slots[id];
   const roles = [id === status.slot && "this node", id === status.lead && "the lead"];
-  const heard = ["unheard", "shunned", "lying", "retired"].includes(states[id]) ? STATES[states[id]] : "Heard";
-  const unseen = slot.seq ? "Before this node started" : "Never";
+  const heard = ["unheard", "unable", "shunned", "lying", "retired"].includes(states[id]) ? STATES[states[id]] : "Heard";
+  const least = span(slot.age_min_ms ?? 0);
+  const age = slot.age_ms === null ? `Unknown, but at least ${least} ago` : `Between ${least} and ${span(slot.age_ms)} ago`;
   write("slot-name", [`Slot ${id}`, ...roles.filter(Boolean)].join(" · "));
   write("slot-state", heard);
-  write("slot-age", slot.age_ms === null ? unseen : `${span(slot.age_ms)} ago`);
+  write("slot-age", slot.seq ? age : "Never");
   write("slot-seq", slot.seq.toLocaleString("en"));
   write("slot-size", `${number(slot.bytes)} bytes`);
   write("slot-address", slot.address);
@@ -162,11 +174,9 @@ function drawSlot({ status, slots, chosen: { slot: id, value } }, states) {
 }
 
 function draw(overview) {
-  const { status } = overview;
-  const waiting = { empty_disk: "Empty disk", catching_up: "Catching up", voting: "No quorum" };
-  const serving = status.ready && status.margin >= 0;
-  const tone = !serving ? "bad" : status.warnings.length ? "warn" : "good";
-  drawHeader(serving ? "Serving" : waiting[status.standing], tone, status.summary);
+  const { status, state } = overview;
+  const tone = state !== "serving" ? "bad" : status.warnings.length ? "warn" : "good";
+  drawHeader(HEADLINES[state], tone, status.summary);
   drawTiles(status);
   $("warnings").replaceChildren(...status.warnings.map((warning) => element("li", {}, warning)));
   $("calm").hidden = status.warnings.length > 0;

@@ -1,5 +1,7 @@
 //! The seam between the HTTP server and whatever drives the protocol core.
 
+mod ages;
+
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -8,9 +10,10 @@ use bytes::Bytes;
 use stillframe_core::crypto::{Digest, PublicKeys};
 use stillframe_core::lattice::Seq;
 use stillframe_core::roster::{SignedChange, number_at};
-use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status};
+use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
-use tokio::time::Instant;
+
+use self::ages::Ages;
 
 /// Caps the queue: a request holds a place until the driver answers it or takes its cancellation.
 /// Further requests wait their turn.
@@ -42,8 +45,7 @@ pub(crate) struct Saved {
 /// The node's newest certified view, which may not be fresh.
 pub(crate) struct Newest {
     pub snapshot: Arc<Snapshot>,
-    /// When each slot was last seen to change. Empty until the driver has passed on a view.
-    pub changed: Vec<Option<Instant>>,
+    pub ages: Ages,
 }
 
 impl Newest {
@@ -53,29 +55,30 @@ impl Newest {
 
     /// Until then an empty view stands in, which would undo what a client saw before a restart.
     pub fn is_known(&self) -> bool {
-        !self.changed.is_empty()
+        !self.ages.is_empty()
     }
 
     fn advance(&mut self, snapshot: Arc<Snapshot>) {
-        // What the first view holds may have been written at any time before this node started.
-        let now = (self.is_known() || snapshot.round() <= 1).then(Instant::now);
-        self.changed.resize(snapshot.values.len(), None);
-        for ((slot, seq, _), changed) in snapshot.slots().zip(&mut self.changed) {
-            if seq != self.snapshot.view.seq(slot) {
-                *changed = now;
-            }
-        }
+        self.ages.note_newest(&snapshot);
         self.snapshot = snapshot;
     }
+}
+
+/// The core's status, and what only the driver knows.
+pub(crate) struct Condition {
+    pub status: Status,
+    /// A warning that the node's storage would not outlast a blackout.
+    pub volatile: Option<String>,
 }
 
 enum Reply {
     Update(oneshot::Sender<Saved>),
     Scan(oneshot::Sender<Arc<Snapshot>>),
-    Status(oneshot::Sender<Status>),
+    Status(oneshot::Sender<Condition>),
 }
 
-type Waiter = (Reply, OwnedSemaphorePermit);
+/// The time is when the request was made.
+type Waiter = (Reply, Time, OwnedSemaphorePermit);
 
 enum Letter {
     /// The permit is for the command's bytes.
@@ -93,7 +96,7 @@ pub fn channel(
     let (outbox, letters) = mpsc::unbounded_channel();
     let newest = watch::Sender::new(Newest {
         snapshot: Arc::new(Snapshot::genesis(&roster)),
-        changed: Vec::new(),
+        ages: Ages::default(),
     });
     let halted = Arc::<OnceLock<String>>::default();
     let (keys, listed) = (roster.keys(slot).cloned(), roster.number());
@@ -106,13 +109,14 @@ pub fn channel(
         places: Arc::new(Semaphore::new(REQUESTS_MAX)),
         room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
         next_request: AtomicU64::new(0),
+        own_scan: Arc::new(Semaphore::new(1)),
         newest: newest.subscribe(),
         roster: roster.subscribe(),
         in_force: in_force.subscribe(),
         metrics: Box::new(metrics),
         halted: halted.clone(),
     }));
-    (handle, Inbox { letters, waiters: HashMap::new(), newest, roster, in_force, halted })
+    (handle, Inbox { letters, waiters: HashMap::new(), newest, roster, in_force, halted, volatile: None })
 }
 
 /// The driver's end. Dropping it fails every request, now and later.
@@ -123,6 +127,7 @@ pub struct Inbox {
     halted: Arc<OnceLock<String>>,
     roster: watch::Sender<Arc<Roster>>,
     in_force: watch::Sender<u32>,
+    volatile: Option<String>,
 }
 
 impl Inbox {
@@ -160,22 +165,37 @@ impl Inbox {
         superseded: bool,
         snapshot: Arc<Snapshot>,
     ) {
-        if let Some((Reply::Update(reply), _)) = self.waiters.remove(&request) {
+        if let Some((Reply::Update(reply), began, _)) = self.waiters.remove(&request) {
+            self.note_fresh(began, &snapshot);
             reply.send(Saved { seq, superseded, snapshot }).ok();
         }
     }
 
     /// Passes on `Output::Scanned`.
     pub fn scanned(&mut self, request: RequestId, snapshot: Arc<Snapshot>) {
-        if let Some((Reply::Scan(reply), _)) = self.waiters.remove(&request) {
+        if let Some((Reply::Scan(reply), began, _)) = self.waiters.remove(&request) {
+            self.note_fresh(began, &snapshot);
             reply.send(snapshot).ok();
         }
     }
 
+    fn note_fresh(&self, began: Time, snapshot: &Arc<Snapshot>) {
+        // It is no news to those who watch.
+        self.newest.send_if_modified(|newest| {
+            newest.ages.note_fresh(began, snapshot);
+            false
+        });
+    }
+
+    /// Adds a warning to every status, that the node's storage would not outlast a blackout.
+    pub fn set_volatile(&mut self, warning: Option<String>) {
+        self.volatile = warning;
+    }
+
     /// Answers [`Command::Status`].
     pub fn status(&mut self, request: RequestId, status: Status) {
-        if let Some((Reply::Status(reply), _)) = self.waiters.remove(&request) {
-            reply.send(status).ok();
+        if let Some((Reply::Status(reply), ..)) = self.waiters.remove(&request) {
+            reply.send(Condition { status, volatile: self.volatile.clone() }).ok();
         }
     }
 
@@ -213,6 +233,7 @@ struct Shared {
     places: Arc<Semaphore>,
     room: Arc<Semaphore>,
     next_request: AtomicU64,
+    own_scan: Arc<Semaphore>,
     newest: watch::Receiver<Newest>,
     halted: Arc<OnceLock<String>>,
     roster: watch::Receiver<Arc<Roster>>,
@@ -273,7 +294,7 @@ impl Handle {
         let bytes = if let Command::Update { value, .. } = &command { value.len() } else { 0 };
         let room = shared.room.clone().acquire_many_owned(bytes as u32).await;
         let room = room.map_err(|_| shared.stopped())?;
-        let letter = Letter::Ask(request, command, (reply(sender), place), room);
+        let letter = Letter::Ask(request, command, (reply(sender), ages::now(), place), room);
         shared.outbox.send(letter).map_err(|_| shared.stopped())?;
         Ok(Pending { shared, unanswered: Some(request), answer })
     }
@@ -289,7 +310,15 @@ impl Handle {
         self.ask(|request| Command::Scan { request }, Reply::Scan).await?.answer().await
     }
 
-    pub(crate) async fn status(&self) -> Result<Status, Stopped> {
+    /// Begins a scan for the sake of the values' ages, unless such a scan is under way.
+    pub(crate) fn refresh_ages(&self) {
+        if let Ok(turn) = self.0.own_scan.clone().try_acquire_owned() {
+            let handle = self.clone();
+            tokio::spawn(async move { drop((handle.scan().await, turn)) });
+        }
+    }
+
+    pub(crate) async fn status(&self) -> Result<Condition, Stopped> {
         self.ask(|request| Command::Status { request }, Reply::Status).await?.answer().await
     }
 

@@ -53,6 +53,8 @@ pub(crate) struct OverviewQuery {
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Overview {
     status: Status,
+    /// `serving`, `retired`, or the code with which an operation would fail.
+    state: &'static str,
     slots: Vec<Outline>,
     /// The slot that was asked for, if there is one.
     chosen: Option<Slot>,
@@ -62,8 +64,10 @@ pub(crate) struct Overview {
 struct Outline {
     seq: u64,
     bytes: usize,
-    /// Time since this node saw the slot change, if it has since it started.
+    /// The value took effect at most this long ago, if this node can tell.
     age_ms: Option<u64>,
+    /// It took effect at least this long ago.
+    age_min_ms: Option<u64>,
     address: String,
     region: String,
 }
@@ -84,16 +88,27 @@ pub(crate) async fn overview(
     Params(query): Params<OverviewQuery>,
 ) -> Result<Json<Overview>, Failure> {
     let report = app.status().await?;
+    let state = match app.handle.retirement() {
+        Some(_) => "retired",
+        None if report.is_serving() => "serving",
+        None => diagnosis(&report).0,
+    };
+    if report.ready {
+        app.handle.refresh_ages();
+    }
     let (roster, newest) = (app.handle.roster(), app.handle.newest());
     let newest = newest.borrow();
     let members = newest.snapshot.slots().zip(&roster.listing().members);
-    let outlines = members.map(|((slot, seq, value), member)| Outline {
-        seq,
-        bytes: value.map_or(0, |value| value.len()),
-        age_ms: (newest.changed.get(usize::from(slot)).copied().flatten())
-            .map(|changed| changed.elapsed().as_millis() as u64),
-        address: member.address.clone(),
-        region: member.region.clone(),
+    let outlines = members.map(|((slot, seq, value), member)| {
+        let [least, most] = newest.ages.bounds(slot);
+        Outline {
+            seq,
+            bytes: value.map_or(0, |value| value.len()),
+            age_ms: most.map(|age| age.as_micros().div_ceil(1000) as u64),
+            age_min_ms: least.map(|age| age.as_millis() as u64),
+            address: member.address.clone(),
+            region: member.region.clone(),
+        }
     });
     let chosen = newest.snapshot.slots().find(|(slot, ..)| Some(*slot) == query.slot);
     let chosen = chosen.map(|(slot, seq, value)| Slot {
@@ -102,7 +117,7 @@ pub(crate) async fn overview(
         value: value.cloned(),
         ..Slot::default()
     });
-    Ok(Json(Overview { status: report, slots: outlines.collect(), chosen }))
+    Ok(Json(Overview { status: report, state, slots: outlines.collect(), chosen }))
 }
 
 /// Whether the process runs
@@ -116,12 +131,12 @@ pub(crate) async fn healthz() -> &'static str {
     "ok\n"
 }
 
-/// Whether the node has caught up and has lately heard from a quorum
+/// Whether the node can vote and has lately heard from a quorum
 #[utoipa::path(
     get,
     path = "/readyz",
     responses(
-        (status = 200, description = "It has", body = String),
+        (status = 200, description = "It is ready", body = String),
         (status = "4XX", description = "Refused", body = Problem),
         (status = 503, description = "Why not, if the request has a token or needs none", body = Problem),
     )

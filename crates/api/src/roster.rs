@@ -118,9 +118,9 @@ async fn check_open(app: &App, number: u32, deadline: Instant) -> Result<(), Fai
 /// A roster that has closed never opens again, so the next must be able to start at once.
 fn check_quorum(status: &Status, next: &Roster) -> Result<(), Failure> {
     let refuse = |code, message| Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, code, message));
-    let is_live = |id: &u16| !status.unheard.contains(id) && !status.shunned.contains(id);
+    let is_live = |id: &u16| status.has_vote_of(*id);
     let (live, needed) = (next.staying().iter().filter(is_live).count(), next.staying_needed());
-    if !status.ready || status.margin < 0 {
+    if !status.is_serving() {
         let (code, why) = diagnosis(status);
         refuse(code, format!("Only a node that is in touch with a quorum takes a roster. {why}"))
     } else if live < needed {

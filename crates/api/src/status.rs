@@ -2,23 +2,25 @@
 
 use stillframe_client::{Standing as Stage, Status as Report};
 use stillframe_core::io::Standing;
-use stillframe_core::{NodeId, Roster, Status};
+use stillframe_core::{NodeId, Roster};
 
+use crate::handle::Condition;
 use crate::waits::millis;
 
 /// A sentence names at most this many runs of nodes.
 const RUNS_MAX: usize = 12;
 
-/// `status` as clients see it, but for the latencies.
-pub(crate) fn report(slot: NodeId, roster: &Roster, status: &Status) -> Report {
+/// `condition` as clients see it, but for the latencies.
+pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Report {
+    let Condition { status, volatile } = condition;
     let equivocators = sorted(status.equivocations.iter().map(|proof| proof.0.entry.slot));
     let unheard = sorted(status.unheard.iter().copied());
     let shunned = sorted(status.shunned.iter().copied());
-    let lost = sorted(unheard.iter().chain(&shunned).copied()).len();
     let (members, quorum) = (roster.voters().len(), roster.quorum());
     let mut report = Report {
         slot,
         ready: status.ready,
+        disk_hangs: status.disk_hangs,
         summary: String::new(),
         warnings: Vec::new(),
         standing: match status.standing {
@@ -33,9 +35,10 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, status: &Status) -> Report {
         retired: roster.retired_by(roster.number()),
         faults: roster.faults(),
         quorum,
-        margin: members as i64 - lost as i64 - quorum as i64,
+        margin: status.margin(roster),
         quorum_heard_ago_ms: status.quorum_heard_ago.map(|ago| ago.as_millis() as u64),
         unheard,
+        not_voting: sorted(status.not_voting.iter().copied()),
         equivocators,
         shunned,
         round_trip_ms: millis(status.round_trip),
@@ -43,12 +46,16 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, status: &Status) -> Report {
         updates: None,
     };
     (report.summary, report.warnings) = (summary(&report), warnings(&report));
+    report.warnings.extend(volatile.clone());
     report
 }
 
 fn summary(report: &Report) -> String {
     let Report { slot, members, quorum, margin, .. } = report;
     match report.standing {
+        _ if report.disk_hangs => {
+            format!("Node {slot} cannot vote, because its disk does not finish a write.")
+        }
         Stage::EmptyDisk => format!(
             "Node {slot} started with an empty or damaged disk, so it needs a quorum of other \
              nodes ({quorum} of {}) before it can serve.",
@@ -68,6 +75,13 @@ fn summary(report: &Report) -> String {
             )
         }
         Stage::Voting => match margin {
+            ..0 if report.is_serving() => {
+                format!("Node {slot} is serving, but only with the votes of nodes caught lying.")
+            }
+            0 if !report.equivocators.is_empty() => format!(
+                "Node {slot} is serving, but after one more failure the cluster would depend on \
+                 nodes caught lying."
+            ),
             ..0 => format!("Node {slot} was serving a moment ago, but has lost its quorum."),
             0 => format!("Node {slot} is serving, but one more failure would stall the cluster."),
             1 => format!("Node {slot} is serving, and the cluster can take 1 more failure."),
@@ -82,6 +96,12 @@ fn warnings(report: &Report) -> Vec<String> {
     let warnings = [
         nodes(&report.unheard).map(|nodes| {
             format!("No recent sign of {nodes}: check power, processes and links there and here.")
+        }),
+        nodes(&report.not_voting).map(|nodes| {
+            format!(
+                "Running, but unable to vote: {nodes}. The status there says whether the disk is \
+                 empty, behind or hung."
+            )
         }),
         nodes(&report.equivocators).map(|nodes| {
             format!(
@@ -98,9 +118,10 @@ fn warnings(report: &Report) -> Vec<String> {
 /// Why an operation is not finishing: a code, and sentences.
 pub(crate) fn diagnosis(report: &Report) -> (&'static str, String) {
     let code = match report.standing {
+        _ if report.disk_hangs => "disk_hangs",
         Stage::EmptyDisk => "empty_disk",
         Stage::CatchingUp => "catching_up",
-        Stage::Voting if !report.ready || report.margin < 0 => "no_quorum",
+        Stage::Voting if !report.is_serving() => "no_quorum",
         Stage::Voting => "timeout",
     };
     let cause = match (code, report.quorum_heard_ago_ms) {

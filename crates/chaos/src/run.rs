@@ -75,12 +75,17 @@ pub fn run_all(options: &Options) -> Result<()> {
             continue;
         }
         println!("{}", scenario.name);
+        // Only a pass removes it, so that not even a panic loses a history.
         let dir = tempfile::tempdir_in(&options.dir)
-            .with_context(|| format!("cannot make a folder in {}", options.dir.display()))?;
+            .with_context(|| format!("cannot make a folder in {}", options.dir.display()))?
+            .keep();
         let mut figures = None;
-        let outcome = run(options, &scenario, dir.path(), &mut figures);
+        let outcome = run(options, &scenario, &dir, &mut figures);
         if let Err(error) = &outcome {
-            println!("  FAILED: {error:#}\n  see {}", dir.keep().display());
+            println!("  FAILED: {error:#}\n  see {}", dir.display());
+            fs::write(dir.join("failure.txt"), format!("{}: {error:#}\n", scenario.name))?;
+        } else {
+            fs::remove_dir_all(dir)?;
         }
         rows.push(Row { name: scenario.name, figures, passed: outcome.is_ok() });
     }
@@ -142,8 +147,12 @@ fn run(
     }
     let verdict = whole["check"]["verdict"].as_str().unwrap_or_default().replace('\n', "\n  ");
     println!("  {verdict}");
+    ensure!(
+        whole["check"]["passed"] == true,
+        "the history breaks a promise{}",
+        survived.err().map(|error| format!(", and {error:#}")).unwrap_or_default()
+    );
     survived?;
-    ensure!(whole["check"]["passed"] == true, "the history breaks a promise");
     ensure!(told > 0 || plot.cast.is_empty(), "no lie was told, so the run shows nothing");
     Ok(())
 }
@@ -227,6 +236,8 @@ fn examine(cluster: &mut Cluster, plot: &Plot) -> Result<()> {
         if let Some(wronged) = accused.find(|accused| !plot.cast.contains_key(accused)) {
             anyhow::bail!("node {id} accuses node {wronged}, which is correct: {status:?}");
         }
+        let spare = (status.members - status.quorum) as i64 - status.equivocators.len() as i64;
+        ensure!(status.margin <= spare, "node {id} counts on a proven liar: {status:?}");
         is_named |= !status.equivocators.is_empty();
     }
     let equivocates = plot.cast.values().any(|kind| kind.name == "equivocate");

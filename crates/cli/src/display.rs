@@ -39,15 +39,21 @@ pub fn screenful(view: &View, screen: Screen) -> String {
 fn table(view: &View, slots: &[Slot], screen: Option<Screen>) -> String {
     let written = view.slots.iter().filter(|slot| slot.seq > 0).count();
     let width = view.round.to_string().len().max("SEQ".len());
+    // A column of its own, so that no value can pass for the mark or hide it.
+    let (retired, [heading, gone, live]) = match view.retired.len() {
+        0 => (String::new(), [""; 3]),
+        count => (format!(", {count} retired"), ["SITE     ", "retired  ", "member   "]),
+    };
     let mut text = format!(
-        "Round {}: {written} of {} slots written\n SLOT  {:>width$}  VALUE\n",
+        "Round {}: {written} of {} slots written{retired}\n SLOT  {heading}{:>width$}  VALUE\n",
         view.round,
         view.slots.len(),
         "SEQ"
     );
     for slot in slots {
         let shown = slot.value.as_deref().map_or("(never written)".into(), value);
-        let mut line = format!("{:>5}  {:>width$}  {shown}", slot.slot, slot.seq);
+        let site = if view.retired.contains(&slot.slot) { gone } else { live };
+        let mut line = format!("{:>5}  {site}{:>width$}  {shown}", slot.slot, slot.seq);
         if let Some(Screen { columns, .. }) = screen
             && line.chars().nth(columns).is_some()
         {
@@ -96,7 +102,7 @@ pub fn status(status: &Status) -> String {
     for warning in &status.warnings {
         text += &format!("! {}\n", escape(warning));
     }
-    let heard = members.saturating_sub(status.unheard.len());
+    let counted = status.margin.saturating_add(*quorum as i64);
     let certified = status.quorum_heard_ago_ms.map(|ago| format!(", quorum heard {ago} ms ago"));
     let latency = |latency: Option<Latency>| match latency {
         Some(Latency { samples, p50_ms, p99_ms }) => {
@@ -105,7 +111,7 @@ pub fn status(status: &Status) -> String {
         None => "none yet".into(),
     };
     let rows = [
-        ("Nodes", format!("{heard} of {members} heard, quorum {quorum}, up to {faults} faulty")),
+        ("Nodes", format!("{counted} of {members} count, quorum {quorum}, up to {faults} faulty")),
         ("Round", format!("{round}{}", certified.unwrap_or_default())),
         ("Lead", format!("node {lead}")),
         ("Roster", format!("number {roster}")),

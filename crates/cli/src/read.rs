@@ -36,6 +36,9 @@ impl Scan {
         })?;
         let value =
             slot.value.as_ref().with_context(|| format!("slot {number} was never written"))?;
+        if view.retired.contains(&number) {
+            eprintln!("note: slot {number} is retired, and this is the last value of its site");
+        }
         match display::screen() {
             Some(_) => print(display::value(value) + "\n"),
             None => print(value),

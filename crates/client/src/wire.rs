@@ -120,8 +120,11 @@ pub struct Latency {
 pub struct Status {
     /// The slot that this node owns.
     pub slot: u16,
-    /// It has caught up, and has lately heard from a quorum.
+    /// It has caught up, has lately heard from a quorum, and its disk does not hang.
     pub ready: bool,
+    /// A write has waited seconds for its disk.
+    #[serde(default)]
+    pub disk_hangs: bool,
     /// Its state in a sentence.
     pub summary: String,
     /// A sentence for each further thing that an operator should know.
@@ -136,11 +139,15 @@ pub struct Status {
     /// How many faulty members the cluster tolerates.
     pub faults: usize,
     pub quorum: usize,
-    /// How many more members can fail before operations stall. Negative without a quorum.
+    /// How many more members can fail while a quorum is left that can vote and has not been caught
+    /// lying. Negative if there is none now.
     pub margin: i64,
     pub quorum_heard_ago_ms: Option<u64>,
     /// Members of whom there has been no recent sign.
     pub unheard: Vec<u16>,
+    /// Members that run but cannot vote, since they are catching up or their disk hangs.
+    #[serde(default)]
+    pub not_voting: Vec<u16>,
     /// Members whose keys provably signed two values for one seq.
     pub equivocators: Vec<u16>,
     /// Members that this node ignores for now, because they sent it something false.
@@ -148,6 +155,19 @@ pub struct Status {
     pub round_trip_ms: f64,
     pub scans: Option<Latency>,
     pub updates: Option<Latency>,
+}
+
+impl Status {
+    /// Whether this node can have that member's vote. An equivocator's counts, while it gives it.
+    pub fn has_vote_of(&self, member: u16) -> bool {
+        ![&self.unheard, &self.not_voting, &self.shunned].iter().any(|lost| lost.contains(&member))
+    }
+
+    /// Whether the node is ready and a quorum can vote, if only with the help of equivocators.
+    pub fn is_serving(&self) -> bool {
+        let helps = |id: &&u16| self.has_vote_of(**id) && !self.retired.contains(id);
+        self.ready && self.margin + self.equivocators.iter().filter(helps).count() as i64 >= 0
+    }
 }
 
 /// The body of every error.

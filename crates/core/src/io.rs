@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::handover::Tidings;
 use crate::lattice::{Equivocation, Round, Seq};
+use crate::members::Members;
 use crate::{Chore, Message, NodeId, Roster, Snapshot};
 
 /// Time since any fixed moment, on a clock that never steps. No answer depends on it.
@@ -122,10 +123,16 @@ pub struct Status {
     pub lead: NodeId,
     /// How long ago this node last saw a new certificate, which takes a quorum.
     pub quorum_heard_ago: Option<Duration>,
-    /// Caught up, and has lately heard from a quorum.
+    /// Caught up, has lately heard from a quorum, and its disk does not hang.
     pub ready: bool,
+    /// A write of this node's has waited over [`DISK_HANGS_AFTER`] to be synced.
+    pub disk_hangs: bool,
     /// Members of whom there has been no recent sign: no vote, entry or message.
     pub unheard: Vec<NodeId>,
+    /// Members, this node included, that are not unheard but cannot vote: their standing is not
+    /// [`Standing::Voting`], or their disk hangs. It follows a change within a few seconds, with or
+    /// without load or a quorum.
+    pub not_voting: Vec<NodeId>,
     /// One proof for each owner that was caught signing two values for one seq (R5).
     pub equivocations: Vec<Equivocation>,
     /// Peers that have lately sent this node something provably false.
@@ -135,6 +142,18 @@ pub struct Status {
     pub unread: Vec<NodeId>,
     /// A typical round trip to a peer.
     pub round_trip: Duration,
+}
+
+pub const DISK_HANGS_AFTER: Duration = Duration::from_secs(3);
+
+impl Status {
+    /// How many more members can fail while a quorum is left that can vote and was not caught lying.
+    pub fn margin(&self, roster: &Roster) -> i64 {
+        let mut lost: Members = self.equivocations.iter().map(|proof| proof.0.entry.slot).collect();
+        lost.extend(self.unheard.iter().chain(&self.not_voting).chain(&self.shunned).copied());
+        let counted = roster.voters().iter().filter(|id| !lost.contains(*id)).count();
+        counted as i64 - roster.quorum() as i64
+    }
 }
 
 /// Settings that affect only speed and cost, never an answer.

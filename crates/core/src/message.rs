@@ -36,6 +36,8 @@ pub enum Message {
         /// The sender's median round trip across the fleet, or 0 if it has measured none.
         usual_micros: u32,
     },
+    /// The sender cannot vote, or can again. It is for operators' eyes only.
+    Abstaining(bool),
 
     /// New entries of the sender's group at this level of the grid.
     Bundle {
@@ -206,6 +208,8 @@ pub struct Notice {
     pub outcome: Option<Outcome>,
     /// Whom the proposer has lately heard from.
     pub heard: Members,
+    /// Those that have told it that they cannot vote.
+    pub abstaining: Members,
     pub evidence: Vec<Equivocation>,
 }
 
@@ -350,7 +354,7 @@ impl Message {
     /// A short name for logs and metrics.
     pub fn kind(&self) -> &'static str {
         match self {
-            Self::Ping { .. } | Self::Pong { .. } => "ping",
+            Self::Ping { .. } | Self::Pong { .. } | Self::Abstaining(_) => "ping",
             Self::Bundle { .. } => "bundle",
             Self::Subscribe { .. } | Self::Crowded | Self::Forged | Self::Resumed => "subscribe",
             Self::Skipping => SKIPPING,

@@ -136,6 +136,7 @@ impl Proposer {
                 let notice = Notice {
                     outcome: Some(Outcome { certificate, muster: false, nonces }),
                     heard: Members::default(),
+                    abstaining: Members::default(),
                     evidence: Vec::new(),
                 };
                 let [_, to] = cx.halves(&cx.everyone());

@@ -23,7 +23,7 @@ use crate::roster_file::RosterFile;
 use crate::store::format::Identity;
 use crate::store::{Found, Locked, Log, Store};
 use crate::transport::Transport;
-use crate::{clients, spare};
+use crate::{clients, spare, volatile};
 
 /// After a blackout, every member may dial one node at once.
 const BACKLOG: i32 = 4096;
@@ -43,6 +43,7 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
     let protection = clients::protection(config.api.clone());
     protection.check(config.api.listen)?;
     let folder = Locked::take(&config.folder.data())?;
+    let volatile = volatile::check(&config.folder.data(), &config.roster)?;
     let peer_listener = listen(config.peer_listen, "peers")?;
     let api_listener = listen(config.api.listen, "clients")?;
     let listing = config.roster.listing();
@@ -63,13 +64,16 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
     if site.has_dropped_records() {
         log.keep_unusable()?;
     }
+    disk.volatile.set(volatile.is_some().into());
     disk.damaged.set((is_damaged || site.has_dropped_records()).into());
 
     // Clients may take half of the descriptors, and strangers an eighth.
     let strangers_max = (raise_descriptor_limit() / 8).clamp(1, STRANGERS_MAX) as usize;
     let transport = Transport::new(&config, peer_listener, strangers_max, peers)?;
     let store = Store::spawn(log, disk, transport.waker())?;
-    let (handle, inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
+    let (handle, mut inbox) =
+        stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
+    inbox.set_volatile(volatile);
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         members = roster.voters().len(),

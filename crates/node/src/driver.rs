@@ -76,7 +76,7 @@ impl<P: Machine> Driver<P> {
                 self.allowances.set_shunned(&status.unread);
                 let proofs = status.equivocations.iter();
                 self.allowances.set_convicted(proofs.map(|proof| proof.0.entry.slot).collect());
-                self.reporter.report(now, &status, self.store.busy_for());
+                self.reporter.report(now, &status, &self.config.roster, self.store.busy_for());
             }
             self.transport.wait(self.epoch + self.core.deadline().min(self.reporter.deadline()))?;
         }

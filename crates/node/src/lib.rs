@@ -15,6 +15,7 @@ mod roster_file;
 mod spare;
 pub mod store;
 mod transport;
+mod volatile;
 
 pub use clients::interruption;
 pub use daemon::{run, run_with};

@@ -71,6 +71,7 @@ pub struct DiskMetrics {
     pub bytes_used: Gauge,
     pub sync_seconds: Histogram,
     pub damaged: Gauge,
+    pub volatile: Gauge,
 }
 
 impl DiskMetrics {
@@ -80,6 +81,7 @@ impl DiskMetrics {
             bytes_used: add(r, "disk_bytes_used", "The size of the log's two files"),
             sync_seconds: add_seconds(r, "disk_sync_seconds", "Time to write and sync a group"),
             damaged: add(r, "disk_damaged", "1 if this start found the log damaged"),
+            volatile: add(r, "disk_volatile", "1 if a blackout would erase the log"),
         }
     }
 }
@@ -107,7 +109,9 @@ pub struct StatusMetrics {
     ready: Gauge,
     round: Gauge,
     lead: Gauge,
+    margin: Gauge,
     unheard: Gauge,
+    not_voting: Gauge,
     equivocators: Gauge,
     shunned: Gauge,
     round_trip: Gauge<f64, AtomicU64>,
@@ -119,9 +123,11 @@ impl StatusMetrics {
             roster: add(r, "roster", "The number of the roster that this node is under"),
             members: add(r, "members", "Members in the roster"),
             quorum: add(r, "quorum", "Members that make a quorum"),
-            ready: add(r, "ready", "1 if caught up and in touch with a quorum"),
+            ready: add(r, "ready", "1 if able to vote and in touch with a quorum"),
             round: add(r, "round", "The round of the newest certified view"),
             lead: add(r, "lead", "The member that this node follows"),
+            margin: add(r, "margin", "How many more members can fail"),
+            not_voting: add(r, "members_not_voting", "Members that run but cannot vote"),
             unheard: add(r, "members_unheard", "Members with no recent sign of life"),
             equivocators: add(r, "members_equivocating", "Members caught signing rival values"),
             shunned: add(r, "members_shunned", "Members ignored for sending something false"),
@@ -137,7 +143,9 @@ impl StatusMetrics {
         self.quorum.set(roster.quorum() as i64);
     }
 
-    pub fn set(&self, status: &Status) {
+    pub fn set(&self, status: &Status, roster: &Roster) {
+        self.margin.set(status.margin(roster));
+        self.not_voting.set(status.not_voting.len() as i64);
         self.ready.set(status.ready.into());
         self.round.set(status.round as i64);
         self.lead.set(status.lead.into());

@@ -10,7 +10,7 @@ use crate::notify::Notifier;
 
 const GAP: Duration = Duration::from_secs(1);
 
-/// A commit that has taken this long is logged, and stops the signs of life that systemd gets.
+/// A commit that has taken this long stops the signs of life that systemd gets.
 const DISK_HUNG: Duration = Duration::from_secs(30);
 
 pub struct Reporter {
@@ -48,13 +48,12 @@ impl Reporter {
         self.deadline
     }
 
-    pub fn report(&mut self, now: Time, status: &Status, disk_busy_for: Duration) {
+    pub fn report(&mut self, now: Time, status: &Status, roster: &Roster, disk_busy_for: Duration) {
         self.deadline = now + GAP;
-        self.metrics.set(status);
-        let is_hung = disk_busy_for > DISK_HUNG;
+        self.metrics.set(status, roster);
         let (summary, is_trouble) = match status.standing {
             _ if self.is_retired => ("its key is retired: stop it once the others are ready", true),
-            _ if is_hung => ("the disk does not answer, so this node cannot vote", true),
+            _ if status.disk_hangs => ("the disk does not answer, so this node cannot vote", true),
             _ if status.ready => ("ready", false),
             Standing::Blank => {
                 ("its data is empty or old, so it needs a quorum of other nodes to catch up", true)
@@ -75,6 +74,6 @@ impl Reporter {
                 self.equivocations.push(slot);
             }
         }
-        self.notifier.report(summary, !is_hung);
+        self.notifier.report(summary, disk_busy_for <= DISK_HUNG);
     }
 }

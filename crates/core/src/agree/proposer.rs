@@ -234,6 +234,7 @@ impl Node {
         let notice = Notice {
             outcome,
             heard: self.peers.heard(self.cx.now),
+            abstaining: self.peers.abstainers.heard(self.cx.now),
             evidence: self.peers.proofs.take_unannounced(),
         };
         self.call(self.term_as(role), Body::Notice(notice));

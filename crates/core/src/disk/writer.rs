@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::record::{Record, State};
 use crate::crypto::{Digest, encode};
-use crate::io::Write;
+use crate::io::{DISK_HANGS_AFTER, Write};
 use crate::lattice::{BatchName, Entry, Height, Round, Seal, Seq};
 use crate::{Message, Node, NodeId, Output, Snapshot, Time};
 
@@ -48,6 +48,10 @@ pub(crate) struct Disk {
 impl Disk {
     pub fn is_backlogged(&self) -> bool {
         self.unsynced.len() >= UNSYNCED_MAX
+    }
+
+    pub fn hangs(&self, now: Time) -> bool {
+        self.unsynced.front().is_some_and(|(_, at, _)| now > *at + DISK_HANGS_AFTER)
     }
 
     pub fn is_synced(&self, number: u64) -> bool {

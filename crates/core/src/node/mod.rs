@@ -17,7 +17,7 @@ use crate::crypto::SecretKeys;
 use crate::disk::{self, Disk, Rebuild, Shards};
 use crate::grid::Grid;
 use crate::handover::Closing;
-use crate::io::{Machine, Standing};
+use crate::io::Machine;
 use crate::lead::{Asker, Follower, Misdeeds, Pleaders, Pleas, RowAsks};
 use crate::owner::Owner;
 use crate::peers::Peers;
@@ -150,6 +150,7 @@ impl Node {
             Message::Pong { number, certificate, usual_micros } => {
                 self.on_pong(from, number, certificate, usual_micros)
             }
+            Message::Abstaining(on) => self.peers.abstainers.note(from, on, self.cx.now),
             Message::Bundle { level, entries, deltas } => {
                 self.on_bundle(from, level, entries, deltas)
             }
@@ -226,6 +227,7 @@ impl Node {
         self.advance_sources();
         self.advance_supply();
         self.advance_pings();
+        self.advance_abstaining();
     }
 }
 
@@ -300,15 +302,20 @@ impl Machine for Node {
 
     fn status(&self, now: Time) -> Status {
         let quorum_heard_ago = self.chain.quorum_heard_at.map(|at| now.saturating_sub(at));
-        let standing = self.saved_standing();
+        let abstains = |id: &NodeId| match *id == self.cx.me {
+            true => !self.can_vote(now),
+            false => self.peers.seems_alive(*id, now) && self.peers.abstainers.contains(*id, now),
+        };
         let others = || self.cx.roster.voters().iter().filter(|id| *id != self.cx.me);
         Status {
-            standing,
+            standing: self.saved_standing(),
             round: self.chain.snapshot.round(),
             lead: self.lead(),
             quorum_heard_ago,
-            ready: standing == Standing::Voting
+            ready: self.can_vote(now)
                 && quorum_heard_ago.is_some_and(|ago| ago < self.quorum_silence_max()),
+            disk_hangs: self.disk.hangs(now),
+            not_voting: self.cx.roster.voters().iter().filter(abstains).collect(),
             unheard: others().filter(|id| !self.peers.seems_alive(*id, now)).collect(),
             equivocations: self.peers.proofs.all(),
             shunned: others().filter(|id| self.peers.is_caught(*id, now)).collect(),

@@ -2,8 +2,10 @@
 //!
 //! Here are who has been heard from, who has been caught lying, and who has strikes. `pings` measures
 //! the round trip, `roll` that of a slow quorum, and `laggards` finds the members that are slower
-//! than their rows. `proofs` keeps the evidence against equivocators.
+//! than their rows. `proofs` keeps the evidence against equivocators, and `abstainers` knows who
+//! cannot vote.
 
+mod abstainers;
 mod laggards;
 mod pings;
 mod proofs;
@@ -14,6 +16,7 @@ use std::time::Duration;
 
 pub(crate) use proofs::PROOFS_PER_NOTICE_MAX;
 
+use self::abstainers::Abstainers;
 use self::laggards::Laggards;
 use self::pings::Pings;
 use self::proofs::Proofs;
@@ -56,6 +59,7 @@ pub(crate) struct Peers {
     report: (Members, Time),
     /// The lead as of the follower's last step. A new one is excused from shunning only from then.
     pub lead: Option<NodeId>,
+    pub abstainers: Abstainers,
     pub pings: Pings,
     pub proofs: Proofs,
     pub roll: Roll,
@@ -73,6 +77,7 @@ impl Peers {
             report: Default::default(),
             lead: None,
             laggards,
+            abstainers: Abstainers::default(),
             pings: Pings::default(),
             proofs: Proofs::default(),
             roll: Roll::default(),

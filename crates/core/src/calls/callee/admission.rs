@@ -166,6 +166,7 @@ impl Node {
 
     fn on_notice(&mut self, call: &Call, notice: &Notice) {
         self.peers.note_report(&notice.heard, self.cx.now);
+        self.peers.abstainers.note_report(&notice.abstaining, self.cx.now);
         let evidence = notice.evidence.iter().take(PROOFS_PER_NOTICE_MAX);
         evidence.for_each(|proof| self.on_evidence(call.proposer, *proof));
     }

@@ -1,0 +1,62 @@
+//! Bounds on how long ago each slot's value took effect, from this node's clock alone.
+//!
+//! A node may learn of a value long after it was written, so the time since then is only the least
+//! age. The most comes from fresh views: a value that is absent from a scan begun at some time was
+//! not acknowledged, or shown by any scan, before that time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use stillframe_core::{Snapshot, Time};
+
+/// Unlike `Instant`, this counts the time for which the machine was suspended.
+pub(crate) fn now() -> Time {
+    clock_gettime(ClockId::Boottime).try_into().expect("the time since boot is not negative")
+}
+
+#[derive(Clone, Copy, Default)]
+struct Change {
+    seq: u64,
+    absent_at: Option<Time>,
+    seen_at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Ages {
+    changes: Vec<Change>,
+    /// The fresh view whose request began last, and when that was.
+    fresh: Option<(Time, Arc<Snapshot>)>,
+}
+
+impl Ages {
+    pub fn note_fresh(&mut self, began: Time, snapshot: &Arc<Snapshot>) {
+        if self.fresh.as_ref().is_none_or(|(at, _)| *at < began) {
+            self.fresh = Some((began, snapshot.clone()));
+        }
+    }
+
+    pub fn note_newest(&mut self, snapshot: &Snapshot) {
+        let seen_at = now();
+        self.changes.resize(snapshot.values.len(), Change::default());
+        for ((slot, seq, _), change) in snapshot.slots().zip(&mut self.changes) {
+            if seq != change.seq {
+                let lacking = self.fresh.as_ref().filter(|(_, fresh)| fresh.view.seq(slot) < seq);
+                let absent_at = lacking.map(|(began, _)| *began).max(change.absent_at);
+                *change = Change { seq, absent_at, seen_at };
+            }
+        }
+    }
+
+    /// Whether no view has come yet.
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    /// The least and the most that the age of the slot's newest value can be, as far as known.
+    pub fn bounds(&self, slot: u16) -> [Option<Duration>; 2] {
+        let change = self.changes.get(usize::from(slot)).filter(|change| change.seq > 0);
+        [change.map(|it| it.seen_at), change.and_then(|it| it.absent_at)]
+            .map(|at| Some(now() - at?))
+    }
+}
