@@ -34,17 +34,17 @@ def claim_ports(count: int) -> tuple[int, socket.socket]:
 
 
 class Cluster:
-    """Four nodes. The last needs a token."""
+    """Node 3 needs a token."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, nodes: int = NODES) -> None:
         self.program = os.environ["STILLFRAME"]
         self.folder = folder
         self.token = TOKEN
-        self.port, self.claim = claim_ports(2 * NODES)
+        self.port, self.claim = claim_ports(2 * nodes)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        ports = [f"--api-port={self.port}", f"--peer-port={self.port + NODES}"]
+        ports = [f"--api-port={self.port}", f"--peer-port={self.port + nodes}"]
         subprocess.run(
-            [self.program, "init", f"--nodes={NODES}", f"--dir={folder}", *ports],
+            [self.program, "init", f"--nodes={nodes}", f"--dir={folder}", *ports],
             check=True,
         )
         guarded = folder / f"node-{NODES - 1}"
@@ -66,6 +66,11 @@ class Cluster:
         process.kill()
         process.wait()
 
+    def close(self) -> None:
+        for node in list(self.processes):
+            self.kill(node)
+        self.claim.close()
+
     def roster(self, *args: str) -> None:
         subprocess.run([self.program, "roster", *args], cwd=self.folder, check=True)
 
@@ -79,11 +84,11 @@ class Cluster:
         with urllib.request.urlopen(request) as response:
             return response.read()
 
-    def wait_until_ready(self, node: int) -> None:
+    def wait_until_ready(self, node: int, path: str = "/readyz") -> None:
         for _ in range(600):
             assert self.processes[node].poll() is None, f"node {node} has stopped"
             with contextlib.suppress(OSError):
-                self.call(node, "/readyz")
+                self.call(node, path)
                 return
             time.sleep(0.05)
         pytest.fail(f"node {node} did not become ready")
@@ -91,14 +96,18 @@ class Cluster:
 
 @pytest.fixture
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
-    cluster = Cluster(tmp_path / "cluster")
-    try:
+    with contextlib.closing(Cluster(tmp_path / "cluster")) as cluster:
         for node in range(NODES):
             cluster.start(node)
         for node in range(NODES):
             cluster.wait_until_ready(node)
         yield cluster
-    finally:
-        for node in list(cluster.processes):
-            cluster.kill(node)
-        cluster.claim.close()
+
+
+@pytest.fixture
+def large(tmp_path: Path) -> Iterator[Cluster]:
+    """A cluster of 200, of which only node 0 runs."""
+    with contextlib.closing(Cluster(tmp_path / "large", 200)) as cluster:
+        cluster.start(0)
+        cluster.wait_until_ready(0, "/healthz")
+        yield cluster

@@ -2,16 +2,18 @@
 
 import http.server
 import json
+import re
 import shutil
 import threading
 from collections.abc import Iterator
 
 import pytest
 from conftest import Cluster
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, ViewportSize, expect, sync_playwright
 
 expect.set_options(timeout=30_000)
 
+PHONE: ViewportSize = {"width": 360, "height": 640}
 WRITE = """([url, options]) =>
     fetch(url, {body: "forged", ...options}).then(answer => answer.status, () => "blocked")"""
 
@@ -110,6 +112,82 @@ def test_it_asks_for_the_token(cluster: Cluster, page: Page) -> None:
         page.locator("#token").fill(token)
         page.get_by_role("button", name="Connect").click()
         expect(page.locator("#summary")).to_contain_text(summary)
+
+
+def test_the_metrics_link_works_with_or_without_a_token(
+    cluster: Cluster, page: Page
+) -> None:
+    for node in [0, 3]:
+        page.goto(cluster.url(node))
+        if node == 3:
+            page.locator("#token").fill(cluster.token)
+            page.get_by_role("button", name="Connect").click()
+        expect(page.locator("#state")).to_have_text("Serving")
+        page.get_by_role("link", name="Metrics").click()
+        expect(page.get_by_text("stillframe_quorum 3")).to_be_visible()
+
+
+def test_a_change_of_roster_leaves_the_round_readable(
+    cluster: Cluster, page: Page
+) -> None:
+    page.set_viewport_size(PHONE)
+    page.goto(cluster.url(0))
+    expect(page.locator("#margin")).to_have_text("1")
+    page.evaluate("""() => {
+        const tile = document.querySelector("#round").parentNode;
+        window.shown = [];
+        const note = () => window.shown.push(tile.textContent);
+        new MutationObserver(note).observe(tile, {childList: true, subtree: true});
+    }""")
+    cluster.roster("retire", "2")
+    cluster.roster("submit", f"--node={cluster.url(0)}", "--timeout-ms=30000")
+    expect(page.locator("#heard")).to_contain_text("3 of 3 nodes count")
+    cluster.call(0, "/v1/slot", b"in a later round")
+    expect(page.locator("#slot-value")).to_have_text("in a later round")
+    shown = page.evaluate("window.shown")
+    assert shown
+    assert all(re.fullmatch(r"\d{1,3} [\d.]{1,3} a second", text) for text in shown)
+    assert page.evaluate("document.documentElement.scrollWidth") == PHONE["width"]
+    expect(page.locator("#round-note")).to_contain_text("Roster 1")
+
+
+def test_a_retired_node_says_so(cluster: Cluster, page: Page) -> None:
+    page.goto(cluster.url(2))
+    expect(page.locator("#margin")).to_have_text("1")
+    cluster.roster("retire", "2")
+    cluster.roster("submit", f"--node={cluster.url(0)}", "--timeout-ms=30000")
+    expect(page.locator("#state")).to_have_text("Retired")
+    expect(page.locator("#margin")).to_be_hidden()
+    expect(page.locator("#calm")).to_be_hidden()
+
+
+def test_a_phone_shows_the_value_that_was_tapped(cluster: Cluster, page: Page) -> None:
+    page.set_viewport_size(PHONE)
+    cluster.call(1, "/v1/slot", b"tapped")
+    page.goto(cluster.url(0))
+    page.get_by_label("Slot 1:").click()
+    expect(page.locator("#slot-value")).to_have_text("tapped")
+    expect(page.locator("#slot-value")).to_be_in_viewport(ratio=1)
+
+
+def test_a_site_can_be_found_among_hundreds(large: Cluster, page: Page) -> None:
+    page.goto(large.url(0))
+    expect(page.locator("#map .slot")).to_have_count(200)
+    query, note = page.get_by_label("Find a site"), page.locator("#found-note")
+    address = f"127.0.0.1:{large.port + 200 + 173}"
+    query.fill(address)
+    expect(note).to_have_text("1 of 200 found")
+    expect(page.locator("#map .slot:not(.unwanted)")).to_have_text("173")
+    page.locator("#found button").click()
+    expect(page.locator("#slot-address")).to_have_text(address)
+    # Every address holds this number too.
+    for text, slot in [("127", 127), (" Node 42 ", 42)]:
+        query.fill(text)
+        query.press("Enter")
+        expect(page.locator("#slot-name")).to_have_text(f"Slot {slot}")
+    for text, count in [("DEFAULT", 200), ("<b>(", 0)]:
+        query.fill(text)
+        expect(note).to_have_text(f"{count} of 200 found")
 
 
 def test_another_site_cannot_write_the_slot(cluster: Cluster, page: Page) -> None:

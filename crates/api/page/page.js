@@ -2,6 +2,7 @@
 
 const POLL_MS = 500;
 const TREND_POINTS = 120;
+const FOUND_MAX = 8;
 const STATES = {
   fresh: "Under 1 s",
   recent: "Under 10 s",
@@ -28,6 +29,8 @@ const main = document.querySelector("main");
 const trends = { round: [], scans: [], updates: [] };
 let token = null;
 let chosen = null;
+let isChoiceNew = false;
+let sites = [];
 let cells = [];
 let layout = null;
 let rounds = [];
@@ -66,8 +69,8 @@ function drawTrend(name, value) {
   $(`${name}-trend`).setAttribute("points", points.join(" "));
 }
 
-function drawTiles(status) {
-  const { margin, members, quorum, round } = status;
+function drawTiles({ status, round_in_roster: round }) {
+  const { margin, members, quorum, roster } = status;
   write("margin", Math.abs(margin));
   write("margin-unit", margin < 0 ? "short of a quorum" : "more can fail");
   write("heard", `${margin + quorum} of ${members} nodes count · quorum ${quorum}`);
@@ -75,11 +78,12 @@ function drawTiles(status) {
   $("quorum-mark").style.left = `${(100 * quorum) / members}%`;
 
   const now = performance.now();
-  rounds = [...rounds.filter((seen) => seen.round <= round && now - seen.at < 3000), { round, at: now }];
+  const isComparable = (seen) => seen.roster === roster && seen.round <= round && now - seen.at < 3000;
+  rounds = [...rounds.filter(isComparable), { roster, round, at: now }];
   const rate = (1000 * (round - rounds[0].round)) / Math.max(now - rounds[0].at, POLL_MS);
   write("round", round.toLocaleString("en"));
   write("round-rate", `${number(rate)} a second`);
-  write("round-note", `Lead: node ${status.lead} · round trip ${span(status.round_trip_ms)}`);
+  write("round-note", `Roster ${roster} · lead: node ${status.lead} · round trip ${span(status.round_trip_ms)}`);
   if (rounds.length > 1) drawTrend("round", rate);
 
   for (const kind of ["scans", "updates"]) {
@@ -98,19 +102,37 @@ function statesOf({ status, slots }) {
   return states;
 }
 
+function choose(id) {
+  chosen = id;
+  isChoiceNew = true;
+}
+
+/** Lists the sites that have every word of the query. One with that number for its slot comes first. */
+function search() {
+  const words = $("query").value.toLowerCase().match(/\S+/g) ?? [];
+  const isSlot = (id) => String(id) === words.at(-1);
+  const has = (id) => (word) => word === String(id) || `slot node ${sites[id].join(" ")}`.toLowerCase().includes(word);
+  const found = [...sites.keys()].filter((id) => words.every(has(id))).sort((a, b) => isSlot(b) - isSlot(a));
+  cells.forEach((cell, id) => cell.classList.toggle("unwanted", !found.includes(id)));
+  const item = (id) => element("li", {}, element("button", { onclick: () => choose(id) }, `${id} · ${sites[id][0]}`));
+  $("found").replaceChildren(...found.slice(0, words.length ? FOUND_MAX : 0).map(item));
+  write("found-note", words.length ? `${found.length} of ${sites.length} found` : "");
+}
+
 /** Makes a button for each slot, grouped by region. */
 function layOut(slots) {
-  const choose = (id) => () => (chosen = id);
-  cells = slots.map((_, id) => element("button", { className: "slot", onclick: choose(id) }, id));
+  cells = slots.map((_, id) => element("button", { className: "slot", onclick: () => choose(id) }, id));
   const regions = [...Map.groupBy(cells, (_, id) => slots[id].region)];
   const group = ([region, members]) =>
     element("section", {}, element("h3", { hidden: regions.length < 2 }, region), element("div", {}, ...members));
   $("map").replaceChildren(...regions.map(group));
   $("map").dataset.size = slots.length <= 24 ? "large" : slots.length <= 160 ? "medium" : "small";
+  search();
 }
 
 function drawMap(slots, states) {
-  const wanted = JSON.stringify(slots.map((slot) => slot.region));
+  sites = slots.map((slot) => [slot.address, slot.region]);
+  const wanted = JSON.stringify(sites);
   if (layout !== wanted) layOut(slots);
   layout = wanted;
   cells.forEach((cell, id) => {
@@ -171,13 +193,20 @@ function drawSlot({ status, slots, chosen: { slot: id, value } }, states) {
   write("slot-size", `${number(slot.bytes)} bytes`);
   write("slot-address", slot.address);
   write("slot-value", readable(value ?? ""));
+  // On a phone it lies below the map.
+  if (isChoiceNew && id === chosen) {
+    isChoiceNew = false;
+    $("slot").scrollIntoView({ block: "nearest" });
+  }
 }
 
 function draw(overview) {
   const { status, state } = overview;
   const tone = state !== "serving" ? "bad" : status.warnings.length ? "warn" : "good";
   drawHeader(HEADLINES[state], tone, status.summary);
-  drawTiles(status);
+  // A retired node hears from no one, so all that it could show is out of date.
+  main.hidden = state === "retired";
+  drawTiles(overview);
   $("warnings").replaceChildren(...status.warnings.map((warning) => element("li", {}, warning)));
   $("calm").hidden = status.warnings.length > 0;
   const states = statesOf(overview);
@@ -186,22 +215,21 @@ function draw(overview) {
   drawMap(overview.slots, states);
 }
 
+const ask = (path) => fetch(path, { headers: token ? { Authorization: `Bearer ${token}` } : {}, signal: AbortSignal.timeout(5000) });
+
 async function refresh() {
   const shown = token;
-  const response = await fetch(`/v1/overview${chosen === null ? "" : `?slot=${chosen}`}`, {
-    headers: shown ? { Authorization: `Bearer ${shown}` } : {},
-    signal: AbortSignal.timeout(5000),
-  });
+  const response = await ask(`/v1/overview${chosen === null ? "" : `?slot=${chosen}`}`);
   const body = await response.json();
   // The answer says nothing about a token that was typed meanwhile.
   if (shown !== token) return;
   $("login").hidden = response.status !== 401;
+  $("metrics-link").hidden = response.status === 401;
   if (response.status === 401) {
     main.hidden = true;
     return drawHeader("Locked", "warn", token ? "That token is wrong." : "");
   }
   if (!response.ok) throw new Error(body.message);
-  main.hidden = false;
   main.classList.remove("lost");
   draw(body);
 }
@@ -209,6 +237,20 @@ async function refresh() {
 $("login").onsubmit = (event) => {
   event.preventDefault();
   token = $("token").value.trim();
+};
+
+$("query").oninput = search;
+$("search").onsubmit = (event) => {
+  event.preventDefault();
+  $("found").querySelector("button")?.click();
+};
+
+// A link cannot carry the token.
+$("metrics-link").onclick = async (event) => {
+  if (!token) return;
+  event.preventDefault();
+  write("metrics-text", await ask("/metrics").then((response) => response.text()).catch((error) => error.message));
+  $("metrics").showModal();
 };
 
 for (;;) {

@@ -55,6 +55,8 @@ pub(crate) struct Overview {
     status: Status,
     /// `serving`, `retired`, or the code with which an operation would fail.
     state: &'static str,
+    /// The newest round, counted from the first of the roster.
+    round_in_roster: u64,
     slots: Vec<Outline>,
     /// The slot that was asked for, if there is one.
     chosen: Option<Slot>,
@@ -117,7 +119,8 @@ pub(crate) async fn overview(
         value: value.cloned(),
         ..Slot::default()
     });
-    Ok(Json(Overview { status: report, state, slots: outlines.collect(), chosen }))
+    let round_in_roster = report.round.saturating_sub(roster.first_round());
+    Ok(Json(Overview { status: report, state, round_in_roster, slots: outlines.collect(), chosen }))
 }
 
 /// Whether the process runs
