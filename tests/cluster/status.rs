@@ -144,3 +144,15 @@ async fn a_scan_marks_a_retired_site() {
     assert!(lines[5].starts_with("    3 ") && lines[5].ends_with("  live"), "{text}");
     assert!(lines[6].starts_with("    4  retired ") && lines[6].ends_with("  left"), "{text}");
 }
+
+#[tokio::test]
+async fn the_program_its_status_and_its_metrics_state_one_version() {
+    let (release, wire) = (env!("CARGO_PKG_VERSION"), stillframe_core::message::WIRE_VERSION);
+    let both = format!("{release} (wire version {wire})\n");
+    let printed = std::process::Command::new(PROGRAM).arg("--version").output().unwrap().stdout;
+    assert_eq!(String::from_utf8(printed).unwrap(), format!("stillframe {both}"));
+    let cluster = Cluster::running(1).await;
+    assert!(cluster.printed(0, "status").contains(&both));
+    let metric = format!(r#"stillframe_build_info{{version="{release}",wire_version="{wire}"}}"#);
+    assert_eq!(cluster.metric(0, &metric).await, 1.0);
+}

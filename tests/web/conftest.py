@@ -82,7 +82,7 @@ class Cluster:
             headers={"Authorization": f"Bearer {TOKEN}"},
         )
         with urllib.request.urlopen(request) as response:
-            return response.read()
+            return bytes(response.read())
 
     def wait_until_ready(self, node: int, path: str = "/readyz") -> None:
         for _ in range(600):

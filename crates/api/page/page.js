@@ -207,6 +207,7 @@ function draw(overview) {
   // A retired node hears from no one, so all that it could show is out of date.
   main.hidden = state === "retired";
   drawTiles(overview);
+  write("version", `Stillframe ${status.version}, wire version ${status.wire_version}.`);
   $("warnings").replaceChildren(...status.warnings.map((warning) => element("li", {}, warning)));
   $("calm").hidden = status.warnings.length > 0;
   const states = statesOf(overview);

@@ -67,8 +67,22 @@ impl Newest {
 /// The core's status, and what only the driver knows.
 pub(crate) struct Condition {
     pub status: Status,
+    pub findings: Findings,
+}
+
+impl std::ops::Deref for Condition {
+    type Target = Status;
+
+    fn deref(&self) -> &Status {
+        &self.status
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Findings {
     /// A warning that the node's storage would not outlast a blackout.
     pub volatile: Option<String>,
+    pub other_versions: Vec<(NodeId, u16)>,
 }
 
 enum Reply {
@@ -116,7 +130,8 @@ pub fn channel(
         metrics: Box::new(metrics),
         halted: halted.clone(),
     }));
-    (handle, Inbox { letters, waiters: HashMap::new(), newest, roster, in_force, halted, volatile: None })
+    let (waiters, findings) = Default::default();
+    (handle, Inbox { letters, waiters, newest, roster, in_force, halted, findings })
 }
 
 /// The driver's end. Dropping it fails every request, now and later.
@@ -127,7 +142,7 @@ pub struct Inbox {
     halted: Arc<OnceLock<String>>,
     roster: watch::Sender<Arc<Roster>>,
     in_force: watch::Sender<u32>,
-    volatile: Option<String>,
+    findings: Findings,
 }
 
 impl Inbox {
@@ -189,13 +204,18 @@ impl Inbox {
 
     /// Adds a warning to every status, that the node's storage would not outlast a blackout.
     pub fn set_volatile(&mut self, warning: Option<String>) {
-        self.volatile = warning;
+        self.findings.volatile = warning;
+    }
+
+    /// Names the members that speak another wire version, each with that version.
+    pub fn set_other_versions(&mut self, members: Vec<(NodeId, u16)>) {
+        self.findings.other_versions = members;
     }
 
     /// Answers [`Command::Status`].
     pub fn status(&mut self, request: RequestId, status: Status) {
         if let Some((Reply::Status(reply), ..)) = self.waiters.remove(&request) {
-            reply.send(Condition { status, volatile: self.volatile.clone() }).ok();
+            reply.send(Condition { status, findings: self.findings.clone() }).ok();
         }
     }
 

@@ -1,7 +1,9 @@
 //! A node's state in plain words.
 
+use stillframe_client::wire::OtherVersion;
 use stillframe_client::{Standing as Stage, Status as Report};
 use stillframe_core::io::Standing;
+use stillframe_core::message::WIRE_VERSION;
 use stillframe_core::{NodeId, Roster};
 
 use crate::handle::Condition;
@@ -12,7 +14,7 @@ const RUNS_MAX: usize = 12;
 
 /// `condition` as clients see it, but for the latencies.
 pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Report {
-    let Condition { status, volatile } = condition;
+    let Condition { status, findings } = condition;
     let equivocators = sorted(status.equivocations.iter().map(|proof| proof.0.entry.slot));
     let unheard = sorted(status.unheard.iter().copied());
     let shunned = sorted(status.shunned.iter().copied());
@@ -41,12 +43,17 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         not_voting: sorted(status.not_voting.iter().copied()),
         equivocators,
         shunned,
+        other_versions: (findings.other_versions.iter())
+            .map(|&(slot, wire_version)| OtherVersion { slot, wire_version })
+            .collect(),
+        version: env!("CARGO_PKG_VERSION").into(),
+        wire_version: WIRE_VERSION,
         round_trip_ms: millis(status.round_trip),
         scans: None,
         updates: None,
     };
     (report.summary, report.warnings) = (summary(&report), warnings(&report));
-    report.warnings.extend(volatile.clone());
+    report.warnings.extend(findings.volatile.clone());
     report
 }
 
@@ -93,8 +100,18 @@ fn summary(report: &Report) -> String {
 }
 
 fn warnings(report: &Report) -> Vec<String> {
+    let others = &report.other_versions;
+    let foreign = sorted(others.iter().map(|other| other.slot));
+    let silent = sorted(report.unheard.iter().copied().filter(|id| !foreign.contains(id)));
     let warnings = [
-        nodes(&report.unheard).map(|nodes| {
+        nodes(&foreign).map(|nodes| {
+            let versions = runs(&sorted(others.iter().map(|other| other.wire_version)));
+            format!(
+                "Wire version {versions} is spoken by {nodes}, and {WIRE_VERSION} here: run the \
+                 same release everywhere."
+            )
+        }),
+        nodes(&silent).map(|nodes| {
             format!("No recent sign of {nodes}: check power, processes and links there and here.")
         }),
         nodes(&report.not_voting).map(|nodes| {
@@ -141,16 +158,21 @@ fn sorted(ids: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
 
 /// Such as "node 3" or "5 nodes (1, 4-7)".
 fn nodes(ids: &[NodeId]) -> Option<String> {
-    let name = |run: &[NodeId]| match run {
+    match ids.len() {
+        0 => None,
+        1 => Some(format!("node {}", ids[0])),
+        count => Some(format!("{count} nodes ({})", runs(ids))),
+    }
+}
+
+/// Such as "1, 4-7".
+fn runs(numbers: &[u16]) -> String {
+    let name = |run: &[u16]| match run {
         [first, .., last] => format!("{first}-{last}"),
         _ => run[0].to_string(),
     };
-    let mut runs = ids.chunk_by(|a, b| a + 1 == *b).map(name);
+    let mut runs = numbers.chunk_by(|a, b| a + 1 == *b).map(name);
     let named = runs.by_ref().take(RUNS_MAX).collect::<Vec<_>>().join(", ");
     let more = if runs.next().is_some() { ", ..." } else { "" };
-    match ids.len() {
-        0 => None,
-        1 => Some(format!("node {named}")),
-        count => Some(format!("{count} nodes ({named}{more})")),
-    }
+    named + more
 }

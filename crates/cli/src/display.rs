@@ -110,6 +110,10 @@ pub fn status(status: &Status) -> String {
         }
         None => "none yet".into(),
     };
+    let version = match status.version.as_str() {
+        "" => "not stated".into(),
+        version => format!("{} (wire version {})", escape(version), status.wire_version),
+    };
     let rows = [
         ("Nodes", format!("{counted} of {members} count, quorum {quorum}, up to {faults} faulty")),
         ("Round", format!("{round}{}", certified.unwrap_or_default())),
@@ -118,6 +122,7 @@ pub fn status(status: &Status) -> String {
         ("Round trip", format!("{:.1} ms", status.round_trip_ms)),
         ("Scans", latency(status.scans)),
         ("Updates", latency(status.updates)),
+        ("Version", version),
     ];
     text.push('\n');
     for (name, row) in rows {

@@ -114,6 +114,13 @@ pub struct Latency {
     pub p99_ms: f64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct OtherVersion {
+    pub slot: u16,
+    pub wire_version: u16,
+}
+
 /// One node's own account of the cluster. Nothing here is agreed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
@@ -152,6 +159,15 @@ pub struct Status {
     pub equivocators: Vec<u16>,
     /// Members that this node ignores for now, because they sent it something false.
     pub shunned: Vec<u16>,
+    /// Unheard members that spoke another wire version when this node last met them.
+    #[serde(default)]
+    pub other_versions: Vec<OtherVersion>,
+    /// The release that this node runs.
+    #[serde(default)]
+    pub version: String,
+    /// Only members with the same one can work together.
+    #[serde(default)]
+    pub wire_version: u16,
     pub round_trip_ms: f64,
     pub scans: Option<Latency>,
     pub updates: Option<Latency>,

@@ -76,6 +76,9 @@ impl<P: Machine> Driver<P> {
                 self.allowances.set_shunned(&status.unread);
                 let proofs = status.equivocations.iter();
                 self.allowances.set_convicted(proofs.map(|proof| proof.0.entry.slot).collect());
+                let other_versions = self.transport.other_versions(&status.unheard);
+                self.reporter.set_other_versions(other_versions.len());
+                self.inbox.set_other_versions(other_versions);
                 self.reporter.report(now, &status, &self.config.roster, self.store.busy_for());
             }
             self.transport.wait(self.epoch + self.core.deadline().min(self.reporter.deadline()))?;

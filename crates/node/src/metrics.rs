@@ -9,6 +9,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use rustix::time::{ClockId, clock_gettime};
+use stillframe_core::message::WIRE_VERSION;
 use stillframe_core::{Roster, Status};
 
 fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
@@ -114,6 +115,7 @@ pub struct StatusMetrics {
     not_voting: Gauge,
     equivocators: Gauge,
     shunned: Gauge,
+    pub other_version: Gauge,
     round_trip: Gauge<f64, AtomicU64>,
 }
 
@@ -131,8 +133,15 @@ impl StatusMetrics {
             unheard: add(r, "members_unheard", "Members with no recent sign of life"),
             equivocators: add(r, "members_equivocating", "Members caught signing rival values"),
             shunned: add(r, "members_shunned", "Members ignored for sending something false"),
+            other_version: add(r, "members_other_version", "Members met with another wire version"),
             round_trip: add(r, "peer_round_trip_seconds", "A typical round trip to a peer"),
         };
+        let versions = [
+            ("version", env!("CARGO_PKG_VERSION").to_owned()),
+            ("wire_version", WIRE_VERSION.to_string()),
+        ];
+        let build: Family<_, Gauge> = add(r, "build_info", "1, with this program's versions");
+        build.get_or_create(&versions).set(1);
         metrics.set_roster(roster);
         metrics
     }

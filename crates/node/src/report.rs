@@ -40,6 +40,10 @@ impl Reporter {
         self.metrics.set_roster(roster);
     }
 
+    pub fn set_other_versions(&self, members: usize) {
+        self.metrics.other_version.set(members as i64);
+    }
+
     pub fn retire(&mut self) {
         self.is_retired = true;
     }

@@ -241,6 +241,9 @@ impl Transport {
             self.connections.remove(key);
         let fault = visit.map_or(fault, |visit| Fault::Refused(visit.cause));
         self.inbox_bytes -= stream.held_bytes();
+        if let (Stage::Proven(peer), Fault::OtherVersion(version)) = (stage, &fault) {
+            self.other_versions.insert(peer, *version);
+        }
         if is_in_line {
             self.lines.iter_mut().for_each(|line| line.retain(|waiting| *waiting != key));
         }

@@ -35,10 +35,7 @@ pub fn check(cluster: &[u8; 16], hello: &[u8]) -> Result<Hello, Fault> {
     let (version, rest) = hello.split_first_chunk().ok_or_else(malformed)?;
     let version = u16::from_le_bytes(*version);
     if version != WIRE_VERSION {
-        return Err(Fault::Refused(format!(
-            "it speaks wire version {version}, and this node speaks {WIRE_VERSION}: run the same \
-             release on both"
-        )));
+        return Err(Fault::OtherVersion(version));
     }
     let (theirs, rest) = rest.split_first_chunk().ok_or_else(malformed)?;
     if theirs != cluster {

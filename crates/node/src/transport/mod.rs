@@ -22,9 +22,10 @@ mod tests;
 mod tls;
 mod twins;
 mod upkeep;
+mod versions;
 mod visit;
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -38,7 +39,7 @@ use slab::Slab;
 use stillframe_config::Config;
 use stillframe_core::NodeId;
 use stillframe_core::handover::{Note, Tidings};
-use stillframe_core::message::Lane;
+use stillframe_core::message::{Lane, WIRE_VERSION};
 
 use self::complaints::Complaints;
 use self::link::{LinkId, Links};
@@ -76,6 +77,10 @@ enum Fault {
     Io(#[from] io::Error),
     #[error("TLS failed: {0}")]
     Tls(#[from] rustls::Error),
+    #[error(
+        "it speaks wire version {0}, and this node speaks {WIRE_VERSION}: run the same release on both"
+    )]
+    OtherVersion(u16),
     #[error("{0}")]
     Refused(String),
 }
@@ -83,7 +88,7 @@ enum Fault {
 impl Fault {
     /// Whether a key or some data was bad, as opposed to the network.
     fn is_refusal(&self) -> bool {
-        matches!(self, Self::Tls(_) | Self::Refused(_))
+        matches!(self, Self::Tls(_) | Self::OtherVersion(_) | Self::Refused(_))
     }
 }
 
@@ -146,6 +151,7 @@ pub struct Transport {
     now: Instant,
     upkeep_at: Instant,
     twins: Twins,
+    other_versions: BTreeMap<NodeId, u16>,
     complaints: Complaints,
     metrics: PeerMetrics,
 }
@@ -195,6 +201,7 @@ impl Transport {
             now,
             upkeep_at: now,
             twins: Twins::new(config.me, &config.keys),
+            other_versions: BTreeMap::new(),
             complaints: Complaints::default(),
             metrics,
         })
