@@ -72,7 +72,8 @@ impl Restart {
         let (Some((coding, held)), Some(code)) = (base.kernel.wanted_shards(), Code::new(&base.cx.roster)) else { return };
         if let Some(own) = base.kernel.shard(&coding).filter(|own| !held.contains(&own.index)).cloned() {
             base.cx.go_on_soon();
-            return _ = base.kernel.handle_shard(own);
+            base.kernel.handle_shard(own);
+            return;
         }
         let mut holders = std::collections::BTreeMap::<usize, Members>::new();
         for (rank, id) in base.cx.roster.voters().iter().enumerate().filter(|(_, id)| *id != base.cx.me) {

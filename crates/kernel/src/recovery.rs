@@ -99,6 +99,11 @@ impl Kernel {
         self.recovery.standing != Standing::Blank
     }
 
+    /// Whether the records that it was given added up to a state. Ask before its first event.
+    pub fn has_read_records(&self) -> bool {
+        self.is_sound() || self.recovery.stored_certificate.is_some()
+    }
+
     pub fn is_rebuilding(&self) -> bool {
         self.recovery.rebuild.is_some()
     }

@@ -10,7 +10,6 @@ use stillframe_core::crypto::{Digest, SecretKeys};
 use stillframe_core::grid::Grid;
 use stillframe_core::lattice::{Published, Round, Seq};
 use stillframe_core::members::Members;
-use stillframe_core::message::{Body, Call, Route};
 use stillframe_core::{Message, NodeId, Output, Roster, Snapshot, Time, Tuning};
 
 use crate::{Plot, Told};
@@ -27,8 +26,6 @@ pub(crate) struct Context {
     pub dupes: Vec<NodeId>,
     /// The node's newest whole view.
     pub snapshot: Arc<Snapshot>,
-    /// The heads in the lead's last call.
-    pub heads: Vec<NodeId>,
     /// The size of the last value that a client gave.
     pub value_bytes: usize,
     pub told: Told,
@@ -41,11 +38,10 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(plot: &Plot, me: NodeId, keys: SecretKeys) -> Self {
-        let (grid, dupes) = (Grid::new(&plot.roster), plot.dupes());
+        let (grid, dupes) = (Grid::new(&plot.roster, &plot.tuning), plot.dupes());
         Self {
             roster: plot.roster.clone(),
             tuning: plot.tuning.clone(),
-            heads: grid.rows().iter().map(|row| grid.members(row)[0]).collect(),
             grid,
             me,
             keys,
@@ -66,18 +62,6 @@ impl Context {
     /// The current round, which is also the seq that owners may sign.
     pub fn round(&self) -> Round {
         self.snapshot.round() + 1
-    }
-
-    pub fn term(&self) -> u64 {
-        self.snapshot.certificate.ballot.term
-    }
-
-    pub fn lead(&self) -> NodeId {
-        self.grid.lead(self.term())
-    }
-
-    pub fn is_lead(&self) -> bool {
-        self.lead() == self.me
     }
 
     pub fn victim(&self) -> NodeId {
@@ -155,50 +139,4 @@ impl Context {
         self.rng.fill(&mut value);
         Published::sign(&self.roster, &self.keys, self.me, seq, Bytes::from(value))
     }
-
-    /// For each level of the grid, those who expect this member's bundles.
-    pub fn subscribers(&self) -> Vec<(u8, Vec<NodeId>)> {
-        let levels = self.grid.levels(self.me, self.tuning.grid_levels);
-        (0..).zip(levels.iter().map(|level| self.grid.subscribers(self.me, level))).collect()
-    }
-
-    /// Starts `entry` along the grid, by way of those whom `passes` picks.
-    pub fn publish(&mut self, entry: &Published, passes: impl Fn(NodeId) -> bool) {
-        for (level, mut to) in self.subscribers() {
-            to.retain(|id| passes(*id));
-            self.tell(
-                to,
-                Message::Bundle { level, entries: vec![entry.clone()], deltas: Vec::new() },
-            );
-        }
-    }
-
-    /// A call from this member, for a voter to answer directly.
-    pub fn call(&mut self, term: u64, body: Body) -> Message {
-        let call = Call {
-            wave_in_micros: 0,
-            proposer: self.me,
-            term,
-            serial: self.rng.u64(..),
-            heads: self.heads.clone(),
-            certificate: self.snapshot.certificate.clone(),
-            body,
-        };
-        Message::Call(Arc::new(call.sign(&self.roster, &self.keys)), Route::Direct)
-    }
-
-    /// Signs whatever `call` asks for, unseen, and tells its proposer.
-    pub fn sign_blindly(&mut self, call: &Call) -> bool {
-        let Some(topic) = call.body.topic(&self.roster) else { return false };
-        self.send(
-            vec![call.proposer],
-            Message::Sum { topic, sum: self.keys.share(self.me, topic), checked: true },
-        );
-        true
-    }
-}
-
-/// The call that `message` carries, if any.
-pub(crate) fn call_in(message: &Message) -> Option<&Call> {
-    if let Message::Call(signed, _) = message { Some(&signed.call) } else { None }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use crate::liar::Lie;
-use crate::{any, floods, leads, owners, relays, voters};
+use crate::voters;
 
 /// The part that a member must play before it can tell a lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,50 +27,7 @@ pub struct Kind {
 
 impl Kind {
     pub const ALL: &[Self] = &[
-        Self::of::<owners::Equivocate>("equivocate", Role::Owner),
-        Self::of::<owners::BadSignature>("bad-signature", Role::Owner),
-        Self::of::<owners::BadDelta>("bad-delta", Role::Owner),
-        Self::of::<owners::Withhold>("withhold", Role::Owner),
-        Self::of::<owners::StaleSeq>("stale-seq", Role::Owner),
-        Self::of::<owners::Bloat>("bloat", Role::Owner),
-        Self::of::<leads::Fork>("fork", Role::Lead),
-        Self::of::<leads::Forge>("forge", Role::Lead),
-        Self::of::<leads::Miscode>("miscode", Role::Lead),
-        Self::of::<leads::CensorSlot>("censor-slot", Role::Lead),
-        Self::of::<leads::CensorScanner>("censor-scanner", Role::Lead),
-        Self::of::<leads::Hide>("hide", Role::Lead),
-        Self::of::<leads::Hoard>("hoard", Role::Lead),
-        Self::of::<leads::Stall>("stall", Role::Lead),
-        Self::of::<leads::Abandon>("abandon", Role::Lead),
-        Self::of::<leads::Dawdle>("dawdle", Role::Lead),
-        Self::of::<leads::Stifle>("stifle", Role::Lead),
-        Self::of::<leads::Usurp>("usurp", Role::Lead),
-        Self::of::<relays::Swallow>("swallow", Role::Relay),
-        Self::of::<relays::Skim>("skim", Role::Relay),
-        Self::of::<relays::Corrupt>("corrupt", Role::Relay),
-        Self::of::<relays::Delay>("delay", Role::Relay),
-        Self::of::<relays::FalseAlarm>("false-alarm", Role::Relay),
-        Self::of::<relays::Offbeat>("offbeat", Role::Member),
         Self::of::<voters::Silent>("silent", Role::Member),
-        Self::of::<voters::SignAnything>("sign-anything", Role::Member),
-        Self::of::<voters::BadShare>("bad-share", Role::Member),
-        Self::of::<voters::BadTag>("bad-tag", Role::Member),
-        Self::of::<voters::FalseVote>("false-vote", Role::Member),
-        Self::of::<voters::FalseRefusal>("false-refusal", Role::Member),
-        Self::of::<voters::FalseAnswer>("false-answer", Role::Member),
-        Self::of::<voters::SlowPong>("slow-pong", Role::Member),
-        Self::of::<voters::Slander>("slander", Role::Member),
-        Self::of::<floods::Flood<floods::Fetches>>("flood-fetches", Role::Member),
-        Self::of::<floods::Flood<floods::Asks>>("flood-asks", Role::Member),
-        Self::of::<floods::Flood<floods::Pleas>>("flood-pleas", Role::Member),
-        Self::of::<floods::Flood<floods::Calls>>("flood-calls", Role::Member),
-        Self::of::<floods::Flood<floods::Entries>>("flood-entries", Role::Member),
-        Self::of::<floods::Flood<floods::Polls>>("flood-polls", Role::Member),
-        Self::of::<floods::Flood<floods::More>>("flood-more", Role::Member),
-        Self::of::<any::Rival>("rival", Role::Member),
-        Self::of::<any::Twins>("twins", Role::Member),
-        Self::of::<any::Replay>("replay", Role::Member),
-        Self::of::<any::Garble>("garble", Role::Member),
     ];
 
     const fn of<L: Lie + Default + 'static>(name: &'static str, role: Role) -> Self {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Roster, Status, Time};
 
-use crate::context::{Context, call_in};
+use crate::context::Context;
 use crate::{Plot, Role};
 
 /// One way to break the protocol. Whatever it leaves alone is done honestly.
@@ -92,16 +92,6 @@ impl Liar {
         !self.waits_for_load && now >= *self.started_at.get_or_insert(now) + self.honest_for
     }
 
-    fn note_heads(&mut self, message: &Message) {
-        let cx = &mut self.cx;
-        if let Some(call) = call_in(message)
-            && call.proposer == cx.lead()
-            && call.heads.len() == cx.heads.len()
-        {
-            cx.heads.clone_from(&call.heads);
-        }
-    }
-
     /// Tells the same lie, from its beginning, under another roster.
     fn enter(&mut self, roster: Arc<Roster>) {
         self.plot.roster = roster;
@@ -116,7 +106,6 @@ impl Liar {
         match output {
             Output::Send { to, message } if is_lying => {
                 let (_, message) = message.opened();
-                self.note_heads(&message);
                 self.lie.say(&mut self.cx, to, message);
             }
             Output::Advanced(snapshot) => {
@@ -145,11 +134,7 @@ impl Machine for Liar {
         if !self.is_lying(now) || number != self.cx.roster.number() {
             return self.node.handle_message(now, from, message.under(number));
         }
-        self.note_heads(&message);
         let cx = &mut self.cx;
-        if let Some(call) = call_in(&message).filter(|call| cx.liars.contains(call.proposer)) {
-            cx.sign_blindly(call);
-        }
         if let Some(message) = self.lie.hear(cx, from, message) {
             self.node.handle_message(now, from, message.under(number));
         }

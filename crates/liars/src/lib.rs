@@ -6,17 +6,11 @@
 //!
 //! Each lie is one file. `docs/faults.md` lists them, with what each costs correct nodes.
 
-mod any;
 mod context;
-mod floods;
 mod kind;
-mod leads;
 mod liar;
 mod mutate;
-mod owners;
 mod plot;
-mod proposer;
-mod relays;
 mod voters;
 
 pub use kind::{Choice, Kind, Role};

@@ -5,14 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use stillframe_core::grid::Grid;
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Roster, Tuning};
 
-use crate::{Choice, Kind, Role};
-
-/// When lies are told by leads, this many of the first leads are liars.
-const LYING_LEADS: u64 = 3;
+use crate::{Choice, Kind};
 
 #[derive(Clone)]
 pub struct Plot {
@@ -43,15 +39,7 @@ impl Plot {
         rng.shuffle(&mut kinds);
         let mut members: Vec<_> = roster.voters().iter().collect();
         rng.shuffle(&mut members);
-        let grid = Grid::new(&roster);
-        let of_leads = kinds.iter().filter(|kind| kind.role == Role::Lead).cycle();
-        let leads = (0..LYING_LEADS).map(|term| grid.lead(term)).zip(of_leads.copied());
-        let mut cast: BTreeMap<_, _> = leads.take(count).collect();
-        if kinds.iter().any(|kind| kind.role != Role::Lead) {
-            kinds.retain(|kind| kind.role != Role::Lead);
-        }
-        members.retain(|id| !cast.contains_key(id));
-        cast.extend(members.into_iter().zip(kinds.into_iter().cycle()).take(count - cast.len()));
+        let cast = members.into_iter().zip(kinds.into_iter().cycle()).take(count).collect();
         Self { roster, tuning, cast, seed, honest_for: Duration::ZERO, waits_for_load: false }
     }
 

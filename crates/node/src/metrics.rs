@@ -9,6 +9,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use rustix::time::{ClockId, clock_gettime};
+use stillframe_core::message::WIRE_VERSION;
 use stillframe_core::{Roster, Status};
 
 fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
@@ -71,6 +72,7 @@ pub struct DiskMetrics {
     pub bytes_used: Gauge,
     pub sync_seconds: Histogram,
     pub damaged: Gauge,
+    pub volatile: Gauge,
 }
 
 impl DiskMetrics {
@@ -80,6 +82,7 @@ impl DiskMetrics {
             bytes_used: add(r, "disk_bytes_used", "The size of the log's two files"),
             sync_seconds: add_seconds(r, "disk_sync_seconds", "Time to write and sync a group"),
             damaged: add(r, "disk_damaged", "1 if this start found the log damaged"),
+            volatile: add(r, "disk_volatile", "1 if a blackout would erase the log"),
         }
     }
 }
@@ -107,9 +110,12 @@ pub struct StatusMetrics {
     ready: Gauge,
     round: Gauge,
     lead: Gauge,
+    margin: Gauge,
     unheard: Gauge,
+    not_voting: Gauge,
     equivocators: Gauge,
     shunned: Gauge,
+    pub other_version: Gauge,
     round_trip: Gauge<f64, AtomicU64>,
 }
 
@@ -119,14 +125,23 @@ impl StatusMetrics {
             roster: add(r, "roster", "The number of the roster that this node is under"),
             members: add(r, "members", "Members in the roster"),
             quorum: add(r, "quorum", "Members that make a quorum"),
-            ready: add(r, "ready", "1 if caught up and in touch with a quorum"),
+            ready: add(r, "ready", "1 if able to vote and in touch with a quorum"),
             round: add(r, "round", "The round of the newest certified view"),
             lead: add(r, "lead", "The member that this node follows"),
+            margin: add(r, "margin", "How many more members can fail"),
+            not_voting: add(r, "members_not_voting", "Members that run but cannot vote"),
             unheard: add(r, "members_unheard", "Members with no recent sign of life"),
             equivocators: add(r, "members_equivocating", "Members caught signing rival values"),
             shunned: add(r, "members_shunned", "Members ignored for sending something false"),
+            other_version: add(r, "members_other_version", "Members met with another wire version"),
             round_trip: add(r, "peer_round_trip_seconds", "A typical round trip to a peer"),
         };
+        let versions = [
+            ("version", env!("CARGO_PKG_VERSION").to_owned()),
+            ("wire_version", WIRE_VERSION.to_string()),
+        ];
+        let build: Family<_, Gauge> = add(r, "build_info", "1, with this program's versions");
+        build.get_or_create(&versions).set(1);
         metrics.set_roster(roster);
         metrics
     }
@@ -137,7 +152,9 @@ impl StatusMetrics {
         self.quorum.set(roster.quorum() as i64);
     }
 
-    pub fn set(&self, status: &Status) {
+    pub fn set(&self, status: &Status, roster: &Roster) {
+        self.margin.set(status.margin(roster));
+        self.not_voting.set(status.not_voting.len() as i64);
         self.ready.set(status.ready.into());
         self.round.set(status.round as i64);
         self.lead.set(status.lead.into());

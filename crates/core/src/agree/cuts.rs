@@ -134,7 +134,8 @@ impl Cuts {
         let is_repeated = self.vouched.iter().any(|(vouched, _)| *vouched == cut);
         let is_needless = cut.round < self.round && !filled.raises(&base.kernel.joined_view());
         if is_repeated || is_needless || pleas.objects_to(base, cutter, &cut, &filled) {
-            return _ = self.offers.remove(&cutter);
+            self.offers.remove(&cutter);
+            return;
         }
         let step = base.pace.step();
         let paced_at = self.vouched_at.max(voter.last_vote_at.unwrap_or_default()) + (step * (5 + self.vouches)) / 8;

@@ -3,7 +3,7 @@
 use stillframe_kernel::{NoVote, Sealed};
 
 use crate::base::Base;
-use crate::lattice::{Height, Round};
+use crate::lattice::{Cut, Height, Round};
 use crate::members::Members;
 use crate::message::{Share, Subject};
 use crate::{Message, NodeId, Time};
@@ -38,7 +38,7 @@ impl Voter {
         if self.settled == state {
             return;
         }
-        let is_sealed = |cut| kernel.seals().iter().any(|sealed| sealed.warrant().cut() == Some(cut));
+        let is_sealed = |cut: &Cut| kernel.seals().iter().any(|sealed| sealed.warrant().cut() == Some(cut));
         self.shares.retain(|share| match &share.subject {
             Subject::Cut(cut) => cut.is_live_in(round) && !is_sealed(cut),
             Subject::Ballot(ballot) => ballot.round == round,

@@ -15,6 +15,7 @@ const TROUBLED_FOR: Duration = Duration::from_secs(20);
 /// Stand-ins follow each other ever more slowly, down to this.
 const STAGGER_MAX: Duration = Duration::from_millis(500);
 
+#[derive(Clone)]
 pub(crate) struct Pace {
     pub trips: RoundTrips,
     pub sync: Samples<9>,

@@ -5,15 +5,14 @@
 
 use std::time::Duration;
 
-use super::choice::{Bid, Decision, Pledge, Rank};
+use super::choice::{Bid, Decision, Pledge};
 use super::{Note, Site};
-use crate::calls::{Finding, Search};
-use crate::crypto::{Digest, MultiSignature, Statement};
+use crate::crypto::{Digest, MultiSignature, Rank, Statement};
 use crate::members::Members;
-use crate::timing::doubled;
+use crate::context::doubled;
 use crate::{Node, NodeId, Time};
 
-/// A campaign connects to every voter, so the fleet's stand-ins ask about once in this time between them.
+/// A campaign writes to every voter, so the fleet's stand-ins ask about once in this time between them.
 const STAND_IN_GAP: Duration = Duration::from_millis(100);
 const CLIMB_WAIT_MAX: Duration = Duration::from_secs(30);
 
@@ -22,32 +21,30 @@ struct Count {
     topic: Digest,
     /// They are checked together, once they could make a quorum.
     unchecked: Vec<(NodeId, MultiSignature)>,
-    search: Search<NodeId>,
     good: Vec<MultiSignature>,
 }
 
 impl Count {
     fn new(topic: Digest) -> Self {
-        Self { topic, unchecked: Vec::new(), search: Search::default(), good: Vec::new() }
+        Self { topic, unchecked: Vec::new(), good: Vec::new() }
     }
 
     /// A quorum's signature, once there is one.
     fn advance(&mut self, node: &mut Node) -> Option<MultiSignature> {
-        let quorum = node.cx.roster.quorum();
-        loop {
-            if self.search.is_done() {
-                if self.good.len() >= quorum {
-                    return Some(node.cx.roster.add_up(self.good.iter()));
-                } else if self.good.len() + self.unchecked.len() < quorum {
-                    return None;
-                }
-                self.search.check(std::mem::take(&mut self.unchecked), |_| true);
-            }
-            match self.search.step(&mut node.cx, self.topic)? {
-                Finding::Good(parts) => self.good.extend(parts.into_iter().map(|(_, share)| share)),
-                Finding::Bad(liar) => node.shun(liar),
+        let roster = node.base.cx.roster.clone();
+        if self.good.len() + self.unchecked.len() < roster.quorum() {
+            return None;
+        }
+        // Rosters change too seldom for a search to be worth more than checking each.
+        let sum = roster.add_up(self.unchecked.iter().map(|(_, share)| share));
+        let are_good = roster.is_multi_signed(self.topic, &sum, self.unchecked.len());
+        for (voter, share) in self.unchecked.drain(..) {
+            match are_good || roster.is_multi_signed(self.topic, &share, 1) {
+                true => self.good.push(share),
+                false => node.base.ban(voter),
             }
         }
+        (self.good.len() >= roster.quorum()).then(|| roster.add_up(self.good.iter()))
     }
 }
 
@@ -75,7 +72,7 @@ impl Site {
         }
         let is_own = |share: &MultiSignature| share.signers.iter().eq([from]);
         if !is_own(&pledge.backing) || !pledge.commitment.iter().all(is_own) {
-            return self.node.shun(from);
+            return self.node.base.ban(from);
         }
         campaign.answered.insert(from);
         campaign.withheld += usize::from(pledge.commitment.is_none());
@@ -92,31 +89,31 @@ impl Site {
         if self.choosing.campaign.take_if(|it| it.rank.successor != best.successor).is_some()
             && self.choosing.is_submitter
         {
-            self.choosing.ask_at = Some(self.node.cx.now);
+            self.choosing.ask_at = Some(self.node.base.cx.now);
         }
         self.count_pledges();
         let ask_at = self.choosing.ask_at.unwrap_or_else(|| self.next_ask_at());
         self.choosing.ask_at = Some(ask_at);
-        if self.may_choose() && self.node.cx.is_due(ask_at) {
+        if self.may_choose() && self.node.base.cx.is_due(ask_at) {
             self.ask_for_pledges();
             self.choosing.ask_at = Some(self.next_ask_at());
         }
     }
 
     fn count_pledges(&mut self) {
-        let (me, node) = (self.node.cx.me, &mut self.node);
+        let (me, node) = (self.node.base.cx.me, &mut self.node);
         let Some(campaign) = &mut self.choosing.campaign else { return };
         let level = campaign.rank.level;
         if let Some(commitments) = campaign.commitments.advance(node) {
             let next = campaign.bid.next.clone();
             self.on_chosen(me, next, Decision { level, commitments });
-        } else if node.cx.is_due(campaign.climb_at)
+        } else if node.base.cx.is_due(campaign.climb_at)
             && let Some(backing) = campaign.backing.advance(node)
         {
             let (next, climbs) = (campaign.bid.next.clone(), campaign.climbs + 1);
             self.on_bid(me, Bid { next, level: level + 1, backing });
             self.choosing.campaign = self.begin_campaign(climbs);
-            self.choosing.ask_at = Some(self.node.cx.now);
+            self.choosing.ask_at = Some(self.node.base.cx.now);
         }
     }
 
@@ -124,7 +121,7 @@ impl Site {
         let (bid, rank) = (self.header.choice.best.clone()?, self.choosing.best?);
         // No one commits at level 0.
         let wait = doubled(self.pledge_wait(), climbs.saturating_sub(1), CLIMB_WAIT_MAX);
-        let climb_at = self.node.cx.after(if rank.level == 0 { Duration::ZERO } else { wait });
+        let climb_at = self.node.base.cx.after(if rank.level == 0 { Duration::ZERO } else { wait });
         let count = |statement: Statement| Count::new(statement.topic(self.roster()));
         let (backing, commitments) = (count(Statement::Back(rank)), count(Statement::Commit(rank)));
         Some(Campaign {
@@ -145,12 +142,12 @@ impl Site {
         let Some(mut campaign) = campaign else { return };
         let voters = self.roster().voters().iter();
         let missing: Vec<_> = voters.filter(|id| !campaign.answered.contains(*id)).collect();
-        // A change can be large, so at first the heads are trusted to have passed it on.
+        // A change can be large, so at first the rows are trusted to have passed it on.
         if std::mem::replace(&mut campaign.has_asked, true) {
             self.send(missing.clone(), Note::Bid(campaign.bid.clone()));
         }
-        if missing.contains(&self.node.cx.me) {
-            self.on_want_pledge(self.node.cx.me, campaign.rank);
+        if missing.contains(&self.node.base.cx.me) {
+            self.on_want_pledge(self.node.base.cx.me, campaign.rank);
         }
         self.send(missing, Note::WantPledge(campaign.rank));
         self.choosing.campaign = Some(campaign);
@@ -159,16 +156,16 @@ impl Site {
     /// How long every correct voter may take to get the best bid, save it and answer.
     fn pledge_wait(&self) -> Duration {
         let bytes = borsh::object_length(&self.header.choice.best).unwrap_or_default();
-        let to_all = self.node.cx.time_for(bytes * self.roster().voters().len());
-        self.node.patience() + self.node.cx.time_to_reach_all() + to_all
+        let to_all = self.node.base.cx.time_for(bytes * self.roster().voters().len());
+        self.node.base.pace.patience() + to_all
     }
 
     fn next_ask_at(&mut self) -> Time {
         let mut wait = self.pledge_wait();
         if !self.choosing.is_submitter {
-            let turn = self.node.cx.below(self.roster().voters().len());
+            let turn = self.node.base.cx.below(self.roster().voters().len());
             wait = wait * 2 + STAND_IN_GAP * 2 * turn as u32;
         }
-        self.node.cx.after(wait)
+        self.node.base.cx.after(wait)
     }
 }

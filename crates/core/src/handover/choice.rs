@@ -10,24 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::campaign::Campaign;
 use super::news::Favour;
 use super::{Note, Site};
-use crate::crypto::{Digest, MultiSignature, Statement};
+use crate::crypto::{MultiSignature, Rank, Statement};
 use crate::roster::SignedChange;
 use crate::{NodeId, Time};
-
-/// Orders bids. Rivals differ in `successor`, so no two tie.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Rank {
-    pub level: u32,
-    /// The digest of the roster that the change makes.
-    pub successor: Digest,
-}
-
-impl Rank {
-    /// The bid whose backing this one rests on.
-    fn below(self) -> Option<Self> {
-        Some(Self { level: self.level.checked_sub(1)?, ..self })
-    }
-}
 
 /// A change that stands to be chosen.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -104,12 +89,12 @@ impl Choosing {
 impl Site {
     /// A node cannot write while it rebuilds its lock. It will be told again.
     pub(super) fn may_choose(&self) -> bool {
-        self.header.choice.decision.is_none() && self.node.rebuild.is_none()
+        self.header.choice.decision.is_none() && !self.node.base.kernel.is_rebuilding()
     }
 
     pub(super) fn on_submitted(&mut self, next: SignedChange) {
-        self.on_bid(self.node.cx.me, Bid::first(next));
-        (self.choosing.is_submitter, self.choosing.ask_at) = (true, Some(self.node.cx.now));
+        self.on_bid(self.node.base.cx.me, Bid::first(next));
+        (self.choosing.is_submitter, self.choosing.ask_at) = (true, Some(self.node.base.cx.now));
     }
 
     pub(super) fn on_bid(&mut self, from: NodeId, bid: Bid) {
@@ -129,9 +114,10 @@ impl Site {
             roster.is_multi_signed(topic, &bid.backing, roster.quorum())
         });
         if !is_backed || self.build(std::slice::from_ref(&bid.next)).is_none() {
-            return self.node.shun(from);
+            return self.node.base.ban(from);
         }
-        self.send(self.audience(from == self.node.cx.me), Note::Bid(bid.clone()));
+        let to = self.audience(from);
+        self.send(to, Note::Bid(bid.clone()));
         self.collect_outputs();
         let Self { header, choosing, .. } = self;
         if let Some(rival) = choosing.best.replace(rank).filter(|it| it.successor != rank.successor)
@@ -140,7 +126,7 @@ impl Site {
         }
         (header.choice.best, self.is_header_new) = (Some(bid), true);
         choosing.pledges.clear();
-        choosing.saved_in = self.node.save_state();
+        choosing.saved_in = self.node.base.kernel.save_state();
     }
 
     /// Shows `peer` the decision, or else the best bid.
@@ -156,7 +142,7 @@ impl Site {
         Some(Note::Chosen(self.header.next.clone()?, decision))
     }
 
-    /// The bid comes by way of the heads, and may be just behind the request.
+    /// The bid comes by way of a row mate, and may be just behind the request.
     pub(super) fn on_want_pledge(&mut self, from: NodeId, rank: Rank) {
         self.choosing.asked.insert(from, rank);
     }
@@ -173,9 +159,9 @@ impl Site {
         if !roster.is_multi_signed(topic, &decision.commitments, roster.quorum())
             || self.build(std::slice::from_ref(&next)).is_none()
         {
-            return self.node.shun(from);
+            return self.node.base.ban(from);
         }
-        let to = self.audience(from == self.node.cx.me);
+        let to = self.audience(from);
         self.send(to, Note::Chosen(next.clone(), decision.clone()));
         self.close_for(next, Some(decision));
     }
@@ -186,33 +172,33 @@ impl Site {
         }
         // A node that has closed without a decision, as on a hand-over, needs one to close the rest.
         if let (None, Some(next)) = (self.choosing.best, &self.header.next) {
-            self.on_bid(self.node.cx.me, Bid::first(next.clone()));
+            self.on_bid(self.node.base.cx.me, Bid::first(next.clone()));
         }
         // Its own pledge may be all that a campaign needs, and then no message would wake it.
         self.advance_campaign();
         if self.send_pledges() {
-            self.node.cx.deadline = self.node.cx.now;
+            self.node.base.cx.deadline = self.node.base.cx.now;
         }
     }
 
     /// Returns whether one went to this node's own campaign.
     fn send_pledges(&mut self) -> bool {
         let Some(best) = self.choosing.best else { return false };
-        let (choosing, disk) = (&mut self.choosing, &self.node.disk);
-        if let Some((_, rank)) = choosing.saving.take_if(|(write, _)| disk.is_synced(*write)) {
+        let (choosing, kernel) = (&mut self.choosing, &self.node.base.kernel);
+        if let Some((_, rank)) = choosing.saving.take_if(|(write, _)| kernel.is_synced(*write)) {
             choosing.saved = Some(rank);
         }
-        if disk.is_synced(choosing.saved_in) {
+        if kernel.is_synced(choosing.saved_in) {
             choosing.saved = Some(best);
         } else {
             choosing.saving.get_or_insert((choosing.saved_in, best));
         }
         let saved = choosing.saved.filter(|it| it.successor == best.successor);
         // A node that has lost its disk does not know what it has pledged.
-        let Some(saved) = saved.filter(|_| self.node.restart.is_sound()) else { return false };
+        let Some(saved) = saved.filter(|_| self.node.base.kernel.is_sound()) else { return false };
         let is_met = |rank: &Rank| rank.successor == best.successor && *rank <= saved;
         let met: Vec<_> = self.choosing.asked.extract_if(.., |_, rank| is_met(rank)).collect();
-        let me = self.node.cx.me;
+        let me = self.node.base.cx.me;
         for &(peer, rank) in &met {
             let pledge = self.pledge(rank);
             if peer == me {
@@ -228,12 +214,11 @@ impl Site {
     }
 
     fn pledge(&mut self, rank: Rank) -> Pledge {
-        let (cx, outbid) = (&self.node.cx, self.header.choice.outbid);
-        let sign = |statement: Statement| cx.keys.share(cx.me, statement.topic(&cx.roster));
+        let (kernel, outbid) = (&self.node.base.kernel, self.header.choice.outbid);
         let make = || Pledge {
             rank,
-            backing: sign(Statement::Back(rank)),
-            commitment: (outbid < rank.below()).then(|| sign(Statement::Commit(rank))),
+            backing: kernel.pledge(rank, false),
+            commitment: (outbid < rank.below()).then(|| kernel.pledge(rank, true)),
         };
         self.choosing.pledges.entry(rank.level).or_insert_with(make).clone()
     }

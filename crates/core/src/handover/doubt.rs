@@ -55,11 +55,11 @@ impl Doubt {
 impl Site {
     pub(super) fn advance_doubt(&mut self) {
         let Some(mut doubt) = self.doubt.take() else { return };
-        let (roster, cx) = (self.roster().clone(), &self.node.cx);
+        let (roster, me) = (self.roster().clone(), usize::from(self.node.base.cx.me));
         let (own, sizes) = (roster.number(), &doubt.past.sizes);
         let is_listed = sizes.get(own as usize).is_some_and(|it| it.digest == roster.digest());
         let mut later = own + 1..sizes.len() as u32;
-        doubt.hear(cx.keys.public().signing, self.progress());
+        doubt.hear(roster.listing().members[me].keys.signing, self.progress());
         let is_settled = !is_listed
             || self.has_seen_service()
             || (!std::mem::replace(&mut doubt.is_weighed, true)
@@ -69,8 +69,8 @@ impl Site {
             return;
         }
         // Members state their progress as they connect, and one that is further on tells this node.
-        let next_at = self.node.cx.now + self.node.patience() * 2;
-        if self.node.cx.is_due(*doubt.ask_at.get_or_insert(next_at)) {
+        let next_at = self.node.base.cx.now + self.node.base.pace.patience() * 2;
+        if self.node.base.cx.is_due(*doubt.ask_at.get_or_insert(next_at)) {
             let is_unheard = |id: &_| {
                 roster.keys(*id).is_some_and(|keys| !doubt.witnesses.contains_key(&keys.signing))
             };

@@ -5,17 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use stillframe_kernel::{Contents, Held};
 
 use super::news::Favour;
 use super::node::Whole;
 use super::site::Ground;
 use super::{Note, Site};
-use crate::agree::Contents;
 use crate::crypto::Digest;
-use crate::lattice::{Certificate, Seq, Version, View};
-use crate::spread::{CHUNK_BYTES, ENTRY_OVERHEAD_BYTES};
-use crate::timing::doubled;
-use crate::{NodeId, Roster, Time, VALUE_BYTES_MAX};
+use crate::lattice::{Certificate, Entry, Published, Seq, Version, View};
+use crate::base::ENTRY_OVERHEAD_BYTES;
+use crate::fetch::CHUNK_BYTES;
+use crate::context::doubled;
+use crate::{NodeId, Roster, Time};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
 
@@ -26,12 +27,12 @@ struct Offer {
     certificate: Certificate,
 }
 
-/// This node's lock, as far as one peer has turned it into the hand-over.
+/// This node's snapshot, as far as one peer has turned it into the hand-over.
 struct Attempt {
     peer: NodeId,
     offer: Offer,
     view: View,
-    values: Vec<Bytes>,
+    values: BTreeMap<NodeId, Arc<Held>>,
     /// Slots must come in order, so that a peer cannot go on for ever.
     next_slot: usize,
     /// When to ask for more, if that has not been done, and when to give up.
@@ -66,20 +67,20 @@ impl Site {
         if self.fetch.offers.is_empty() {
             return;
         }
-        let held = self.fetch.offers.values().find_map(|offer| {
-            Some((offer.clone(), self.node.lock.with_hash(offer.certificate.ballot.view)?.clone()))
+        let held = self.fetch.offers.values().take(2).find_map(|offer| {
+            Some((offer.clone(), self.node.base.kernel.contents_of(&offer.certificate.ballot)?))
         });
         if let Some((Offer { roster, certificate }, contents)) = held {
             return self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
         }
-        if self.fetch.attempt.take_if(|attempt| self.node.cx.is_due(attempt.until)).is_some() {
+        if self.fetch.attempt.take_if(|attempt| self.node.base.cx.is_due(attempt.until)).is_some() {
             self.fetch.timeouts += 1;
         }
         if self.fetch.attempt.is_none() {
             self.fetch.attempt = self.begin_attempt();
         }
         if let Some(attempt) = &mut self.fetch.attempt
-            && attempt.ask_at.take_if(|at| self.node.cx.is_due(*at)).is_some()
+            && attempt.ask_at.take_if(|at| self.node.base.cx.is_due(*at)).is_some()
         {
             let seqs = attempt.view.0.iter().map(|version| version.seq).collect();
             let (peer, view) = (attempt.peer, attempt.offer.certificate.ballot.view);
@@ -88,46 +89,48 @@ impl Site {
     }
 
     fn begin_attempt(&mut self) -> Option<Attempt> {
-        let peer = self.node.cx.pick(&Vec::from_iter(self.fetch.offers.keys().copied()))?;
+        let peer = self.node.base.cx.pick(&Vec::from_iter(self.fetch.offers.keys().copied()))?;
         let offer = self.fetch.offers[&peer].clone();
         let slots = offer.roster.previous()?.slots();
-        let Contents { view, values, .. } = &*self.node.lock.contents;
-        let (mut view, mut values) = (view.clone(), values.clone());
+        let kernel = &self.node.base.kernel;
+        let mut view = kernel.snapshot().view.clone();
+        let held = |Entry { slot, seq, digest }| Some((slot, kernel.find(slot, seq, Some(digest))?));
+        let values = view.entries().flat_map(held).collect();
         view.0.resize(slots, Version::default());
-        values.resize(slots, Bytes::new());
-        let (ask_at, until) = (Some(self.node.cx.now), self.fetch_deadline());
+        let (ask_at, until) = (Some(self.node.base.cx.now), self.fetch_deadline());
         Some(Attempt { peer, offer, view, values, next_slot: 0, ask_at, until })
     }
 
     fn fetch_deadline(&mut self) -> Time {
-        let wait = self.node.fetch_grace() * 2 + self.node.cx.time_for(CHUNK_BYTES) * 2;
-        self.node.cx.after(doubled(wait, self.fetch.timeouts / 2, WAIT_MAX))
+        let wait = self.node.base.pace.step() * 2 + self.node.base.cx.time_for(CHUNK_BYTES) * 2;
+        self.node.base.cx.after(doubled(wait, self.fetch.timeouts / 2, WAIT_MAX))
     }
 
-    pub(super) fn on_values(&mut self, from: NodeId, of: Digest, slots: Vec<(NodeId, Seq, Bytes)>) {
+    pub(super) fn on_values(&mut self, from: NodeId, of: Digest, slots: Vec<(NodeId, Seq, Option<Bytes>)>) {
         let is_asked = |it: &mut Attempt| (it.peer, it.offer.certificate.ballot.view) == (from, of);
         let Some(mut attempt) = self.fetch.attempt.take_if(is_asked) else { return };
         let mut bytes = 0;
         for (slot, seq, value) in slots {
-            let slot = usize::from(slot);
-            if !(attempt.next_slot..attempt.values.len()).contains(&slot)
-                || value.len() > VALUE_BYTES_MAX
-                || (seq == 0 && !value.is_empty())
-            {
+            let at = usize::from(slot);
+            let held = match value {
+                Some(value) => Held::new(Published { slot, seq, signature: [0; 64], value }),
+                None => Some(Held::void(slot, seq)),
+            };
+            let Some(held) = held.filter(|_| (attempt.next_slot..attempt.view.0.len()).contains(&at)) else {
                 break;
-            }
-            bytes += value.len() + ENTRY_OVERHEAD_BYTES;
-            let digest = if seq == 0 { Digest::default() } else { Digest::of(&value) };
-            (attempt.view.0[slot], attempt.values[slot]) = (Version { seq, digest }, value);
-            attempt.next_slot = slot + 1;
+            };
+            bytes += held.value().len() + ENTRY_OVERHEAD_BYTES;
+            let digest = if seq == 0 { Digest::default() } else { held.entry().digest };
+            (attempt.view.0[at], attempt.next_slot) = (Version { seq, digest }, at + 1);
+            attempt.values.insert(slot, held);
         }
-        if attempt.view.hash() == of {
-            let Attempt { offer: Offer { roster, certificate }, view, values, .. } = attempt;
-            let contents = Arc::new(Contents { view, values, hash: of });
+        let find = |entry: &Entry| attempt.values.get(&entry.slot).cloned();
+        if let Some(contents) = Contents::gather(attempt.view.clone(), find).ok().filter(|it| it.hash() == of) {
+            let Attempt { offer: Offer { roster, certificate }, .. } = attempt;
             self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
         } else if bytes >= CHUNK_BYTES {
             // No sooner than the peer allows.
-            attempt.ask_at = Some(self.node.cx.now + super::news::NOTE_GAP);
+            attempt.ask_at = Some(self.node.base.cx.now + super::news::NOTE_GAP);
             attempt.until = self.fetch_deadline();
             self.fetch.attempt = Some(attempt);
         } else {
@@ -144,11 +147,11 @@ impl Site {
         };
         let (mut slots, mut bytes) = (Vec::new(), 0);
         for ((slot, held), (version, value)) in
-            (0..).zip(seqs).zip(contents.view.0.iter().zip(&contents.values))
+            (0..).zip(seqs).zip(contents.view().0.iter().zip(contents.values()))
         {
             if version.seq != *held && bytes < CHUNK_BYTES {
                 bytes += value.len() + ENTRY_OVERHEAD_BYTES;
-                slots.push((slot, version.seq, value.clone()));
+                slots.push((slot, version.seq, (version.digest != Digest::VOID).then(|| value.clone())));
             }
         }
         self.send(vec![from], Note::Values { view, slots });

@@ -9,9 +9,8 @@ use super::node::Whole;
 use super::site::Ground;
 use super::{Note, Site};
 use crate::lattice::Certificate;
-use crate::members::Members;
 use crate::roster::SignedChange;
-use crate::{Message, Node, NodeId, Roster, Time};
+use crate::{Message, NodeId, Roster, Time};
 
 /// A peer is sent, and has checked, at most one note of a kind in this time.
 pub(super) const NOTE_GAP: Duration = Duration::from_millis(20);
@@ -46,7 +45,7 @@ impl News {
 impl Site {
     /// Whether this node will do `peer` that favour now.
     pub(super) fn allows(&mut self, peer: NodeId, favour: Favour) -> bool {
-        let (now, at) = (self.node.cx.now, self.news.allowed_at.entry((peer, favour)).or_default());
+        let (now, at) = (self.node.base.cx.now, self.news.allowed_at.entry((peer, favour)).or_default());
         let is_allowed = now >= *at;
         if is_allowed {
             *at = now + NOTE_GAP;
@@ -56,7 +55,7 @@ impl Site {
 
     pub(super) fn on_note(&mut self, from: NodeId, note: Note) {
         let (number, is_retired) = (self.roster().number(), self.retirement.is_some());
-        if self.node.peers.is_shunned(from, self.node.cx.now) {
+        if self.node.base.peers.is_banned(from, self.node.base.cx.now) {
             return;
         }
         match note.next().map(|next| next.change.number) {
@@ -66,7 +65,7 @@ impl Site {
             Some(next) if next > number + 1 => return self.ask(from),
             _ => {}
         }
-        let is_own = from == self.node.cx.me;
+        let is_own = from == self.node.base.cx.me;
         match note {
             Note::InForce { changes, proof } if is_own => self.on_proof(&changes, proof),
             Note::Met(key, progress) => {
@@ -108,29 +107,21 @@ impl Site {
     }
 
     pub(super) fn send(&mut self, mut to: Vec<NodeId>, note: Note) {
-        to.retain(|peer| *peer != self.node.cx.me);
-        self.node.cx.send_all(to, note.into());
+        to.retain(|peer| *peer != self.node.base.cx.me);
+        self.node.base.cx.send_all(to, note);
     }
 
-    /// Whom this node passes news on to: its source tells the heads, and each head its row.
-    pub(super) fn audience(&self, is_source: bool) -> Vec<NodeId> {
-        let Node { cx, heads, .. } = &self.node;
-        let mut to = Members::default();
-        if is_source {
-            to.extend((0..cx.grid.rows().len()).map(|row| heads.head(row)));
-            to.insert(self.node.lead());
+    /// Whom this node passes news on to: its source tells one member of each row, and that one its row.
+    pub(super) fn audience(&mut self, from: NodeId) -> Vec<NodeId> {
+        let base = &mut self.node.base;
+        let (grid, own) = (base.cx.grid.clone(), base.cx.row());
+        let mut to = Vec::from_iter(base.cx.row_mates().filter(|_| from == base.cx.me || grid.row_of(from) != own));
+        for row in (0..grid.rows()).filter(|row| *row != own) {
+            if from == base.cx.me {
+ to.extend(base.pick_peer(grid.row_members(row).iter().copied()));
+}
         }
-        if is_source || heads.is_head(cx.me) {
-            to.extend(cx.grid.row_members(cx.row()).iter().copied());
-        }
-        to.iter().collect()
-    }
-
-    /// Passes on a hand-over that this node holds, as it leaves its roster for `roster`.
-    pub(super) fn pass_on(&mut self, roster: &Roster, proof: Certificate) {
-        let changes = roster.changes()[self.roster().number() as usize..].to_vec();
-        let to = self.audience(proof.ballot.proposer == self.node.cx.me);
-        self.send(to, Note::InForce { changes, proof });
+        to
     }
 
     /// The hand-over whose values this site can supply.
@@ -165,9 +156,9 @@ impl Site {
 
     /// H1. The node must be open, or closed for `next` already, and not be rebuilding its lock.
     pub(super) fn close_for(&mut self, next: SignedChange, decision: Option<Decision>) {
-        self.news.gossip_at = self.node.cx.now + self.node.heartbeat();
+        self.news.gossip_at = self.node.base.cx.now + self.node.base.pace.step();
         self.collect_outputs();
-        self.node.close(next.change.digest());
+        self.node.base.kernel.close(next.change.digest());
         (self.header.next, self.header.choice.decision) = (Some(next), decision);
         self.is_header_new = true;
     }
@@ -182,7 +173,7 @@ impl Site {
         if !self.allows(from, Favour::CheckProof) {
             return;
         }
-        let Some(roster) = self.build(changes) else { return self.node.shun(from) };
+        let Some(roster) = self.build(changes) else { return self.node.base.ban(from) };
         if proof.is_made_under(&roster) {
             self.enter(roster, Ground::Certificate(from, proof));
         } else if self.fetch.knows(&proof, &roster) || proof.is_hand_over_to(&roster) {
@@ -191,32 +182,34 @@ impl Site {
                 && self.roster().number() == number
                 && self.retirement.is_none()
                 && self.header.next.is_none()
-                && self.node.rebuild.is_none()
+                && !self.node.base.kernel.is_rebuilding()
             {
                 // Its sender may never supply it, and then the rest must make another.
                 self.close_for(next.clone(), None);
             }
         } else {
-            self.node.shun(from);
+            self.node.base.ban(from);
         }
     }
 
     pub(super) fn advance_news(&mut self) {
-        let Some(next) = &self.header.next else { return };
-        let next = next.clone();
-        if let Some((certificate, contents)) = self.node.closing.hand_over.take()
+        let Some(next) = self.header.next.clone() else { return self.node.hand_over = None };
+        if let Some((from, certificate)) = self.node.hand_over.take()
+            && let Some(contents) = self.node.base.kernel.contents_of(&certificate.ballot)
             && let Some(roster) = self.build(std::slice::from_ref(&next))
         {
-            self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
-        } else if self.node.cx.is_due(self.news.gossip_at)
+            match certificate.is_hand_over_to(&roster) {
+                true => self.enter(roster, Ground::HandOver(Whole { certificate, contents })),
+                false => self.node.base.ban(from),
+            }
+        } else if self.node.base.cx.is_due(self.news.gossip_at)
             && let Some(chosen) = self.chosen()
         {
             // A roster that only some have closed has no quorum of either kind.
-            self.news.gossip_at = self.node.cx.after(self.node.heartbeat());
-            let voters: Vec<_> = self.roster().voters().iter().collect();
-            let upward = self.node.heads_upward();
-            let peer = self.node.cx.pick(&voters).filter(|peer| *peer != upward);
-            self.send(peer.into_iter().chain([upward]).collect(), chosen);
+            self.news.gossip_at = self.node.base.cx.after(self.node.base.pace.step());
+            let others = Vec::from_iter(self.node.base.cx.others());
+            let peers = [(); 2].map(|()| self.node.base.cx.pick(&others));
+            self.send(peers.into_iter().flatten().collect(), chosen);
         }
     }
 }

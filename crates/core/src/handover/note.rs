@@ -7,9 +7,9 @@ use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::choice::{Bid, Decision, Pledge, Rank};
+use super::choice::{Bid, Decision, Pledge};
 use super::tidings::Progress;
-use crate::crypto::Digest;
+use crate::crypto::{Digest, Rank};
 use crate::lattice::{Certificate, Seq};
 use crate::message::Lane;
 use crate::roster::{SignedChange, SigningKey};
@@ -32,10 +32,10 @@ pub enum Note {
         view: Digest,
         seqs: Vec<Seq>,
     },
-    /// The first of those slots, as many as fit.
+    /// The first of those slots, as many as fit. A void one has no value.
     Values {
         view: Digest,
-        slots: Vec<(NodeId, Seq, Bytes)>,
+        slots: Vec<(NodeId, Seq, Option<Bytes>)>,
     },
     /// The sender's best bid (H5).
     Bid(Bid),

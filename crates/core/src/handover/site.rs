@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stillframe_kernel::{Kernel, Nonce, Storage};
 
 use super::choice::{Choice, Choosing};
 use super::doubt::Doubt;
@@ -12,15 +13,19 @@ use super::header::Header;
 use super::news::News;
 use super::node::Whole;
 use super::tidings::Progress;
+use crate::context::Context;
 use crate::crypto::SecretKeys;
-use crate::io::{Standing, Write};
+use crate::io::Write;
 use crate::lattice::Certificate;
 use crate::members::Members;
-use crate::{Machine, Message, Node, NodeId, Output, RequestId, Roster, Status, Time, Tuning};
+use crate::message::Lane;
+use crate::{Machine, Message, Node, NodeId, Output, Reader, RequestId, Roster, Status, Time, Tuning};
 
 /// One member, through every roster that lists its key. Drive it through [`Machine`].
 pub struct Site {
     pub(super) node: Node,
+    /// Unless the driver has taken it, to run it on a thread of its own.
+    reader: Option<Reader>,
     pub(super) header: Header,
     pub(super) is_header_new: bool,
     pub(super) choosing: Choosing,
@@ -30,8 +35,6 @@ pub struct Site {
     pub(super) doubt: Option<Doubt>,
     /// The last tidings: the progress, and whether there was a certificate.
     pub(super) told: Option<(Progress, bool)>,
-    /// [`Site::has_seen_service`], under earlier rosters.
-    had_seen_service: bool,
     has_dropped_records: bool,
     /// Until the driver has taken the outputs, it still knows these slots by their old keys.
     rekeyed: Members,
@@ -58,8 +61,9 @@ pub(super) enum Ground {
 }
 
 impl Site {
-    /// As [`Node::new`]. `listed` is the roster in the site's folder. The store may be under
-    /// another, which the first output then names.
+    /// `listed` is the roster in the site's folder. The store may be under another, which the first
+    /// output then names. `records` are what the store holds: its last checkpoint and all that follows.
+    /// Pass none if it is empty or damaged. `entropy` must be fresh at every start.
     pub fn new(
         listed: Arc<Roster>,
         me: NodeId,
@@ -76,19 +80,24 @@ impl Site {
             let changes = listed.changes()[..arrival.unwrap_or(listed.number()) as usize].to_vec();
             Header { changes, ..Header::default() }
         });
-        let start = |roster, records| {
-            Node::new(roster, me, keys.clone(), tuning.clone(), records, entropy, now)
+        let start = |roster: Arc<Roster>, records, closed_for| {
+            let mut cx = Context::new(roster.clone(), me, tuning.clone(), entropy, now);
+            let checkpoint_after_bytes = tuning.checkpoint_after_bytes;
+            let storage = Storage { records, closed_for, checkpoint_after_bytes };
+            let kernel = Kernel::new(roster, me, keys.clone(), storage, Nonce::draw(&mut cx.rng));
+            Node::new(cx, kernel)
         };
+        let closed_for = header.next.as_ref().map(|next| next.change.digest());
         let stored = header.roster(&listed).filter(|stored| stored.keys(me) == Some(&public));
         // If only an earlier file put the store under its roster, the present one counts instead.
-        let resumed = stored.map(|stored| start(stored, records)).filter(|node| {
-            listed.descends_from(&node.cx.roster) || header.proof.is_some() || node.has_begun()
+        let resumed = stored.map(|stored| start(stored, records, closed_for)).filter(|node| {
+            listed.descends_from(&node.base.cx.roster) || header.proof.is_some() || node.has_begun()
         });
         let (mut node, mut header) = match resumed {
             Some(node) => (node, header),
-            None => (start(listed.clone(), Vec::new()), Header::under(&listed)),
+            None => (start(listed.clone(), Vec::new(), None), Header::under(&listed)),
         };
-        let roster = node.cx.roster.clone();
+        let roster = node.base.cx.roster.clone();
         // A bid that was taken under a wrong file would look like a lie to the other members.
         if header.choice.best.iter().any(|bid| bid.next.change.previous != roster.digest()) {
             header.choice = Choice::default();
@@ -98,9 +107,10 @@ impl Site {
             .extend((roster.digest() != listed.digest()).then(|| Output::Roster(roster.clone())));
         let doubt = (listed.number() > roster.number()).then(|| Doubt::new(&listed));
         node.restart.is_in_doubt = doubt.is_some();
-        node.closing.successor = header.next.as_ref().map(|next| next.change.digest());
+        let reader = Reader::new(node.board.clone(), me, tuning, node.base.cx.entropy(), now);
         Self {
-            has_dropped_records: had_records && node.began_empty(),
+            has_dropped_records: had_records && !node.base.kernel.has_read_records(),
+            reader: Some(reader),
             node,
             choosing: Choosing::resume(&header.choice),
             header,
@@ -110,7 +120,6 @@ impl Site {
             retirement: None,
             doubt,
             told: None,
-            had_seen_service: false,
             rekeyed: Members::default(),
             writes_before: 0,
             writes: 0,
@@ -124,27 +133,33 @@ impl Site {
         self.has_dropped_records
     }
 
+    /// Takes the read path out. The caller then gives it the scans and the messages of [`Lane::Read`],
+    /// on the same clock as the site's.
+    ///
+    /// # Panics
+    /// If it has been taken already.
+    pub fn take_reader(&mut self) -> Reader {
+        self.reader.take().expect("a site has one reader")
+    }
+
     pub fn roster(&self) -> &Arc<Roster> {
-        &self.node.cx.roster
+        &self.node.base.cx.roster
     }
 
     /// Whether this process has seen a roster answer a scan. If so it began before any later
     /// roster did, and no earlier process can have signed anything under those (H3).
     pub(super) fn has_seen_service(&self) -> bool {
-        self.had_seen_service || self.node.restart.floor().is_some()
+        self.node.base.kernel.floor().is_some()
     }
 
     /// Leaves the current roster for `roster`, a later one.
     pub(super) fn enter(&mut self, roster: Arc<Roster>, ground: Ground) {
-        if let Ground::HandOver(whole) = &ground {
-            self.pass_on(&roster, whole.certificate.clone());
-        }
         self.collect_outputs();
         self.outputs.push_back(Output::Roster(roster.clone()));
         self.fetch = Fetch::default();
-        let cx = &mut self.node.cx;
-        let (me, now, entropy) = (cx.me, cx.now, cx.nonce().0);
-        if roster.keys(me) != cx.roster.keys(me) {
+        let Context { me, now, .. } = self.node.base.cx;
+        if roster.keys(me) != self.roster().keys(me) {
+            self.node.base.kernel.retire();
             let (hand_over, certificate) = match ground {
                 Ground::HandOver(whole) => (Some(whole), None),
                 Ground::Certificate(_, certificate) => (None, Some(certificate)),
@@ -153,33 +168,19 @@ impl Site {
             return;
         }
 
-        // A sound disk would have been under `roster` already, had the node ever voted there.
-        let records = Vec::from_iter(self.node.restart.is_sound().then(Node::first_record));
-        let (keys, tuning) = (cx.keys.clone(), cx.tuning.clone());
-        let mut node = Node::new(roster.clone(), me, keys, tuning, records, entropy, now);
-        self.had_seen_service = self.has_seen_service();
-        node.restart.is_in_doubt = self.doubt.is_some();
-        self.doubt.iter_mut().for_each(Doubt::weigh_again);
-        if self.had_seen_service {
-            node.restart.learn_horizon(roster.first_round());
-        }
-        let proof = match ground {
-            Ground::HandOver(whole) => {
-                node.begin_with(&whole);
-                if self.had_seen_service {
-                    node.restart.standing = Standing::Voting;
-                }
-                whole.certificate
-            }
+        let (mut node, proof) = match ground {
+            Ground::HandOver(whole) => (self.node.succeed(roster.clone(), Some(&whole)), whole.certificate),
             Ground::Certificate(from, certificate) => {
-                node.accept_certificate(from, &certificate);
-                certificate
+                let mut node = self.node.succeed(roster.clone(), None);
+                node.views.handle_certificate(&mut node.base, from, &certificate);
+                (node, certificate)
             }
         };
-        let old = self.node.cx.roster.clone();
+        node.restart.is_in_doubt = self.doubt.is_some();
+        self.doubt.iter_mut().for_each(Doubt::weigh_again);
+        self.outputs.push_back(Output::Wake);
+        let old = self.node.base.cx.roster.clone();
         self.rekeyed.extend(old.voters().iter().filter(|id| old.keys(*id) != roster.keys(*id)));
-        node.succeed(&mut self.node);
-        node.save_checkpoint();
         self.header = Header { proof: Some(proof), ..Header::under(&roster) };
         self.choosing = Choosing::default();
         (self.node, self.writes_before) = (node, self.writes);
@@ -196,7 +197,8 @@ impl Site {
     }
 
     fn take_output(&mut self) -> Option<Output> {
-        Some(match self.node.poll_output()? {
+        self.node.take_effects();
+        Some(match self.node.base.cx.outputs.pop_front()? {
             Output::Send { to, message } => {
                 Output::Send { to, message: message.under(self.roster().number()) }
             }
@@ -214,47 +216,53 @@ impl Site {
 
 impl Machine for Site {
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
-        self.node.cx.now = now;
+        self.node.base.cx.now = now;
         if !self.roster().voters().contains(from) || self.rekeyed.contains(from) {
             return;
+        }
+        if message.lane() == Lane::Read {
+            return self.reader.iter_mut().for_each(|it| it.handle_message(now, from, message.clone()));
         }
         match message.opened() {
             (_, Message::Handover(note)) => self.on_note(from, *note),
             (number, message) if number == self.roster().number() && self.retirement.is_none() => {
-                self.node.handle_message(now, from, message);
+                self.node.handle_message(from, message);
             }
             (number, message) => self.on_other_roster(from, number, message),
         }
     }
 
-    fn handle_link(&mut self, now: Time, peer: NodeId, up: bool) {
-        if self.retirement.is_none() {
-            self.node.handle_link(now, peer, up);
+    fn handle_link(&mut self, _now: Time, peer: NodeId, up: bool) {
+        if self.roster().voters().contains(peer) {
+            self.node.base.peers.set_link(peer, up);
         }
     }
 
-    fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes) {
-        self.node.handle_update(now, request, value);
+    fn handle_update(&mut self, _now: Time, request: RequestId, value: Bytes) {
+        self.node.base.kernel.handle_update(request, value);
     }
 
     fn handle_scan(&mut self, now: Time, request: RequestId) {
-        self.node.handle_scan(now, request);
+        self.reader.as_mut().expect("scans go to the reader once it is taken").handle_scan(now, request);
     }
 
     fn handle_cancel(&mut self, request: RequestId) {
-        self.node.handle_cancel(request);
+        self.node.base.kernel.cancel_update(request);
+        self.reader.iter_mut().for_each(|reader| reader.handle_cancel(request));
     }
 
     fn handle_synced(&mut self, now: Time, number: u64) {
+        self.node.base.cx.now = now;
         if number > self.writes_before {
-            self.node.handle_synced(now, number - self.writes_before);
+            self.node.handle_synced(number - self.writes_before);
         }
     }
 
     fn advance(&mut self, now: Time) {
         while self.retirement.is_none() {
             let number = self.roster().number();
-            self.node.advance(now);
+            self.node.base.cx.now = now;
+            self.node.advance();
             self.advance_doubt();
             self.advance_choice();
             self.advance_news();
@@ -263,19 +271,34 @@ impl Machine for Site {
                 break;
             }
         }
-        self.node.cx.now = now;
+        self.node.base.cx.now = now;
         self.advance_retirement();
+        if let Some(reader) = self.reader.as_mut().filter(|_| self.retirement.is_none()) {
+            reader.advance(now);
+            self.node.base.cx.is_due(reader.deadline());
+            while let Some(output) = reader.poll_output() {
+                match output {
+                    Output::Wake => self.node.base.cx.go_on_soon(),
+                    output => self.outputs.push_back(output),
+                }
+            }
+        }
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.take_tidings().or_else(|| self.outputs.pop_front()).or_else(|| {
-            self.rekeyed = Members::default();
-            self.take_output()
-        })
+        loop {
+            let output = self.take_tidings().or_else(|| self.outputs.pop_front()).or_else(|| {
+                self.rekeyed = Members::default();
+                self.take_output()
+            })?;
+            if !matches!(output, Output::Wake) || self.reader.is_none() {
+                return Some(output);
+            }
+        }
     }
 
     fn deadline(&self) -> Time {
-        self.node.deadline()
+        self.node.base.cx.deadline
     }
 
     fn status(&self, now: Time) -> Status {

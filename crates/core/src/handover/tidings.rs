@@ -89,7 +89,7 @@ impl Site {
 
     /// Anyone may have brought this, so a false one is no member's fault.
     pub(super) fn on_proof(&mut self, changes: &[SignedChange], proof: Certificate) {
-        let (me, number) = (self.node.cx.me, self.roster().number());
+        let (me, number) = (self.node.base.cx.me, self.roster().number());
         let changes = &changes[changes.partition_point(|it| it.change.number <= number)..];
         let is_told = self.retirement.as_ref().is_some_and(|it| it.certificate.is_some());
         if changes.is_empty() || is_told || !self.allows(me, Favour::CheckProof) {
@@ -106,21 +106,14 @@ impl Site {
     /// A retired site calls on those who stay, until one of them shows that they do without it.
     pub(super) fn advance_retirement(&mut self) {
         let Some(retirement) = &self.retirement else { return };
-        self.node.cx.deadline = self.node.cx.now + self.node.quorum_silence_max();
-        if retirement.certificate.is_none() && self.node.cx.is_due(self.news.gossip_at) {
+        self.node.base.cx.deadline = self.node.base.cx.now + self.node.silence_max();
+        if retirement.certificate.is_none() && self.node.base.cx.is_due(self.news.gossip_at) {
             let (old, new) = (self.roster(), &retirement.roster);
             let stays = |id: &_| old.keys(*id) == new.keys(*id);
             let staying = Vec::from_iter(old.voters().iter().filter(stays));
-            let peer = self.node.cx.pick(&staying);
+            let peer = self.node.base.cx.pick(&staying);
             self.send(Vec::from_iter(peer), Note::Behind(self.roster().number()));
-            self.news.gossip_at = self.node.cx.after(self.node.heartbeat());
+            self.news.gossip_at = self.node.base.cx.after(self.node.base.pace.step());
         }
-    }
-}
-
-impl Certificate {
-    /// Whether a quorum of `roster` made it, which shows that all earlier rosters have ended.
-    pub(super) fn is_made_under(&self, roster: &Roster) -> bool {
-        self.ballot.round > roster.first_round() && self.is_valid(roster)
     }
 }

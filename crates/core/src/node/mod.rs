@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use stillframe_kernel::{Effect, Kernel};
 
 use self::skipping::Skipping;
@@ -24,7 +23,7 @@ use crate::publisher::Publisher;
 use crate::read::Board;
 use crate::restart::Restart;
 use crate::spread::{Evidence, Pool, Relay, Sources, Wave};
-use crate::{Message, NodeId, Output, RequestId, Snapshot, Time};
+use crate::{Message, NodeId, Output, Snapshot, Time};
 
 /// A node looks at what the read path has found at least this often.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -183,10 +182,6 @@ impl Node {
         if (is_own || collects) && !(is_usual && is_own) {
             base.cx.broadcast(Message::Certificate(Box::new(certificate.clone())));
         }
-    }
-
-    pub(crate) fn handle_update(&mut self, request: RequestId, value: Bytes) {
-        self.base.kernel.handle_update(request, value);
     }
 
     pub(crate) fn handle_synced(&mut self, number: u64) {

@@ -11,7 +11,7 @@ use super::{Board, RoundTrips, gap};
 use crate::context::{Budget, Context, doubled};
 use crate::io::ScanStages;
 use crate::members::Members;
-use crate::message::{Nonce, Read, Report};
+use crate::message::{Read, Report};
 use crate::{NodeId, Output, RequestId, Time};
 
 /// A poll asks for every voter's answer this often, scan or no scan, to see who is there.

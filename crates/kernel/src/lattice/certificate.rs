@@ -61,6 +61,11 @@ impl Certificate {
             || *self == Self::genesis(roster)
     }
 
+    /// Whether a quorum of `roster` made it, which shows that all earlier rosters have ended.
+    pub fn is_made_under(&self, roster: &Roster) -> bool {
+        self.ballot.round > roster.first_round() && self.is_valid(roster)
+    }
+
     /// Whether the roster before `roster` handed this view over to it.
     pub fn is_hand_over_to(&self, roster: &Roster) -> bool {
         self.ballot.successor == Some(roster.digest())

@@ -1,5 +1,6 @@
 //! Keeps its connections open and answers pings, and says nothing else.
 
+use stillframe_core::message::Read;
 use stillframe_core::{Message, NodeId};
 
 use crate::context::Context;
@@ -11,7 +12,7 @@ pub(crate) struct Silent;
 impl Lie for Silent {
     fn say(&mut self, cx: &mut Context, to: Vec<NodeId>, message: Message) {
         match message {
-            Message::Ping { .. } | Message::Pong { .. } => cx.send(to, message),
+            Message::Read(Read::Ping(_) | Read::Pong(_)) => cx.send(to, message),
             _ => cx.told.add(),
         }
     }
