@@ -10,6 +10,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::guard::Rights;
 use crate::ledger::{Item, Ledger, TENURE_MIN};
+use crate::prepared::Encoded;
 
 /// How many views one connection is sent at a time, so that a burst of them stays under the caps.
 const ANSWERS_MAX: usize = 32;
@@ -129,9 +130,17 @@ impl Account {
         self.charge(Item::Bytes(bytes))
     }
 
+    pub fn charge_chunk(&self, bytes: usize) -> Charge {
+        self.charge(Item::Chunk(bytes))
+    }
+
     pub fn charge_view(&self, snapshot: &Arc<Snapshot>) -> Charge {
         let size = snapshot.values.iter().map(|value| value.len() + 100).sum::<usize>();
         self.charge(Item::View((Arc::as_ptr(snapshot).addr(), size)))
+    }
+
+    pub fn charge_encoded(&self, encoded: &Arc<Encoded>) -> Charge {
+        self.charge(Item::View((Arc::as_ptr(encoded).addr(), encoded.slots.len())))
     }
 
     fn charge(&self, item: Item) -> Charge {

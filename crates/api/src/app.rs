@@ -18,6 +18,7 @@ use utoipa_axum::routes;
 
 use crate::failure::Failure;
 use crate::fence::Fence;
+use crate::prepared::Prepared;
 use crate::probe::{Probe, probe};
 use crate::sent::SentViews;
 use crate::waits::Waits;
@@ -29,6 +30,7 @@ const STATUS_WAIT: Duration = Duration::from_secs(2);
 pub(crate) struct App {
     pub handle: Handle,
     pub fence: Fence,
+    pub prepared: Prepared,
     pub probe: Probe,
     pub sent: SentViews,
     pub scans: Waits,
@@ -76,6 +78,7 @@ pub(crate) fn router(handle: Handle) -> Router {
     let app = Arc::new(App {
         handle,
         fence: Fence::default(),
+        prepared: Prepared::default(),
         probe: Probe::default(),
         sent: SentViews::default(),
         scans: Waits::default(),

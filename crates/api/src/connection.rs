@@ -157,7 +157,7 @@ impl Desk {
                     Ok(own) => (own.capacity(), own.freeze()),
                     Err(shared) => (shared.len(), shared),
                 };
-                let _charge = account.charge_bytes(CHUNK_BYTES + size);
+                let _charge = account.charge_chunk(CHUNK_BYTES + size);
                 Bytes::from_owner(Unsent { chunk, _charge, _request: held.clone() })
             };
             Ok(response?.map(|body| Body::new(body.map_frame(move |it| it.map_data(&charged)))))

@@ -56,10 +56,10 @@ pub(crate) struct Chunks {
 }
 
 impl Chunks {
-    /// Leaves out the slots whose seqs are those in `held`.
+    /// Leaves out the slots whose seqs are those in `held`, and without a preamble, the [`opening`].
     pub fn new(
         format: Format,
-        preamble: &Preamble,
+        preamble: Option<&Preamble>,
         snapshot: Arc<Snapshot>,
         held: Option<&[Seq]>,
     ) -> Self {
@@ -67,7 +67,7 @@ impl Chunks {
         let listed = snapshot.slots().filter(|(slot, seq, _)| differs(*slot, *seq));
         let (slots, sizes): (Vec<_>, Vec<_>) =
             listed.map(|(slot, seq, value)| (slot, slot_length(format, slot, seq, value))).unzip();
-        let opening = opening(format, preamble, slots.len());
+        let opening = preamble.map_or(Vec::new(), |it| opening(format, it, slots.len()));
         let punctuation = match format {
             Format::Json => slots.len().saturating_sub(1) + JSON_CLOSING.len(),
             Format::Cbor => 0,
@@ -116,7 +116,7 @@ const JSON_CLOSING: &[u8] = b"]}\n";
 const IN_MEMORY: &str = "writing to memory cannot fail";
 
 /// Everything before the first of `slots` slots.
-fn opening(format: Format, preamble: &Preamble, slots: usize) -> Vec<u8> {
+pub(crate) fn opening(format: Format, preamble: &Preamble, slots: usize) -> Vec<u8> {
     match format {
         Format::Json => {
             let mut opening = serde_json::to_vec(preamble).expect(IN_MEMORY);

@@ -16,7 +16,8 @@ use crate::guard::Rights;
 
 /// Above this, connections that have been stuck for [`STUCK`] are closed.
 const HELD_BYTES_SOFT: usize = 16 << 20;
-/// Above this, connections are closed however briefly they have been stuck.
+/// Above this, connections are closed however briefly they have been stuck. The allocator and the
+/// connections' own buffers about triple it.
 const HELD_BYTES_MAX: usize = 48 << 20;
 const STUCK: Duration = Duration::from_secs(1);
 /// Strangers, which have shown no token, have a cap of their own, so they never crowd out the rest.
@@ -58,10 +59,13 @@ struct Balance {
     /// The rights that its requests have had, each once.
     shown: Vec<Rights>,
     waits: usize,
+    chunks: usize,
     is_queued: bool,
     is_greedy: bool,
     bytes: usize,
     views: Vec<ViewKey>,
+    /// What it had held over about the last [`STUCK`], and when that was.
+    average: (f64, Instant),
 }
 
 #[derive(Clone, Copy)]
@@ -71,6 +75,8 @@ pub(crate) enum Item {
     /// A place in the queue for the server's thread, where a connection is not stuck.
     Turn,
     Bytes(usize),
+    /// A part of an answer that has not been sent yet.
+    Chunk(usize),
     View(ViewKey),
 }
 
@@ -85,6 +91,21 @@ impl Balance {
 
     fn held(&self) -> usize {
         self.counted() + self.views.iter().map(|(_, size)| size).sum::<usize>()
+    }
+
+    fn average_at(&self, now: Instant) -> f64 {
+        let (average, then) = self.average;
+        average + (self.held() as f64 - average) * (now - then).div_duration_f64(STUCK).min(1.0)
+    }
+
+    /// Goes by the average, or a working client would be the costliest each time that it got a view.
+    fn cost(&self, now: Instant) -> u64 {
+        let held = self.held() as f64;
+        let lately = self.average_at(now).min(held) + held / 64.0;
+        // An answer that is being read will soon free itself, and its work is already done.
+        let is_being_answered = self.chunks + self.views.len() > 0 && self.stuck_for(now) < STUCK;
+        let weight = if is_being_answered { 1.0 / 64.0 } else { 1.0 };
+        (lately * weight * (self.stuck_for(now) + STUCK).as_secs_f64()).ceil() as u64
     }
 
     fn stuck_for(&self, now: Instant) -> Duration {
@@ -110,10 +131,12 @@ impl Ledger {
             progressed: Instant::now(),
             shown: Vec::new(),
             waits: 0,
+            chunks: 0,
             is_queued: false,
             is_greedy: false,
             bytes: 0,
             views: Vec::new(),
+            average: (0.0, Instant::now()),
         };
         self.next_id += 1;
         self.balances.insert(self.next_id, balance);
@@ -172,6 +195,10 @@ impl Ledger {
                 Item::Wait => balance.waits += 1,
                 Item::Turn => balance.is_queued = true,
                 Item::Bytes(bytes) => balance.bytes += bytes,
+                Item::Chunk(bytes) => {
+                    balance.bytes += bytes;
+                    balance.chunks += 1;
+                }
                 Item::View(view) => balance.views.push(view),
             }
         });
@@ -191,6 +218,10 @@ impl Ledger {
                 Item::Wait => balance.waits -= 1,
                 Item::Turn => balance.is_queued = false,
                 Item::Bytes(bytes) => balance.bytes -= bytes,
+                Item::Chunk(bytes) => {
+                    balance.bytes -= bytes;
+                    balance.chunks -= 1;
+                }
                 Item::View(view) => {
                     let place = balance.views.iter().position(|held| *held == view);
                     balance.views.swap_remove(place.expect("a charge is released once"));
@@ -206,6 +237,8 @@ impl Ledger {
     fn edit(&mut self, id: u64, change: impl FnOnce(&mut Balance)) -> bool {
         let Some(balance) = self.balances.get_mut(&id) else { return false };
         let before = (balance.rights(), balance.counted());
+        let now = Instant::now();
+        balance.average = (balance.average_at(now), now);
         change(balance);
         let after = (balance.rights(), balance.counted());
         *self.total(before.0) -= before.1;
@@ -259,10 +292,11 @@ impl Ledger {
     /// One that keeps sending goes before one that has a larger answer on its way.
     fn close_costliest(&mut self, among: impl Fn(&Balance) -> bool) -> bool {
         let now = Instant::now();
-        let costs = self.balances.iter().filter(|(_, balance)| among(balance)).map(|(id, held)| {
-            let cost = held.held() as u128 * (held.stuck_for(now) + STUCK).as_millis();
-            ((Reverse(held.rights()), held.is_greedy), cost, *id)
-        });
+        let costs = self
+            .balances
+            .iter()
+            .filter(|(_, balance)| among(balance))
+            .map(|(id, held)| ((Reverse(held.rights()), held.is_greedy), held.cost(now), *id));
         let costliest = costs.filter(|(_, cost, _)| *cost > 0).max();
         costliest.inspect(|(.., id)| self.close(*id)).is_some()
     }

@@ -18,6 +18,7 @@ mod monitor;
 mod operations;
 mod order;
 mod page;
+mod prepared;
 mod probe;
 mod request;
 mod roster;

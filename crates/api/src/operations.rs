@@ -130,7 +130,11 @@ pub(crate) async fn scan(
     reader: Reader,
 ) -> Result<Response, Failure> {
     let (start, limit) = (Instant::now(), query.timeout_ms.0);
-    let scanned = timeout(limit, app.handle.scan()).await;
+    let scan = timeout(limit, app.handle.scan());
+    let scanned = match query.since {
+        None => app.prepared.during(&app.handle, reader.format, scan).await,
+        Some(_) => scan.await,
+    };
     app.scans.record(start.elapsed());
     match scanned {
         Ok(snapshot) => Ok(answer(&app, reader, &query, snapshot?, None)),
@@ -258,5 +262,5 @@ fn answer(
         roster: number_at(snapshot.round()),
         certificate: base64_simd::STANDARD.encode_to_string(encode(&snapshot.certificate)),
     });
-    reader.answer(&preamble, snapshot, held.as_deref())
+    reader.answer(&preamble, snapshot, held.as_deref(), &app.prepared)
 }

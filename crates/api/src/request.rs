@@ -122,7 +122,10 @@ impl Upload {
                 ))
             })?;
             // A copy, so that the value does not keep the connection's buffer alive.
-            value.extend_from_slice(&frame.into_data().unwrap_or_default());
+            let part = frame.into_data().unwrap_or_default();
+            let size = value.len() + part.len();
+            value.reserve_exact(size.next_power_of_two() - value.len());
+            value.extend_from_slice(&part);
             charge = Some(account.charge_bytes(value.capacity()));
         }
         ticket.turn().await;

@@ -17,9 +17,10 @@ use stillframe_core::lattice::Seq;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::account::Account;
-use crate::encode::{Chunks, Preamble};
+use crate::account::{Account, Charge};
+use crate::encode::{Chunks, Preamble, opening};
 use crate::handle::{Handle, Newest};
+use crate::prepared::{Encoded, Prepared};
 
 const JSON_LINES: &str = "application/x-ndjson";
 
@@ -29,10 +30,15 @@ const UNBUFFERED: (&str, &str) = ("x-accel-buffering", "no");
 /// A quiet watch sends a heartbeat this often, so that each end notices when the other is gone.
 const HEARTBEAT_GAP: Duration = Duration::from_secs(5);
 
+/// A slice of an encoded view costs nothing to make, so it is as large as this many chunks.
+const SLICE_CHUNKS: usize = 4;
+/// Loopback's packets are a little under 64 KiB, and a slice that spills into one more is slower.
+const SLICE_SLACK: usize = 512;
+
 /// The client that views go to.
 #[derive(Clone)]
 pub(crate) struct Reader {
-    format: Format,
+    pub format: Format,
     account: Account,
 }
 
@@ -68,8 +74,19 @@ impl Reader {
         preamble: &Preamble,
         snapshot: Arc<Snapshot>,
         held: Option<&[Seq]>,
+        prepared: &Prepared,
     ) -> Response {
-        let (length, chunks) = self.chunks(preamble, snapshot, held);
+        let (length, chunks) = match prepared.get(self.format, &snapshot) {
+            Some(encoded) if held.is_none() => {
+                let opening = opening(self.format, preamble, snapshot.values.len());
+                let length = opening.len() + encoded.slots.len();
+                (length, stream::iter([opening.into()]).chain(self.slices(encoded)).left_stream())
+            }
+            _ => {
+                let (length, chunks) = self.chunks(preamble, snapshot, held);
+                (length, chunks.right_stream())
+            }
+        };
         let chunks =
             self.account.turn_to_answer().map(|turn| holding(turn, chunks)).flatten_stream();
         ([(CONTENT_LENGTH, length)], respond(self.format.media_type(), chunks)).into_response()
@@ -110,6 +127,16 @@ impl Reader {
         ([UNBUFFERED], respond(content_type, views.flat_map(send))).into_response()
     }
 
+    fn slices(&self, encoded: Arc<Encoded>) -> impl Stream<Item = Bytes> + use<> {
+        let account = self.account.clone();
+        let mut rest =
+            Bytes::from_owner(Lent { _charge: account.charge_encoded(&encoded), encoded });
+        stream::iter(std::iter::from_fn(move || {
+            let size = rest.len().min(SLICE_CHUNKS * (account.chunk_bytes() - SLICE_SLACK));
+            (size > 0).then(|| rest.split_to(size))
+        }))
+    }
+
     fn chunks(
         &self,
         preamble: &Preamble,
@@ -118,10 +145,22 @@ impl Reader {
     ) -> (usize, impl Stream<Item = Bytes> + use<>) {
         let account = self.account.clone();
         let view_charge = account.charge_view(&snapshot);
-        let mut chunks = Chunks::new(self.format, preamble, snapshot, held);
+        let mut chunks = Chunks::new(self.format, Some(preamble), snapshot, held);
         let length = chunks.remaining();
         let next = move || chunks.next(account.chunk_bytes()).map(Bytes::from);
         (length, holding(view_charge, stream::iter(std::iter::from_fn(next))))
+    }
+}
+
+/// An encoded view, charged for until the last slice of it has been sent.
+struct Lent {
+    encoded: Arc<Encoded>,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for Lent {
+    fn as_ref(&self) -> &[u8] {
+        &self.encoded.slots
     }
 }
 

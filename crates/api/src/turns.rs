@@ -33,19 +33,6 @@ pub(crate) struct Turns {
 #[derive(Default)]
 struct Queue(Mutex<Duration>);
 
-impl Queue {
-    async fn turn<T>(&self, weight: u32, work: impl FnOnce() -> T) -> T {
-        let mut last = self.0.lock().await;
-        for _ in 0..=SPANS_MAX.min(last.as_nanos() / SPAN.as_nanos()) {
-            tokio::task::yield_now().await;
-        }
-        let start = Instant::now();
-        let outcome = work();
-        *last = start.elapsed() / weight;
-        outcome
-    }
-}
-
 #[derive(Default)]
 struct Alarm(Notify);
 
@@ -56,9 +43,25 @@ impl Wake for Alarm {
 }
 
 impl Turns {
+    async fn turn<T>(&self, queue: &Queue, weight: u32, work: impl FnOnce() -> T) -> T {
+        let mut last = queue.0.lock().await;
+        for _ in 0..=SPANS_MAX.min(last.as_nanos() / SPAN.as_nanos()) {
+            tokio::task::yield_now().await;
+            // With no other kind waiting, there is nobody to make way for.
+            let queues = self.known.iter().flatten().chain([&self.newcomers]);
+            if queues.filter(|queue| queue.0.try_lock().is_err()).count() == 1 {
+                break;
+            }
+        }
+        let start = Instant::now();
+        let outcome = work();
+        *last = start.elapsed() / weight;
+        outcome
+    }
+
     /// Waits behind the newcomers that have work.
     pub async fn follow_newcomers(&self) {
-        self.newcomers.turn(NEWCOMER_WEIGHT, || ()).await;
+        self.turn(&self.newcomers, NEWCOMER_WEIGHT, || ()).await;
     }
 
     /// Runs `connection` by turns.
@@ -75,7 +78,7 @@ impl Turns {
             };
             let queued = account.charge_turn();
             let work = || connection.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
-            if queue.turn(weight, work).await {
+            if self.turn(queue, weight, work).await {
                 return;
             }
             drop(queued);

@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -5,10 +6,10 @@ use futures_util::future::join_all;
 use serde_json::json;
 use stillframe_api::Command;
 use stillframe_client::{Ack, Error, Format};
-use stillframe_core::Status;
 use stillframe_core::crypto::Digest;
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
+use stillframe_core::{Snapshot, Status};
 
 use crate::fixture::{Served, ask, assert_shows, healthy, send};
 use crate::snapshots::{after, random, refilled};
@@ -203,4 +204,25 @@ async fn status_counts_each_lost_node_once_and_names_a_liar() {
     assert_eq!((report.margin, &report.equivocators[..]), (1, &[8][..]));
     assert!(report.summary.contains("can take 1 more failure."));
     assert!(report.warnings[1].starts_with("Caught lying: node 8 "));
+}
+
+#[tokio::test]
+async fn a_view_that_was_encoded_ahead_is_sent_only_to_a_scan_that_returns_it() {
+    let mut node = Served::start(64).await;
+    let old = refilled(&node.genesis, 5000);
+    let new = after(&old, [(3, random(7))]);
+    for format in [Format::Json, Format::Cbor] {
+        let client = node.client.clone().with_format(format);
+        node.inbox.advanced(old.clone());
+        assert_shows(&node.showing(&old, client.scan()).await.unwrap(), &old);
+        assert_shows(&node.showing(&new, client.scan()).await.unwrap(), &new);
+
+        // The same view, certified again.
+        let again = after(&old, []);
+        assert_shows(&node.showing(&again, client.scan()).await.unwrap(), &again);
+
+        // Values that the node could only have from before show that it does not encode twice.
+        let blank = Arc::new(Snapshot { values: vec![Bytes::new(); 64], ..(*old).clone() });
+        assert_shows(&node.showing(&blank, client.scan()).await.unwrap(), &old);
+    }
 }
