@@ -52,6 +52,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [packet-size](packet-size.md) | Packets stay small, since some paths lose large ones |
 | [store](store.md) | How the log reaches the disk |
 | [sending-a-view](sending-a-view.md) | How a view reaches a client |
+| [strangers](strangers.md) | Clients that attack a node, with or without a token |
 | [stuck-clients](stuck-clients.md) | Clients that hog a node |
 | [fencing-late-updates](fencing-late-updates.md) | A late request cannot overwrite a newer one |
 | [python-client](python-client.md) | The Python client's transport |

@@ -31,7 +31,7 @@ The HTTP/1.1 rows use the least client possible, which reads from the socket str
 
 - Not copying was expected to win, and lost by 1.7 to 9 times. A view is 1,200 small pieces, and the HTTP library's
   cost for each piece is more than that of copying 2 KB.
-- Encoding a view once and sharing it was not built. Its first use costs what the whole-buffer rows show, and a node with
+- Encoding a view once and sharing it was not built [at first](#encoding-ahead). Its first use costs what the whole-buffer rows show, and a node with
   one dispatcher seldom sends a view twice. It would also keep a whole encoded view for each reader that is stuck.
 - HTTP/2 was expected to cost much more than HTTP/1.1, and costs about 7% more CPU. The Rust client uses it alone, because
   one connection then carries any number of calls and keeps updates in order.
@@ -42,6 +42,36 @@ The HTTP/1.1 rows use the least client possible, which reads from the socket str
 
 The chosen row costs 5% more CPU than the best over HTTP/2 and 24% more than the best of all, and holds the least for a
 client that stops reading.
+
+## Encoding ahead
+
+On the fleet, handing over a view took 7 ms at the median and 14 at p99. A scan waits some 50 ms for its quorum, and mostly
+returns the view that the node held when it began, so the encoding can be done in that wait.
+
+| When to encode | Verdict |
+|---|---|
+| Every new view, if clients have lately asked for the format | Not built. Views come faster than five a second, so most would be encoded for nobody, and "lately" needs a timer |
+| **The newest view, while a scan waits** | Chosen. It needs no timer, and costs an extra encoding only when a view arrives during the wait |
+
+A scan whose view was not prepared, that has `since`, or that is under 64 KiB or over 4 MiB, is encoded as the socket takes it.
+An encoded view is charged to the ledger once, like the view itself, however many read it.
+
+The benchmark now idles for 2 ms in each scan and times it from the driver's answer, so these figures are not comparable with
+those above. Each is the median of seven runs of 300 or 500 scans of 600 slots, in microseconds, with the options side by side.
+
+| Wait, and the node's CPU | CBOR, HTTP/2 | CBOR, HTTP/1.1 | JSON, HTTP/2 | JSON, HTTP/1.1 |
+|---|---|---|---|---|
+| As the socket takes it (5caf85b) | 855, 916 | 682, 787 | 2,243, 1,142 | 860, 936 |
+| Ahead, in slices of 262,144 bytes | 735, 1,033 | 564, 988 | 2,008, 1,396 | 841, 1,373 |
+| **Ahead, in slices of 260,000** | **676, 927** | **505, 911** | **2,063, 1,223** | **633, 1,030** |
+| Ahead, in slices of 130,000 | 708, 1,013 | 537, 968 | 1,922, 1,162 | 622, 1,024 |
+
+- The gain is 0.2 ms, for up to 16% more of the node's CPU. The rest is the kernel's two copies and the client's decoding.
+- Nothing here comes near 7 ms, even with client and node on one core (1.2 ms before, 1.0 after). So the fleet's figure is
+  probably time spent waiting for a processor, which this cannot remove. That has not been measured.
+- A round 256 KiB was slower than a little less. Our guess is that it spills 212 bytes into a fifth loopback packet.
+- One write for the whole view, and 2 MiB in place of 32 KiB for the library's and the kernel's unsent bytes, changed the
+  median by no more than the noise. They would let a stuck reader hold that much, so they were left out.
 
 ## Changed slots only
 

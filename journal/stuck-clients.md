@@ -15,6 +15,7 @@ left the node unable to answer `/readyz`, and 200 clients that never read kept 2
 | **At a cap, close whichever has gone longest without progress** | Chosen: it does nothing until a cap is reached, and a working client is the last to go |
 
 One ledger counts each connection's requests, unsent chunks and views. A view counts once however many hold it.
+[Hostile clients](strangers.md) later took more than this.
 
 ## Results
 
