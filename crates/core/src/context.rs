@@ -24,7 +24,13 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(roster: Arc<Roster>, me: NodeId, tuning: Tuning, entropy: [u8; 32], now: Time) -> Self {
+    pub fn new(
+        roster: Arc<Roster>,
+        me: NodeId,
+        tuning: Tuning,
+        entropy: [u8; 32],
+        now: Time,
+    ) -> Self {
         Self {
             grid: roster.intern(roster.digest(), || Arc::new(Grid::new(&roster, &tuning))),
             roster,

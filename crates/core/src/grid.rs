@@ -36,7 +36,10 @@ impl Grid {
         let voters = order.len();
         let (row, block) = match voters <= tuning.flat_voters_max {
             true => (voters, voters),
-            false => (voters.div_ceil(voters.isqrt()), voters.div_ceil(BLOCKS_MIN).min(tuning.poll_block)),
+            false => (
+                voters.div_ceil(voters.isqrt()),
+                voters.div_ceil(BLOCKS_MIN).min(tuning.poll_block),
+            ),
         };
         let (rows, blocks) = (split(&regions, row), split(&regions, block.max(1)));
         let whole = || vec![Group { start: 0, end: voters }];

@@ -64,7 +64,9 @@ impl Publisher {
         }
         let waits = uncovered.checked_sub(IN_FLIGHT_MAX);
         base.kernel.has_unsigned_update()
-            && waits.is_none_or(|waits| base.cx.is_due(*at + doubled(base.pace.patience(), waits as u32, WAIT_MAX)))
+            && waits.is_none_or(|waits| {
+                base.cx.is_due(*at + doubled(base.pace.patience(), waits as u32, WAIT_MAX))
+            })
     }
 
     /// Owners sign together. One that has missed the wave waits for the next, but not for long.
@@ -72,17 +74,25 @@ impl Publisher {
         let (round, wave) = (base.round(), &stock.wave);
         let (ready_in, ready_at) = *self.ready.get_or_insert((round, base.cx.now));
         // Rounds that are hurried must not make more bytes.
-        let spaced_at = self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + wave.period() * 2 / 3);
+        let spaced_at =
+            self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + wave.period() * 2 / 3);
         // Alone it would cost a message to every node, and be too late for the cut.
-        let is_late = |at: Time| ready_at.max(spaced_at) > at.max(wave.starts_at) + base.pace.linger();
-        let has_missed = wave.cut_at.is_some() || (!base.cx.grid.is_flat() && wave.first_entry_at.is_some_and(is_late));
+        let is_late =
+            |at: Time| ready_at.max(spaced_at) > at.max(wave.starts_at) + base.pace.linger();
+        let has_missed = wave.cut_at.is_some()
+            || (!base.cx.grid.is_flat() && wave.first_entry_at.is_some_and(is_late));
         let latest = ready_at + base.pace.patience();
-        base.cx.is_due(if has_missed && ready_in == round { latest } else { wave.starts_at }.max(spaced_at))
+        base.cx.is_due(
+            if has_missed && ready_in == round { latest } else { wave.starts_at }.max(spaced_at),
+        )
     }
 
     /// Says whether the slot is overdue.
     fn repeat(&mut self, base: &mut Base, stock: &mut Stock, relay: &mut Relay) -> bool {
-        let (Some((held, _)), Some((since, since_round))) = (&self.last, self.uncovered_since) else { return false };
+        let (Some((held, _)), Some((since, since_round))) = (&self.last, self.uncovered_since)
+        else {
+            return false;
+        };
         let wait = base.pace.patience() + stock.wave.period() * 2;
         if !base.cx.is_due(since + wait) {
             return false;

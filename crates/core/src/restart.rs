@@ -33,15 +33,24 @@ impl Restart {
     }
 
     /// Says whether the node needs the current round to end.
-    pub fn advance(&mut self, base: &mut Base, fetcher: &mut Fetcher, neighbours: impl FnOnce(&Base) -> Vec<NodeId>) -> bool {
+    pub fn advance(
+        &mut self,
+        base: &mut Base,
+        fetcher: &mut Fetcher,
+        neighbours: impl FnOnce(&Base) -> Vec<NodeId>,
+    ) -> bool {
         if base.kernel.standing() == Standing::Voting {
             return false;
         }
         self.inquire(base);
         self.fetch_shards(base, fetcher, neighbours);
-        let progress_at = if base.kernel.floor().is_some() { base.pace.round_at } else { self.started_at };
+        let progress_at =
+            if base.kernel.floor().is_some() { base.pace.round_at } else { self.started_at };
         let stalled_at = progress_at + MUSTER_AFTER + base.pace.patience();
-        if base.kernel.standing() == Standing::CatchingUp && !self.is_in_doubt && base.cx.is_due(stalled_at.max(self.muster_at)) {
+        if base.kernel.standing() == Standing::CatchingUp
+            && !self.is_in_doubt
+            && base.cx.is_due(stalled_at.max(self.muster_at))
+        {
             self.muster_at = base.cx.after(base.pace.step() / 2);
             if base.kernel.muster() {
                 (self.inquiries, self.inquire_at) = (0, self.muster_at);
@@ -57,26 +66,42 @@ impl Restart {
             return;
         }
         let Some((nonce, settled)) = base.kernel.inquiry() else { return };
-        let to: Vec<_> = base.cx.roster.voters().iter().filter(|id| !settled.contains(*id)).collect();
+        let to: Vec<_> =
+            base.cx.roster.voters().iter().filter(|id| !settled.contains(*id)).collect();
         let wait = doubled(base.pace.step(), self.inquiries / 4, INQUIRE_EVERY_MAX);
         self.inquire_at = base.cx.after(wait.max(INQUIRY_TAKES * to.len() as u32));
         self.inquiries += 1;
         base.cx.send_all(to, Message::Inquiry(nonce));
     }
 
-    fn fetch_shards(&self, base: &mut Base, fetcher: &mut Fetcher, neighbours: impl FnOnce(&Base) -> Vec<NodeId>) {
+    fn fetch_shards(
+        &self,
+        base: &mut Base,
+        fetcher: &mut Fetcher,
+        neighbours: impl FnOnce(&Base) -> Vec<NodeId>,
+    ) {
         // After a lone restart, a running peer has a whole view that is cheaper to take.
-        if !base.kernel.is_rebuilding() || !base.cx.is_due(self.started_at + base.pace.patience() / 2) {
+        if !base.kernel.is_rebuilding()
+            || !base.cx.is_due(self.started_at + base.pace.patience() / 2)
+        {
             return;
         }
-        let (Some((coding, held)), Some(code)) = (base.kernel.wanted_shards(), Code::new(&base.cx.roster)) else { return };
-        if let Some(own) = base.kernel.shard(&coding).filter(|own| !held.contains(&own.index)).cloned() {
+        let (Some((coding, held)), Some(code)) =
+            (base.kernel.wanted_shards(), Code::new(&base.cx.roster))
+        else {
+            return;
+        };
+        if let Some(own) =
+            base.kernel.shard(&coding).filter(|own| !held.contains(&own.index)).cloned()
+        {
             base.cx.go_on_soon();
             base.kernel.handle_shard(own);
             return;
         }
         let mut holders = std::collections::BTreeMap::<usize, Members>::new();
-        for (rank, id) in base.cx.roster.voters().iter().enumerate().filter(|(_, id)| *id != base.cx.me) {
+        for (rank, id) in
+            base.cx.roster.voters().iter().enumerate().filter(|(_, id)| *id != base.cx.me)
+        {
             holders.entry(code.index_of_rank(rank)).or_default().insert(id);
         }
         holders.retain(|index, _| !held.contains(&(*index as u16)));
@@ -89,7 +114,13 @@ impl Restart {
             jobs.push((job, if near.is_empty() || fetcher.tries(job) > 0 { all } else { near }));
         }
         let me = base.cx.me;
-        jobs.sort_by_key(|(job, among)| (fetcher.tries(*job), among.is_disjoint(&neighbours), among.iter().map(|id| id ^ me).min()));
+        jobs.sort_by_key(|(job, among)| {
+            (
+                fetcher.tries(*job),
+                among.is_disjoint(&neighbours),
+                among.iter().map(|id| id ^ me).min(),
+            )
+        });
         let lacking = code.needed.saturating_sub(held.len());
         for (at, (job, among)) in jobs.iter().enumerate() {
             match at < lacking + code.needed / 4 + 1 {

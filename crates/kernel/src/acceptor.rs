@@ -29,7 +29,8 @@ impl Contents {
         view: View,
         find: impl Fn(&Entry) -> Option<Arc<Held>>,
     ) -> Result<Arc<Self>, Vec<Entry>> {
-        let value = |entry: &Entry| Some(find(entry).filter(|it| it.entry() == entry)?.value().clone());
+        let value =
+            |entry: &Entry| Some(find(entry).filter(|it| it.entry() == entry)?.value().clone());
         Ok(Arc::new(Self { values: view.values(value)?, hash: view.hash(), view }))
     }
 
@@ -60,7 +61,8 @@ impl Contents {
 
     /// Its entries, without their signatures.
     pub fn items(&self) -> impl Iterator<Item = Arc<Held>> {
-        let held = |entry: Entry| Held::unsigned(entry, self.values[usize::from(entry.slot)].clone());
+        let held =
+            |entry: Entry| Held::unsigned(entry, self.values[usize::from(entry.slot)].clone());
         self.view.entries().map(held)
     }
 }

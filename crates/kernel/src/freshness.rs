@@ -211,7 +211,8 @@ impl Freshness {
         let distinct: Members = voters.iter().copied().collect();
         let poll = self.polls.iter_mut().find(|poll| poll.nonce == nonce);
         // A voter that is named twice would cancel its own tag.
-        let are_voters = distinct.len() == voters.len() && distinct.is_subset(witness.roster.voters());
+        let are_voters =
+            distinct.len() == voters.len() && distinct.is_subset(witness.roster.voters());
         let Some(poll) = poll.filter(|_| are_voters) else { return Vec::new() };
         let expected = voters.iter().map(|id| witness.tag(*id, *id, nonce, voted));
         let right: Vec<_> = if tags.len() == voters.len() {
@@ -236,8 +237,9 @@ impl Freshness {
     /// return it.
     pub fn release(&mut self) -> Option<(Nonce, Arc<Snapshot>, Vec<RequestId>)> {
         let (snapshot, quorum) = (self.witness.snapshot(), self.witness.roster.quorum());
-        let is_fresh =
-            |poll: &&Poll| poll.answers.fresh_from(quorum).is_some_and(|it| it <= snapshot.height());
+        let is_fresh = |poll: &&Poll| {
+            poll.answers.fresh_from(quorum).is_some_and(|it| it <= snapshot.height())
+        };
         let poll = self.polls.iter().rfind(is_fresh)?;
         Some((poll.nonce, snapshot, self.waiting.take_up_to(poll.scans).into_values().collect()))
     }

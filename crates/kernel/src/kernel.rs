@@ -22,7 +22,12 @@ pub enum Effect {
     /// All that it rests on is synced, so it may be sent to anyone, any number of times.
     Share(Box<Share>),
     /// The update is saved (R2).
-    Updated { request: RequestId, seq: Seq, superseded: bool, snapshot: Arc<Snapshot> },
+    Updated {
+        request: RequestId,
+        seq: Seq,
+        superseded: bool,
+        snapshot: Arc<Snapshot>,
+    },
     /// The kernel holds a higher certified view.
     Advanced(Arc<Snapshot>),
     Halt(Halt),
@@ -93,7 +98,12 @@ impl Kernel {
 
     /// The kernel that this process goes on with under `roster`, a later one that lists its key (H3).
     /// It takes on the updates that wait. Its first write is a checkpoint, and is number 1.
-    pub fn succeed(&mut self, roster: Arc<Roster>, hand_over: Option<&HandOver>, nonce: Nonce) -> Self {
+    pub fn succeed(
+        &mut self,
+        roster: Arc<Roster>,
+        hand_over: Option<&HandOver>,
+        nonce: Nonce,
+    ) -> Self {
         assert!(roster.number() > self.roster.number(), "rosters only go forward");
         self.retire();
         // A sound disk would have been under `roster` already, had the member ever voted there.
@@ -104,8 +114,8 @@ impl Kernel {
         };
         let mut next = Self::new(roster, self.me, self.keys.clone(), storage, nonce);
         next.owner = self.owner.take_updates();
-        let hand_over = hand_over
-            .filter(|it| it.certificate().ballot.successor == Some(next.roster.digest()));
+        let hand_over =
+            hand_over.filter(|it| it.certificate().ballot.successor == Some(next.roster.digest()));
         if let Some(hand_over) = hand_over {
             next.acceptor.begin_with(hand_over.sealed());
         }

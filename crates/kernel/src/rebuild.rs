@@ -58,7 +58,16 @@ impl Rebuild {
         }
         let sealed = lock.iter().flat_map(|stored| stored.entries.iter().flatten().copied());
         let values = view.entries().chain(sealed).flat_map(|it| Some((it, find(&it)?))).collect();
-        Some(Self { target, seqs, view, certified, locked, lock, values, shards: Default::default() })
+        Some(Self {
+            target,
+            seqs,
+            view,
+            certified,
+            locked,
+            lock,
+            values,
+            shards: Default::default(),
+        })
     }
 
     /// The height of the snapshot that the member had, and the ids of its last vote's seals.
@@ -69,9 +78,8 @@ impl Rebuild {
     /// A batch that has an entry which neither `held` nor the rebuilt part is known to cover.
     fn next(&self, held: &View) -> Option<&Coded> {
         let known = |slot: NodeId| held.seq(slot).max(self.view.seq(slot));
-        let is_lacking = |&(slot, seq): &(NodeId, Seq)| {
-            seq == self.seqs[usize::from(slot)] && seq > known(slot)
-        };
+        let is_lacking =
+            |&(slot, seq): &(NodeId, Seq)| seq == self.seqs[usize::from(slot)] && seq > known(slot);
         // At an equal seq, a seal of the lock may have a rival value (R5).
         let may_raise = |&(slot, seq): &(NodeId, Seq)| seq >= known(slot);
         (self.certified.iter().rfind(|coded| coded.places.iter().any(is_lacking)))
@@ -128,7 +136,8 @@ impl Rebuild {
         if held.height() < target.height() {
             held.view.entries().for_each(|entry| _ = view.join(&entry));
             (view.hash() == target.ballot.view).then_some(())?;
-            snapshot = Some(Snapshot { certificate: target, values: view.values(find).ok()?, view });
+            snapshot =
+                Some(Snapshot { certificate: target, values: view.values(find).ok()?, view });
         }
         let mut joined = snapshot.as_ref().unwrap_or(held).view.clone();
         let (mut claimed, mut seals) = (joined.clone(), Vec::new());

@@ -154,7 +154,8 @@ impl Kernel {
             Some(rebuild) => rebuild.lock(),
             None => (self.snapshot().height(), self.acceptor.lock.iter().map(Sealed::id).collect()),
         };
-        let answer = Answer { nonce, voted: self.acceptor.stated, counts: self.may_answer(), base, seals };
+        let answer =
+            Answer { nonce, voted: self.acceptor.stated, counts: self.may_answer(), base, seals };
         (self.is_sound() && !self.recovery.is_retired).then_some(answer)
     }
 
@@ -206,7 +207,8 @@ impl Kernel {
         }
         // Each seal is owed for as long as the highest vote that has it is above the snapshot.
         let mut owed = BTreeMap::new();
-        for (voted, sealed) in covered.iter().flat_map(|(at, all)| all.iter().map(|it| (*at, *it))) {
+        for (voted, sealed) in covered.iter().flat_map(|(at, all)| all.iter().map(|it| (*at, *it)))
+        {
             let (until, _) = owed.entry(sealed.id()).or_insert((voted, sealed.clone()));
             *until = voted.max(*until);
         }
@@ -253,7 +255,8 @@ impl Kernel {
     fn advance_rebuild(&mut self) {
         let snapshot = self.snapshot().clone();
         // R7: a snapshot that is as high as the last vote makes that vote's seals needless.
-        let is_passed = |it: &mut Rebuild| snapshot.height() >= self.acceptor.voted.max(it.lock().0);
+        let is_passed =
+            |it: &mut Rebuild| snapshot.height() >= self.acceptor.voted.max(it.lock().0);
         self.recovery.rebuild.take_if(is_passed);
         let is_ready = |rebuild: &mut Rebuild| rebuild.wanted(&snapshot.view).is_none();
         let Some(rebuild) = self.recovery.rebuild.take_if(is_ready) else { return };

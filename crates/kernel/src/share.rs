@@ -38,7 +38,12 @@ pub struct Share {
 }
 
 impl Share {
-    pub(crate) fn sign(roster: &Roster, keys: &SecretKeys, voter: NodeId, subject: Subject) -> Self {
+    pub(crate) fn sign(
+        roster: &Roster,
+        keys: &SecretKeys,
+        voter: NodeId,
+        subject: Subject,
+    ) -> Self {
         let topic = subject.topic(roster);
         let point = keys.sign_share(voter, topic).sum;
         let signature = keys.sign(Statement::Share(topic, &point).topic(roster));

@@ -35,7 +35,11 @@ impl Held {
     }
 
     pub(crate) fn trusted(signed: SignedEntry, value: Bytes, is_signed: Option<bool>) -> Arc<Self> {
-        Arc::new(Self { signed, value, is_signed: is_signed.map_or_else(OnceLock::new, Into::into) })
+        Arc::new(Self {
+            signed,
+            value,
+            is_signed: is_signed.map_or_else(OnceLock::new, Into::into),
+        })
     }
 
     pub fn entry(&self) -> &Entry {
@@ -223,7 +227,8 @@ impl Sealed {
 
     /// The owners' signatures that its validity rests on.
     pub(crate) fn signatures(&self) -> Vec<(NodeId, Signature)> {
-        let signed = self.filled.items.iter().map(|held| (held.entry().slot, held.signed.signature));
+        let signed =
+            self.filled.items.iter().map(|held| (held.entry().slot, held.signed.signature));
         signed.filter(|(slot, _)| needs_signature(&self.seal, *slot)).collect()
     }
 }
@@ -249,7 +254,11 @@ pub struct HandOver {
 
 impl HandOver {
     /// `roster` is the one that it leads to. It takes a pairing.
-    pub fn check(roster: &Roster, certificate: Certificate, contents: Arc<Contents>) -> Option<Self> {
+    pub fn check(
+        roster: &Roster,
+        certificate: Certificate,
+        contents: Arc<Contents>,
+    ) -> Option<Self> {
         (contents.hash() == certificate.ballot.view && certificate.is_hand_over_to(roster))
             .then_some(Self { certificate, contents })
     }
@@ -265,7 +274,11 @@ impl HandOver {
     /// H3: in the next roster it is a seal on the entries of its view.
     pub(crate) fn sealed(&self) -> Sealed {
         let filled = Filled::new(self.contents.items().collect()).expect("a view is in slot order");
-        let warrant = Warrant::HandOver { ballot: self.certificate.ballot, batch: filled.batch.id() };
-        Sealed::trusted(Seal { warrant, vouchers: self.certificate.votes.clone() }, Arc::new(filled))
+        let warrant =
+            Warrant::HandOver { ballot: self.certificate.ballot, batch: filled.batch.id() };
+        Sealed::trusted(
+            Seal { warrant, vouchers: self.certificate.votes.clone() },
+            Arc::new(filled),
+        )
     }
 }

@@ -65,7 +65,11 @@ impl Kernel {
             self.owner.has_signed(held.entry()) || held.is_signed(&self.roster)
         };
         if cut.renewed
-            || !filled.batch().entries().iter().all(|it| is_allowed(it.slot, it.seq) && !it.is_void())
+            || !filled
+                .batch()
+                .entries()
+                .iter()
+                .all(|it| is_allowed(it.slot, it.seq) && !it.is_void())
             || !filled.item(self.me).is_none_or(is_own)
         {
             return Err(NoVouch::Never);

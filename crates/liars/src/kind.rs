@@ -26,9 +26,7 @@ pub struct Kind {
 }
 
 impl Kind {
-    pub const ALL: &[Self] = &[
-        Self::of::<voters::Silent>("silent", Role::Member),
-    ];
+    pub const ALL: &[Self] = &[Self::of::<voters::Silent>("silent", Role::Member)];
 
     const fn of<L: Lie + Default + 'static>(name: &'static str, role: Role) -> Self {
         Self { name, role, make: || Box::new(L::default()) }

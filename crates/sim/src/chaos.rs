@@ -69,14 +69,14 @@ impl Plan {
         };
         let mut tuning =
             Tuning { leaderless: rng.u8(..8) == 0 && members <= 16, ..Tuning::default() };
-        tuning.has_spare_thread = seed % 2 == 1;
+        tuning.least_caps = seed % 4 == 1;
         if rng.bool() {
             tuning.wave_gap_min = any_ms(rng, if is_large { 50.0 } else { 5.0 }, 200.0);
             tuning.patience_min = any_ms(rng, if is_large { 100.0 } else { 10.0 }, 500.0);
             tuning.checkpoint_after_bytes = any_magnitude(rng, 1e3, 1e6) as u64;
         }
         if rng.u8(..4) == 0 && !is_large {
-            tuning.grid_levels = Some(rng.usize(1..=3));
+            tuning.flat_voters_max = rng.usize(3..=12);
         }
         let values = match rng.u8(..20) {
             _ if is_large => ValueKind::Tiny,
@@ -121,7 +121,7 @@ impl Plan {
             tuning.code_from_bytes = any_magnitude(rng, 1.0, 500.0) as usize;
         }
         if rng.bool() {
-            tuning.claims_from = rng.usize(1..=members.div_ceil(2));
+            tuning.poll_block = rng.usize(members.div_ceil(16)..=members);
         }
         tuning.poll_gap = any_ms(rng, 1.0, 500.0);
         plan

@@ -3,12 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use stillframe_core::Time;
-use stillframe_core::crypto::encode;
 use stillframe_core::io::Write;
-use stillframe_core::lattice::{Ballot, Certificate};
+use stillframe_core::lattice::{Height, Round};
 
 /// What a store holds: its last checkpoint and all that follows.
 pub type Image = Vec<Bytes>;
@@ -60,15 +58,20 @@ impl Disk {
         self.durable.iter().rev().any(|record| memchr::memmem::find(record, bytes).is_some())
     }
 
-    /// The certificate of the checkpoint's snapshot, if its best one is for `best`. A record has
-    /// the two side by side.
-    pub fn checkpoint_snapshot(&self, best: &Ballot) -> Option<Certificate> {
-        let record = self.durable.first()?;
-        // The header before it may hold the same certificate, as the proof that a roster is in force.
-        let pair = |at| <(Certificate, Certificate)>::deserialize(&mut &record[at..]).ok();
-        memchr::memmem::find_iter(record, &encode(best))
-            .find_map(pair)
-            .map(|(_, snapshot)| snapshot)
+    /// The round of the durable checkpoint's snapshot.
+    pub fn checkpoint_round(&self) -> Option<Round> {
+        Some(stillframe_core::Site::stated_in(self.durable.first()?)?.1.round)
+    }
+
+    /// The last vote in the durable records.
+    pub fn voted(&self) -> Option<Height> {
+        Some(
+            self.durable
+                .iter()
+                .rev()
+                .find_map(|record| stillframe_core::Site::stated_in(record))?
+                .0,
+        )
     }
 
     pub(crate) fn has_synced_up_to(&self, time: Time) -> bool {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::io::Standing;
 use stillframe_core::message::Lane;
-use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Roster, Status, Time};
+use stillframe_core::{Machine, Message, NodeId, Output, Reader, RequestId, Roster, Status, Time};
 
 use crate::clock::Clock;
 use crate::disk::Disk;
@@ -69,6 +69,8 @@ pub struct Process {
     /// Loses power as it is about to give out this many more outputs.
     pub(crate) outputs_left: Option<usize>,
     pub(crate) machine: Option<Running>,
+    /// The node's read path, if that has a thread of its own.
+    pub(crate) reader: Option<Reader>,
     /// Counts starts, so that events for an earlier life are ignored.
     pub(crate) life: u32,
     /// The last hint given about each peer.
@@ -99,6 +101,7 @@ impl Process {
             voting_since: None,
             outputs_left: None,
             machine: None,
+            reader: None,
             life: 0,
             links: Vec::new(),
             inbox: Vec::new(),
@@ -148,7 +151,10 @@ impl Process {
                 Input::Link(peer, up) => machine.handle_link(now, peer, up),
                 Input::Update(request, value) => machine.handle_update(now, request, value),
                 Input::Scan(request) => machine.handle_scan(now, request),
-                Input::Cancel(request) => machine.handle_cancel(request),
+                Input::Cancel(request) => {
+                    self.reader.iter_mut().for_each(|reader| reader.handle_cancel(request));
+                    machine.handle_cancel(request);
+                }
                 Input::Synced(number) => machine.handle_synced(now, number),
             }
         }
@@ -158,6 +164,23 @@ impl Process {
         let Some(machine) = &mut self.machine else { return };
         machine.advance(self.clock.read(now));
         self.outbox.extend(std::iter::from_fn(|| machine.poll_output()));
+    }
+
+    /// Feeds the inbox to the reader, and returns the true time at which that wants its next turn.
+    pub(crate) fn turn_reader(&mut self, at: Time) -> Time {
+        let (Some(reader), now) = (&mut self.reader, self.clock.read(at)) else { return Time::MAX };
+        for input in self.inbox.drain(..) {
+            match input {
+                Input::Message(parcel) => {
+                    reader.handle_message(now, parcel.from, parcel.message.clone())
+                }
+                Input::Scan(request) => reader.handle_scan(now, request),
+                _ => unreachable!("the rest goes to the driver"),
+            }
+        }
+        reader.advance(now);
+        self.outbox.extend(std::iter::from_fn(|| reader.poll_output()));
+        self.clock.when(at, reader.deadline())
     }
 
     /// The true time at which it wants its next turn.

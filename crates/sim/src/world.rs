@@ -148,8 +148,10 @@ impl World {
         let records = process.disk.durable.iter().map(|record| record.to_vec()).collect();
         let (keys, tuning) = (self.keys[usize::from(id)].clone(), self.setup.tuning.clone());
         let entropy = std::array::from_fn(|_| self.rng.u8(..));
-        let node = Site::new(process.listed.clone(), id, keys, tuning, records, entropy, local);
+        let mut node = Site::new(process.listed.clone(), id, keys, tuning, records, entropy, local);
         process.roster = node.roster().clone();
+        let has_threads = !self.hosts.is_empty() && !self.wrappers.contains_key(&id);
+        process.reader = has_threads.then(|| node.take_reader());
         process.machine = Some(match self.wrappers.get(&id) {
             Some(wrap) => wrap(node),
             None => Box::new(node),
@@ -341,8 +343,7 @@ impl World {
         match output {
             Output::Send { to, message } => self.send(pid, &to, message),
             // The node finds the result at its next turn. Some never come, as on a busy machine.
-            Output::Chore(_) if self.now.subsec_micros().is_multiple_of(61) => {}
-            Output::Chore(chore) => chore.run(),
+            Output::Wake => {}
             Output::Write(write) => {
                 let (number, bytes) = (write.number, write.record.len());
                 let kind = if write.checkpoint { "checkpoint" } else { "record" };
@@ -353,7 +354,7 @@ impl World {
             Output::Updated { request, seq, superseded, snapshot } => {
                 self.answer(pid, request, Some((seq, superseded)), &snapshot);
             }
-            Output::Scanned { request, snapshot } => self.answer(pid, request, None, &snapshot),
+            Output::Scanned { request, snapshot, .. } => self.answer(pid, request, None, &snapshot),
             Output::Advanced(snapshot) => {
                 let seqs = fmt::from_fn(|f| {
                     f.debug_list().entries(snapshot.view.0.iter().map(|slot| slot.seq)).finish()

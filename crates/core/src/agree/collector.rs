@@ -34,7 +34,10 @@ pub(crate) struct Collector {
 
 impl Collector {
     pub fn handle_share(&mut self, base: &Base, from: NodeId, share: Share) {
-        if share.voter != from || base.peers.bad_shares.contains_key(&from) || !is_open(base, &share.subject) {
+        if share.voter != from
+            || base.peers.bad_shares.contains_key(&from)
+            || !is_open(base, &share.subject)
+        {
             return;
         }
         let key = hash_of("tally", &share.subject);
@@ -59,11 +62,17 @@ impl Collector {
     }
 
     /// `owners` gives those in a cut, if it knows them.
-    pub fn advance(&mut self, base: &mut Base, evidence: &Evidence, owners: impl Fn(&Base, &Cut) -> Option<Members>) -> Option<Outcome> {
+    pub fn advance(
+        &mut self,
+        base: &mut Base,
+        evidence: &Evidence,
+        owners: impl Fn(&Base, &Cut) -> Option<Members>,
+    ) -> Option<Outcome> {
         // A search goes on after its sum is made, so that the liar is not met again in every round.
         self.tallies.retain(|_, tally| {
             tally.is_done |= !is_open(base, &tally.subject);
-            is_open(base, &tally.subject) || (tally.is_searching() && tally.subject.round() + 8 > base.round())
+            is_open(base, &tally.subject)
+                || (tally.is_searching() && tally.subject.round() + 8 > base.round())
         });
         for tally in self.tallies.values_mut() {
             if !tally.may_have_quorum(base) {
@@ -102,7 +111,8 @@ fn is_open(base: &Base, subject: &Subject) -> bool {
     subject.round() <= round + 3
         && match subject {
             Subject::Cut(cut) => {
-                cut.renewal().round > round && kernel.seals().iter().all(|it| it.warrant().cut() != Some(cut))
+                cut.renewal().round > round
+                    && kernel.seals().iter().all(|it| it.warrant().cut() != Some(cut))
             }
             Subject::Ballot(ballot) => ballot.height() > kernel.snapshot().height(),
         }
@@ -112,11 +122,17 @@ fn is_open(base: &Base, subject: &Subject) -> bool {
 fn conclude(base: &mut Base, subject: Subject, sum: MultiSignature) -> Option<Outcome> {
     let roster = &base.cx.roster;
     match subject {
-        Subject::Cut(cut) => Quorate::check(roster, &Seal { warrant: Warrant::Cut(cut), vouchers: sum }).map(Outcome::Seal),
+        Subject::Cut(cut) => {
+            Quorate::check(roster, &Seal { warrant: Warrant::Cut(cut), vouchers: sum })
+                .map(Outcome::Seal)
+        }
         Subject::Ballot(ballot) if ballot.successor.is_some() => {
             let is_valid = roster.is_multi_signed(subject.topic(roster), &sum, roster.quorum());
             is_valid.then_some(Outcome::HandOver(Certificate { ballot, votes: sum }))
         }
-        Subject::Ballot(ballot) => base.kernel.check_certificate(&Certificate { ballot, votes: sum }).map(Outcome::Certificate),
+        Subject::Ballot(ballot) => base
+            .kernel
+            .check_certificate(&Certificate { ballot, votes: sum })
+            .map(Outcome::Certificate),
     }
 }

@@ -46,38 +46,69 @@ pub(crate) struct Cuts {
 
 impl Cuts {
     pub fn handle_cut(&mut self, base: &mut Base, voter: &Voter, from: NodeId, proposal: Proposal) {
-        let fits = proposal.places.common.len() + proposal.places.rare.len() <= base.cx.roster.slots();
+        let fits =
+            proposal.places.common.len() + proposal.places.rare.len() <= base.cx.roster.slots();
         if voter.has_vouched(&Subject::Cut(proposal.cut)) {
             voter.send_again(base, from);
-        } else if fits && self.offers.get(&from).is_none_or(|offer| offer.proposal.cut != proposal.cut) {
-            self.offers.insert(from, Offer { proposal, arrived_at: base.cx.now, rank: None, admitted_at: None });
+        } else if fits
+            && self.offers.get(&from).is_none_or(|offer| offer.proposal.cut != proposal.cut)
+        {
+            self.offers.insert(
+                from,
+                Offer { proposal, arrived_at: base.cx.now, rank: None, admitted_at: None },
+            );
         }
     }
 
     /// The owners in a cut that has been offered.
     pub fn owners(&self, base: &Base, cut: &Cut) -> Option<Members> {
         let offer = self.offers.values().find(|offer| offer.proposal.cut == *cut)?;
-        Some(offer.proposal.places.list(base.cx.roster.slots())?.into_iter().map(|(slot, _)| slot).collect())
+        Some(
+            offer
+                .proposal
+                .places
+                .list(base.cx.roster.slots())?
+                .into_iter()
+                .map(|(slot, _)| slot)
+                .collect(),
+        )
     }
 
     /// Whether the member at `rank` may stand in yet.
     pub fn is_open_to(base: &mut Base, rank: u32) -> bool {
-        base.cx.tuning.leaderless || base.cx.is_due(base.pace.round_at + stagger(rank, base.pace.cut_step()) / 2)
+        base.cx.tuning.leaderless
+            || base.cx.is_due(base.pace.round_at + stagger(rank, base.pace.cut_step()) / 2)
     }
 
-    pub fn advance(&mut self, base: &mut Base, stock: &mut Stock, pleas: &Pleas, voter: &mut Voter) {
+    pub fn advance(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        pleas: &Pleas,
+        voter: &mut Voter,
+    ) {
         self.forget(base);
         if self.offers.is_empty() {
             return;
         }
         let mut queue = Vec::new();
-        for (&cutter, offer) in self.offers.iter_mut().filter(|(_, it)| it.proposal.cut.round <= self.round) {
-            let rank = *offer.rank.get_or_insert_with(|| base.rank(offer.proposal.cut.round, cutter));
-            queue.push((self.turns.get(&cutter).copied().unwrap_or(0) - u32::from(offer.admitted_at.is_some()), rank, cutter));
+        for (&cutter, offer) in
+            self.offers.iter_mut().filter(|(_, it)| it.proposal.cut.round <= self.round)
+        {
+            let rank =
+                *offer.rank.get_or_insert_with(|| base.rank(offer.proposal.cut.round, cutter));
+            queue.push((
+                self.turns.get(&cutter).copied().unwrap_or(0)
+                    - u32::from(offer.admitted_at.is_some()),
+                rank,
+                cutter,
+            ));
         }
         queue.sort_unstable();
         for (turns, rank, cutter) in queue {
-            if self.offers[&cutter].admitted_at.is_some() || (Self::is_open_to(base, rank) && self.admit(base, stock, voter, cutter, rank)) {
+            if self.offers[&cutter].admitted_at.is_some()
+                || (Self::is_open_to(base, rank) && self.admit(base, stock, voter, cutter, rank))
+            {
                 let is_first = turns == 0 && rank == 0 && voter.first_vote_at.is_none();
                 self.serve(base, stock, pleas, voter, cutter, is_first);
             }
@@ -90,25 +121,44 @@ impl Cuts {
         let is_sealed = |cut: &Cut| seals.iter().any(|sealed| sealed.warrant().cut() == Some(cut));
         let offered = self.offers.extract_if(.., |_, offer| is_sealed(&offer.proposal.cut));
         let offered = offered.map(|(_, offer)| (offer.proposal.cut, offer.arrived_at));
-        for (_, at) in self.vouched.extract_if(.., |(cut, _)| is_sealed(cut)).chain(offered).take(1) {
+        for (_, at) in self.vouched.extract_if(.., |(cut, _)| is_sealed(cut)).chain(offered).take(1)
+        {
             base.pace.to_seal.add(now.saturating_sub(at));
         }
         if std::mem::replace(&mut self.round, round) != round {
-            self.offers.retain(|_, it| it.proposal.cut.round > round || it.proposal.cut.is_live_in(round));
+            self.offers
+                .retain(|_, it| it.proposal.cut.round > round || it.proposal.cut.is_live_in(round));
             self.vouched.retain(|(cut, _)| cut.is_live_in(round));
-            self.turns = self.offers.iter().filter(|(_, it)| it.admitted_at.is_some()).map(|(id, _)| (*id, 1)).collect();
+            self.turns = self
+                .offers
+                .iter()
+                .filter(|(_, it)| it.admitted_at.is_some())
+                .map(|(id, _)| (*id, 1))
+                .collect();
             // A cut that is still open keeps its head start, so that liars cannot hurry it out of its rounds.
             self.vouches = self.vouched.iter().any(|(cut, _)| cut.round + 1 == round).into();
             (self.evictions, self.first) = (0, None);
         }
     }
 
-    fn admit(&mut self, base: &mut Base, stock: &mut Stock, voter: &mut Voter, cutter: NodeId, rank: u32) -> bool {
-        let admitted = || self.offers.iter().flat_map(|(id, offer)| Some((offer.admitted_at?, *id)));
+    fn admit(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        voter: &mut Voter,
+        cutter: NodeId,
+        rank: u32,
+    ) -> bool {
+        let admitted =
+            || self.offers.iter().flat_map(|(id, offer)| Some((offer.admitted_at?, *id)));
         if admitted().count() >= base.cx.cap(ADMITTED_MAX, 1) {
             let (at, oldest) = admitted().min().expect("there is at least one");
             let is_stale = self.offers[&oldest].proposal.cut.round < self.round && rank == 0;
-            if !is_stale && !base.cx.is_due(at + doubled(base.pace.step(), self.evictions / 4, Duration::MAX)) {
+            if !is_stale
+                && !base
+                    .cx
+                    .is_due(at + doubled(base.pace.step(), self.evictions / 4, Duration::MAX))
+            {
                 return false;
             }
             self.offers.entry(oldest).and_modify(|offer| offer.admitted_at = None);
@@ -118,7 +168,10 @@ impl Cuts {
         offer.admitted_at = Some(base.cx.now);
         *self.turns.entry(cutter).or_default() += 1;
         if offer.proposal.cut.round == self.round {
-            stock.wave.note_cut(offer.arrived_at, Duration::from_micros(offer.proposal.wave_in_micros.into()));
+            stock.wave.note_cut(
+                offer.arrived_at,
+                Duration::from_micros(offer.proposal.wave_in_micros.into()),
+            );
             if self.first.replace(self.first.unwrap_or((base.cx.now, rank))).is_some() {
                 voter.add_stand_in(cutter);
             }
@@ -126,11 +179,23 @@ impl Cuts {
         true
     }
 
-    fn serve(&mut self, base: &mut Base, stock: &mut Stock, pleas: &Pleas, voter: &Voter, cutter: NodeId, is_first: bool) {
-        let Offer { proposal: Proposal { cut, places, .. }, arrived_at, .. } = &self.offers[&cutter];
+    fn serve(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        pleas: &Pleas,
+        voter: &Voter,
+        cutter: NodeId,
+        is_first: bool,
+    ) {
+        let Offer { proposal: Proposal { cut, places, .. }, arrived_at, .. } =
+            &self.offers[&cutter];
         let (cut, arrived_at, holders) = (*cut, *arrived_at, Members::from_iter([cutter]));
         let need = Need { batch: cut.batch, places: Some(places), holders: &holders, beyond: None };
-        let Some(filled) = stock.batches.need(base, &mut stock.pool, &mut stock.fetcher, need) else { return };
+        let Some(filled) = stock.batches.need(base, &mut stock.pool, &mut stock.fetcher, need)
+        else {
+            return;
+        };
         let is_repeated = self.vouched.iter().any(|(vouched, _)| *vouched == cut);
         let is_needless = cut.round < self.round && !filled.raises(&base.kernel.joined_view());
         if is_repeated || is_needless || pleas.objects_to(base, cutter, &cut, &filled) {
@@ -138,8 +203,12 @@ impl Cuts {
             return;
         }
         let step = base.pace.step();
-        let paced_at = self.vouched_at.max(voter.last_vote_at.unwrap_or_default()) + (step * (5 + self.vouches)) / 8;
-        if !is_first && (self.vouches > 0 || voter.last_vote_at.is_some()) && !base.cx.is_due(paced_at) {
+        let paced_at = self.vouched_at.max(voter.last_vote_at.unwrap_or_default())
+            + (step * (5 + self.vouches)) / 8;
+        if !is_first
+            && (self.vouches > 0 || voter.last_vote_at.is_some())
+            && !base.cx.is_due(paced_at)
+        {
             return;
         }
         match base.kernel.vouch(&cut, &filled) {

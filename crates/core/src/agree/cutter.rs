@@ -43,7 +43,13 @@ impl Cutter {
     }
 
     /// Says whether it is time to ask every voter for its shares.
-    pub fn advance(&mut self, base: &mut Base, stock: &mut Stock, ripening: &mut Ripening, state: RoundState) -> bool {
+    pub fn advance(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        ripening: &mut Ripening,
+        state: RoundState,
+    ) -> bool {
         let round = base.round();
         if std::mem::replace(&mut self.round, round) != round {
             self.rank = if base.cx.tuning.leaderless { 0 } else { base.rank(round, base.cx.me) };
@@ -55,7 +61,9 @@ impl Cutter {
 
         let RoundState { cuts, voter, is_wanted, .. } = state;
         let step = base.pace.step();
-        if voter.first_vote_at.is_none() && cuts.first.is_some_and(|(at, _)| base.cx.is_due(at + step)) {
+        if voter.first_vote_at.is_none()
+            && cuts.first.is_some_and(|(at, _)| base.cx.is_due(at + step))
+        {
             base.pace.note_trouble(base.cx.now);
         }
         let due_at = match (voter.first_vote_at, cuts.first) {
@@ -63,12 +71,16 @@ impl Cutter {
             (None, Some((at, rank))) => at + stagger(self.rank.saturating_sub(rank).max(1), step),
             (None, None) => {
                 let is_wanted = is_wanted || voter.is_waiting(base);
-                let Some(at) = ripening.here_at(base, stock, is_wanted, self.rank == 0) else { return false };
+                let Some(at) = ripening.here_at(base, stock, is_wanted, self.rank == 0) else {
+                    return false;
+                };
                 at + stagger(self.rank, base.pace.cut_step())
             }
         };
         let cycle = stagger(base.cx.roster.voters().len() as u32 + 1, step);
-        if self.probe.is_some() || !base.cx.is_due(due_at.max(self.acted_at.map_or(Time::ZERO, |at| at + cycle))) {
+        if self.probe.is_some()
+            || !base.cx.is_due(due_at.max(self.acted_at.map_or(Time::ZERO, |at| at + cycle)))
+        {
             return false;
         }
         (self.acted_at, self.acts) = (Some(base.cx.now), self.acts + 1);
@@ -76,7 +88,9 @@ impl Cutter {
         if voter.first_vote_at.is_none() {
             match &self.own {
                 // Slow voters must in the end have time to finish one cut.
-                Some((proposal, _)) if proposal.cut.round == round && !self.acts.is_power_of_two() => {
+                Some((proposal, _))
+                    if proposal.cut.round == round && !self.acts.is_power_of_two() =>
+                {
                     base.cx.broadcast(Message::Cut(Box::new(proposal.clone())));
                 }
                 _ => self.begin_cut(base, stock, &state),
@@ -102,7 +116,13 @@ impl Cutter {
         }
     }
 
-    fn advance_probe(&mut self, base: &mut Base, stock: &mut Stock, ripening: &mut Ripening, state: &RoundState) {
+    fn advance_probe(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        ripening: &mut Ripening,
+        state: &RoundState,
+    ) {
         let Some((probe, is_checked, had_cut)) = &mut self.probe else { return };
         if state.voter.first_vote_at.is_some() || (state.cuts.first.is_some() && !*had_cut) {
             (self.probe, self.acted_at) = (None, None);
@@ -119,13 +139,23 @@ impl Cutter {
         let Some([ripe, unripe]) = probe.outcome(base) else { return };
         self.probe = None;
         ripening.note_unripe(&unripe);
-        if ripe.is_empty() && !state.is_wanted && state.cuts.first.is_none() && !state.voter.is_waiting(base) {
+        if ripe.is_empty()
+            && !state.is_wanted
+            && state.cuts.first.is_none()
+            && !state.voter.is_waiting(base)
+        {
             return self.acted_at = None;
         }
         self.cut(base, stock, state, ripe);
     }
 
-    fn cut(&mut self, base: &mut Base, stock: &mut Stock, state: &RoundState, mut entries: Vec<Arc<Held>>) {
+    fn cut(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        state: &RoundState,
+        mut entries: Vec<Arc<Held>>,
+    ) {
         for forged in entries.extract_if(.., |held| held.verdict() == Some(false)) {
             stock.pool.drop_forged(base, forged.entry().slot);
         }
@@ -138,7 +168,8 @@ impl Cutter {
         }
         let filled = Arc::new(Filled::new(entries).expect("they are in slot order"));
         let bytes = filled.value_bytes();
-        let root = (bytes >= base.cx.tuning.code_from_bytes).then(|| base.kernel.code(&filled)).flatten();
+        let root =
+            (bytes >= base.cx.tuning.code_from_bytes).then(|| base.kernel.code(&filled)).flatten();
         let wave_in = stock.wave.next_in(base, filled.items().len(), bytes);
         let proposal = Proposal {
             cut: Cut { round: self.round, batch: filled.batch().id(), root, renewed: false },
@@ -146,7 +177,8 @@ impl Cutter {
             wave_in_micros: wave_in.as_micros().try_into().unwrap_or(u32::MAX),
         };
         // Other regions are further away.
-        let mut to: Vec<_> = [base.cx.me].into_iter().chain(base.cx.grid.outward_from(base.cx.me)).collect();
+        let mut to: Vec<_> =
+            [base.cx.me].into_iter().chain(base.cx.grid.outward_from(base.cx.me)).collect();
         to.reverse();
         base.cx.send_all(to, Message::Cut(Box::new(proposal.clone())));
         stock.batches.hold(&filled);

@@ -27,13 +27,20 @@ pub(crate) struct Pleas {
 
 impl Pleas {
     /// Says whether it is a signed entry that would raise the snapshot.
-    pub fn handle_plea(&mut self, base: &mut Base, stock: &mut Stock, from: NodeId, entry: Published) -> bool {
+    pub fn handle_plea(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        from: NodeId,
+        entry: Published,
+    ) -> bool {
         let (slot, seq, round) = (entry.slot, entry.seq, base.round());
         let is_news = base.cx.roster.voters().contains(slot)
             && seq > base.kernel.snapshot().view.seq(slot)
             && (may_cut(seq, round) || may_cut(seq, round + 1));
         let Some(held) = is_news.then(|| Held::new(entry)).flatten() else { return false };
-        let known = stock.pool.find(slot, seq, None).filter(|known| known.signed() == held.signed());
+        let known =
+            stock.pool.find(slot, seq, None).filter(|known| known.signed() == held.signed());
         let held = known.cloned().unwrap_or(held);
         if !held.is_signed(&base.cx.roster) {
             base.ban(from);
@@ -49,7 +56,9 @@ impl Pleas {
     /// The snapshot has risen.
     pub fn forget_covered(&mut self, base: &Base) {
         let (view, round) = (&base.kernel.snapshot().view, base.round());
-        self.pleaded.retain(|slot, (held, _)| held.entry().seq > view.seq(*slot) && may_cut(held.entry().seq, round));
+        self.pleaded.retain(|slot, (held, _)| {
+            held.entry().seq > view.seq(*slot) && may_cut(held.entry().seq, round)
+        });
     }
 
     /// The plea of the slot whose run `round` is in, and since when this node has had it.
@@ -58,7 +67,9 @@ impl Pleas {
         let turn = (round / RUN_EVERY_ROUNDS % voters.len() as u64) as usize;
         // The run's last ballot can rest on no seal from before the run.
         let slot = voters.iter().nth(turn).filter(|_| round % RUN_EVERY_ROUNDS < LIVE_ROUNDS)?;
-        let is_sound = |(held, _): &&(Arc<Held>, Round)| may_cut(held.entry().seq, round) && !base.peers.is_equivocator(slot);
+        let is_sound = |(held, _): &&(Arc<Held>, Round)| {
+            may_cut(held.entry().seq, round) && !base.peers.is_equivocator(slot)
+        };
         self.pleaded.get(&slot).filter(is_sound)
     }
 
@@ -69,9 +80,14 @@ impl Pleas {
 
     /// If so, the cutter is sent the plea.
     pub fn objects_to(&self, base: &mut Base, cutter: NodeId, cut: &Cut, filled: &Filled) -> bool {
-        let due = self.due(base, cut.round).filter(|(_, since)| since + RUN_EVERY_ROUNDS / 2 <= cut.round);
-        let is_left_out = |Entry { slot, seq, .. }: Entry| filled.batch().entry(slot).is_none_or(|it| it.seq < seq);
-        let plea = due.filter(|(held, _)| is_left_out(*held.entry())).map(|(held, _)| held.published());
+        let due = self
+            .due(base, cut.round)
+            .filter(|(_, since)| since + RUN_EVERY_ROUNDS / 2 <= cut.round);
+        let is_left_out = |Entry { slot, seq, .. }: Entry| {
+            filled.batch().entry(slot).is_none_or(|it| it.seq < seq)
+        };
+        let plea =
+            due.filter(|(held, _)| is_left_out(*held.entry())).map(|(held, _)| held.published());
         plea.map(|plea| base.cx.send(cutter, Message::Plea(Box::new(plea)))).is_some()
     }
 }

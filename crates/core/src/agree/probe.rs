@@ -36,20 +36,30 @@ fn print(salt: u64, digest: &Digest) -> u16 {
     u16::from_le_bytes([hash.0[0], hash.0[1]])
 }
 
-pub(crate) fn answer_probe(base: &mut Base, pool: &Pool, from: NodeId, salt: u64, places: &Places, prints: &[u16]) {
+pub(crate) fn answer_probe(
+    base: &mut Base,
+    pool: &Pool,
+    from: NodeId,
+    salt: u64,
+    places: &Places,
+    prints: &[u16],
+) {
     let Some(places) = places.list(base.cx.roster.slots()) else { return };
     let is_lacking = |&((slot, seq), own): &((NodeId, u64), &u16)| {
-        let held = pool.find(slot, seq, None).cloned().or_else(|| base.kernel.find(slot, seq, None));
+        let held =
+            pool.find(slot, seq, None).cloned().or_else(|| base.kernel.find(slot, seq, None));
         held.is_none_or(|held| print(salt, &held.entry().digest) != *own)
     };
-    let slots = places.into_iter().zip(prints).filter(is_lacking).map(|((slot, _), _)| slot).collect();
+    let slots =
+        places.into_iter().zip(prints).filter(is_lacking).map(|((slot, _), _)| slot).collect();
     base.cx.send(from, Message::Lacking { salt, slots });
 }
 
 impl Probe {
     /// `entries` must be in slot order.
     pub fn begin(base: &mut Base, entries: Vec<Arc<Held>>) -> Self {
-        let mut witnesses: Vec<_> = base.cx.others().filter(|id| !base.peers.is_passed_over(*id, base.cx.now)).collect();
+        let mut witnesses: Vec<_> =
+            base.cx.others().filter(|id| !base.peers.is_passed_over(*id, base.cx.now)).collect();
         shuffle(&mut witnesses, &mut base.cx.rng);
         witnesses.truncate(if entries.is_empty() { 0 } else { WITNESSES });
         let salt = base.cx.rng.next_u64();
@@ -77,13 +87,15 @@ impl Probe {
     /// The entries that have spread and those that have not, once that is known.
     pub fn outcome(&self, base: &mut Base) -> Option<[Vec<Arc<Held>>; 2]> {
         let is_ripe = |holders: usize, among: usize| holders * 100 >= among * RIPE_PERCENT;
-        let is_known = self.awaited.is_empty() || self.holders.iter().all(|it| is_ripe(*it, self.witnesses));
+        let is_known =
+            self.awaited.is_empty() || self.holders.iter().all(|it| is_ripe(*it, self.witnesses));
         if !is_known && !base.cx.is_due(self.ends_at) {
             return None;
         }
         let mut sorted = [Vec::new(), Vec::new()];
         for (held, holders) in self.entries.iter().zip(&self.holders) {
-            sorted[usize::from(!is_ripe(*holders, self.witnesses - self.awaited.len()))].push(held.clone());
+            sorted[usize::from(!is_ripe(*holders, self.witnesses - self.awaited.len()))]
+                .push(held.clone());
         }
         Some(sorted)
     }

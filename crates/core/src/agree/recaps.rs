@@ -64,12 +64,24 @@ impl Recaps {
         voter.send_again(base, base.cx.me);
     }
 
-    pub fn handle_recap(&mut self, base: &mut Base, voter: &mut Voter, from: NodeId, theirs: Recap) {
+    pub fn handle_recap(
+        &mut self,
+        base: &mut Base,
+        voter: &mut Voter,
+        from: NodeId,
+        theirs: Recap,
+    ) {
         let (snapshot, round) = (base.kernel.snapshot().clone(), base.round());
-        if !self.answered.entry(from).or_default().try_spend(base.cx.now, ANSWER_EVERY, ANSWER_EVERY * 8) {
+        if !self.answered.entry(from).or_default().try_spend(
+            base.cx.now,
+            ANSWER_EVERY,
+            ANSWER_EVERY * 8,
+        ) {
             return;
         }
-        if (round..=round + 1).contains(&theirs.wanted_round) && (self.urged < round || theirs.wanted_round == round) {
+        if (round..=round + 1).contains(&theirs.wanted_round)
+            && (self.urged < round || theirs.wanted_round == round)
+        {
             self.urged = theirs.wanted_round;
         }
         let is_behind = theirs.height < snapshot.height();
@@ -78,13 +90,15 @@ impl Recaps {
         }
         let their_round = theirs.height.round.saturating_add(1);
         let lacked = base.kernel.seals().iter().filter(|sealed| {
-            let is_just_certified = is_behind && sealed.warrant().cut().is_some_and(|cut| cut.round == their_round);
+            let is_just_certified =
+                is_behind && sealed.warrant().cut().is_some_and(|cut| cut.round == their_round);
             their_round >= round - 1
                 && !sealed.warrant().is_dead_in(their_round)
                 && !theirs.seals.contains(&sealed.id())
                 && (is_just_certified || matters(base, sealed))
         });
-        for seal in Vec::from_iter(lacked.take(SEALS_SHOWN_MAX).map(|sealed| sealed.seal().clone())) {
+        for seal in Vec::from_iter(lacked.take(SEALS_SHOWN_MAX).map(|sealed| sealed.seal().clone()))
+        {
             base.cx.send(from, Message::Seal(Box::new(seal)));
         }
         let proofs = Evidence::proofs_beyond(base, &theirs.convicted);
@@ -97,7 +111,8 @@ impl Recaps {
             Cuts::is_open_to(base, rank).then(|| voter.add_stand_in(from));
         }
         let is_held = |id| base.kernel.seals().iter().any(|sealed| sealed.id() == id);
-        let has_more = theirs.height > snapshot.height() || (!is_behind && !theirs.seals.iter().copied().all(is_held));
+        let has_more = theirs.height > snapshot.height()
+            || (!is_behind && !theirs.seals.iter().copied().all(is_held));
         if has_more && !theirs.is_reply {
             base.cx.send(from, recap(base, 0, false, true));
         }
@@ -125,8 +140,14 @@ impl Recaps {
                 self.tick_at = Some(base.cx.after(doubled(step, self.ticks / 4, TICK_MAX)));
                 let next = Self::stand_in_at(base, self.ticks as usize);
                 next.into_iter().for_each(|peer| voter.send_again(base, peer));
-                let any = base.cx.pick(&Vec::from_iter(base.cx.others())).filter(|peer| Some(*peer) != next);
-                base.cx.send_all(next.into_iter().chain(any).collect(), recap(base, wanted_round, false, false));
+                let any = base
+                    .cx
+                    .pick(&Vec::from_iter(base.cx.others()))
+                    .filter(|peer| Some(*peer) != next);
+                base.cx.send_all(
+                    next.into_iter().chain(any).collect(),
+                    recap(base, wanted_round, false, false),
+                );
             }
         }
         if !self.ahead.is_empty() && base.cx.is_due(self.ask_at) {
@@ -145,7 +166,8 @@ impl Recaps {
     /// The member at `rank` in the current round, going round and round, unless that is this node.
     pub fn stand_in_at(base: &mut Base, rank: usize) -> Option<NodeId> {
         let order = base.order(base.round());
-        let present = order.members().iter().filter(|id| !base.peers.is_passed_over(**id, base.cx.now));
+        let present =
+            order.members().iter().filter(|id| !base.peers.is_passed_over(**id, base.cx.now));
         present.cycle().nth(rank % order.members().len()).copied().filter(|id| *id != base.cx.me)
     }
 }

@@ -35,17 +35,29 @@ pub(crate) struct Ripening {
 }
 
 /// Each slot's newest entry that would raise `view`.
-pub(super) fn news<'a>(base: &'a Base, pool: &'a Pool, view: &'a View) -> impl Iterator<Item = &'a Arc<Held>> {
+pub(super) fn news<'a>(
+    base: &'a Base,
+    pool: &'a Pool,
+    view: &'a View,
+) -> impl Iterator<Item = &'a Arc<Held>> {
     let owners = base.cx.roster.voters().iter().filter(|slot| !base.peers.is_equivocator(*slot));
     // A closed roster takes nothing new, so that its voters come to one ballot (H1).
     let owners = owners.filter(|_| base.kernel.closed_for().is_none());
-    owners.flat_map(|slot| pool.newest(slot, base.round())).filter(|held| held.entry().seq > view.seq(held.entry().slot))
+    owners
+        .flat_map(|slot| pool.newest(slot, base.round()))
+        .filter(|held| held.entry().seq > view.seq(held.entry().slot))
 }
 
 impl Ripening {
     /// Since when there has been something to cut. `is_wanted`: even an empty cut is of use. `is_next`:
     /// this node is about to make it.
-    pub fn here_at(&mut self, base: &mut Base, stock: &mut Stock, is_wanted: bool, is_next: bool) -> Option<Time> {
+    pub fn here_at(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        is_wanted: bool,
+        is_next: bool,
+    ) -> Option<Time> {
         if std::mem::replace(&mut self.round, base.round()) != base.round() {
             (self.counted, self.first_at, self.most_at, self.here_at) = Default::default();
         }
@@ -71,9 +83,13 @@ impl Ripening {
             new.extend((entry.seq == seq_of(self.round)).then_some(entry.slot));
         }
         // If the last wave was never cut, it need not wait for the next.
-        let is_overdue = any.iter().filter(|slot| !new.contains(*slot)).count() * 3 >= awaited.len() * 2;
+        let is_overdue =
+            any.iter().filter(|slot| !new.contains(*slot)).count() * 3 >= awaited.len() * 2;
         let here = if is_overdue { any } else { new };
-        self.missing = awaited.iter().filter(|slot| !here.contains(*slot) && !base.peers.is_passed_over(*slot, base.cx.now)).collect();
+        self.missing = awaited
+            .iter()
+            .filter(|slot| !here.contains(*slot) && !base.peers.is_passed_over(*slot, base.cx.now))
+            .collect();
         if self.missing.len() * 3 <= awaited.len() {
             self.most_at.get_or_insert(base.cx.now);
         }
@@ -90,11 +106,22 @@ impl Ripening {
         }
         let reached_at = (started_at + pace.trips.far / 2 + pace.trips.near + linger).max(first_at);
         let quiet_at = reached_at.max(stock.pool.arrived_at) + linger;
-        let by_most = self.most_at.map(|at| at.max(reached_at)).map(|at| at + at.saturating_sub(started_at).min(pace.step()) / 2 + linger);
+        let by_most = self
+            .most_at
+            .map(|at| at.max(reached_at))
+            .map(|at| at + at.saturating_sub(started_at).min(pace.step()) / 2 + linger);
         let latest = by_most.unwrap_or(reached_at + pace.step() * 2 + stock.wave.period());
         let ends_at = (quiet_at + linger).min(latest + linger);
-        if is_next && self.has_news && base.cx.is_due(quiet_at.min(latest)) && stock.fetcher.tries(GLEANING) < 2 {
-            let wanted = self.missing.iter().map(|slot| Wanted { slot, seq: seq_of(self.round), digest: None });
+        if is_next
+            && self.has_news
+            && base.cx.is_due(quiet_at.min(latest))
+            && stock.fetcher.tries(GLEANING) < 2
+        {
+            let wanted = self.missing.iter().map(|slot| Wanted {
+                slot,
+                seq: seq_of(self.round),
+                digest: None,
+            });
             stock.fetcher.want_entries(base, GLEANING, Route::Near(&Members::default()), wanted);
         } else {
             stock.fetcher.keep(GLEANING);
@@ -109,10 +136,16 @@ impl Ripening {
     /// Takes an answer to its job, and says how many of its entries were of use.
     pub fn handle_goods(&mut self, base: &mut Base, pool: &mut Pool, goods: Goods) -> usize {
         let Goods::Entries(entries) = goods else { return 0 };
-        let wanted = entries.into_iter().filter(|it| self.missing.contains(it.slot) && it.seq == seq_of(self.round));
+        let wanted = entries
+            .into_iter()
+            .filter(|it| self.missing.contains(it.slot) && it.seq == seq_of(self.round));
         let gleaned: Vec<_> = wanted.take(self.missing.len()).flat_map(Held::new).collect();
         Held::check_all(&base.cx.roster, &gleaned, &mut base.cx.rng);
-        gleaned.into_iter().filter(|held| held.verdict() == Some(true)).flat_map(|held| pool.insert(base, held, None)).count()
+        gleaned
+            .into_iter()
+            .filter(|held| held.verdict() == Some(true))
+            .flat_map(|held| pool.insert(base, held, None))
+            .count()
     }
 
     pub(super) fn note_unripe(&mut self, entries: &[Arc<Held>]) {

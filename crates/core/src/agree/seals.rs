@@ -41,17 +41,32 @@ pub(crate) struct Seals {
 
 impl Seals {
     /// `quorate` is given if this node has made the seal itself.
-    pub fn handle_seal(&mut self, base: &mut Base, from: NodeId, seal: Seal, quorate: Option<Quorate>) {
+    pub fn handle_seal(
+        &mut self,
+        base: &mut Base,
+        from: NodeId,
+        seal: Seal,
+        quorate: Option<Quorate>,
+    ) {
         let id = seal.warrant.id();
-        if seal.warrant.is_dead_in(base.round()) || base.kernel.seals().iter().any(|held| held.id() == id) {
+        if seal.warrant.is_dead_in(base.round())
+            || base.kernel.seals().iter().any(|held| held.id() == id)
+        {
             return;
         }
         let own = || self.offers.iter().flat_map(|(id, offers)| Some((offers.get(&from)?.at, *id)));
         if own().all(|(_, other)| other != id) && own().count() >= base.cx.cap(SEALS_SHOWN_MAX, 1) {
-            let Some((_, oldest)) = own().min().filter(|(at, _)| base.cx.now > *at + OFFER_FOR) else { return };
+            let Some((_, oldest)) = own().min().filter(|(at, _)| base.cx.now > *at + OFFER_FOR)
+            else {
+                return;
+            };
             self.offers.entry(oldest).and_modify(|offers| _ = offers.remove(&from));
         }
-        self.offers.entry(id).or_default().entry(from).or_insert(Offer { seal, at: base.cx.now, quorate });
+        self.offers.entry(id).or_default().entry(from).or_insert(Offer {
+            seal,
+            at: base.cx.now,
+            quorate,
+        });
     }
 
     /// Sends a seal to every voter, once.
@@ -66,18 +81,31 @@ impl Seals {
     }
 
     /// Says whether the kernel has a new seal.
-    pub fn advance(&mut self, base: &mut Base, stock: &mut Stock, voter: &Voter, stands_in: bool) -> bool {
+    pub fn advance(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        voter: &Voter,
+        stands_in: bool,
+    ) -> bool {
         let (round, before) = (base.round(), base.kernel.seals().len());
         let mut offers = std::mem::take(&mut self.offers);
         // The oldest go first, so that newer ones cannot keep them from their pairing.
-        let mut queue: Vec<_> = offers.iter().map(|(id, all)| (all.values().map(|it| it.at).min(), *id)).collect();
+        let mut queue: Vec<_> =
+            offers.iter().map(|(id, all)| (all.values().map(|it| it.at).min(), *id)).collect();
         queue.sort_unstable();
         let mut pairings = 0;
         for (_, id) in queue {
             let shown = offers.get_mut(&id).expect("it was listed");
-            shown.retain(|peer, it| !it.seal.warrant.is_dead_in(round) && !base.peers.is_banned(*peer, base.cx.now));
-            let is_far_off = shown.values().flat_map(|it| it.seal.warrant.cut()).any(|cut| cut.round > round + 2);
-            let is_done = shown.is_empty() || (!is_far_off && Self::take_in(base, stock, shown, &mut pairings));
+            shown.retain(|peer, it| {
+                !it.seal.warrant.is_dead_in(round) && !base.peers.is_banned(*peer, base.cx.now)
+            });
+            let is_far_off = shown
+                .values()
+                .flat_map(|it| it.seal.warrant.cut())
+                .any(|cut| cut.round > round + 2);
+            let is_done = shown.is_empty()
+                || (!is_far_off && Self::take_in(base, stock, shown, &mut pairings));
             if is_done {
                 let showers = offers.remove(&id).unwrap_or_default().into_keys().collect();
                 self.pass_on(base, id, &showers, voter.last_vote_at.is_some(), stands_in);
@@ -89,10 +117,17 @@ impl Seals {
     }
 
     /// Says whether the offers are of no more use.
-    fn take_in(base: &mut Base, stock: &mut Stock, shown: &mut BTreeMap<NodeId, Offer>, pairings: &mut usize) -> bool {
+    fn take_in(
+        base: &mut Base,
+        stock: &mut Stock,
+        shown: &mut BTreeMap<NodeId, Offer>,
+        pairings: &mut usize,
+    ) -> bool {
         let roster = base.cx.roster.clone();
         let mut check_another = |base: &mut Base, shown: &mut BTreeMap<NodeId, Offer>| {
-            let Some((&peer, offer)) = shown.iter_mut().find(|(_, it)| it.quorate.is_none()) else { return };
+            let Some((&peer, offer)) = shown.iter_mut().find(|(_, it)| it.quorate.is_none()) else {
+                return;
+            };
             base.cx.go_on_soon();
             if *pairings < PAIRINGS_PER_TURN_MAX {
                 *pairings += 1;
@@ -103,24 +138,45 @@ impl Seals {
         if shown.values().all(|offer| offer.quorate.is_none()) {
             check_another(base, shown);
         }
-        let Some(first) = shown.values().find_map(|offer| offer.quorate.clone()) else { return false };
+        let Some(first) = shown.values().find_map(|offer| offer.quorate.clone()) else {
+            return false;
+        };
         let (warrant, holders) = (first.seal().warrant, Members::from_iter(shown.keys().copied()));
         let lasting = warrant.cut().is_none().then(|| base.kernel.lasting_view());
-        if stock.batches.batch(base, warrant.batch()).is_some_and(|it| warrant.cut().is_none() && !first.is_for(&roster, &it)) {
+        if stock
+            .batches
+            .batch(base, warrant.batch())
+            .is_some_and(|it| warrant.cut().is_none() && !first.is_for(&roster, &it))
+        {
             holders.iter().for_each(|peer| base.ban(peer));
             return true;
         }
-        let need = Need { batch: warrant.batch(), places: None, holders: &holders, beyond: lasting.as_ref() };
-        let Some(filled) = stock.batches.need(base, &mut stock.pool, &mut stock.fetcher, need) else { return false };
+        let need = Need {
+            batch: warrant.batch(),
+            places: None,
+            holders: &holders,
+            beyond: lasting.as_ref(),
+        };
+        let Some(filled) = stock.batches.need(base, &mut stock.pool, &mut stock.fetcher, need)
+        else {
+            return false;
+        };
         let mut unsigned = Vec::new();
         for quorate in shown.values().flat_map(|offer| &offer.quorate) {
-            let absent = || filled.items().iter().filter(|held| quorate.needs_signature(held.entry().slot));
+            let absent =
+                || filled.items().iter().filter(|held| quorate.needs_signature(held.entry().slot));
             Held::check_all(&roster, absent(), &mut base.cx.rng);
             if let Some(sealed) = quorate.fill(&roster, filled.clone()) {
-                let is_covered = warrant.cut().is_none() && !filled.raises(&base.kernel.snapshot().view);
-                return is_covered || base.kernel.join(sealed) || filled.is_whole() || lasting.is_some();
+                let is_covered =
+                    warrant.cut().is_none() && !filled.raises(&base.kernel.snapshot().view);
+                return is_covered
+                    || base.kernel.join(sealed)
+                    || filled.is_whole()
+                    || lasting.is_some();
             }
-            unsigned.extend(absent().filter(|held| held.verdict() == Some(false)).map(|held| held.entry().slot));
+            unsigned.extend(
+                absent().filter(|held| held.verdict() == Some(false)).map(|held| held.entry().slot),
+            );
         }
         // Another peer's signers may include those owners, or a relay may have spoilt their signatures.
         unsigned.sort_unstable();
@@ -132,12 +188,25 @@ impl Seals {
     }
 
     /// A seal that only some voters have splits their votes, so it goes to the collectors, and from them to all.
-    fn pass_on(&mut self, base: &mut Base, id: Digest, showers: &Members, has_voted: bool, stands_in: bool) {
+    fn pass_on(
+        &mut self,
+        base: &mut Base,
+        id: Digest,
+        showers: &Members,
+        has_voted: bool,
+        stands_in: bool,
+    ) {
         let round = base.round();
-        let Some(sealed) = base.kernel.seals().iter().find(|it| it.id() == id && matters(base, it)) else { return };
+        let Some(sealed) = base.kernel.seals().iter().find(|it| it.id() == id && matters(base, it))
+        else {
+            return;
+        };
         let seal = sealed.seal().clone();
         let is_usual = !has_voted && seal.warrant.cut().is_some_and(|cut| cut.round >= round);
-        let collectors = base.order(seal.warrant.cut().map_or(round, |cut| cut.round.max(round))).collectors().to_vec();
+        let collectors = base
+            .order(seal.warrant.cut().map_or(round, |cut| cut.round.max(round)))
+            .collectors()
+            .to_vec();
         if base.cx.grid.is_flat() && is_usual && showers.contains(base.cx.me) {
             return;
         }
@@ -157,11 +226,18 @@ impl Seals {
         if self.renewed_with == state {
             return;
         }
-        let is_known = |id: &Digest| self.offers.contains_key(id) || seals.iter().any(|sealed| sealed.id() == *id);
+        let is_known = |id: &Digest| {
+            self.offers.contains_key(id) || seals.iter().any(|sealed| sealed.id() == *id)
+        };
         self.renewed.retain(is_known);
         self.announced.retain(is_known);
-        let lapsed = seals.iter().filter(|it| it.warrant().cut().is_some_and(|cut| cut.renewal().round == round));
-        let lapsed: Vec<_> = lapsed.filter(|it| matters(base, it) && !self.renewed.contains(&it.id())).cloned().collect();
+        let lapsed = seals
+            .iter()
+            .filter(|it| it.warrant().cut().is_some_and(|cut| cut.renewal().round == round));
+        let lapsed: Vec<_> = lapsed
+            .filter(|it| matters(base, it) && !self.renewed.contains(&it.id()))
+            .cloned()
+            .collect();
         for sealed in lapsed {
             if base.kernel.renew(&sealed) == Err(NoVouch::NotYet) {
                 return;

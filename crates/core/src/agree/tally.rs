@@ -44,8 +44,9 @@ impl Tally {
     /// Takes the unchecked shares for a try, and returns them with their sum and the good ones'. Those of
     /// the `accused` are searched instead, if the rest are enough.
     pub fn take_sum(&mut self, base: &mut Base, accused: &Members) -> (Vec<Share>, MultiSignature) {
-        let (apart, mut shares): (Vec<_>, Vec<_>) =
-            std::mem::take(&mut self.unchecked).into_values().partition(|it| accused.contains(it.voter));
+        let (apart, mut shares): (Vec<_>, Vec<_>) = std::mem::take(&mut self.unchecked)
+            .into_values()
+            .partition(|it| accused.contains(it.voter));
         if self.good.len() + shares.len() >= base.cx.roster.quorum() {
             self.unchecked.extend(apart.into_iter().map(|share| (share.voter, share)));
         } else {
@@ -62,7 +63,8 @@ impl Tally {
         shuffle(&mut shares, &mut base.cx.rng);
         let mut signed = Vec::new();
         for some in shares.chunks(64) {
-            let items: Vec<_> = some.iter().map(|it| (it.voter, it.signed_topic(&roster), it.signature)).collect();
+            let items: Vec<_> =
+                some.iter().map(|it| (it.voter, it.signed_topic(&roster), it.signature)).collect();
             let are_signed = roster.are_signed(&items, &mut base.cx.rng);
             for (share, (voter, topic, signature)) in some.iter().zip(&items) {
                 match are_signed || roster.is_signed(*voter, *topic, signature) {
@@ -85,11 +87,16 @@ impl Tally {
         let before = shares.len();
         shares.retain(|share| !base.peers.bad_shares.contains_key(&share.voter));
         let is_bad = is_bad && shares.len() == before;
-        let rest = if is_bad && shares.len() > 1 { shares.split_off(shares.len() / 2) } else { Vec::new() };
+        let rest = if is_bad && shares.len() > 1 {
+            shares.split_off(shares.len() / 2)
+        } else {
+            Vec::new()
+        };
         let parts: Vec<_> = shares.iter().map(Share::multi).collect();
         let (roster, topic) = (&base.cx.roster, self.subject.topic(&base.cx.roster));
         // A point that does not decode is left out of a sum.
-        let is_good = shares.is_empty() || roster.is_multi_signed(topic, &roster.add_up(parts.iter()), shares.len());
+        let is_good = shares.is_empty()
+            || roster.is_multi_signed(topic, &roster.add_up(parts.iter()), shares.len());
         self.groups.extend((!rest.is_empty()).then_some(Group { shares: rest, is_bad: is_good }));
         match &shares[..] {
             _ if is_good => self.good.append(&mut shares),

@@ -34,16 +34,19 @@ impl Voter {
             took.into_iter().for_each(|took| base.pace.to_certify.add(took));
             (self.stand_ins, self.first_vote_at, self.last_vote_at) = Default::default();
         }
-        let state = Some((kernel.snapshot().height(), kernel.seals().len(), kernel.closed_for().is_some()));
+        let state =
+            Some((kernel.snapshot().height(), kernel.seals().len(), kernel.closed_for().is_some()));
         if self.settled == state {
             return;
         }
-        let is_sealed = |cut: &Cut| kernel.seals().iter().any(|sealed| sealed.warrant().cut() == Some(cut));
+        let is_sealed =
+            |cut: &Cut| kernel.seals().iter().any(|sealed| sealed.warrant().cut() == Some(cut));
         self.shares.retain(|share| match &share.subject {
             Subject::Cut(cut) => cut.is_live_in(round) && !is_sealed(cut),
             Subject::Ballot(ballot) => ballot.round == round,
         });
-        let calls_for_vote = |sealed: &Sealed| sealed.warrant().is_live_in(round) && matters(base, sealed);
+        let calls_for_vote =
+            |sealed: &Sealed| sealed.warrant().is_live_in(round) && matters(base, sealed);
         let is_due = kernel.closed_for().is_some() || kernel.seals().iter().any(calls_for_vote);
         match if is_due { base.kernel.vote() } else { Err(NoVote::Repeated) } {
             Err(NoVote::NotYet) => return,
@@ -64,7 +67,8 @@ impl Voter {
         to.sort_by_key(|id| base.cx.grid.region_of(*id) == base.cx.grid.region_of(base.cx.me));
         base.cx.send_all(to, Message::Share(Box::new(share.clone())));
         let is_vote = |share: &Share| matches!(share.subject, Subject::Ballot(_));
-        self.shares.retain(|held| held.subject != share.subject && !(is_vote(held) && is_vote(&share)));
+        self.shares
+            .retain(|held| held.subject != share.subject && !(is_vote(held) && is_vote(&share)));
         self.shares.push(share);
     }
 
@@ -91,7 +95,8 @@ impl Voter {
 
     /// Whether this node has a share out that the current round may be waiting for.
     pub fn is_waiting(&self, base: &Base) -> bool {
-        self.first_vote_at.is_some() || self.shares.iter().any(|it| it.subject.round() == base.round())
+        self.first_vote_at.is_some()
+            || self.shares.iter().any(|it| it.subject.round() == base.round())
     }
 }
 

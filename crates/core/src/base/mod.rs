@@ -55,15 +55,11 @@ impl Base {
     /// One of `among` other than this node, at random among those that have served it best.
     pub fn pick_peer(&mut self, among: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         let (me, now) = (self.cx.me, self.cx.now);
-        let mut best: Vec<_> = among.filter(|id| *id != me).map(|id| (self.peers.demerits(id, now), id)).collect();
+        let mut best: Vec<_> =
+            among.filter(|id| *id != me).map(|id| (self.peers.demerits(id, now), id)).collect();
         let least = best.iter().map(|(demerits, _)| *demerits).min()?;
         best.retain(|(demerits, _)| *demerits == least);
         Some(best[self.cx.below(best.len())].1)
-    }
-
-    pub fn pick_voter(&mut self) -> Option<NodeId> {
-        let roster = self.cx.roster.clone();
-        self.pick_peer(roster.voters().iter())
     }
 
     /// `peer` sent what no correct member sends.

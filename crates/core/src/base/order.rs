@@ -21,7 +21,8 @@ pub struct Order {
 
 impl Order {
     pub fn new(roster: &Roster, grid: &Grid, tuning: &Tuning, round: Round) -> Self {
-        let seed = hash_of("order", &(roster.listing().cluster, round / tuning.cutter_rounds.max(1)));
+        let seed =
+            hash_of("order", &(roster.listing().cluster, round / tuning.cutter_rounds.max(1)));
         let mut members: Vec<_> = roster.voters().iter().collect();
         shuffle(&mut members, &mut ChaCha20Rng::from_seed(seed.0));
         if round < roster.first_round() + NEW_FOR_ROUNDS {
@@ -35,7 +36,9 @@ impl Order {
         let mut collectors = Vec::<NodeId>::new();
         for is_picky in [true, false] {
             for id in rest.iter().chain(first).take(16 * COLLECTORS) {
-                let clashes = |it: &NodeId| it == id || (is_picky && grid.region_of(*it) == grid.region_of(*id));
+                let clashes = |it: &NodeId| {
+                    it == id || (is_picky && grid.region_of(*it) == grid.region_of(*id))
+                };
                 if collectors.len() < COLLECTORS && !collectors.iter().any(clashes) {
                     collectors.push(*id);
                 }

@@ -48,7 +48,11 @@ impl Pace {
 
     /// How long a quorum takes to answer, its own work included.
     pub fn quorum(&self) -> Duration {
-        let measured = if self.to_certify.is_empty() { self.patience_min / 4 } else { self.to_certify.usual() };
+        let measured = if self.to_certify.is_empty() {
+            self.patience_min / 4
+        } else {
+            self.to_certify.usual()
+        };
         measured.max(self.trips.far)
     }
 
@@ -59,7 +63,10 @@ impl Pace {
 
     /// How long a cut or a vote may take before someone else steps in.
     pub fn step(&self) -> Duration {
-        self.quorum().max(self.to_seal.usual()) * 2 + self.linger() + self.sync.usual() + self.patience_min / 10
+        self.quorum().max(self.to_seal.usual()) * 2
+            + self.linger()
+            + self.sync.usual()
+            + self.patience_min / 10
     }
 
     /// How long a need may last before it is taken for a fault.

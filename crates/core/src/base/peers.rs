@@ -38,7 +38,13 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(cx: &Context) -> Self {
         let (absent, equivocations, bad_shares, untold) = Default::default();
-        Self { peers: vec![Peer::default(); cx.roster.slots()], absent, equivocations, bad_shares, untold }
+        Self {
+            peers: vec![Peer::default(); cx.roster.slots()],
+            absent,
+            equivocations,
+            bad_shares,
+            untold,
+        }
     }
 
     pub fn note_heard(&mut self, id: NodeId, now: Time) {
@@ -66,7 +72,9 @@ impl Peers {
     pub fn convict(&mut self, proof: Proof) {
         if !self.has(&proof) {
             match &proof {
-                Proof::Equivocation(pair) => _ = self.equivocations.insert(pair.0.entry.slot, *pair),
+                Proof::Equivocation(pair) => {
+                    _ = self.equivocations.insert(pair.0.entry.slot, *pair)
+                }
                 Proof::BadShare(share) => _ = self.bad_shares.insert(share.voter, share.clone()),
             }
             self.untold.push(proof);

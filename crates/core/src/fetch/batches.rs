@@ -61,7 +61,9 @@ impl Batches {
     }
 
     pub fn batch(&self, base: &Base, id: Digest) -> Option<Arc<Batch>> {
-        self.filled(base, id).map(|filled| filled.batch().clone()).or_else(|| self.open.get(&id)?.batch.clone())
+        self.filled(base, id)
+            .map(|filled| filled.batch().clone())
+            .or_else(|| self.open.get(&id)?.batch.clone())
     }
 
     /// An entry that has been gathered for a batch whose list is known.
@@ -81,7 +83,13 @@ impl Batches {
     }
 
     /// Call this in every turn for as long as the batch is needed.
-    pub fn need(&mut self, base: &mut Base, pool: &mut Pool, fetcher: &mut Fetcher, need: Need) -> Option<Arc<Filled>> {
+    pub fn need(
+        &mut self,
+        base: &mut Base,
+        pool: &mut Pool,
+        fetcher: &mut Fetcher,
+        need: Need,
+    ) -> Option<Arc<Filled>> {
         let id = need.batch;
         let whole = (!self.open.contains_key(&id)).then(|| self.filled(base, id)).flatten();
         let whole = whole.filter(|filled| filled.is_whole());
@@ -98,18 +106,34 @@ impl Batches {
     }
 
     /// Fetches these entries of a batch that is filled again, for the sake of their signatures (R4).
-    pub fn mend(&mut self, base: &mut Base, fetcher: &mut Fetcher, id: Digest, slots: &[NodeId], holders: &Members) {
+    pub fn mend(
+        &mut self,
+        base: &mut Base,
+        fetcher: &mut Fetcher,
+        id: Digest,
+        slots: &[NodeId],
+        holders: &Members,
+    ) {
         let Some(filled) = self.filled(base, id) else { return };
         let wanted = slots.iter().flat_map(|slot| filled.batch().entry(*slot)).map(Wanted::from);
         fetcher.want_entries(base, id, Route::Holders(holders), wanted);
     }
 
     /// Takes an answer to the job for batch `id`, and says how many of its things were of use.
-    pub fn handle_goods(&mut self, base: &mut Base, id: Digest, from: NodeId, goods: Goods) -> usize {
+    pub fn handle_goods(
+        &mut self,
+        base: &mut Base,
+        id: Digest,
+        from: NodeId,
+        goods: Goods,
+    ) -> usize {
         let Some(gathering) = self.open.get_mut(&id) else { return 0 };
         match goods {
-            Goods::Batch(entries) if gathering.batch.is_none() && entries.len() <= base.cx.roster.slots() => {
-                gathering.batch = Batch::new(entries).filter(|batch| batch.id() == id).map(Arc::new);
+            Goods::Batch(entries)
+                if gathering.batch.is_none() && entries.len() <= base.cx.roster.slots() =>
+            {
+                gathering.batch =
+                    Batch::new(entries).filter(|batch| batch.id() == id).map(Arc::new);
                 gathering.is_listed &= gathering.batch.is_none();
                 gathering.batch.is_some().into()
             }
@@ -127,7 +151,8 @@ impl Batches {
 
     /// Ends the gatherings that no one has needed since the last call.
     pub fn sweep(&mut self, base: &Base) {
-        for (id, gathering) in self.open.extract_if(.., |_, it| !std::mem::take(&mut it.is_needed)) {
+        for (id, gathering) in self.open.extract_if(.., |_, it| !std::mem::take(&mut it.is_needed))
+        {
             if let Some(filled) = gathering.filled {
                 self.done.retain(|done| done.batch().id() != id);
                 self.done.push_front(filled);
@@ -146,7 +171,11 @@ impl Gathering {
             let before = self.lacking.len();
             self.lacking.retain(|&Wanted { slot, seq, digest }| {
                 let void = (digest == Some(Digest::VOID)).then(|| Held::void(slot, seq));
-                let held = pool.find(slot, seq, digest).cloned().or(void).or_else(|| base.kernel.find(slot, seq, digest));
+                let held = pool
+                    .find(slot, seq, digest)
+                    .cloned()
+                    .or(void)
+                    .or_else(|| base.kernel.find(slot, seq, digest));
                 held.map(|held| self.items.insert(slot, held)).is_none()
             });
             if self.lacking.len() < before {
@@ -166,11 +195,17 @@ impl Gathering {
             }
         }
         let tries = fetcher.tries(need.batch);
-        let is_name_doubted = self.lacking.is_empty() || (tries >= TRIES_BY_NAME && tries.is_multiple_of(2));
+        let is_name_doubted =
+            self.lacking.is_empty() || (tries >= TRIES_BY_NAME && tries.is_multiple_of(2));
         if self.batch.is_none() && is_name_doubted {
             fetcher.want(base, need.batch, Route::Near(need.holders), Want::Batch);
         } else if self.batch.is_some() || base.cx.is_due(self.gained_at + base.pace.linger()) {
-            fetcher.want_entries(base, need.batch, Route::Near(need.holders), self.lacking.iter().copied());
+            fetcher.want_entries(
+                base,
+                need.batch,
+                Route::Near(need.holders),
+                self.lacking.iter().copied(),
+            );
         } else {
             fetcher.keep(need.batch);
         }
@@ -179,12 +214,18 @@ impl Gathering {
     fn list(&mut self, base: &Base, need: &Need) {
         let slots = base.cx.roster.slots();
         if let Some(batch) = &self.batch {
-            let rivals = self.items.extract_if(.., |slot, held| batch.entry(*slot) != Some(held.entry()));
+            let rivals =
+                self.items.extract_if(.., |slot, held| batch.entry(*slot) != Some(held.entry()));
             self.rivals.extend(rivals.map(|(_, held)| held));
-            let needed = batch.entries().iter().filter(|it| need.beyond.is_none_or(|view| view.is_raised_by(it)));
-            self.lacking = needed.filter(|it| !self.items.contains_key(&it.slot)).map(Wanted::from).collect();
+            let needed = batch
+                .entries()
+                .iter()
+                .filter(|it| need.beyond.is_none_or(|view| view.is_raised_by(it)));
+            self.lacking =
+                needed.filter(|it| !self.items.contains_key(&it.slot)).map(Wanted::from).collect();
         } else if let Some(places) = need.places.and_then(|places| places.list(slots)) {
-            self.lacking = places.into_iter().map(|(slot, seq)| Wanted { slot, seq, digest: None }).collect();
+            self.lacking =
+                places.into_iter().map(|(slot, seq)| Wanted { slot, seq, digest: None }).collect();
         } else {
             return;
         }
@@ -194,17 +235,26 @@ impl Gathering {
     fn take(&mut self, held: &Arc<Held>, is_from_mate: bool) -> bool {
         let slot = held.entry().slot;
         let at = self.lacking.binary_search_by_key(&slot, |wanted| wanted.slot).ok();
-        let Some(at) = at.filter(|at| self.lacking[*at].matches(held.entry())) else { return false };
+        let Some(at) = at.filter(|at| self.lacking[*at].matches(held.entry())) else {
+            return false;
+        };
         self.lacking.remove(at);
         self.items.insert(slot, held.clone());
         self.missed.extend(is_from_mate.then_some(slot));
         true
     }
 
-    fn take_signatures(&mut self, base: &Base, filled: &Filled, fetched: impl Iterator<Item = Arc<Held>>) -> usize {
+    fn take_signatures(
+        &mut self,
+        base: &Base,
+        filled: &Filled,
+        fetched: impl Iterator<Item = Arc<Held>>,
+    ) -> usize {
         let (mut items, mut gained) = (filled.items().to_vec(), 0);
         for held in fetched {
-            let Ok(at) = items.binary_search_by_key(held.entry(), |item| *item.entry()) else { continue };
+            let Ok(at) = items.binary_search_by_key(held.entry(), |item| *item.entry()) else {
+                continue;
+            };
             if items[at].verdict() == Some(false) {
                 if !held.is_signed(&base.cx.roster) {
                     continue;

@@ -59,7 +59,12 @@ pub(crate) struct Fetcher {
 impl Fetcher {
     pub fn new(base: &Base) -> Self {
         let byte_times = [base.cx.time_for(1 << 20).as_secs_f64() / f64::from(1 << 20); 4];
-        Self { jobs: BTreeMap::new(), budget: Budget::default(), chunk_bytes: 4 * CHUNK_BYTES_MIN, byte_times }
+        Self {
+            jobs: BTreeMap::new(),
+            budget: Budget::default(),
+            chunk_bytes: 4 * CHUNK_BYTES_MIN,
+            byte_times,
+        }
     }
 
     /// How many peers the job has asked in vain.
@@ -78,7 +83,13 @@ impl Fetcher {
     }
 
     /// The same for entries. It asks for as many as the link should carry at once.
-    pub fn want_entries(&mut self, base: &mut Base, key: Digest, route: Route, lacking: impl Iterator<Item = Wanted>) {
+    pub fn want_entries(
+        &mut self,
+        base: &mut Base,
+        key: Digest,
+        route: Route,
+        lacking: impl Iterator<Item = Wanted>,
+    ) {
         self.want_with(base, key, route, |chunk_bytes, tries| {
             let mut wanted: Vec<_> = lacking.collect();
             let most = (chunk_bytes / 256).min(wanted.len());
@@ -90,7 +101,13 @@ impl Fetcher {
         });
     }
 
-    fn want_with(&mut self, base: &mut Base, key: Digest, route: Route, want: impl FnOnce(usize, u32) -> (Want, usize)) {
+    fn want_with(
+        &mut self,
+        base: &mut Base,
+        key: Digest,
+        route: Route,
+        want: impl FnOnce(usize, u32) -> (Want, usize),
+    ) {
         let job = self.jobs.entry(key).or_default();
         job.is_wanted = true;
         if !base.cx.is_due(job.due_at) || !base.cx.is_due(self.budget.ready_at(REQUESTS_SAVED)) {
@@ -113,7 +130,9 @@ impl Fetcher {
         let byte_time = self.byte_times.into_iter().fold(f64::MAX, f64::min);
         let is_near = base.cx.grid.region_of(peer) == base.cx.grid.region_of(base.cx.me);
         let round_trip = if is_near { base.pace.trips.near } else { base.pace.trips.far };
-        let wait = round_trip * 3 / 2 + base.pace.linger() * 2 + Duration::from_secs_f64(byte_time * 2.0 * bytes as f64);
+        let wait = round_trip * 3 / 2
+            + base.pace.linger() * 2
+            + Duration::from_secs_f64(byte_time * 2.0 * bytes as f64);
         // A third of the peers may be dead, so one timeout says little about this node's link.
         job.due_at = base.cx.after(doubled(wait, job.timeouts / 2, WAIT_MAX));
         job.awaited = Some((peer, base.cx.now, count));
@@ -128,9 +147,18 @@ impl Fetcher {
     }
 
     /// `from` has answered the job with `size` bytes, and `gained` of the things in it were of use.
-    pub fn note_answer(&mut self, base: &mut Base, key: Digest, from: NodeId, size: usize, gained: usize) {
+    pub fn note_answer(
+        &mut self,
+        base: &mut Base,
+        key: Digest,
+        from: NodeId,
+        size: usize,
+        gained: usize,
+    ) {
         let Some(job) = self.jobs.get_mut(&key) else { return };
-        let Some((_, asked_at, count)) = job.awaited.take_if(|(peer, ..)| *peer == from) else { return };
+        let Some((_, asked_at, count)) = job.awaited.take_if(|(peer, ..)| *peer == from) else {
+            return;
+        };
         let took = base.cx.now.saturating_sub(asked_at);
         let is_chunk = gained > 0 && 2 * size >= self.chunk_bytes;
         if is_chunk {
@@ -146,7 +174,9 @@ impl Fetcher {
             job.tried.insert(from);
             job.tries += 1;
             let pauses = job.tries.checked_sub(EAGER_TRIES);
-            job.due_at = base.cx.now + pauses.map_or(Duration::ZERO, |it| doubled(base.pace.linger(), it / 3, PAUSE_MAX));
+            job.due_at = base.cx.now
+                + pauses
+                    .map_or(Duration::ZERO, |it| doubled(base.pace.linger(), it / 3, PAUSE_MAX));
         }
     }
 
@@ -158,7 +188,9 @@ impl Fetcher {
     /// The bytes of an answer's values.
     pub fn size_of(goods: &Goods) -> usize {
         match goods {
-            Goods::Entries(entries) => entries.iter().map(|it| it.value.len() + ENTRY_OVERHEAD_BYTES).sum(),
+            Goods::Entries(entries) => {
+                entries.iter().map(|it| it.value.len() + ENTRY_OVERHEAD_BYTES).sum()
+            }
             Goods::Nothing | Goods::Batch(_) | Goods::View(..) | Goods::Shard(_) => 0,
         }
     }
@@ -173,9 +205,12 @@ impl Job {
             Route::Holders(_) => self.tries % 3 != 2,
             Route::Only(_) => true,
         };
-        let mut among: Vec<_> = holders.iter().filter(|id| asks_holder && *id != base.cx.me).collect();
+        let mut among: Vec<_> =
+            holders.iter().filter(|id| asks_holder && *id != base.cx.me).collect();
         let is_spent = among.iter().all(|id| self.tried.contains(*id));
-        if !matches!(route, Route::Only(_)) && (among.is_empty() || (is_spent && self.tries.is_multiple_of(2))) {
+        if !matches!(route, Route::Only(_))
+            && (among.is_empty() || (is_spent && self.tries.is_multiple_of(2)))
+        {
             among = base.cx.row_mates().collect();
             // The whole row may be faulty, or as far behind.
             if among.iter().all(|id| self.tried.contains(*id)) {

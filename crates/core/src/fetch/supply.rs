@@ -49,14 +49,18 @@ impl Supply {
 
     pub fn advance(&mut self, base: &mut Base, pool: &Pool, batches: &Batches) {
         while !self.requests.is_empty() && base.cx.is_due(self.budget.ready_at(SAVED)) {
-            let had = |peer: &NodeId| self.had.get(peer).map_or(Time::ZERO, |it| it.ready_at(Duration::ZERO));
+            let had = |peer: &NodeId| {
+                self.had.get(peer).map_or(Time::ZERO, |it| it.ready_at(Duration::ZERO))
+            };
             let peer = self.requests.keys().copied().min_by_key(had).expect("there are requests");
             let request = self.requests.get_mut(&peer).and_then(VecDeque::pop_front);
             self.requests.retain(|_, place| !place.is_empty());
             let Some((job, want)) = request else { continue };
-            let looked_for = if let Want::Entries { wanted, .. } = &want { wanted.len() } else { 0 };
+            let looked_for =
+                if let Want::Entries { wanted, .. } = &want { wanted.len() } else { 0 };
             let goods = self.goods(base, pool, batches, peer, job, want).unwrap_or(Goods::Nothing);
-            let bytes = borsh::object_length(&goods).unwrap_or_default() + REQUEST_BYTES + 16 * looked_for;
+            let bytes =
+                borsh::object_length(&goods).unwrap_or_default() + REQUEST_BYTES + 16 * looked_for;
             let cost = base.cx.time_for(bytes);
             self.budget.spend(base.cx.now, cost);
             self.had.entry(peer).or_default().spend(base.cx.now, cost * 16);
@@ -64,14 +68,26 @@ impl Supply {
         }
     }
 
-    fn goods(&mut self, base: &mut Base, pool: &Pool, batches: &Batches, peer: NodeId, job: Digest, want: Want) -> Option<Goods> {
+    fn goods(
+        &mut self,
+        base: &mut Base,
+        pool: &Pool,
+        batches: &Batches,
+        peer: NodeId,
+        job: Digest,
+        want: Want,
+    ) -> Option<Goods> {
         match want {
             Want::Batch => Some(Goods::Batch(batches.batch(base, job)?.entries().to_vec())),
             Want::Entries { wanted, bytes_max } => {
                 self.pins.note_use(base.cx.now, peer, job);
-                let (mut room, filled) = (CHUNK_BYTES.min(bytes_max as usize).max(1), batches.filled(base, job));
+                let (mut room, filled) =
+                    (CHUNK_BYTES.min(bytes_max as usize).max(1), batches.filled(base, job));
                 let find = |wanted: &Wanted| {
-                    let own = filled.as_ref().and_then(|it| it.item(wanted.slot)).or(batches.item(job, wanted.slot));
+                    let own = filled
+                        .as_ref()
+                        .and_then(|it| it.item(wanted.slot))
+                        .or(batches.item(job, wanted.slot));
                     let own = own.filter(|held| wanted.matches(held.entry()));
                     own.map(|held| held.published()).or_else(|| self.find(base, pool, wanted))
                 };
@@ -82,9 +98,11 @@ impl Supply {
                 Some(Goods::Entries(wanted.iter().flat_map(find).take_while(fits).collect()))
             }
             Want::View { above, keep } => {
-                let newest = Some(base.kernel.snapshot().clone()).filter(|it| it.height() > above)?;
+                let newest =
+                    Some(base.kernel.snapshot().clone()).filter(|it| it.height() > above)?;
                 let snapshot = if keep { self.pins.pin(base, peer) } else { newest };
-                let view = || Goods::View(Box::new(snapshot.certificate.clone()), snapshot.view.clone());
+                let view =
+                    || Goods::View(Box::new(snapshot.certificate.clone()), snapshot.view.clone());
                 (snapshot.height() > above).then(view)
             }
             Want::Shard(coding) => {
@@ -99,8 +117,14 @@ impl Supply {
         }
     }
 
-    fn find(&self, base: &Base, pool: &Pool, &Wanted { slot, seq, digest }: &Wanted) -> Option<Published> {
-        let held = pool.find(slot, seq, digest).cloned().or_else(|| base.kernel.find(slot, seq, digest));
+    fn find(
+        &self,
+        base: &Base,
+        pool: &Pool,
+        &Wanted { slot, seq, digest }: &Wanted,
+    ) -> Option<Published> {
+        let held =
+            pool.find(slot, seq, digest).cloned().or_else(|| base.kernel.find(slot, seq, digest));
         held.map(|held| held.published()).or_else(|| {
             let entry = Entry { slot, seq, digest: digest? };
             let value = self.pins.snapshots().find_map(|it| it.view.value(&it.values, &entry))?;

@@ -62,7 +62,12 @@ impl Views {
     }
 
     /// Says whether it was news. A false one gets its sender banned.
-    pub fn handle_certificate(&mut self, base: &mut Base, from: NodeId, certificate: &Certificate) -> bool {
+    pub fn handle_certificate(
+        &mut self,
+        base: &mut Base,
+        from: NodeId,
+        certificate: &Certificate,
+    ) -> bool {
         let (height, best) = (certificate.height(), self.best(base).height());
         if height == best && from != base.cx.me {
             self.holders.insert(from);
@@ -99,7 +104,9 @@ impl Views {
         if self.ahead.is_empty() || std::mem::replace(&mut self.tried_with, state) == state {
             return;
         }
-        let with_contents = |certified| Some((certified, base.kernel.contents_of(&Certified::clone(certified).ballot)?));
+        let with_contents = |certified| {
+            Some((certified, base.kernel.contents_of(&Certified::clone(certified).ballot)?))
+        };
         if let Some((certified, contents)) = self.ahead.values().rev().find_map(with_contents) {
             base.kernel.adopt(certified, &contents);
             self.stuck_since = None;
@@ -109,7 +116,14 @@ impl Views {
 
     /// Fetches a whole view, unless the seals that make it up are likely to come. `is_slow`: this node's
     /// link is.
-    pub fn advance(&mut self, base: &mut Base, pool: &Pool, fetcher: &mut Fetcher, awaits_seals: bool, is_slow: bool) {
+    pub fn advance(
+        &mut self,
+        base: &mut Base,
+        pool: &Pool,
+        fetcher: &mut Fetcher,
+        awaits_seals: bool,
+        is_slow: bool,
+    ) {
         let held = base.kernel.snapshot().height();
         self.partial.take_if(|partial| partial.certified.height() <= held);
         if self.best(base).height() <= held {
@@ -123,14 +137,21 @@ impl Views {
             self.has_failed = true;
         }
         let since = *self.stuck_since.get_or_insert(base.cx.now);
-        let grace = if awaits_seals && self.lag(base) <= 3 { base.pace.step() } else { base.pace.linger() };
+        let grace =
+            if awaits_seals && self.lag(base) <= 3 { base.pace.step() } else { base.pace.linger() };
         if is_slow || base.cx.is_due(since + grace) {
             let want = Want::View { above: held, keep: is_slow || self.has_failed };
             fetcher.want(base, NEWEST, Route::Near(&self.holders), want);
         }
     }
 
-    fn fetch_values(&mut self, base: &mut Base, pool: &Pool, fetcher: &mut Fetcher, mut partial: Partial) {
+    fn fetch_values(
+        &mut self,
+        base: &mut Base,
+        pool: &Pool,
+        fetcher: &mut Fetcher,
+        mut partial: Partial,
+    ) {
         partial.lacking.retain(|entry| {
             let Entry { slot, seq, digest } = *entry;
             let fetched = self.values.get(&slot).filter(|held| held.entry() == entry);
@@ -139,11 +160,14 @@ impl Views {
             held.map(|held| self.values.insert(slot, held)).is_none()
         });
         if !partial.lacking.is_empty() {
-            let (job, lacking) = (partial.certified.ballot.view, partial.lacking.iter().map(Wanted::from));
+            let (job, lacking) =
+                (partial.certified.ballot.view, partial.lacking.iter().map(Wanted::from));
             fetcher.want_entries(base, job, Route::Holders(&partial.holder), lacking);
             return self.partial = Some(partial);
         }
-        if let Ok(contents) = Contents::gather(partial.view, |entry| self.values.get(&entry.slot).cloned()) {
+        if let Ok(contents) =
+            Contents::gather(partial.view, |entry| self.values.get(&entry.slot).cloned())
+        {
             self.rounds_per_fetch = self.best(base).ballot.round.saturating_sub(partial.begun_in);
             base.kernel.adopt(&partial.certified, &contents);
             self.stuck_since = None;
@@ -151,18 +175,31 @@ impl Views {
     }
 
     /// Takes an answer to one of its jobs, and says how many of its things were of use.
-    pub fn handle_goods(&mut self, base: &mut Base, job: Digest, from: NodeId, goods: Goods) -> usize {
+    pub fn handle_goods(
+        &mut self,
+        base: &mut Base,
+        job: Digest,
+        from: NodeId,
+        goods: Goods,
+    ) -> usize {
         match (goods, &self.partial) {
-            (Goods::View(certificate, view), None) if certificate.height() > base.kernel.snapshot().height() => {
-                let known = self.ahead.get(&certificate.height()).filter(|it| it.ballot == certificate.ballot);
-                let certified = known.cloned().or_else(|| base.kernel.check_certificate(&certificate));
+            (Goods::View(certificate, view), None)
+                if certificate.height() > base.kernel.snapshot().height() =>
+            {
+                let known = self
+                    .ahead
+                    .get(&certificate.height())
+                    .filter(|it| it.ballot == certificate.ballot);
+                let certified =
+                    known.cloned().or_else(|| base.kernel.check_certificate(&certificate));
                 let Some(certified) = certified.filter(|it| it.ballot.view == view.hash()) else {
                     base.ban(from);
                     return 0;
                 };
                 self.learn(base, from, certified.clone());
                 let lacking = view.entries().filter(|entry| !entry.is_void()).collect();
-                let (holder, begun_in) = ([from].into_iter().collect(), self.best(base).ballot.round);
+                let (holder, begun_in) =
+                    ([from].into_iter().collect(), self.best(base).ballot.round);
                 self.partial = Some(Partial { certified, view, holder, lacking, begun_in });
                 1
             }
@@ -170,7 +207,9 @@ impl Views {
                 let fetched = entries.into_iter().take(base.cx.roster.slots()).flat_map(Held::new);
                 let needed = fetched.filter(|held| partial.view.holds(held.entry()));
                 let is_new = |held: &Arc<Held>| {
-                    self.values.insert(held.entry().slot, held.clone()).is_none_or(|old| old.entry() != held.entry())
+                    self.values
+                        .insert(held.entry().slot, held.clone())
+                        .is_none_or(|old| old.entry() != held.entry())
                 };
                 needed.filter(is_new).count()
             }
@@ -179,6 +218,7 @@ impl Views {
     }
 
     pub fn has_job(&self, job: Digest) -> bool {
-        job == NEWEST || self.partial.as_ref().is_some_and(|partial| partial.certified.ballot.view == job)
+        job == NEWEST
+            || self.partial.as_ref().is_some_and(|partial| partial.certified.ballot.view == job)
     }
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use super::choice::{Bid, Decision, Pledge};
 use super::{Note, Site};
+use crate::context::doubled;
 use crate::crypto::{Digest, MultiSignature, Rank, Statement};
 use crate::members::Members;
-use crate::context::doubled;
 use crate::{Node, NodeId, Time};
 
 /// A campaign writes to every voter, so the fleet's stand-ins ask about once in this time between them.

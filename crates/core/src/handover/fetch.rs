@@ -11,11 +11,11 @@ use super::news::Favour;
 use super::node::Whole;
 use super::site::Ground;
 use super::{Note, Site};
-use crate::crypto::Digest;
-use crate::lattice::{Certificate, Entry, Published, Seq, Version, View};
 use crate::base::ENTRY_OVERHEAD_BYTES;
-use crate::fetch::CHUNK_BYTES;
 use crate::context::doubled;
+use crate::crypto::Digest;
+use crate::fetch::CHUNK_BYTES;
+use crate::lattice::{Certificate, Entry, Published, Seq, Version, View};
 use crate::{NodeId, Roster, Time};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
@@ -94,7 +94,8 @@ impl Site {
         let slots = offer.roster.previous()?.slots();
         let kernel = &self.node.base.kernel;
         let mut view = kernel.snapshot().view.clone();
-        let held = |Entry { slot, seq, digest }| Some((slot, kernel.find(slot, seq, Some(digest))?));
+        let held =
+            |Entry { slot, seq, digest }| Some((slot, kernel.find(slot, seq, Some(digest))?));
         let values = view.entries().flat_map(held).collect();
         view.0.resize(slots, Version::default());
         let (ask_at, until) = (Some(self.node.base.cx.now), self.fetch_deadline());
@@ -106,7 +107,12 @@ impl Site {
         self.node.base.cx.after(doubled(wait, self.fetch.timeouts / 2, WAIT_MAX))
     }
 
-    pub(super) fn on_values(&mut self, from: NodeId, of: Digest, slots: Vec<(NodeId, Seq, Option<Bytes>)>) {
+    pub(super) fn on_values(
+        &mut self,
+        from: NodeId,
+        of: Digest,
+        slots: Vec<(NodeId, Seq, Option<Bytes>)>,
+    ) {
         let is_asked = |it: &mut Attempt| (it.peer, it.offer.certificate.ballot.view) == (from, of);
         let Some(mut attempt) = self.fetch.attempt.take_if(is_asked) else { return };
         let mut bytes = 0;
@@ -116,7 +122,9 @@ impl Site {
                 Some(value) => Held::new(Published { slot, seq, signature: [0; 64], value }),
                 None => Some(Held::void(slot, seq)),
             };
-            let Some(held) = held.filter(|_| (attempt.next_slot..attempt.view.0.len()).contains(&at)) else {
+            let Some(held) =
+                held.filter(|_| (attempt.next_slot..attempt.view.0.len()).contains(&at))
+            else {
                 break;
             };
             bytes += held.value().len() + ENTRY_OVERHEAD_BYTES;
@@ -125,7 +133,9 @@ impl Site {
             attempt.values.insert(slot, held);
         }
         let find = |entry: &Entry| attempt.values.get(&entry.slot).cloned();
-        if let Some(contents) = Contents::gather(attempt.view.clone(), find).ok().filter(|it| it.hash() == of) {
+        if let Some(contents) =
+            Contents::gather(attempt.view.clone(), find).ok().filter(|it| it.hash() == of)
+        {
             let Attempt { offer: Offer { roster, certificate }, .. } = attempt;
             self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
         } else if bytes >= CHUNK_BYTES {
@@ -151,7 +161,11 @@ impl Site {
         {
             if version.seq != *held && bytes < CHUNK_BYTES {
                 bytes += value.len() + ENTRY_OVERHEAD_BYTES;
-                slots.push((slot, version.seq, (version.digest != Digest::VOID).then(|| value.clone())));
+                slots.push((
+                    slot,
+                    version.seq,
+                    (version.digest != Digest::VOID).then(|| value.clone()),
+                ));
             }
         }
         self.send(vec![from], Note::Values { view, slots });

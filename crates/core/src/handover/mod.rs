@@ -17,8 +17,8 @@ mod note;
 mod site;
 mod tidings;
 
-pub use choice::{Bid, Decision, Pledge};
 pub use crate::crypto::Rank;
+pub use choice::{Bid, Decision, Pledge};
 pub use note::{Enclosed, Note};
 pub use site::Site;
 pub use tidings::{Progress, Tidings};

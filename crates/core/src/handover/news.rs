@@ -45,7 +45,8 @@ impl News {
 impl Site {
     /// Whether this node will do `peer` that favour now.
     pub(super) fn allows(&mut self, peer: NodeId, favour: Favour) -> bool {
-        let (now, at) = (self.node.base.cx.now, self.news.allowed_at.entry((peer, favour)).or_default());
+        let (now, at) =
+            (self.node.base.cx.now, self.news.allowed_at.entry((peer, favour)).or_default());
         let is_allowed = now >= *at;
         if is_allowed {
             *at = now + NOTE_GAP;
@@ -115,11 +116,13 @@ impl Site {
     pub(super) fn audience(&mut self, from: NodeId) -> Vec<NodeId> {
         let base = &mut self.node.base;
         let (grid, own) = (base.cx.grid.clone(), base.cx.row());
-        let mut to = Vec::from_iter(base.cx.row_mates().filter(|_| from == base.cx.me || grid.row_of(from) != own));
+        let mut to = Vec::from_iter(
+            base.cx.row_mates().filter(|_| from == base.cx.me || grid.row_of(from) != own),
+        );
         for row in (0..grid.rows()).filter(|row| *row != own) {
             if from == base.cx.me {
- to.extend(base.pick_peer(grid.row_members(row).iter().copied()));
-}
+                to.extend(base.pick_peer(grid.row_members(row).iter().copied()));
+            }
         }
         to
     }

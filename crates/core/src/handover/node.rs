@@ -24,7 +24,8 @@ impl Node {
 
     /// Whether the node has voted under this roster, or seen a quorum do so.
     pub(super) fn has_begun(&self) -> bool {
-        self.certificate().is_some() || self.base.kernel.voted().round > self.base.cx.roster.first_round()
+        self.certificate().is_some()
+            || self.base.kernel.voted().round > self.base.cx.roster.first_round()
     }
 
     /// A hand-over to this roster whose values it holds, while the roster has no certificate.
@@ -35,11 +36,18 @@ impl Node {
             let (filled, mut view) = (sealed.filled(), empty.clone());
             filled.batch().entries().iter().for_each(|entry| _ = view.join(entry));
             let contents = Contents::gather(view, |entry| filled.item(entry.slot).cloned()).ok()?;
-            Some(Whole { certificate: Certificate { ballot, votes: sealed.seal().vouchers.clone() }, contents })
+            Some(Whole {
+                certificate: Certificate { ballot, votes: sealed.seal().vouchers.clone() },
+                contents,
+            })
         });
         held.or_else(|| {
-            let certificate = entered_on.filter(|it| it.ballot.successor.is_some() && it.ballot.weight == 0)?;
-            Some(Whole { certificate: certificate.clone(), contents: Contents::gather(empty, |_| None).ok()? })
+            let certificate =
+                entered_on.filter(|it| it.ballot.successor.is_some() && it.ballot.weight == 0)?;
+            Some(Whole {
+                certificate: certificate.clone(),
+                contents: Contents::gather(empty, |_| None).ok()?,
+            })
         })
     }
 
@@ -47,9 +55,12 @@ impl Node {
     /// one, and what that has learnt of the network.
     pub(super) fn succeed(&mut self, roster: Arc<Roster>, hand_over: Option<&Whole>) -> Self {
         let cx = &mut self.base.cx;
-        let hand_over = hand_over.and_then(|it| HandOver::check(&roster, it.certificate.clone(), it.contents.clone()));
-        let kernel = self.base.kernel.succeed(roster.clone(), hand_over.as_ref(), Nonce::draw(&mut cx.rng));
-        let mut next = Self::new(Context::new(roster, cx.me, cx.tuning.clone(), cx.entropy(), cx.now), kernel);
+        let hand_over = hand_over
+            .and_then(|it| HandOver::check(&roster, it.certificate.clone(), it.contents.clone()));
+        let kernel =
+            self.base.kernel.succeed(roster.clone(), hand_over.as_ref(), Nonce::draw(&mut cx.rng));
+        let mut next =
+            Self::new(Context::new(roster, cx.me, cx.tuning.clone(), cx.entropy(), cx.now), kernel);
         next.base.pace = self.base.pace.clone();
         next.base.pace.round_at = cx.now;
         next.board.notices().trips = self.base.pace.trips;

@@ -19,7 +19,9 @@ use crate::io::Write;
 use crate::lattice::Certificate;
 use crate::members::Members;
 use crate::message::Lane;
-use crate::{Machine, Message, Node, NodeId, Output, Reader, RequestId, Roster, Status, Time, Tuning};
+use crate::{
+    Machine, Message, Node, NodeId, Output, Reader, RequestId, Roster, Status, Time, Tuning,
+};
 
 /// One member, through every roster that lists its key. Drive it through [`Machine`].
 pub struct Site {
@@ -142,6 +144,14 @@ impl Site {
         self.reader.take().expect("a site has one reader")
     }
 
+    /// The heights of the last vote and of the snapshot in a stored record, if it has them.
+    #[cfg(feature = "lies")]
+    pub fn stated_in(record: &[u8]) -> Option<(crate::lattice::Height, crate::lattice::Height)> {
+        let mut records = vec![record.to_vec()];
+        Header::take_from(&mut records);
+        Kernel::stated_in(records.first()?)
+    }
+
     pub fn roster(&self) -> &Arc<Roster> {
         &self.node.base.cx.roster
     }
@@ -169,7 +179,9 @@ impl Site {
         }
 
         let (mut node, proof) = match ground {
-            Ground::HandOver(whole) => (self.node.succeed(roster.clone(), Some(&whole)), whole.certificate),
+            Ground::HandOver(whole) => {
+                (self.node.succeed(roster.clone(), Some(&whole)), whole.certificate)
+            }
             Ground::Certificate(from, certificate) => {
                 let mut node = self.node.succeed(roster.clone(), None);
                 node.views.handle_certificate(&mut node.base, from, &certificate);
@@ -221,7 +233,10 @@ impl Machine for Site {
             return;
         }
         if message.lane() == Lane::Read {
-            return self.reader.iter_mut().for_each(|it| it.handle_message(now, from, message.clone()));
+            return self
+                .reader
+                .iter_mut()
+                .for_each(|it| it.handle_message(now, from, message.clone()));
         }
         match message.opened() {
             (_, Message::Handover(note)) => self.on_note(from, *note),
@@ -243,7 +258,10 @@ impl Machine for Site {
     }
 
     fn handle_scan(&mut self, now: Time, request: RequestId) {
-        self.reader.as_mut().expect("scans go to the reader once it is taken").handle_scan(now, request);
+        self.reader
+            .as_mut()
+            .expect("scans go to the reader once it is taken")
+            .handle_scan(now, request);
     }
 
     fn handle_cancel(&mut self, request: RequestId) {
@@ -287,10 +305,11 @@ impl Machine for Site {
 
     fn poll_output(&mut self) -> Option<Output> {
         loop {
-            let output = self.take_tidings().or_else(|| self.outputs.pop_front()).or_else(|| {
-                self.rekeyed = Members::default();
-                self.take_output()
-            })?;
+            let output =
+                self.take_tidings().or_else(|| self.outputs.pop_front()).or_else(|| {
+                    self.rekeyed = Members::default();
+                    self.take_output()
+                })?;
             if !matches!(output, Output::Wake) || self.reader.is_none() {
                 return Some(output);
             }

@@ -11,7 +11,8 @@ use stillframe_kernel::{Effect, Kernel};
 
 use self::skipping::Skipping;
 use crate::agree::{
-    Collector, Cuts, Cutter, Outcome, Pleas, Recaps, Ripening, RoundState, Seals, Stock, Voter, answer_probe,
+    Collector, Cuts, Cutter, Outcome, Pleas, Recaps, Ripening, RoundState, Seals, Stock, Voter,
+    answer_probe,
 };
 use crate::base::Base;
 use crate::context::Context;
@@ -73,7 +74,12 @@ impl Node {
         let me = base.cx.me;
         stored.iter().for_each(|stored| _ = views.handle_certificate(&mut base, me, stored));
         Self {
-            stock: Stock { pool: Pool::new(slots), wave: Wave::default(), fetcher: Fetcher::new(&base), batches: Batches::default() },
+            stock: Stock {
+                pool: Pool::new(slots),
+                wave: Wave::default(),
+                fetcher: Fetcher::new(&base),
+                batches: Batches::default(),
+            },
             relay: Relay::new(&base),
             sources: Sources::new(&base),
             skipping: Skipping::default(),
@@ -120,9 +126,13 @@ impl Node {
             Message::Skipping => self.relay.handle_subscribe(base, from, false),
             Message::Plea(entry) => {
                 let slot = entry.slot;
-                self.pleas.handle_plea(base, stock, from, *entry).then(|| self.ripening.note_plea(slot));
+                self.pleas
+                    .handle_plea(base, stock, from, *entry)
+                    .then(|| self.ripening.note_plea(slot));
             }
-            Message::Probe { salt, places, prints } => answer_probe(base, &stock.pool, from, salt, &places, &prints),
+            Message::Probe { salt, places, prints } => {
+                answer_probe(base, &stock.pool, from, salt, &places, &prints)
+            }
             Message::Lacking { salt, slots } => self.cutter.handle_lacking(from, salt, &slots),
             Message::Cut(proposal) => {
                 (proposal.cut.round > base.round()).then(|| self.recaps.note_ahead(base, from));
@@ -146,15 +156,22 @@ impl Node {
             Message::Recap(recap) => self.recaps.handle_recap(base, &mut self.voter, from, *recap),
             Message::Proofs(proofs) => self.evidence.handle_proofs(base, from, proofs),
             Message::Want { job, want } => self.supply.handle_want(base, from, job, want),
-            Message::Supply { job, goods } if stock.fetcher.has_asked(job, from) => self.take_goods(from, job, goods),
+            Message::Supply { job, goods } if stock.fetcher.has_asked(job, from) => {
+                self.take_goods(from, job, goods)
+            }
             Message::Supply { .. } => {}
             Message::Inquiry(nonce) => {
                 let answer = base.kernel.answer(nonce);
-                answer.into_iter().for_each(|answer| base.cx.send(from, Message::Answer(Box::new(answer))));
+                answer
+                    .into_iter()
+                    .for_each(|answer| base.cx.send(from, Message::Answer(Box::new(answer))));
             }
             Message::Answer(answer) => {
-                let is_held = |id: &Digest| base.kernel.seals().iter().any(|sealed| sealed.id() == *id);
-                if answer.base > base.kernel.snapshot().height() || !answer.seals.iter().all(is_held) {
+                let is_held =
+                    |id: &Digest| base.kernel.seals().iter().any(|sealed| sealed.id() == *id);
+                if answer.base > base.kernel.snapshot().height()
+                    || !answer.seals.iter().all(is_held)
+                {
                     self.recaps.note_ahead(base, from);
                 }
                 base.kernel.handle_answer(from, *answer);
@@ -167,7 +184,9 @@ impl Node {
         let size = Fetcher::size_of(&goods);
         let gained = match goods {
             Goods::Shard(shard) => base.kernel.handle_shard(*shard).into(),
-            goods if Ripening::has_job(job) => self.ripening.handle_goods(base, &mut stock.pool, goods),
+            goods if Ripening::has_job(job) => {
+                self.ripening.handle_goods(base, &mut stock.pool, goods)
+            }
             goods if self.views.has_job(job) => self.views.handle_goods(base, job, from, goods),
             goods => stock.batches.handle_goods(base, job, from, goods),
         };
@@ -177,7 +196,8 @@ impl Node {
     /// The round's collectors send each certificate to all, whoever made it. Among a few, all make their own.
     fn pass_on(&mut self, certificate: &Certificate, is_own: bool) {
         let (base, round) = (&mut self.base, certificate.ballot.round);
-        let collects = round == base.round() && base.order(round).collectors().contains(&base.cx.me);
+        let collects =
+            round == base.round() && base.order(round).collectors().contains(&base.cx.me);
         let is_usual = base.cx.grid.is_flat() && !self.cutter.stands_in;
         if (is_own || collects) && !(is_usual && is_own) {
             base.cx.broadcast(Message::Certificate(Box::new(certificate.clone())));
@@ -245,7 +265,8 @@ impl Node {
         // A node that is far behind has nothing to tell the rest about their round.
         if takes_part && self.views.lag(base) <= 1 && base.kernel.may_vote() {
             let is_wanted = is_wanted || self.recaps.is_urged(base);
-            let state = RoundState { cuts: &self.cuts, voter: &self.voter, pleas: &self.pleas, is_wanted };
+            let state =
+                RoundState { cuts: &self.cuts, voter: &self.voter, pleas: &self.pleas, is_wanted };
             if self.cutter.advance(base, stock, &mut self.ripening, state) {
                 Recaps::stand_in(base, &mut self.voter);
             }
@@ -254,7 +275,13 @@ impl Node {
         self.recaps.advance(base, &self.voter, is_wanted, is_open);
 
         let awaits_seals = self.seals.is_pending() || stock.batches.is_gathering();
-        self.views.advance(base, &stock.pool, &mut stock.fetcher, awaits_seals, self.sources.is_skipping());
+        self.views.advance(
+            base,
+            &stock.pool,
+            &mut stock.fetcher,
+            awaits_seals,
+            self.sources.is_skipping(),
+        );
         self.supply.advance(base, &stock.pool, &stock.batches);
         let missed = std::mem::take(&mut stock.batches.missed);
         (!missed.is_empty()).then(|| self.sources.note_missed(base, &missed));
@@ -270,7 +297,9 @@ impl Node {
         let Self { base, stock, cuts, .. } = self;
         let owners = |base: &Base, cut: &Cut| {
             let batch = stock.batches.batch(base, cut.batch);
-            batch.map(|it| it.entries().iter().map(|entry| entry.slot).collect()).or_else(|| cuts.owners(base, cut))
+            batch
+                .map(|it| it.entries().iter().map(|entry| entry.slot).collect())
+                .or_else(|| cuts.owners(base, cut))
         };
         match self.collector.advance(base, &self.evidence, owners) {
             None => return false,
@@ -307,7 +336,9 @@ impl Node {
                     self.writes.push_back((write.number, self.base.cx.now));
                     Output::Write(write)
                 }
-                Effect::Updated { request, seq, superseded, snapshot } => Output::Updated { request, seq, superseded, snapshot },
+                Effect::Updated { request, seq, superseded, snapshot } => {
+                    Output::Updated { request, seq, superseded, snapshot }
+                }
                 Effect::Advanced(snapshot) => {
                     self.base.cx.outputs.push_front(Output::Wake);
                     self.note_snapshot();

@@ -29,7 +29,9 @@ impl Skipping {
         let (now, lag) = (base.cx.now, views.lag(base));
         if sources.is_skipping() {
             let has_stopped = lag == 0 && base.cx.is_due(views.best_at + base.pace.step());
-            if (views.rounds_per_fetch < LAG_MAX && lag < LAG_MAX || has_stopped) && base.cx.is_due(self.resume_at) {
+            if (views.rounds_per_fetch < LAG_MAX && lag < LAG_MAX || has_stopped)
+                && base.cx.is_due(self.resume_at)
+            {
                 sources.set_skipping(base, false);
             }
             return has_stopped || !sources.is_skipping();
@@ -37,9 +39,13 @@ impl Skipping {
         // A node that has just started is behind for another reason.
         if lag < LAG_MAX || base.kernel.floor().is_none() && now < base.pace.round_at + SKIP_FOR {
             self.lags_since.take_if(|_| lag <= 1);
-        } else if base.cx.is_due(*self.lags_since.get_or_insert(now) + LAG_FOR.max(base.pace.trips.far * 2).min(SKIP_FOR * 2)) {
+        } else if base.cx.is_due(
+            *self.lags_since.get_or_insert(now)
+                + LAG_FOR.max(base.pace.trips.far * 2).min(SKIP_FOR * 2),
+        ) {
             self.relapses = if now < self.resume_at + SKIP_FOR_MAX { self.relapses + 1 } else { 0 };
-            (self.lags_since, self.resume_at) = (None, now + doubled(SKIP_FOR, self.relapses, SKIP_FOR_MAX));
+            (self.lags_since, self.resume_at) =
+                (None, now + doubled(SKIP_FOR, self.relapses, SKIP_FOR_MAX));
             sources.set_skipping(base, true);
         }
         !sources.is_skipping()

@@ -20,10 +20,12 @@ impl Node {
         if self.base.cx.is_due(self.look_at) {
             self.look_at = self.base.cx.after(LOOK_EVERY);
             let is_absent = |id: &NodeId| {
-                let is_recent = notices.heard_at[usize::from(*id)].is_some_and(|at| now < at + self.silence_max());
+                let is_recent = notices.heard_at[usize::from(*id)]
+                    .is_some_and(|at| now < at + self.silence_max());
                 !is_recent || notices.abstaining.contains(*id)
             };
-            let (roster, absent) = (&self.base.cx.roster, Members::from_iter(self.base.cx.others().filter(is_absent)));
+            let (roster, absent) =
+                (&self.base.cx.roster, Members::from_iter(self.base.cx.others().filter(is_absent)));
             // If too many seem absent, it is this node that cannot tell.
             let is_known = absent.len() + roster.quorum() <= roster.voters().len();
             self.base.peers.absent = if is_known { absent } else { Members::default() };
@@ -50,19 +52,23 @@ impl Node {
 
     pub(crate) fn status(&self, now: Time) -> Status {
         let (cx, peers, notices) = (&self.base.cx, &self.base.peers, self.board.notices());
-        let certified_at = (self.views.best_at > self.restart.started_at).then_some(self.views.best_at);
-        let quorum_heard_ago = notices.quorum_heard_at.max(certified_at).map(|at| now.saturating_sub(at));
+        let certified_at =
+            (self.views.best_at > self.restart.started_at).then_some(self.views.best_at);
+        let quorum_heard_ago =
+            notices.quorum_heard_at.max(certified_at).map(|at| now.saturating_sub(at));
         let abstains = |id: &NodeId| match *id == cx.me {
             true => !self.can_vote(now),
             false => self.is_heard(&notices, *id, now) && notices.abstaining.contains(*id),
         };
-        let is_shunned = |id: &NodeId| peers.is_banned(*id, now) || peers.bad_shares.contains_key(id);
+        let is_shunned =
+            |id: &NodeId| peers.is_banned(*id, now) || peers.bad_shares.contains_key(id);
         Status {
             standing: self.base.kernel.saved_standing(),
             round: self.base.kernel.snapshot().round(),
             lead: Order::new(&cx.roster, &cx.grid, &cx.tuning, self.base.round()).members()[0],
             quorum_heard_ago,
-            ready: self.can_vote(now) && quorum_heard_ago.is_some_and(|ago| ago < self.silence_max()),
+            ready: self.can_vote(now)
+                && quorum_heard_ago.is_some_and(|ago| ago < self.silence_max()),
             disk_hangs: self.disk_hangs(now),
             unheard: cx.others().filter(|id| !self.is_heard(&notices, *id, now)).collect(),
             not_voting: cx.roster.voters().iter().filter(abstains).collect(),

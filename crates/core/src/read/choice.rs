@@ -45,8 +45,13 @@ impl Choice {
     }
 
     /// The block's hubs, best first.
-    pub fn ranked<'a>(&'a self, cx: &'a Context, block: usize) -> impl Iterator<Item = NodeId> + 'a {
-        let (hubs, rests) = (cx.grid.hubs(block), |hub: &NodeId| self.record(*hub).rests_until > cx.now);
+    pub fn ranked<'a>(
+        &'a self,
+        cx: &'a Context,
+        block: usize,
+    ) -> impl Iterator<Item = NodeId> + 'a {
+        let (hubs, rests) =
+            (cx.grid.hubs(block), |hub: &NodeId| self.record(*hub).rests_until > cx.now);
         hubs.clone().filter(move |hub| !rests(hub)).chain(hubs.filter(rests))
     }
 

@@ -67,7 +67,16 @@ impl Hub {
         let size = [cx.grid.block_members(block).len(); 4];
         let (waiting, open) = Default::default();
         let rank = if cx.grid.is_flat() { 0 } else { rank };
-        Self { block, rank, waiting, asked_at: Time::ZERO, crowd: 0, open, prompt: size, total: size }
+        Self {
+            block,
+            rank,
+            waiting,
+            asked_at: Time::ZERO,
+            crowd: 0,
+            open,
+            prompt: size,
+            total: size,
+        }
     }
 
     /// A scanner's newer nonce serves its older scans too.
@@ -110,7 +119,9 @@ impl Hub {
         let gap = gap(cx, trips);
         let is_popular = self.crowd * 40 >= cx.roster.voters().len();
         match self.rank {
-            _ if !cx.grid.is_flat() && self.waiting.values().all(|request| request.idle) => IDLE_GAP,
+            _ if !cx.grid.is_flat() && self.waiting.values().all(|request| request.idle) => {
+                IDLE_GAP
+            }
             0 => gap,
             1..8 if is_popular => gap,
             1..8 => gap * 3,
@@ -124,7 +135,8 @@ impl Hub {
         let is_crowded = waiting.len() > 16
             && (since * POLLS_PER_SECOND_MAX).as_secs_f64() * 0.9 < waiting.len() as f64;
         self.crowd = waiting.len();
-        let (number, scanners) = (cx.rng.next_u64(), waiting.iter().map(|(id, it)| (*id, it.nonce)));
+        let (number, scanners) =
+            (cx.rng.next_u64(), waiting.iter().map(|(id, it)| (*id, it.nonce)));
         let voters = cx.grid.block_members(self.block).to_vec();
         cx.send_all(voters, Read::Question { number, scanners: scanners.collect() });
         if self.open.len() >= cx.cap(OPEN_MAX, 2) {
@@ -156,7 +168,11 @@ impl Hub {
         }
         // With nine tenths of each block, a scanner can do without a quarter of the hubs.
         let enough = size - size / 10;
-        let marks = [enough, self.prompt.into_iter().fold(0, usize::max), self.total.into_iter().fold(0, usize::max)];
+        let marks = [
+            enough,
+            self.prompt.into_iter().fold(0, usize::max),
+            self.total.into_iter().fold(0, usize::max),
+        ];
         let is_due = count > question.reported
             && (is_late || marks.iter().any(|mark| (question.reported + 1..=count).contains(mark)));
         let usable: usize = question.stated.range(..=held).map(|(_, voters)| voters.len()).sum();
@@ -164,8 +180,13 @@ impl Hub {
             let (scanner, Some(request)) = question.scanners[index] else { continue };
             let is_own = scanner == cx.me;
             if if is_own { is_news } else { is_due } {
-                cx.send(scanner, Read::Report(Box::new(question.report(self.block, index, request))));
-                question.scanners[index].1.take_if(|it| !is_own && !it.thorough && usable >= enough);
+                cx.send(
+                    scanner,
+                    Read::Report(Box::new(question.report(self.block, index, request))),
+                );
+                question.scanners[index]
+                    .1
+                    .take_if(|it| !is_own && !it.thorough && usable >= enough);
             }
         }
         if is_due {

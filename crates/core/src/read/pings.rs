@@ -39,7 +39,8 @@ impl Pings {
         self.sent += 1;
         let is_near = self.sent % 3 == 1;
         let region = cx.grid.region_of(cx.me);
-        let (own, others): (Vec<_>, Vec<_>) = cx.others().partition(|id| cx.grid.region_of(*id) == region);
+        let (own, others): (Vec<_>, Vec<_>) =
+            cx.others().partition(|id| cx.grid.region_of(*id) == region);
         let among = match is_near {
             true => cx.row_mates().collect(),
             false if own.len() + 1 >= cx.roster.quorum() => own,

@@ -30,7 +30,13 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub(crate) fn new(board: Arc<Board>, me: NodeId, tuning: Tuning, entropy: [u8; 32], now: Time) -> Self {
+    pub(crate) fn new(
+        board: Arc<Board>,
+        me: NodeId,
+        tuning: Tuning,
+        entropy: [u8; 32],
+        now: Time,
+    ) -> Self {
         let cx = Context::new(board.witness.roster().clone(), me, tuning, entropy, now);
         let scanner = Scanner::new(&cx, Freshness::new(board.witness.clone()), BTreeMap::new());
         let (hubs, askers) = Default::default();
@@ -47,7 +53,8 @@ impl Reader {
         while let Some(board) = self.board.successor.get().cloned() {
             let (roster, entropy) = (board.witness.roster().clone(), self.cx.entropy());
             let mut cx = Context::new(roster, self.cx.me, self.cx.tuning.clone(), entropy, now);
-            cx.outputs = self.cx.outputs.drain(..).filter(|it| !matches!(it, Output::Send { .. })).collect();
+            cx.outputs =
+                self.cx.outputs.drain(..).filter(|it| !matches!(it, Output::Send { .. })).collect();
             self.scanner = self.scanner.take().map(|scanner| scanner.move_to(&cx, &board));
             (self.cx, self.board, self.hubs) = (cx, board, BTreeMap::new());
         }
@@ -144,7 +151,9 @@ impl Reader {
     /// Only [`Output::Send`], [`Output::Scanned`] and [`Output::Wake`].
     pub fn poll_output(&mut self) -> Option<Output> {
         Some(match self.cx.outputs.pop_front()? {
-            Output::Send { to, message } => Output::Send { to, message: message.under(self.cx.roster.number()) },
+            Output::Send { to, message } => {
+                Output::Send { to, message: message.under(self.cx.roster.number()) }
+            }
             output => output,
         })
     }

@@ -101,8 +101,16 @@ impl Scanner {
     }
 
     /// R13: a tag that checks is the voter's answer to the nonce.
-    pub fn handle_report(&mut self, cx: &mut Context, board: &Board, trips: RoundTrips, from: NodeId, report: Report) {
-        let (Report { nonce, parts, abstaining, crowded, .. }, block) = (&report, usize::from(report.block));
+    pub fn handle_report(
+        &mut self,
+        cx: &mut Context,
+        board: &Board,
+        trips: RoundTrips,
+        from: NodeId,
+        report: Report,
+    ) {
+        let (Report { nonce, parts, abstaining, crowded, .. }, block) =
+            (&report, usize::from(report.block));
         let is_its = |ask: &Ask| (ask.block, ask.hub) == (block, from);
         let is_asked = |poll: &Poll| poll.request.nonce == *nonce && poll.asks.iter().any(is_its);
         let Some(at) = self.polls.iter().position(is_asked) else { return };
@@ -117,7 +125,8 @@ impl Scanner {
         let (mut heard, mut usable) = (ids(abstaining), Members::default());
         let (abstainers, round) = (heard.len(), board.witness.height().round);
         for part in parts {
-            let right = self.freshness.take_tags(*nonce, part.voted, &ids(&part.voters), &part.tags);
+            let right =
+                self.freshness.take_tags(*nonce, part.voted, &ids(&part.voters), &part.tags);
             // Votes of rounds that are far off will not be certified in time.
             let near = right.iter().filter(|_| part.voted.round <= round + 2);
             usable.extend(near.map(|id| grid.place_in_block(*id) as NodeId));
@@ -148,7 +157,8 @@ impl Scanner {
         }
         let earlier = self.polls.range_mut(..at).flat_map(|poll| &mut poll.asks);
         earlier.filter(|ask| is_its(ask)).for_each(|ask| ask.is_excused |= ask.right.is_empty());
-        self.crowding = if *crowded { (self.crowding + 1).min(32) } else { self.crowding.saturating_sub(1) };
+        self.crowding =
+            if *crowded { (self.crowding + 1).min(32) } else { self.crowding.saturating_sub(1) };
     }
 
     pub fn advance(&mut self, cx: &mut Context, board: &Board, trips: RoundTrips) {
@@ -168,7 +178,8 @@ impl Scanner {
                 self.hedge(cx, at);
             }
             let poll = &self.polls[at];
-            awaits_view |= !poll.request.idle && poll.quorum_at.is_some_and(|at| cx.is_due(at + late));
+            awaits_view |=
+                !poll.request.idle && poll.quorum_at.is_some_and(|at| cx.is_due(at + late));
         }
         if std::mem::replace(&mut board.notices().awaits_view, awaits_view) != awaits_view {
             cx.outputs.push_back(Output::Wake);
@@ -180,9 +191,11 @@ impl Scanner {
             return;
         }
         let Some((nonce, snapshot, scans)) = self.freshness.release() else { return };
-        let at = self.polls.iter().position(|poll| poll.request.nonce == nonce).expect("both have it");
+        let at =
+            self.polls.iter().position(|poll| poll.request.nonce == nonce).expect("both have it");
         self.polls.range_mut(..=at).for_each(|poll| poll.is_served = true);
-        let (sent_at, quorum_at) = (self.polls[at].sent_at, self.polls[at].quorum_at.unwrap_or(cx.now));
+        let (sent_at, quorum_at) =
+            (self.polls[at].sent_at, self.polls[at].quorum_at.unwrap_or(cx.now));
         for request in scans {
             let stages = ScanStages {
                 queued: sent_at.saturating_sub(self.begun_at.remove(&request).unwrap_or(sent_at)),
@@ -194,9 +207,11 @@ impl Scanner {
     }
 
     fn begin_poll(&mut self, cx: &mut Context, trips: RoundTrips) {
-        let crowded = Duration::from_secs(1) * cx.roster.voters().len() as u32 / POLLS_PER_SECOND_MAX;
+        let crowded =
+            Duration::from_secs(1) * cx.roster.voters().len() as u32 / POLLS_PER_SECOND_MAX;
         let mut pace = gap(cx, trips).max(if self.crowding > 8 { crowded } else { Duration::ZERO });
-        let is_full = self.polls.iter().filter(|it| !it.is_served).count() >= cx.cap(UNSERVED_MAX, 2);
+        let is_full =
+            self.polls.iter().filter(|it| !it.is_served).count() >= cx.cap(UNSERVED_MAX, 2);
         if is_full {
             pace = pace.max(self.polls.back().map_or(pace, |poll| poll.late(cx, trips) * 2));
         }
@@ -219,8 +234,17 @@ impl Scanner {
             idle,
         };
         let (sent_at, asks) = (cx.now, Vec::new());
-        let mut poll = Poll { request, sent_at, asks, hedges: 0, hedged_at: sent_at, quorum_at: None, is_served: false };
-        let picks = (0..cx.grid.blocks()).flat_map(|at| self.choice.pick(cx, at).into_iter().map(move |hub| (at, hub)));
+        let mut poll = Poll {
+            request,
+            sent_at,
+            asks,
+            hedges: 0,
+            hedged_at: sent_at,
+            quorum_at: None,
+            is_served: false,
+        };
+        let picks = (0..cx.grid.blocks())
+            .flat_map(|at| self.choice.pick(cx, at).into_iter().map(move |hub| (at, hub)));
         poll.ask(cx, &Vec::from_iter(picks), &mut self.own_asks);
         self.polls.push_back(poll);
         if !idle {
@@ -246,7 +270,8 @@ impl Scanner {
             let is_short = answers == 0 || self.choice.is_short(block, answers);
             let is_needy = is_short || (step > 0 && answers < size && !poll.request.idle);
             if is_needy && may_spend && (poll.quorum_at.is_none() || step > 0) {
-                let untried = self.choice.ranked(cx, block).filter(|hub| asks().all(|ask| ask.hub != *hub));
+                let untried =
+                    self.choice.ranked(cx, block).filter(|hub| asks().all(|ask| ask.hub != *hub));
                 let count = if step == 0 || poll.request.idle { 2 } else { 4 };
                 picks.extend(untried.take(count).map(|hub| (block, hub)));
                 cost += count;
@@ -270,13 +295,18 @@ impl Scanner {
             let asked_at = poll.asks.last().map_or(poll.sent_at, |ask| ask.at);
             let late = poll.late(cx, trips);
             // A census also hears the slowest voters, but its hubs are judged as soon as a poll needs it.
-            let is_patient = poll.request.thorough && poll.hedges == 0 && poll.asks.len() == cx.grid.blocks();
+            let is_patient =
+                poll.request.thorough && poll.hedges == 0 && poll.asks.len() == cx.grid.blocks();
             let ends_at = match poll.is_served {
                 true if self.polls.len() > KEPT_MAX => cx.now,
                 true if is_patient => asked_at + late.max(CENSUS_EVERY / 2),
-                true if poll.hedges > 0 => asked_at + late.min(cx.now.saturating_sub(asked_at) * 2 + late / 2),
+                true if poll.hedges > 0 => {
+                    asked_at + late.min(cx.now.saturating_sub(asked_at) * 2 + late / 2)
+                }
                 true => asked_at + late,
-                false if poll.request.idle || !self.freshness.has_scans() => poll.sent_at + (late * 3).max(CENSUS_EVERY),
+                false if poll.request.idle || !self.freshness.has_scans() => {
+                    poll.sent_at + (late * 3).max(CENSUS_EVERY)
+                }
                 false => return,
             };
             if !cx.is_due(ends_at) {
@@ -298,7 +328,8 @@ impl Scanner {
             let margin = if poll.hedges > 1 { 0 } else { cx.grid.block_members(block).len() / 8 };
             for ask in asks() {
                 let beats = |other: &Ask| {
-                    other.timely.iter().filter(|place| !ask.timely.contains(*place)).count() > margin
+                    other.timely.iter().filter(|place| !ask.timely.contains(*place)).count()
+                        > margin
                         || (ask.right.is_empty() && !other.right.is_empty())
                 };
                 if asks().any(beats) {
@@ -323,11 +354,21 @@ impl Poll {
         for &(block, hub) in hubs {
             match self.asks.iter_mut().find(|ask| (ask.block, ask.hub) == (block, hub)) {
                 // A hub that was not asked to be thorough gets a second chance.
-                Some(ask) if !ask.was_thorough && !ask.timely.is_empty() => (ask.at, ask.was_thorough) = (cx.now, thorough),
+                Some(ask) if !ask.was_thorough && !ask.timely.is_empty() => {
+                    (ask.at, ask.was_thorough) = (cx.now, thorough)
+                }
                 Some(_) => {}
                 None => {
                     let (right, timely) = Default::default();
-                    self.asks.push(Ask { block, hub, at: cx.now, was_thorough: thorough, right, timely, is_excused: false });
+                    self.asks.push(Ask {
+                        block,
+                        hub,
+                        at: cx.now,
+                        was_thorough: thorough,
+                        right,
+                        timely,
+                        is_excused: false,
+                    });
                 }
             }
             own.extend((hub == cx.me).then_some((block, self.request)));

@@ -37,7 +37,9 @@ impl Packer {
         let mut packed = vec![0; whole.bytes.len() * 7 / 8];
         let context = self.packing.get_or_insert_default();
         match context.compress_using_dict(&mut packed[..], &whole.bytes, dictionary, ZSTD_LEVEL) {
-            Ok(length) => Pushed { base, bytes: Bytes::copy_from_slice(&packed[..length]), ..whole },
+            Ok(length) => {
+                Pushed { base, bytes: Bytes::copy_from_slice(&packed[..length]), ..whole }
+            }
             Err(_) => {
                 self.rest = REST_ENTRIES;
                 whole

@@ -22,13 +22,17 @@ pub(crate) struct Evidence {
 impl Evidence {
     pub fn handle_proofs(&mut self, base: &Base, from: NodeId, proofs: Vec<Proof>) {
         let place = self.unchecked.entry(from).or_default();
-        place.extend(proofs.into_iter().take(PROOFS_PER_MESSAGE_MAX).filter(|it| !base.peers.has(it)));
+        place.extend(
+            proofs.into_iter().take(PROOFS_PER_MESSAGE_MAX).filter(|it| !base.peers.has(it)),
+        );
         place.truncate(base.cx.cap(4 * PROOFS_PER_MESSAGE_MAX, 1));
     }
 
     /// Those whose shares are said to be bad. A collector leaves them out if it can do without them.
     pub fn accused(&self) -> Members {
-        let accused = |proof: &Proof| if let Proof::BadShare(share) = proof { Some(share.voter) } else { None };
+        let accused = |proof: &Proof| {
+            if let Proof::BadShare(share) = proof { Some(share.voter) } else { None }
+        };
         self.unchecked.values().flatten().flat_map(accused).collect()
     }
 
@@ -75,7 +79,9 @@ impl Evidence {
         let later = self.unchecked.range(self.checked_for + 1..).chain(&self.unchecked);
         let Some(peer) = later.map(|(peer, _)| *peer).next() else { return };
         self.checked_for = peer;
-        let Some(proof) = self.unchecked.get_mut(&peer).and_then(VecDeque::pop_front) else { return };
+        let Some(proof) = self.unchecked.get_mut(&peer).and_then(VecDeque::pop_front) else {
+            return;
+        };
         let is_valid = match &proof {
             Proof::Equivocation(pair) => pair.is_valid(&base.cx.roster),
             Proof::BadShare(share) => share.convicts(&base.cx.roster),

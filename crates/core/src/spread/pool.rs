@@ -54,7 +54,12 @@ impl Pool {
     }
 
     /// Returns the entry, unless it is of no use or must wait for its base. Its slot must be a voter's.
-    pub(super) fn take_pushed(&mut self, base: &mut Base, from: NodeId, pushed: &Pushed) -> Option<Arc<Held>> {
+    pub(super) fn take_pushed(
+        &mut self,
+        base: &mut Base,
+        from: NodeId,
+        pushed: &Pushed,
+    ) -> Option<Arc<Held>> {
         let Pushed { slot, seq, signature, .. } = *pushed;
         if seq <= base.kernel.snapshot().view.seq(slot) || pushed.bytes.len() > VALUE_BYTES_MAX {
             return None;
@@ -63,7 +68,8 @@ impl Pool {
             pushed.bytes.clone()
         } else {
             let known = base.kernel.find(slot, pushed.base, None);
-            let Some(earlier) = known.or_else(|| self.find(slot, pushed.base, None).cloned()) else {
+            let Some(earlier) = known.or_else(|| self.find(slot, pushed.base, None).cloned())
+            else {
                 self.parked.insert(slot, (from, pushed.clone()));
                 return None;
             };
@@ -76,22 +82,33 @@ impl Pool {
     /// The differences whose bases have come since, each with its sender.
     pub(super) fn unpark(&mut self, base: &Base) -> Vec<(NodeId, Pushed)> {
         self.parked.retain(|slot, (_, pushed)| pushed.seq > base.kernel.snapshot().view.seq(*slot));
-        let has_base = |slot: &NodeId, (_, it): &mut (_, Pushed)| base.kernel.find(*slot, it.base, None).is_some();
+        let has_base = |slot: &NodeId, (_, it): &mut (_, Pushed)| {
+            base.kernel.find(*slot, it.base, None).is_some()
+        };
         self.parked.extract_if(.., has_base).map(|(_, parked)| parked).collect()
     }
 
     /// Returns the pool's copy, unless the entry is of no use. Its slot must be a voter's.
-    pub fn insert(&mut self, base: &mut Base, held: Arc<Held>, sender: Option<NodeId>) -> Option<Arc<Held>> {
+    pub fn insert(
+        &mut self,
+        base: &mut Base,
+        held: Arc<Held>,
+        sender: Option<NodeId>,
+    ) -> Option<Arc<Held>> {
         let Entry { slot, seq, .. } = *held.entry();
         if base.peers.is_equivocator(slot) || seq <= base.kernel.snapshot().view.seq(slot) {
             return None;
         }
-        if let Some(same) = self.find(slot, seq, None).filter(|same| same.signed() == held.signed()) {
+        if let Some(same) = self.find(slot, seq, None).filter(|same| same.signed() == held.signed())
+        {
             return Some(same.clone());
         }
         self.compare(base, &held);
         if self.find(slot, seq, None).is_some() {
-            sender.into_iter().filter(|_| held.verdict() == Some(false)).for_each(|it| base.ban(it));
+            sender
+                .into_iter()
+                .filter(|_| held.verdict() == Some(false))
+                .for_each(|it| base.ban(it));
             return None;
         }
         let items = &mut self.slots[usize::from(slot)];
@@ -106,7 +123,10 @@ impl Pool {
     /// If the pool has something else at `other`'s slot and seq, either is forged or their owner lies.
     pub fn compare(&mut self, base: &mut Base, other: &Held) {
         let Entry { slot, seq, digest } = *other.entry();
-        let Some(own) = self.find(slot, seq, None).filter(|own| own.signed() != other.signed()) else { return };
+        let Some(own) = self.find(slot, seq, None).filter(|own| own.signed() != other.signed())
+        else {
+            return;
+        };
         if !own.is_signed(&base.cx.roster) {
             self.drop_forged(base, slot);
         } else if other.is_signed(&base.cx.roster) && own.entry().digest != digest {
@@ -116,7 +136,9 @@ impl Pool {
 
     /// Drops the slot's entries that have turned out to be forged. Correct relays check what they send.
     pub fn drop_forged(&mut self, base: &mut Base, slot: NodeId) {
-        for item in self.slots[usize::from(slot)].extract_if(.., |it| it.held.verdict() == Some(false)) {
+        for item in
+            self.slots[usize::from(slot)].extract_if(.., |it| it.held.verdict() == Some(false))
+        {
             base.pace.note_trouble(base.cx.now);
             item.sender.into_iter().for_each(|sender| base.ban(sender));
             self.changes += 1;

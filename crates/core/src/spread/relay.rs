@@ -37,7 +37,9 @@ pub(crate) struct Relay {
 impl Relay {
     pub fn new(base: &Base) -> Self {
         let (cx, row) = (&base.cx, base.cx.row());
-        let is_default = |id: &NodeId| cx.grid.row_of(*id) != row && cx.grid.sources(*id, row).next() == Some(cx.me);
+        let is_default = |id: &NodeId| {
+            cx.grid.row_of(*id) != row && cx.grid.sources(*id, row).next() == Some(cx.me)
+        };
         Self { defaults: cx.others().filter(is_default).collect(), ..Self::default() }
     }
 
@@ -60,7 +62,9 @@ impl Relay {
     pub fn subscribers(&self, base: &Base) -> Vec<NodeId> {
         let (grid, row) = (&base.cx.grid, base.cx.row());
         let all: Members = self.defaults.iter().chain(self.wishes.keys().copied()).collect();
-        let subscribes = |id: &NodeId| grid.row_of(*id) != row && self.wish(base, *id).unwrap_or(self.defaults.contains(*id));
+        let subscribes = |id: &NodeId| {
+            grid.row_of(*id) != row && self.wish(base, *id).unwrap_or(self.defaults.contains(*id))
+        };
         let mut subscribers: Vec<_> = all.iter().filter(subscribes).collect();
         // Each row starts with a different other, so that no one is sent to by all at once.
         subscribers.sort_by_key(|id| (grid.row_of(*id) + grid.rows() - row) % grid.rows());
@@ -69,19 +73,29 @@ impl Relay {
 
     /// Sends this node's own entry. One that is sent `again` goes whole, in case its base was the trouble.
     pub fn publish(&mut self, base: &mut Base, pool: &mut Pool, held: Arc<Held>, again: bool) {
-        let pushed = if again { whole(&held) } else { pool.packer.pack(&held, base.kernel.snapshot()) };
+        let pushed =
+            if again { whole(&held) } else { pool.packer.pack(&held, base.kernel.snapshot()) };
         base.cx.send_all(self.listeners(base), Message::Bundle(vec![pushed.clone()]));
         pool.insert(base, held.clone(), None);
         self.pending.insert(base.cx.me, (pushed, held));
     }
 
     /// `from` must be a row mate, or this node's source for its row.
-    pub fn handle_bundle(&mut self, base: &mut Base, pool: &mut Pool, wave: &mut Wave, from: NodeId, bundle: Vec<Pushed>) {
+    pub fn handle_bundle(
+        &mut self,
+        base: &mut Base,
+        pool: &mut Pool,
+        wave: &mut Wave,
+        from: NodeId,
+        bundle: Vec<Pushed>,
+    ) {
         let (grid, row) = (base.cx.grid.clone(), base.cx.grid.row_of(from));
         let is_mate = row == base.cx.row();
-        for pushed in bundle.into_iter().take(if is_mate { 1 } else { grid.row_members(row).len() }) {
+        for pushed in bundle.into_iter().take(if is_mate { 1 } else { grid.row_members(row).len() })
+        {
             let Pushed { slot, seq, .. } = pushed;
-            let is_its = base.cx.roster.voters().contains(slot) && if is_mate { slot == from } else { grid.row_of(slot) == row };
+            let is_its = base.cx.roster.voters().contains(slot)
+                && if is_mate { slot == from } else { grid.row_of(slot) == row };
             if is_its
                 && may_spread(base, wave, slot, seq, pushed.bytes.len())
                 && let Some(held) = pool.take_pushed(base, from, &pushed)
@@ -108,10 +122,16 @@ impl Relay {
             !base.cx.grid.is_flat() && pushed.seq > relayed.max(view.seq(*slot))
         });
         let is_ready = |slot: &NodeId, (pushed, _): &(Pushed, _)| {
-            let is_spent = |(_, at, count): &(Seq, Round, u32)| *at == round && *count >= RELAYS_PER_ROUND_MAX;
+            let is_spent =
+                |(_, at, count): &(Seq, Round, u32)| *at == round && *count >= RELAYS_PER_ROUND_MAX;
             pushed.seq <= seq_of(round + 2) && !self.relayed.get(slot).is_some_and(is_spent)
         };
-        let ready: Members = self.pending.iter().filter(|(slot, it)| is_ready(slot, it)).map(|(slot, _)| *slot).collect();
+        let ready: Members = self
+            .pending
+            .iter()
+            .filter(|(slot, it)| is_ready(slot, it))
+            .map(|(slot, _)| *slot)
+            .collect();
         if ready.is_empty() {
             return self.pending_since = None;
         }
@@ -133,7 +153,12 @@ impl Relay {
         }
     }
 
-    fn send_bundles(&mut self, base: &mut Base, pool: &mut Pool, entries: Vec<(Pushed, Arc<Held>)>) {
+    fn send_bundles(
+        &mut self,
+        base: &mut Base,
+        pool: &mut Pool,
+        entries: Vec<(Pushed, Arc<Held>)>,
+    ) {
         (self.pending_since, self.sent_at) = (None, base.cx.now);
         Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng);
         let (to, round) = (self.subscribers(base), base.round());

@@ -32,7 +32,8 @@ impl Sources {
     pub fn new(base: &Base) -> Self {
         let cx = &base.cx;
         let first = |row| cx.grid.sources(cx.me, row).next().filter(|_| row != cx.row());
-        let rows = (0..cx.grid.rows()).map(|row| Source { id: first(row).unwrap_or(cx.me), missed_in: None });
+        let rows = (0..cx.grid.rows())
+            .map(|row| Source { id: first(row).unwrap_or(cx.me), missed_in: None });
         let (former, refused_at) = Default::default();
         Self { rows: rows.collect(), former, refused_at, renew_at: cx.now, is_skipping: false }
     }
@@ -68,7 +69,9 @@ impl Sources {
         let round = base.round();
         for row in rows.iter().map(usize::from) {
             let Source { id, missed_in } = &mut self.rows[row];
-            let is_again = missed_in.replace(round).is_some_and(|at| at < round && round - at <= MISSES_WITHIN_ROUNDS);
+            let is_again = missed_in
+                .replace(round)
+                .is_some_and(|at| at < round && round - at <= MISSES_WITHIN_ROUNDS);
             if row != base.cx.row() && (is_again || base.peers.demerits(*id, base.cx.now) > 1) {
                 self.leave(base, row);
             }
@@ -113,8 +116,14 @@ impl Sources {
         let defaults: Members = defaults.chain(cx.row_mates()).collect();
         let is_wanted = |id: &NodeId| !self.is_skipping && neighbours.contains(id);
         // At first this opens the connections, which the first wave would otherwise wait for.
-        let on = neighbours.iter().copied().filter(|id| is_wanted(id) && (is_first || !defaults.contains(*id)));
+        let on = neighbours
+            .iter()
+            .copied()
+            .filter(|id| is_wanted(id) && (is_first || !defaults.contains(*id)));
         cx.send_all(on.collect(), Message::Subscribe { on: true });
-        cx.send_all(defaults.iter().filter(|id| !is_wanted(id)).collect(), Message::Subscribe { on: false });
+        cx.send_all(
+            defaults.iter().filter(|id| !is_wanted(id)).collect(),
+            Message::Subscribe { on: false },
+        );
     }
 }

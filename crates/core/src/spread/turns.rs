@@ -18,7 +18,8 @@ const BUSY_WITHIN_ROUNDS: Round = 64;
 /// Whether this node may sign a value of this size now.
 pub(crate) fn is_own_turn(base: &mut Base, wave: &Wave, bytes: usize) -> bool {
     // When rounds have stopped there is no one to wait for.
-    is_turn(base, base.cx.me, base.round(), bytes) || base.cx.is_due(wave.starts_at + base.pace.patience() * 4 / 3)
+    is_turn(base, base.cx.me, base.round(), bytes)
+        || base.cx.is_due(wave.starts_at + base.pace.patience() * 4 / 3)
 }
 
 /// An owner that is refused in error pleads.
@@ -31,7 +32,9 @@ fn is_turn(base: &Base, slot: NodeId, round: Round, bytes: usize) -> bool {
         return true;
     }
     let (cx, snapshot) = (&base.cx, base.kernel.snapshot());
-    let busy = snapshot.slots().filter(|(_, seq, _)| round_of(*seq) + BUSY_WITHIN_ROUNDS > snapshot.round());
+    let busy = snapshot
+        .slots()
+        .filter(|(_, seq, _)| round_of(*seq) + BUSY_WITHIN_ROUNDS > snapshot.round());
     let sizes = busy.flat_map(|(id, _, value)| Some((id, value.map(Bytes::len)?)));
     let (large, small): (Vec<_>, Vec<_>) = sizes.partition(|(_, size)| *size > LARGE_BYTES_MIN);
     if large.len() > small.len() || small.is_empty() {

@@ -60,7 +60,8 @@ impl Wave {
     /// What a cutter of such a batch tells the owners.
     pub fn next_in(&self, base: &Base, entries: usize, value_bytes: usize) -> Duration {
         let began_at = self.first_entry_at.unwrap_or_default().saturating_sub(base.pace.trips.near);
-        (self.starts_at.max(began_at) + period(&base.cx, entries, value_bytes)).saturating_sub(base.cx.now)
+        (self.starts_at.max(began_at) + period(&base.cx, entries, value_bytes))
+            .saturating_sub(base.cx.now)
     }
 
     /// The snapshot has risen from `old`.
@@ -69,19 +70,33 @@ impl Wave {
         let changed = || new.slots().filter(|(slot, seq, _)| *seq > old.view.seq(*slot));
         let is_in_time = |seq: Seq| round_of(seq) >= new.round();
         // If most were late, it was the cut that was.
-        let was_cut_late = changed().filter(|(_, seq, _)| is_in_time(*seq)).count() * 2 < changed().count();
+        let was_cut_late =
+            changed().filter(|(_, seq, _)| is_in_time(*seq)).count() * 2 < changed().count();
         let is_awaited = |&(slot, seq, _): &(_, Seq, _)| match seq > old.view.seq(slot) {
-            _ if round_of(seq) + AWAITED_FOR_ROUNDS <= new.round() || base.peers.is_equivocator(slot) => false,
+            _ if round_of(seq) + AWAITED_FOR_ROUNDS <= new.round()
+                || base.peers.is_equivocator(slot) =>
+            {
+                false
+            }
             true => is_in_time(seq) || was_cut_late,
             false => self.awaited.contains(slot),
         };
-        self.awaited = new.slots().filter(is_awaited).map(|(slot, ..)| slot).filter(|id| base.cx.roster.voters().contains(*id)).collect();
+        self.awaited = new
+            .slots()
+            .filter(is_awaited)
+            .map(|(slot, ..)| slot)
+            .filter(|id| base.cx.roster.voters().contains(*id))
+            .collect();
         if new.round() == old.round() {
             return;
         }
         // A view that was fetched holds many waves' changes, and says nothing about their pace.
         let bytes = changed().flat_map(|(.., value)| value).map(|value| value.len()).sum();
-        let period = period(&base.cx, changed().count(), if new.round() == old.round() + 1 { bytes } else { 0 });
+        let period = period(
+            &base.cx,
+            changed().count(),
+            if new.round() == old.round() + 1 { bytes } else { 0 },
+        );
         self.periods.rotate_right(1);
         self.periods[0] = period;
         // A cutter can move the beat only so far.

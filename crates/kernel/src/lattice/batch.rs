@@ -34,7 +34,10 @@ impl Batch {
     }
 
     pub fn entry(&self, slot: NodeId) -> Option<&Entry> {
-        self.entries.binary_search_by_key(&slot, |entry| entry.slot).ok().map(|at| &self.entries[at])
+        self.entries
+            .binary_search_by_key(&slot, |entry| entry.slot)
+            .ok()
+            .map(|at| &self.entries[at])
     }
 
     pub fn places(&self) -> Places {

@@ -50,7 +50,13 @@ pub struct Published {
 
 impl Published {
     #[cfg(feature = "lies")]
-    pub fn sign(roster: &Roster, keys: &crate::crypto::SecretKeys, slot: NodeId, seq: Seq, value: Bytes) -> Self {
+    pub fn sign(
+        roster: &Roster,
+        keys: &crate::crypto::SecretKeys,
+        slot: NodeId,
+        seq: Seq,
+        value: Bytes,
+    ) -> Self {
         let entry = Entry { slot, seq, digest: Digest::of(&value) };
         Self { slot, seq, signature: keys.sign(Statement::Entry(&entry).topic(roster)), value }
     }

@@ -47,9 +47,15 @@ pub struct Coding {
 pub enum Warrant {
     Cut(Cut),
     /// The last roster's vote to hand its view over, and the batch of that view's entries (H3).
-    HandOver { ballot: Ballot, batch: Digest },
+    HandOver {
+        ballot: Ballot,
+        batch: Digest,
+    },
     /// A batch that was sealed before an upgrade from disk format 2.
-    Format2 { batch: Digest, coding: Option<Coding> },
+    Format2 {
+        batch: Digest,
+        coding: Option<Coding>,
+    },
 }
 
 impl Warrant {
@@ -59,7 +65,9 @@ impl Warrant {
 
     pub fn batch(&self) -> Digest {
         match self {
-            Self::Cut(Cut { batch, .. }) | Self::HandOver { batch, .. } | Self::Format2 { batch, .. } => *batch,
+            Self::Cut(Cut { batch, .. })
+            | Self::HandOver { batch, .. }
+            | Self::Format2 { batch, .. } => *batch,
         }
     }
 

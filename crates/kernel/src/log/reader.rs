@@ -26,9 +26,29 @@ pub(crate) fn recover(roster: &Roster, records: Vec<Vec<u8>>) -> Stored {
     read(roster, records).unwrap_or_else(|| genesis(roster, false))
 }
 
+#[cfg(feature = "lies")]
+impl crate::Kernel {
+    /// The heights of the last vote and of the snapshot in a record, if it has them.
+    pub fn stated_in(record: &[u8]) -> Option<(Height, Height)> {
+        let (Record::State(state) | Record::Checkpoint(state, _)) =
+            borsh::from_slice(record).ok()?
+        else {
+            return None;
+        };
+        Some((state.voted, state.snapshot.height()))
+    }
+}
+
 fn genesis(roster: &Roster, sound: bool) -> Stored {
     let snapshot = Snapshot::genesis(roster);
-    Stored { sound, voted: Height::default(), best: None, snapshot, shards: Vec::new(), rebuild: None }
+    Stored {
+        sound,
+        voted: Height::default(),
+        best: None,
+        snapshot,
+        shards: Vec::new(),
+        rebuild: None,
+    }
 }
 
 fn read(roster: &Roster, records: Vec<Vec<u8>>) -> Option<Stored> {

@@ -97,7 +97,8 @@ impl Log {
         }
         let mut is_due = |entry: &Entry| {
             let kept = &mut self.kept[usize::from(entry.slot)];
-            let is_old = kept.coded_in.is_some_and(|it| it + SETTLE_AFTER_ROUNDS <= snapshot.round());
+            let is_old =
+                kept.coded_in.is_some_and(|it| it + SETTLE_AFTER_ROUNDS <= snapshot.round());
             let is_due = entry.seq > kept.seq || is_old;
             if is_due {
                 *kept = Kept { seq: entry.seq, coded_in: None };

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use stillframe_core::message::Lane;
-use stillframe_core::{Chore, NodeId, Output, Time};
+use stillframe_core::{NodeId, Output, Time};
 
 use self::cores::Cores;
 pub(crate) use self::cores::ThreadTime;
@@ -26,7 +26,6 @@ use self::turns::Tenant;
 use crate::process::{Input, Parcel, Pid, Process};
 
 const PAUSE_MIN_MS: f64 = 1.0;
-const NICEST: i8 = 19;
 
 /// The machines that nodes run on.
 #[derive(Clone, Copy, Debug)]
@@ -42,8 +41,6 @@ pub struct Hardware {
     /// cores. Virtual machines that share a server lose their cores most when all want them.
     pub pauses_per_second: [f64; 2],
     pub pause_max: Duration,
-    /// The lane that has a thread of its own in each node: the reader. It also takes scans.
-    pub reader_lane: Option<Lane>,
     /// The driver's priority, where other threads have 0. The lower, the more urgent.
     pub driver_nice: i8,
 }
@@ -53,7 +50,6 @@ pub struct Hardware {
 pub(crate) enum Role {
     Driver,
     Reader,
-    Spare,
     Http,
     Disk,
     Clients,
@@ -62,10 +58,9 @@ pub(crate) enum Role {
 }
 
 impl Role {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 7] = [
         Self::Driver,
         Self::Reader,
-        Self::Spare,
         Self::Http,
         Self::Disk,
         Self::Clients,
@@ -115,8 +110,7 @@ enum Then {
     Take(Input),
     TurnBegins(Role),
     TurnEnds(Role),
-    RunChore(Chore),
-    ChoreEnds,
+    Wake(Role),
     Emit(Effect),
 }
 
@@ -142,7 +136,6 @@ impl Host {
     fn new(hardware: Hardware, pids: Range<Pid>, mut rng: Rng) -> Self {
         let nices = pids.clone().flat_map(|_| Role::ALL).map(|role| match role {
             Role::Driver => hardware.driver_nice,
-            Role::Spare => NICEST,
             _ => 0,
         });
         let slowness = crate::any_magnitude(&mut rng, hardware.slowness.0, hardware.slowness.1);
@@ -219,8 +212,7 @@ impl Host {
                 Then::Take(input) => self.take(node, input),
                 Then::TurnBegins(role) => self.begin_turn(node, role, process),
                 Then::TurnEnds(role) => self.end_turn(node, role),
-                Then::RunChore(chore) => self.run_chore(node, chore),
-                Then::ChoreEnds => self.end_chore(node),
+                Then::Wake(role) => self.rouse(node, role),
                 Then::Emit(effect) => self.effects.push((node, effect)),
             }
             self.wake(node, process, self.cores.now());

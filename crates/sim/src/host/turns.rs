@@ -3,9 +3,7 @@
 //! The core does a whole turn at the moment that its thread gets a core. The turn's outputs then
 //! wait until that thread has worked off the cost.
 //!
-//! With a reader, the one core is driven by two threads. The reader takes its lane's messages,
-//! scans and the timers, and sends all of its lane. Whatever else its turn brings about, the work
-//! of `advance` included, is the driver's to work off.
+//! The reader takes scans and the messages of its lane. A liar has none, and its driver takes all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,7 +11,7 @@ use std::time::Duration;
 
 use stillframe_core::crypto::Work;
 use stillframe_core::message::Lane;
-use stillframe_core::{Chore, NodeId, Output, Time};
+use stillframe_core::{NodeId, Output, Time};
 
 use super::inbox::Inbox;
 use super::{Connection, Effect, Host, Role, Then, Usage, costs};
@@ -21,7 +19,6 @@ use crate::ms;
 use crate::process::{Input, Parcel, Process};
 
 const LONG_TURN: Duration = ms(2);
-const CHORES_MAX: usize = 8;
 
 /// A thread that takes turns.
 #[derive(Default)]
@@ -31,6 +28,7 @@ struct Worker {
     is_awake: bool,
     turn_began: Time,
     has_news: bool,
+    timer: Time,
 }
 
 /// One node of a machine.
@@ -38,11 +36,10 @@ struct Worker {
 pub(super) struct Tenant {
     /// The driver and the reader.
     workers: [Worker; 2],
-    timer: Time,
+    has_reader: bool,
     open: BTreeSet<Connection>,
     /// The messages that wait for each connection that it has dialled.
     dialled: BTreeMap<Connection, Vec<Arc<Parcel>>>,
-    chores: usize,
     pub usage: Usage,
 }
 
@@ -51,26 +48,25 @@ impl Host {
         &mut self.tenants[node].workers[role as usize]
     }
 
-    fn role_for(&self, lane: Lane) -> Role {
-        if self.hardware.reader_lane == Some(lane) { Role::Reader } else { Role::Driver }
-    }
-
-    /// The thread that takes scans and timers.
-    fn foremost(&self) -> Role {
-        self.hardware.reader_lane.map_or(Role::Driver, |_| Role::Reader)
+    fn role_for(&self, node: usize, lane: Lane) -> Role {
+        if lane == Lane::Read && self.tenants[node].has_reader {
+            Role::Reader
+        } else {
+            Role::Driver
+        }
     }
 
     pub(super) fn take(&mut self, node: usize, input: Input) {
         let role = match &input {
-            Input::Message(parcel) => self.role_for(parcel.lane),
-            Input::Scan(_) => self.foremost(),
+            Input::Message(parcel) => self.role_for(node, parcel.lane),
+            Input::Scan(_) => self.role_for(node, Lane::Read),
             _ => Role::Driver,
         };
         self.worker(node, role).inbox.push(input);
     }
 
     pub(super) fn take_handshake(&mut self, node: usize, connection: Connection) {
-        self.worker(node, self.role_for(connection.1)).inbox.handshakes.push_back(connection);
+        self.worker(node, Role::Driver).inbox.handshakes.push_back(connection);
     }
 
     /// Has the node's sleeping threads ask for a core, if they have cause.
@@ -78,9 +74,10 @@ impl Host {
         if !process.is_up() || process.paused {
             return;
         }
+        self.tenants[node].has_reader = process.reader.is_some();
         for role in [Role::Driver, Role::Reader] {
-            let is_due = role == self.foremost() && self.tenants[node].timer <= now;
             let worker = self.worker(node, role);
+            let is_due = worker.timer <= now;
             if !worker.is_awake && (is_due || worker.has_news || !worker.inbox.is_empty()) {
                 worker.is_awake = true;
                 self.push(node, role, costs::TURN, Then::TurnBegins(role));
@@ -95,13 +92,20 @@ impl Host {
         let sizes = worker.inbox.take(&mut process.inbox);
         let handshakes = worker.inbox.take_handshakes();
         let reading = costs::MESSAGE.of_pieces(sizes.len(), sizes.iter().sum());
-        let handling = self.cost(node, || process.handle_inbox(now));
-        self.push(node, role, reading + handling, Then::Nothing);
+        let mut timer = now;
+        let working = self.cost(node, || match role {
+            Role::Reader => timer = process.turn_reader(now),
+            _ => {
+                process.handle_inbox(now);
+                process.advance(now);
+                // A wait on sockets is given in whole milliseconds.
+                let wait = process.deadline(now).saturating_sub(now + Duration::from_micros(1));
+                timer = now + ms(wait.as_micros().div_ceil(1000) as u64);
+            }
+        });
+        self.worker(node, role).timer = timer;
+        self.push(node, role, reading + working, Then::Nothing);
         handshakes.into_iter().for_each(|connection| self.shake_hands(node, connection));
-        let advancing = self.cost(node, || process.advance(now));
-        if !advancing.is_zero() {
-            self.push(node, Role::Driver, advancing, Then::Nothing);
-        }
 
         let mut outputs = std::mem::take(&mut process.outbox);
         outputs.sort_by_key(|output| match output {
@@ -110,9 +114,6 @@ impl Host {
         });
         outputs.into_iter().for_each(|output| self.give_out(node, role, process, output));
         self.push(node, role, Duration::ZERO, Then::TurnEnds(role));
-        // A wait on sockets is given in whole milliseconds.
-        let wait = process.deadline(now).saturating_sub(now + Duration::from_micros(1));
-        self.tenants[node].timer = now + ms(wait.as_micros().div_ceil(1000) as u64);
     }
 
     pub(super) fn end_turn(&mut self, node: usize, role: Role) {
@@ -143,12 +144,8 @@ impl Host {
                 to.iter().filter(is_peer).for_each(|to| self.send(node, *to, &parcel));
                 return self.effects.push((node, Effect::Sent(to, parcel)));
             }
-            Output::Chore(_) if self.tenants[node].chores == CHORES_MAX => return,
-            // Its cost is unknown until it has run, so it first counts as a pairing.
-            Output::Chore(chore) => {
-                self.tenants[node].chores += 1;
-                (Role::Driver, Then::RunChore(chore).after(Role::Spare, costs::PAIRING))
-            }
+            Output::Wake if role == Role::Reader => (role, Then::Wake(Role::Driver)),
+            Output::Wake => (role, Then::Wake(Role::Reader)),
             Output::Write(ref write) => {
                 let cost = costs::WRITE.of(write.record.len());
                 (Role::Driver, emit(output).after(Role::Disk, cost))
@@ -163,9 +160,10 @@ impl Host {
     }
 
     fn send(&mut self, node: usize, to: NodeId, parcel: &Arc<Parcel>) {
-        let (connection, role) = ((to, parcel.lane), self.role_for(parcel.lane));
+        let (connection, role) = ((to, parcel.lane), self.role_for(node, parcel.lane));
         let tenant = &mut self.tenants[node];
-        if tenant.open.contains(&connection) {
+        // Datagrams need no connection.
+        if parcel.lane != Lane::Bulk || tenant.open.contains(&connection) {
             let leaves = Then::Emit(Effect::Leaves(to, parcel.clone()));
             let then = self.tunnel(Role::TunnelOut, to, parcel.bytes, leaves);
             return self.push(node, role, costs::MESSAGE.of(parcel.bytes), then);
@@ -186,22 +184,16 @@ impl Host {
             let accepts = Effect::Accepts(connection);
             return self.push_handshake(node, connection, costs::HANDSHAKE, accepts);
         };
-        self.push(node, self.role_for(connection.1), costs::HANDSHAKE, Then::Nothing);
+        self.push(node, Role::Driver, costs::HANDSHAKE, Then::Nothing);
         waiting.iter().for_each(|parcel| self.send(node, connection.0, parcel));
     }
 
     fn push_handshake(&mut self, node: usize, to: Connection, cost: Duration, effect: Effect) {
         let then = self.tunnel(Role::TunnelOut, to.0, costs::HANDSHAKE_BYTES, Then::Emit(effect));
-        self.push(node, self.role_for(to.1), cost, then);
+        self.push(node, Role::Driver, cost, then);
     }
 
-    pub(super) fn run_chore(&mut self, node: usize, chore: Chore) {
-        let rest = self.cost(node, || chore.run()).saturating_sub(costs::PAIRING);
-        self.cores.push_first(Role::Spare.thread(node), rest, (node, Then::ChoreEnds));
-    }
-
-    pub(super) fn end_chore(&mut self, node: usize) {
-        self.tenants[node].chores -= 1;
-        self.worker(node, Role::Driver).has_news = true;
+    pub(super) fn rouse(&mut self, node: usize, role: Role) {
+        self.worker(node, role).has_news = true;
     }
 }

@@ -108,10 +108,11 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
 impl Options {
     fn world(&self) -> World {
         let (regions, round_trip_near) = (self.regions, self.round_trip_near);
-        let mut tuning = Tuning { grid_levels: self.grid_levels, ..Tuning::default() };
+        let mut tuning = Tuning::default();
         tuning.wave_bytes_per_second = self.wave_budget.unwrap_or(tuning.wave_bytes_per_second);
         tuning.poll_gap = self.poll_gap.unwrap_or(tuning.poll_gap);
-        tuning.has_spare_thread = self.work > 0.0 && !self.no_spare_thread;
+        tuning.poll_block = self.poll_block.unwrap_or(tuning.poll_block);
+        tuning.cutter_rounds = self.cutter_rounds.unwrap_or(tuning.cutter_rounds);
         let mut world = World::new(Setup {
             members: self.n,
             spare: 0,
@@ -141,7 +142,6 @@ impl Options {
             tunnel_packet_bytes: self.tunnel_mtu.map(Into::into),
             pauses_per_second: [self.pauses, self.busy_pauses],
             pause_max: self.pause_max,
-            reader_lane: self.reader,
             driver_nice: self.driver_nice,
         }
     }

@@ -5,7 +5,6 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use humantime::parse_duration;
-use stillframe_core::message::Lane;
 use stillframe_liars::Choice;
 
 /// The machines and network of `docs/fleet.md`, as defaults for other options.
@@ -68,14 +67,6 @@ impl FromStr for Portion {
             Some(percent) => percent.parse().map(Self::Percent),
             None => text.parse().map(Self::Count),
         }
-    }
-}
-
-fn parse_lane(name: &str) -> Result<Lane, &'static str> {
-    match name {
-        "control" => Ok(Lane::Control),
-        "bulk" => Ok(Lane::Bulk),
-        _ => Err("no lane has that name"),
     }
 }
 
@@ -155,15 +146,9 @@ pub struct Options {
     /// Pauses last from 1 ms to this, with every order of magnitude as likely as any other
     #[arg(long, default_value = "15ms", value_parser = parse_duration)]
     pub(super) pause_max: Duration,
-    /// With --work: this lane's messages, and scans, have a thread of their own in each node
-    #[arg(long, value_parser = parse_lane, value_name = "LANE")]
-    pub(super) reader: Option<Lane>,
     /// With --work: the driver thread yields to threads with a lower number. The others have 0
-    #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
+    #[arg(long, default_value_t = 10, allow_negative_numbers = true)]
     pub(super) driver_nice: i8,
-    /// Nodes do their own chores, as they do on a machine with no core to spare
-    #[arg(long)]
-    pub(super) no_spare_thread: bool,
     /// A second, at each member
     #[arg(long, default_value_t = 20.0)]
     pub(super) updates: f64,
@@ -182,9 +167,12 @@ pub struct Options {
     /// How long relays gather scans [default: the node's]
     #[arg(long, value_parser = parse_duration)]
     pub(super) poll_gap: Option<Duration>,
-    /// Hops that a value takes [default: the node's]
+    /// The most voters that a hub asks [default: the node's]
     #[arg(long)]
-    pub(super) grid_levels: Option<usize>,
+    pub(super) poll_block: Option<usize>,
+    /// Rounds for which one order of cutters stands [default: the node's]
+    #[arg(long)]
+    pub(super) cutter_rounds: Option<u64>,
     /// Members, picked at random, that never start
     #[arg(long, default_value_t = 0)]
     pub(super) dead: usize,

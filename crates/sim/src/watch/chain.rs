@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{Ballot, Height};
+use stillframe_core::lattice::{Ballot, Height, Round};
 use stillframe_core::roster::number_at;
 
 #[derive(Clone, Default)]
@@ -24,12 +24,10 @@ impl Chain {
         self.0.get(&ballot.height()) == Some(&ballot.view)
     }
 
-    /// Forgets the ballots that one of `certified`, in a later round and up to `height`, is not above.
-    pub fn forget_passed_over(&mut self, certified: &Self, height: Height) {
-        self.0.retain(|low, view| {
-            let mut later = certified.0.range(..=height).filter(|(high, _)| high.round > low.round);
-            later.all(|high| rises((low, view), high))
-        });
+    /// R7: forgets the ballots that are no higher than one of `certified` from before `round`.
+    pub fn forget_passed_over(&mut self, certified: &Self, round: Round) {
+        let passed = certified.0.range(..Height { round, weight: 0 }).next_back();
+        self.0.retain(|height, _| passed.is_none_or(|(certified, _)| height > certified));
     }
 
     /// A higher ballot's view must weigh more, or be the same. The error names both ballots.

@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stillframe_core::crypto::{Digest, Statement, encode};
+use stillframe_core::crypto::{Digest, encode};
 use stillframe_core::io::{Halt, Standing};
-use stillframe_core::lattice::{Ballot, Certificate, Coding, Height, View};
+use stillframe_core::lattice::{Ballot, Certificate, Cut, Height, LIVE_ROUNDS, View};
 use stillframe_core::members::Members;
+use stillframe_core::message::Subject;
 use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
 
 use self::chain::Chain;
@@ -43,14 +44,8 @@ pub struct Watch {
     enabled: bool,
     violation: Option<Violation>,
     certified: Chain,
-    /// What each member has voted for under each roster, since it last lost its disk, and in which
-    /// life it last did.
-    votes: BTreeMap<(NodeId, u32), (Chain, u32)>,
-    /// Every ballot that has been proposed, by what a voter signs.
-    ballots: BTreeMap<Digest, Ballot>,
-    proposed: BTreeSet<Height>,
-    /// The coding of each coded batch, by what a voucher signs.
-    codings: BTreeMap<Digest, Coding>,
+    /// What each member has voted for under each roster, since it last lost its disk.
+    votes: BTreeMap<(NodeId, u32), Chain>,
     entries: Entries,
     /// Every certified view that a node has given out, by weight.
     views: BTreeMap<u64, View>,
@@ -74,9 +69,6 @@ impl Watch {
             violation: None,
             certified: Chain::default(),
             votes: BTreeMap::new(),
-            ballots: BTreeMap::new(),
-            proposed: BTreeSet::new(),
-            codings: BTreeMap::new(),
 
             entries: Entries::default(),
             views: BTreeMap::new(),
@@ -116,11 +108,6 @@ impl Watch {
         self.votes.retain(|(voter, _), _| *voter != id);
     }
 
-    /// The ballot that a reply on `topic` votes for.
-    pub fn ballot(&self, topic: Digest) -> Option<&Ballot> {
-        self.ballots.get(&topic)
-    }
-
     pub(crate) fn sent(
         &mut self,
         sender: &Process,
@@ -141,42 +128,27 @@ impl Watch {
         if Message::decode(encoded).ok().as_ref() != Some(message) {
             self.report(id, "encoding", format!("a {kind} does not survive the wire"));
         }
-        let message = if let Message::Under(_, enclosed) = message { enclosed } else { message };
-        wire::certificates(message).for_each(|certificate| self.certificate(certificate));
+        wire::certificate(message)
+            .into_iter()
+            .for_each(|certificate| self.certificate(certificate));
         for entry in wire::carried(message) {
             if self.entries.is_rival(&self.roster, entry) {
                 self.report(entry.slot, "equivocation", format!("signed seq {} twice", entry.seq));
             }
         }
-        for seal in wire::seals(message) {
-            if let Some(entry) = self.entries.conflict(&self.roster, seal) {
-                self.fail("seals", format!("{entry:?} and a rival are both sealed"));
-            }
+        match wire::share(message).filter(|share| share.voter == id).map(|share| share.subject) {
+            Some(Subject::Cut(cut)) => self.vouch(sender, &cut),
+            Some(Subject::Ballot(ballot)) => self.vote(sender, &ballot),
+            None => {}
         }
-        if let Some(batch) = wire::batch(message)
-            && let Some(coding) = batch.coding
-        {
-            self.codings.insert(batch.topic(&self.roster), coding);
-        }
-        if let Some(ballot) = wire::proposal(message) {
-            self.ballots.insert(Statement::Vote(ballot).topic(&self.roster), *ballot);
-            self.proposed.insert(ballot.height());
-        }
-        let reply = wire::signatures(message).filter(|(_, sum)| sum.signers.contains(id));
-        // R15: a shard may be dropped only for a checkpoint of a later round.
-        if let Some(coding) = reply.and_then(|(topic, _)| self.codings.get(&topic))
-            && !sender.disk.holds(&coding.root.0)
-            && (sender.status(self.now).is_some_and(|status| status.round <= coding.round)
-                || !(self.ballots.values().filter(|best| best.round > coding.round))
-                    .flat_map(|best| sender.disk.checkpoint_snapshot(best))
-                    .any(|snapshot| snapshot.ballot.round > coding.round))
-        {
-            self.report(id, "unsynced", "vouched before its shard was synced".into());
-        }
-        let reply = reply.and_then(|(topic, _)| self.ballot(topic).copied());
-        let own = |won: &&Certificate| won.ballot.proposer == id && won.votes.signers.contains(id);
-        if let Some(ballot) = reply.or(wire::outcome(message).filter(own).map(|won| won.ballot)) {
-            self.vote(sender, &ballot);
+    }
+
+    /// R15: its shard is on its disk, unless a checkpoint of a late enough round has replaced it.
+    fn vouch(&mut self, voter: &Process, cut: &Cut) {
+        let is_passed =
+            || voter.disk.checkpoint_round().is_some_and(|it| it >= cut.round + LIVE_ROUNDS);
+        if cut.coding().is_some_and(|coding| !voter.disk.holds(&encode(&coding))) && !is_passed() {
+            self.report(voter.id, "unsynced", "vouched before its shard was synced".into());
         }
     }
 
@@ -186,15 +158,13 @@ impl Watch {
         if voter.amnesiac {
             return;
         }
-        let (votes, life) = self.votes.entry((voter.id, self.roster.number())).or_default();
-        // R15: a restarted voter may give up a view that can no longer be certified.
-        if std::mem::replace(life, voter.life) != voter.life {
-            votes.forget_passed_over(&self.certified, ballot.height());
-        }
+        let votes = self.votes.entry((voter.id, self.roster.number())).or_default();
+        let is_repeated = votes.holds(ballot);
+        votes.forget_passed_over(&self.certified, ballot.round);
         if let Err(both) = votes.add(ballot) {
             self.report(voter.id, "votes", format!("voted for {both}"));
         }
-        if !self.proposed.range(ballot.height()..).any(|height| voter.disk.holds(&encode(height))) {
+        if !is_repeated && voter.disk.voted().is_none_or(|voted| voted < ballot.height()) {
             self.report(voter.id, "unsynced", format!("sent a vote for {ballot:?} before a sync"));
         }
     }
@@ -238,6 +208,17 @@ impl Watch {
         self.certificate(certificate);
         for entry in view.entries() {
             let value = &values[usize::from(entry.slot)];
+            let is_honest = !self.dishonest.contains(entry.slot);
+            if entry.is_void() && value.is_empty() && !is_honest {
+                continue;
+            }
+            if is_honest
+                && !self.values.contains_key(&entry.digest)
+                && !self.entries.is_an_update(&entry)
+            {
+                return self
+                    .fail("forgery", format!("{entry:?} is certified, and is not its owner's"));
+            }
             if !self.values.get(&entry.digest).is_some_and(|known| is_same(known, value)) {
                 if Digest::of(value) != entry.digest {
                     return self.report(
