@@ -4,8 +4,10 @@
 //! for the disk, serve clients, and do the core's chores.
 
 mod allowance;
+mod budget;
 mod clients;
 mod daemon;
+mod datagram;
 mod driver;
 mod metrics;
 mod notify;
@@ -14,6 +16,8 @@ mod report;
 mod roster_file;
 mod spare;
 pub mod store;
+#[cfg(test)]
+mod testing;
 mod transport;
 mod volatile;
 

@@ -40,6 +40,13 @@ pub struct PeerMetrics {
     pub muted: Counter,
     pub connections: Gauge,
     pub queued_bytes: Gauge,
+    pub datagrams_sent: Counter,
+    pub datagrams_unsent: Counter,
+    pub datagrams_received: Counter,
+    pub datagrams_refused: Counter,
+    pub handshakes: Counter,
+    pub silent: Gauge,
+    pub detoured: Counter,
 }
 
 impl PeerMetrics {
@@ -49,13 +56,20 @@ impl PeerMetrics {
             messages_by_kind: add(r, "kind_messages_sent", "Messages for peers, by kind"),
             bytes_by_kind: add(r, "kind_bytes_sent", "Bytes of messages for peers, by kind"),
             messages_received: add(r, "peer_messages_received", "Messages from peers"),
-            bytes_sent: add(r, "peer_bytes_sent", "Bytes sent to peers, TLS included"),
-            bytes_received: add(r, "peer_bytes_received", "Bytes from peers, TLS included"),
+            bytes_sent: add(r, "peer_bytes_sent", "Bytes sent to peers by TCP and UDP"),
+            bytes_received: add(r, "peer_bytes_received", "Bytes from peers by TCP and UDP"),
             dropped: add(r, "peer_messages_dropped", "Messages displaced or expired in a queue"),
             refused: add(r, "peer_connections_refused", "Connections ended for a bad key or data"),
             muted: add(r, "peer_connections_muted", "Times that a flooding peer was left unread"),
             connections: add(r, "peer_connections", "Connections on the peer side"),
             queued_bytes: add(r, "peer_queued_bytes", "Bytes of messages that wait to be sent"),
+            datagrams_sent: add(r, "peer_datagrams_sent", "Datagrams sent to peers"),
+            datagrams_unsent: add(r, "peer_datagrams_unsent", "Datagrams that the kernel refused"),
+            datagrams_received: add(r, "peer_datagrams_received", "Datagrams from anyone"),
+            datagrams_refused: add(r, "peer_datagrams_refused", "Forged, replayed or stray ones"),
+            handshakes: add(r, "peer_datagram_handshakes", "Handshakes begun or replied to by UDP"),
+            silent: add(r, "members_without_datagrams", "Members that do not answer by UDP"),
+            detoured: add(r, "peer_messages_detoured", "Messages for them, offered to TCP"),
         }
     }
 

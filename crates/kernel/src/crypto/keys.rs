@@ -111,6 +111,11 @@ impl SecretKeys {
         self.signing.to_bytes()
     }
 
+    /// The X25519 private key, for the handshakes of datagram sessions.
+    pub fn exchange_secret(&self) -> [u8; 32] {
+        self.exchange.to_bytes()
+    }
+
     /// A key that only this member and `peer` know.
     pub fn shared_with(&self, peer: &PublicKeys) -> [u8; 32] {
         #[cfg(feature = "stand-in")]

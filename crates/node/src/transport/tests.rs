@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use prometheus_client::registry::Registry;
-use stillframe_config::{ApiSettings, Config};
+use stillframe_config::Config;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::handover::{Note, Progress};
 use stillframe_core::lattice::Certificate;
 use stillframe_core::message::Lane::{self, Bulk, Control};
 use stillframe_core::message::SKIPPING;
-use stillframe_core::roster::{Edit, Listing, Member};
-use stillframe_core::{NodeId, Roster, Tuning};
+use stillframe_core::roster::{Edit, Listing};
+use stillframe_core::{NodeId, Roster};
 
 use super::caps::HELD_BYTES_MAX;
 use super::link::LinkId;
@@ -22,6 +22,7 @@ use super::send::QUEUE_FRAMES_MAX;
 use super::{Fault, Sink, Transport, hello};
 use crate::daemon::listen;
 use crate::metrics::PeerMetrics;
+use crate::testing::{configs, keys};
 
 const STRANGERS_MAX: usize = 32;
 const MUTE_FOR: Duration = Duration::from_secs(40);
@@ -52,10 +53,6 @@ struct End {
     transport: Transport,
     heard: Heard,
     config: Config,
-}
-
-fn keys(seed: usize) -> SecretKeys {
-    SecretKeys::from_seed(&[seed as u8; 32])
 }
 
 fn any_port() -> std::net::TcpListener {
@@ -111,26 +108,11 @@ impl End {
 fn ends(count: usize) -> Vec<End> {
     let listeners: Vec<_> = (0..count).map(|_| any_port()).collect();
     let addresses: Vec<SocketAddr> = listeners.iter().map(|at| at.local_addr().unwrap()).collect();
-    let member = |(id, address): (usize, &SocketAddr)| Member {
-        keys: keys(id).public(),
-        address: address.to_string(),
-        region: String::new(),
-    };
-    let members = addresses.iter().enumerate().map(member).collect();
-    let roster = Arc::new(
-        Roster::new(Listing { cluster: [1; 16], number: 0, faults: 0, members }, None).unwrap(),
-    );
-    let config = |id: usize| Config {
-        roster: roster.clone(),
-        me: id as NodeId,
-        keys: keys(id),
-        tuning: Tuning::default(),
-        api: ApiSettings::default(),
-        peer_listen: addresses[id],
-        routes: Default::default(),
-        folder: stillframe_config::Folder(Default::default()),
-    };
-    listeners.into_iter().enumerate().map(|(id, listener)| End::new(config(id), listener)).collect()
+    configs(&addresses)
+        .into_iter()
+        .zip(listeners)
+        .map(|(config, at)| End::new(config, at))
+        .collect()
 }
 
 #[track_caller]

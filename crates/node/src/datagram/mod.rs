@@ -1,0 +1,162 @@
+//! Carries small messages between members by UDP, authenticated and encrypted with Noise.
+//!
+//! A message may be lost or overtaken. Each thread sends through a [`Sender`] of its own. One thread
+//! also owns the [`Endpoint`], and in each turn calls [`Endpoint::receive`], [`Endpoint::advance`]
+//! and [`Endpoint::flush`]. `journal/datagrams.md` has the reasons for the design.
+
+mod calls;
+mod handshake;
+mod noise;
+mod parts;
+mod path;
+mod peer;
+mod receive;
+mod sender;
+mod session;
+mod socket;
+#[cfg(test)]
+mod tests;
+mod wire;
+
+use std::collections::BTreeSet;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::task::Waker;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use stillframe_config::Config;
+use stillframe_core::{NodeId, Roster, Time};
+
+use self::noise::Noise;
+use self::path::{Paths, Route};
+use self::peer::Peer;
+use self::sender::Early;
+pub use self::sender::Sender;
+use self::socket::{Batch, Buffers};
+use crate::budget::Budget;
+use crate::metrics::PeerMetrics;
+
+/// Of hellos to peers that no message waits for. They take a tenth of a core, and 1.2 s for 600.
+const PACE: Budget = Budget::new(8, Time::from_millis(2));
+const SPARE_HANDSHAKES: Budget = Budget::new(24, Time::from_millis(100));
+const EARLY_MAX: usize = 1024;
+
+/// What an endpoint serves.
+pub trait Host {
+    /// What this node says to `peer` in a handshake.
+    fn greeting(&mut self, peer: NodeId) -> Vec<u8>;
+    /// Whether to have a session with the member that said `greeting`, perhaps long ago.
+    fn accepts(&mut self, greeting: &[u8]) -> bool;
+    /// `peer` has stood by `greeting` since this process began. Returns whether it is another
+    /// process than the last that spoke for that member.
+    fn handle_meeting(&mut self, peer: NodeId, greeting: &[u8]) -> bool;
+    fn handle_message(&mut self, from: NodeId, message: &[u8]);
+}
+
+pub struct Endpoint {
+    socket: Arc<UdpSocket>,
+    buffers: Box<Buffers>,
+    /// By slot, as in `paths`.
+    peers: Vec<Option<Peer>>,
+    paths: Paths,
+    early: Receiver<Early>,
+    early_sender: SyncSender<Early>,
+    waker: Waker,
+    /// Peers whose turn for a first hello has yet to come.
+    ungreeted: BTreeSet<NodeId>,
+    pace: Budget,
+    review_at: Time,
+    local: Local,
+}
+
+/// The part of the endpoint that deals with one peer at a time.
+struct Local {
+    noise: Noise,
+    /// The wall clock's time at the start, which only sorts hellos.
+    began: Time,
+    batch: Batch,
+    spare_handshakes: [Budget; 3],
+    /// Peers that get their hello before the rest, since a message waits.
+    urgent: BTreeSet<NodeId>,
+    /// Peers that have asked for an answer in this turn.
+    owed: Vec<NodeId>,
+    metrics: PeerMetrics,
+}
+
+impl Endpoint {
+    /// It calls no one before [`Endpoint::set_addresses`]. Senders wake `waker`.
+    pub fn new(
+        config: &Config,
+        socket: Arc<UdpSocket>,
+        waker: Waker,
+        metrics: PeerMetrics,
+    ) -> std::io::Result<Self> {
+        socket::enlarge_buffers(&socket, config.roster.voters().len())?;
+        let cluster = config.roster.listing().cluster;
+        let (early_sender, early) = sync_channel(EARLY_MAX);
+        let local = Local {
+            noise: Noise { me: config.me, keys: config.keys.clone(), cluster },
+            began: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default(),
+            batch: Batch::new(socket.clone(), metrics.clone()),
+            spare_handshakes: [SPARE_HANDSHAKES; _],
+            urgent: BTreeSet::new(),
+            owed: Vec::new(),
+            metrics,
+        };
+        let mut endpoint = Self {
+            socket,
+            buffers: Box::new([[0; _]; _]),
+            peers: Vec::new(),
+            paths: Paths::default(),
+            early,
+            early_sender,
+            waker,
+            ungreeted: BTreeSet::new(),
+            pace: PACE,
+            review_at: Time::ZERO,
+            local,
+        };
+        endpoint.set_roster(&config.roster);
+        Ok(endpoint)
+    }
+
+    pub fn sender(&self) -> Sender {
+        let metrics = self.local.metrics.clone();
+        Sender {
+            paths: self.paths.clone(),
+            batch: Batch::new(self.socket.clone(), metrics.clone()),
+            early: self.early_sender.clone(),
+            endpoint: self.waker.clone(),
+            metrics,
+        }
+    }
+
+    /// Whoever `roster` drops or gives a new key is cut off at once.
+    pub fn set_roster(&mut self, roster: &Roster) {
+        self.peers.resize_with(roster.slots(), || None);
+        for (id, peer) in (0..).zip(&mut self.peers) {
+            let keys = roster.keys(id).filter(|_| id != self.local.noise.me);
+            if keys != peer.as_ref().map(|peer| &peer.keys) {
+                *peer = keys.cloned().map(Peer::new);
+                self.ungreeted.insert(id);
+            }
+        }
+        let paths = self.peers.iter().map(|peer| Some(peer.as_ref()?.path.clone()));
+        self.paths.store(Arc::new(paths.collect()));
+    }
+
+    /// Gives what the roster's address of `id` stands for, whenever that changes.
+    pub fn set_addresses(&mut self, id: NodeId, addresses: Vec<SocketAddr>) {
+        let Some(Some(peer)) = self.peers.get_mut(usize::from(id)) else { return };
+        if peer.addresses == addresses {
+            return;
+        }
+        (peer.addresses, peer.calling) = (addresses, None);
+        self.ungreeted.insert(id);
+        if let Some(route) = peer.path.route.load_full() {
+            let is_hidden = peer.is_hidden_at(route.address);
+            peer.path.route.store(Some(Arc::new(Route { is_hidden, ..Route::clone(&route) })));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! What a handshake leaves: keys, a counter of nonces, and a memory of the nonces received.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use snow::{HandshakeState, StatelessTransportState};
+use stillframe_core::{NodeId, Time};
+
+use super::socket::Batch;
+use super::wire::{
+    DATAGRAM_BYTES_MAX, HEADER_BYTES, Header, Index, Kind, PART_BYTES_MAX, PREFIX_BYTES, TAG_BYTES,
+};
+
+/// Half of what TLS 1.3 lets one AES-GCM key protect, in datagrams of the largest size.
+const NONCES_BEFORE_RENEWAL: u64 = 1 << 27;
+const WINDOW_WORDS: u64 = 16;
+
+/// The part of a session that every thread may send with.
+pub struct Cipher {
+    state: StatelessTransportState,
+    me: NodeId,
+    pub their_index: Index,
+    next_nonce: AtomicU64,
+}
+
+impl Cipher {
+    /// An empty `message` carries only its flags. A message's parts have consecutive nonces.
+    pub fn seal(&self, flags: u8, message: &[u8], to: SocketAddr, batch: &mut Batch) {
+        let count = message.len().div_ceil(PART_BYTES_MAX).max(1);
+        let first = self.next_nonce.fetch_add(count as u64, Relaxed);
+        let (mut parts, mut plain) = (message.chunks(PART_BYTES_MAX), [0; DATAGRAM_BYTES_MAX]);
+        for at in 0..count {
+            let (part, number) = (parts.next().unwrap_or_default(), first + at as u64);
+            let plain = &mut plain[..PREFIX_BYTES + part.len()];
+            plain[..PREFIX_BYTES].copy_from_slice(&[flags, at as u8, count as u8]);
+            plain[PREFIX_BYTES..].copy_from_slice(part);
+            let header =
+                Header { kind: Kind::Data, from: self.me, index: self.their_index, number };
+            let datagram = batch.reserve(to, HEADER_BYTES + plain.len() + TAG_BYTES);
+            datagram[..HEADER_BYTES].copy_from_slice(&header.encode());
+            (self.state.write_message(number, plain, &mut datagram[HEADER_BYTES..]))
+                .expect("there is room for the tag");
+        }
+    }
+
+    pub fn is_worn(&self) -> bool {
+        self.next_nonce.load(Relaxed) > NONCES_BEFORE_RENEWAL
+    }
+}
+
+pub struct Session {
+    pub index: Index,
+    pub cipher: Arc<Cipher>,
+    pub heard_at: Time,
+    pub window: Window,
+}
+
+impl Session {
+    pub fn new(state: HandshakeState, me: NodeId, index: Index, their_index: Index) -> Self {
+        let state = state.into_stateless_transport_mode().expect("the handshake is over");
+        let cipher = Arc::new(Cipher { state, me, their_index, next_nonce: AtomicU64::new(0) });
+        Self { index, cipher, heard_at: Time::ZERO, window: Window::default() }
+    }
+
+    /// The plaintext, unless it is forged or replayed, and whether no later one has come before it.
+    pub fn open<'a>(
+        &mut self,
+        nonce: u64,
+        sealed: &[u8],
+        plain: &'a mut [u8],
+    ) -> Option<(&'a [u8], bool)> {
+        let length = self.cipher.state.read_message(nonce, sealed, plain).ok()?;
+        self.window.admit(nonce).then(|| (&plain[..length], nonce == self.window.highest))
+    }
+}
+
+/// The ring of bits of RFC 6479. It takes nonces that are up to 960 behind the highest.
+#[derive(Default)]
+pub struct Window {
+    highest: u64,
+    words: [u64; WINDOW_WORDS as usize],
+}
+
+impl Window {
+    fn admit(&mut self, nonce: u64) -> bool {
+        let (word, top) = (nonce / 64, self.highest / 64);
+        if word + WINDOW_WORDS <= top {
+            return false;
+        }
+        for passed in top + 1..=word.min(top + WINDOW_WORDS) {
+            self.words[(passed % WINDOW_WORDS) as usize] = 0;
+        }
+        self.highest = self.highest.max(nonce);
+        let (word, bit) = (&mut self.words[(word % WINDOW_WORDS) as usize], 1 << (nonce % 64));
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_nonce_passes_once_at_most_and_always_if_it_is_recent(
+        nonces in proptest::collection::vec(0..3000u64, 0..2000),
+        base in proptest::sample::select(vec![0, u64::MAX - 3000]),
+    ) {
+        let (mut window, mut seen) = (Window::default(), std::collections::BTreeSet::new());
+        for nonce in nonces.into_iter().map(|nonce| base + nonce) {
+            let is_recent = seen.last().is_none_or(|top: &u64| top.saturating_sub(nonce) <= 960);
+            let (passes, is_new) = (window.admit(nonce), seen.insert(nonce));
+            assert!(if passes { is_new } else { !is_new || !is_recent });
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! What a datagram holds.
+//!
+//! | Kind | After the header | Authenticated by |
+//! |---|---|---|
+//! | `Hello` | Noise's first message, then a tag | the pair's key, then Noise |
+//! | `Reply` | the replier's index, Noise's second message, then a tag | the same |
+//! | `Data` | the encrypted flags, part number, count of parts and part | the session |
+//! | `Unknown` | a tag | the pair's key |
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_core::NodeId;
+
+/// Every IPv6 path carries this much unsplit, through most tunnels too.
+pub const DATAGRAM_BYTES_MAX: usize = 1200;
+pub const HEADER_BYTES: usize = 15;
+/// Of Noise's tag, and of the pair's.
+pub const TAG_BYTES: usize = 16;
+pub const PREFIX_BYTES: usize = 3;
+pub const PART_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - HEADER_BYTES - PREFIX_BYTES - TAG_BYTES;
+pub const PARTS_MAX: usize = 15;
+pub const MESSAGE_BYTES_MAX: usize = PARTS_MAX * PART_BYTES_MAX;
+
+/// A flag: the sender has had a datagram from the recipient since it last said so.
+pub const HEARD: u8 = 1;
+/// A flag: the sender wants to be told that at once.
+pub const ASKS: u8 = 2;
+/// A flag: the recipient's datagrams do not come from its address in the roster, so it is likely
+/// behind a router that forgets an idle path.
+pub const HIDDEN: u8 = 4;
+
+/// The random number by which one end knows a session.
+pub type Index = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    Hello,
+    Reply,
+    Data,
+    /// The sender got data for a session that it does not have.
+    Unknown,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub kind: Kind,
+    pub from: NodeId,
+    /// The recipient's in a `Reply` and in `Data`, and otherwise the sender's.
+    pub index: Index,
+    /// The nonce of `Data`, or the time at which a `Hello` was sent.
+    pub number: u64,
+}
+
+impl Header {
+    pub fn encode(&self) -> [u8; HEADER_BYTES] {
+        let mut bytes = [0; HEADER_BYTES];
+        self.serialize(&mut &mut bytes[..]).expect("a header has this size");
+        bytes
+    }
+
+    pub fn split(mut datagram: &[u8]) -> Option<(Self, &[u8])> {
+        Some((Self::deserialize(&mut datagram).ok()?, datagram))
+    }
+}
+
+/// Only two members know it. Its tags cost a hash to check, so a stranger's handshake costs no more.
+#[derive(Clone, Copy)]
+pub struct PairKey(pub [u8; 32]);
+
+impl PairKey {
+    fn tag(&self, bytes: &[u8]) -> [u8; TAG_BYTES] {
+        *blake3::keyed_hash(&self.0, bytes).as_bytes().first_chunk().expect("a hash is longer")
+    }
+
+    pub fn seal(&self, header: Header, body: &[u8]) -> Vec<u8> {
+        let mut datagram = [&header.encode(), body].concat();
+        datagram.extend(self.tag(&datagram));
+        datagram
+    }
+
+    /// The body, if the tag is right.
+    pub fn open<'a>(&self, datagram: &'a [u8]) -> Option<&'a [u8]> {
+        let (tagged, tag) = datagram.split_last_chunk()?;
+        let is_right = constant_time_eq::constant_time_eq_16(&self.tag(tagged), tag);
+        tagged.get(HEADER_BYTES..).filter(|_| is_right)
+    }
+}
