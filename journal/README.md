@@ -49,6 +49,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [runtime](runtime.md) | One plain event loop drives the core |
 | [huge-pages](huge-pages.md) | Why resident memory kept rising |
 | [floods](floods.md) | A node stops reading from a peer that floods it |
+| [datagrams](datagrams.md) | Small messages go by UDP, and scans have a thread of their own |
 | [packet-size](packet-size.md) | Packets stay small, since some paths lose large ones |
 | [store](store.md) | How the log reaches the disk |
 | [sending-a-view](sending-a-view.md) | How a view reaches a client |

@@ -4,6 +4,7 @@
 mod common;
 
 mod commands;
+mod datagrams;
 mod disks;
 mod formats;
 mod mistakes;

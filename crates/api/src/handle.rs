@@ -1,6 +1,7 @@
 //! The seam between the HTTP server and whatever drives the protocol core.
 
 mod ages;
+mod scans;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -87,7 +88,7 @@ pub(crate) struct Findings {
 
 enum Reply {
     Update(oneshot::Sender<Saved>),
-    Scan(oneshot::Sender<Arc<Snapshot>>),
+    Scan(oneshot::Sender<(Arc<Snapshot>, std::time::Instant)>),
     Status(oneshot::Sender<Condition>),
 }
 
@@ -120,6 +121,7 @@ pub fn channel(
         keys,
         listed,
         outbox,
+        scans: OnceLock::new(),
         places: Arc::new(Semaphore::new(REQUESTS_MAX)),
         room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
         next_request: AtomicU64::new(0),
@@ -190,7 +192,7 @@ impl Inbox {
     pub fn scanned(&mut self, request: RequestId, snapshot: Arc<Snapshot>) {
         if let Some((Reply::Scan(reply), began, _)) = self.waiters.remove(&request) {
             self.note_fresh(began, &snapshot);
-            reply.send(snapshot).ok();
+            reply.send((snapshot, std::time::Instant::now())).ok();
         }
     }
 
@@ -250,6 +252,7 @@ struct Shared {
     /// The number of the last roster in the file that the node started with.
     listed: u32,
     outbox: mpsc::UnboundedSender<Letter>,
+    scans: OnceLock<scans::Scans>,
     places: Arc<Semaphore>,
     room: Arc<Semaphore>,
     next_request: AtomicU64,
@@ -323,11 +326,6 @@ impl Handle {
     pub(crate) async fn update(&self, value: Bytes) -> Result<Pending<'_, Saved>, Stopped> {
         self.check_membership()?;
         self.ask(|request| Command::Update { request, value }, Reply::Update).await
-    }
-
-    pub(crate) async fn scan(&self) -> Result<Arc<Snapshot>, Stopped> {
-        self.check_membership()?;
-        self.ask(|request| Command::Scan { request }, Reply::Scan).await?.answer().await
     }
 
     /// Begins a scan for the sake of the values' ages, unless such a scan is under way.

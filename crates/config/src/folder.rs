@@ -25,6 +25,8 @@ pub struct Config {
     pub tuning: Tuning,
     pub api: ApiSettings,
     pub peer_listen: SocketAddr,
+    pub datagrams: bool,
+    pub bulk_nice: u8,
     /// Addresses to dial in place of the roster's. No file sets these.
     pub routes: HashMap<NodeId, Address>,
     pub folder: Folder,
@@ -126,6 +128,8 @@ impl Folder {
                 .peers
                 .listen
                 .unwrap_or(member.address.parse::<Address>()?.listen()),
+            datagrams: settings.peers.datagrams,
+            bulk_nice: settings.peers.bulk_nice,
             api: settings.api,
             routes: HashMap::new(),
             folder: self.clone(),

@@ -46,10 +46,23 @@ impl Default for ApiSettings {
     }
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct PeerSettings {
     pub listen: Option<SocketAddr>,
+    /// `false` sends everything by TCP. A site whose firewall drops UDP then reaches its peers a few
+    /// seconds sooner after a start, and stops calling them by UDP. It is not the default because a
+    /// scan then waits for handshakes, for the driver's thread, and 200 ms for a lost packet. Use it
+    /// at such a site, or to compare the two: `journal/datagrams.md` has the figures.
+    pub datagrams: bool,
+    /// How far the threads that carry and save values stand behind those that serve scans.
+    pub bulk_nice: u8,
+}
+
+impl Default for PeerSettings {
+    fn default() -> Self {
+        Self { listen: None, datagrams: true, bulk_nice: 10 }
+    }
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -76,6 +89,7 @@ impl Settings {
             settings = assign(&mut table, assignment)
                 .with_context(|| format!("cannot set {assignment:?}"))?;
         }
+        ensure!(settings.peers.bulk_nice <= 19, "peers.bulk_nice must be from 0 to 19");
         let ApiSettings { tls_certificate, tls_key, token_file, read_token_file, .. } =
             &mut settings.api;
         ensure!(

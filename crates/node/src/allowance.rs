@@ -52,7 +52,7 @@ impl Allowances {
     }
 
     pub fn note_sent(&mut self, now: Time, to: &[NodeId], message: &Message) {
-        if is_request(message) {
+        if matches!(message.bare(), Message::Want { .. }) {
             let largest = self.message_bytes_max;
             for &peer in to {
                 let bytes = self.balance(now, peer);
@@ -69,9 +69,9 @@ impl Allowances {
         message: &Message,
         length: usize,
     ) -> Option<Time> {
-        let is_counted = is_reply(message)
+        let is_counted = matches!(message.bare(), Message::Supply { .. })
             || (self.shunned.contains(from) && !message.is_read_from_shunned())
-            || (self.convicted.contains(from) && is_bundle(message));
+            || (self.convicted.contains(from) && matches!(message.bare(), Message::Bundle(_)));
         if !is_counted {
             return None;
         }
@@ -91,37 +91,20 @@ impl Allowances {
     }
 }
 
-fn is_request(message: &Message) -> bool {
-    use Message::{Under, WantBatch, WantEntries, WantShard, WantView};
-    match message {
-        Under(_, enclosed) => is_request(enclosed),
-        _ => matches!(message, WantEntries(_) | WantBatch(_) | WantView(_) | WantShard(_)),
-    }
-}
-
-fn is_reply(message: &Message) -> bool {
-    use Message::{Batch, Entries, Shard, Under, View};
-    match message {
-        Under(_, enclosed) => is_reply(enclosed),
-        _ => matches!(message, Entries(_) | Batch(_) | View(..) | Shard(_)),
-    }
-}
-
-fn is_bundle(message: &Message) -> bool {
-    match message {
-        Message::Under(_, enclosed) => is_bundle(enclosed),
-        _ => matches!(message, Message::Bundle { .. }),
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use stillframe_core::message::{Goods, Want};
+
     use super::*;
 
     const LARGEST: usize = 1 << 20;
 
     fn allowances() -> Allowances {
         Allowances::for_messages_of(LARGEST)
+    }
+
+    fn reply() -> Message {
+        Message::Supply { job: Default::default(), goods: Goods::Nothing }
     }
 
     /// The bytes that get through in a minute, from a peer that sends `message` whenever it is read.
@@ -137,9 +120,9 @@ mod tests {
 
     #[test]
     fn replies_to_no_request_and_shunned_peers_get_a_trickle() {
-        let (mut allowances, other) = (allowances(), Message::Crowded);
+        let (mut allowances, other) = (allowances(), Message::Proofs(Vec::new()));
         assert_eq!(flood(&mut allowances, &other), 60_000 * 16_000);
-        assert!(flood(&mut allowances, &Message::Entries(Vec::new()).under(1)) < 3 << 20);
+        assert!(flood(&mut allowances, &reply().under(1)) < 3 << 20);
         allowances.balances.clear();
         allowances.set_shunned(&[1]);
         assert!((2 << 20..3 << 20).contains(&flood(&mut allowances, &other)));
@@ -148,16 +131,17 @@ mod tests {
     #[test]
     fn an_equivocators_bundles_get_a_trickle_and_nothing_else_of_its_does() {
         let mut allowances = allowances();
-        let bundle = Message::Bundle { level: 0, entries: Vec::new(), deltas: Vec::new() };
+        let bundle = Message::Bundle(Vec::new());
         allowances.set_convicted([1].into_iter().collect());
         assert!(flood(&mut allowances, &bundle.under(1)) < 3 << 20);
-        assert_eq!(flood(&mut allowances, &Message::Beat), 60_000 * 16_000);
+        assert_eq!(flood(&mut allowances, &Message::Proofs(Vec::new())), 60_000 * 16_000);
     }
 
     #[test]
     fn the_largest_replies_pass_however_fast_and_late_they_come() {
         let mut allowances = allowances();
-        let (request, reply) = (Message::WantEntries(Vec::new()), Message::Entries(Vec::new()));
+        let (request, reply) =
+            (Message::Want { job: Default::default(), want: Want::Batch }, reply());
         for turn in 0..100 {
             let now = Time::from_millis(turn);
             (0..12).for_each(|_| allowances.note_sent(now, &[1, 2], &request.clone().under(1)));

@@ -1,8 +1,9 @@
 //! Starts a node's parts, in an order that names the first thing wrong before anything is changed.
 
-use std::collections::HashMap;
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::task::Waker;
+use std::thread::Builder;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -12,18 +13,24 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use stillframe_config::Config;
 use stillframe_config::keys::random;
-use stillframe_core::{Machine, Site, Time, Tuning};
+use stillframe_core::{Machine, Reader, Site, Time};
 use tokio::sync::oneshot;
 
 use crate::allowance::Allowances;
+use crate::clients;
+use crate::crossing::crossing;
+use crate::datagram::Endpoint;
 use crate::driver::Driver;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
+use crate::post::Post;
+use crate::reads::{Alarm, Reads, Sorter};
 use crate::report::Reporter;
+use crate::requests::Requests;
 use crate::roster_file::RosterFile;
 use crate::store::format::Identity;
 use crate::store::{Found, Locked, Log, Store};
 use crate::transport::Transport;
-use crate::{clients, spare, volatile};
+use crate::volatile;
 
 /// After a blackout, every member may dial one node at once.
 const BACKLOG: i32 = 4096;
@@ -34,17 +41,28 @@ const PARTING: Duration = Duration::from_millis(100);
 
 /// Runs a node until SIGINT or SIGTERM, or until it must stop.
 pub fn run(config: Config) -> Result<()> {
-    run_with(config, |site| site)
+    serve(config, |mut site| {
+        let reader = site.take_reader();
+        (site, Some(reader))
+    })
 }
 
-/// [`run`], with whatever `wrap` makes of the core in its place.
+/// [`run`], with whatever `wrap` makes of the core in its place. That serves scans too.
 pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Result<()> {
-    let _span = tracing::error_span!("node", slot = config.me).entered();
+    serve(config, |site| (wrap(site), None))
+}
+
+fn serve<P: Machine>(
+    config: Config,
+    split: impl FnOnce(Site) -> (P, Option<Reader>),
+) -> Result<()> {
+    let span = tracing::error_span!("node", slot = config.me).entered();
     let protection = clients::protection(config.api.clone());
     protection.check(config.api.listen)?;
     let folder = Locked::take(&config.folder.data())?;
     let volatile = volatile::check(&config.folder.data(), &config.roster)?;
     let peer_listener = listen(config.peer_listen, "peers")?;
+    let socket = config.datagrams.then(|| listen_for_datagrams(config.peer_listen)).transpose()?;
     let api_listener = listen(config.api.listen, "clients")?;
     let listing = config.roster.listing();
     let member = listing.members[usize::from(config.me)].keys.signing;
@@ -59,7 +77,6 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
         Found::Damage => (Vec::new(), true),
     };
     let Config { roster, me, keys, tuning, api, peer_listen, .. } = config.clone();
-    let tuning = Tuning { has_spare_thread: true, ..tuning };
     let site = Site::new(roster.clone(), me, keys, tuning, records, random(), Time::ZERO);
     if site.has_dropped_records() {
         log.keep_unusable()?;
@@ -69,10 +86,13 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
 
     // Clients may take half of the descriptors, and strangers an eighth.
     let strangers_max = (raise_descriptor_limit() / 8).clamp(1, STRANGERS_MAX) as usize;
-    let transport = Transport::new(&config, peer_listener, strangers_max, peers)?;
-    let store = Store::spawn(log, disk, transport.waker())?;
-    let (handle, mut inbox) =
-        stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
+    let alarm = Alarm::new()?;
+    let wakes_reads = Waker::from(alarm.clone());
+    let endpoint = socket.map(|it| Endpoint::new(&config, it, wakes_reads.clone(), peers.clone()));
+    let endpoint = endpoint.transpose()?;
+    let silence = endpoint.as_ref().map(Endpoint::silence).unwrap_or_default();
+    let transport = Transport::new(&config, peer_listener, strangers_max, silence, peers.clone())?;
+    let (handle, mut inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     inbox.set_volatile(volatile);
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
@@ -82,25 +102,45 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
         "started"
     );
 
-    let (stop, stopped) = oneshot::channel();
-    let server = std::thread::Builder::new()
-        .name("clients".into())
-        .spawn(move || clients::serve(api_listener, handle, protection, stopped))?;
-    let driver = Driver {
-        core: wrap(site),
-        epoch: Instant::now(),
-        spare: spare::spawn(transport.waker())?,
-        transport,
+    let (epoch, (core, reader)) = (Instant::now(), split(site));
+    let (to_driver, from_reads) = crossing(me, transport.waker());
+    let (to_reads, from_driver) = crossing(me, wakes_reads.clone());
+    let scans = reader.map(|reader| {
+        let hand_over = requests.hand_over_seconds.clone();
+        let inbox =
+            inbox.split_off_scans(&handle, move |time| hand_over.observe(time.as_secs_f64()));
+        (reader, Requests::new(inbox, requests.clone(), wakes_reads))
+    });
+    let mut driver = Driver {
+        core,
+        epoch,
         allowances: Allowances::new(&config.roster),
-        store,
-        inbox,
+        store: Store::spawn(log, disk, transport.waker(), config.bulk_nice)?,
+        post: Post(endpoint.as_ref().map(Endpoint::sender)),
+        from_reads,
+        to_reads,
+        has_reader: scans.is_none(),
+        requests: Requests::new(inbox, requests, transport.waker()),
         reporter: Reporter::start(status),
-        metrics: requests,
-        asked: HashMap::new(),
+        metrics: peers.clone(),
         roster_file: RosterFile::spawn(config.folder.clone(), config.roster.clone())?,
+        transport,
         config,
     };
+    let greeter = driver.transport.greeter();
+    let sorter = Sorter { me, now: Time::ZERO, scans, to_driver, greeter, metrics: peers };
+    let post = Post(endpoint.as_ref().map(Endpoint::sender));
+    let reads = Reads { epoch, alarm, endpoint, post, from_driver, sorter };
+    driver.start()?;
+
+    let ((stop, stopped), span) = (oneshot::channel(), span.clone());
+    let reads = Builder::new().name("reads".into()).spawn(move || span.in_scope(|| reads.run()))?;
+    let server = Builder::new()
+        .name("clients".into())
+        .spawn(move || clients::serve(api_listener, handle, protection, stopped))?;
+    lower_priority(driver.config.bulk_nice);
     let outcome = driver.run();
+    reads.join().expect("a panic ends the process");
     if outcome.is_err() {
         std::thread::sleep(PARTING);
     }
@@ -111,28 +151,45 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
 }
 
 pub(crate) fn listen(address: SocketAddr, whom: &str) -> Result<TcpListener> {
+    let listener = bind(address, Type::STREAM, whom)?;
+    listener.listen(BACKLOG).with_context(|| format!("cannot listen for {whom} on {address}"))?;
+    Ok(listener.into())
+}
+
+fn listen_for_datagrams(address: SocketAddr) -> Result<UdpSocket> {
+    Ok(bind(address, Type::DGRAM, "peers' datagrams")?.into())
+}
+
+fn bind(address: SocketAddr, kind: Type, whom: &str) -> Result<Socket> {
     let bind = |address: SocketAddr| -> std::io::Result<_> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-        socket.set_reuse_address(true)?;
+        let socket = Socket::new(Domain::for_address(address), kind.nonblocking(), None)?;
+        // With UDP, this would let two processes share the port.
+        socket.set_reuse_address(kind == Type::STREAM)?;
         if address.is_ipv6() {
             socket.set_only_v6(false)?;
         }
         socket.bind(&address.into())?;
-        socket.listen(BACKLOG)?;
-        Ok(socket.into())
+        Ok(socket)
     };
-    let listener = bind(address).or_else(|error| match Errno::from_io_error(&error) {
+    let socket = bind(address).or_else(|error| match Errno::from_io_error(&error) {
         // Where the kernel has no IPv6, every interface means IPv4's.
         Some(Errno::AFNOSUPPORT) if address.ip().is_unspecified() => {
             bind((Ipv4Addr::UNSPECIFIED, address.port()).into())
         }
         _ => Err(error),
     });
-    let advice = match &listener {
+    let advice = match &socket {
         Err(error) if error.kind() == ErrorKind::AddrInUse => ", as the port is in use",
         _ => "",
     };
-    listener.with_context(|| format!("cannot listen for {whom} on {address}{advice}"))
+    socket.with_context(|| format!("cannot listen for {whom} on {address}{advice}"))
+}
+
+/// On Linux this applies to the calling thread alone, and to those that it starts later.
+pub(crate) fn lower_priority(nice: u8) {
+    if let Err(error) = rustix::process::nice(nice.into()) {
+        tracing::warn!(%error, "cannot lower a thread's priority, so scans may be slower");
+    }
 }
 
 /// Returns the new limit.

@@ -1,28 +1,37 @@
 //! The loop that feeds the core its events and carries out its outputs.
 
-use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::mpsc::SyncSender;
-use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use prometheus_client::metrics::histogram::Histogram;
-use stillframe_api::{Command, Inbox};
+use stillframe_api::Command;
 use stillframe_config::{Config, read_proof};
 use stillframe_core::handover::{Note, Tidings};
-use stillframe_core::{Chore, Machine, Message, NodeId, Output, RequestId, Roster, Time};
+use stillframe_core::message::Lane;
+use stillframe_core::roster::SigningKey;
+use stillframe_core::{Machine, Message, NodeId, Output, Roster, Time};
 
 use crate::allowance::Allowances;
-use crate::metrics::RequestMetrics;
+use crate::crossing::{Giver, Taker};
+use crate::metrics::PeerMetrics;
+use crate::post::{Parcel, Post};
+use crate::reads::ForReads;
 use crate::report::Reporter;
+use crate::requests::Requests;
 use crate::roster_file::RosterFile;
 use crate::store::Store;
-use crate::transport::{Sink, Transport};
+use crate::transport::{Meeting, Sink, Transport};
 
-/// The most commands that clients get through before peers have another turn.
-const COMMANDS_MAX: usize = 1024;
+/// The most that the read thread passes on before the core's timers have another turn.
+const CROSSED_MAX: usize = 256;
+
+pub enum ForDriver {
+    /// One that came by UDP, and its length.
+    Message(Message, usize),
+    Meeting(SigningKey, Meeting),
+    /// The reader's, which has to go by TCP.
+    Parcel(Parcel),
+}
 
 pub struct Driver<P> {
     pub core: P,
@@ -31,41 +40,45 @@ pub struct Driver<P> {
     pub transport: Transport,
     pub allowances: Allowances,
     pub store: Store,
-    pub spare: SyncSender<Chore>,
-    pub inbox: Inbox,
+    pub post: Post,
+    pub from_reads: Taker<ForDriver>,
+    pub to_reads: Giver<ForReads>,
+    /// Whether the core has kept its reader, and so takes the read lane too.
+    pub has_reader: bool,
+    pub requests: Requests,
     pub reporter: Reporter,
-    pub metrics: RequestMetrics,
-    /// When each open request arrived.
-    pub asked: HashMap<RequestId, Time>,
+    pub metrics: PeerMetrics,
     /// Its roster is the one that the transport follows.
     pub config: Config,
     pub roster_file: RosterFile,
 }
 
 impl<P: Machine> Driver<P> {
+    /// Call this before any peer is met, so that it is told what the disk says.
+    pub fn start(&mut self) -> Result<()> {
+        if let Some(proof) = read_proof(&self.config.folder) {
+            self.core.handle_message(self.epoch.elapsed(), self.config.me, proof.into());
+        }
+        self.carry_out()
+    }
+
     /// Runs until the client server has gone, or the node must stop.
     pub fn run(mut self) -> Result<()> {
         let outcome = self.turn_over();
         if let Err(cause) = &outcome {
-            self.inbox.halt(format!("{cause:#}"));
+            self.requests.inbox.halt(format!("{cause:#}"));
         }
         outcome
     }
 
     fn turn_over(&mut self) -> Result<()> {
-        let (waker, me) = (self.transport.waker(), self.config.me);
-        if let Some(proof) = read_proof(&self.config.folder) {
-            self.core.handle_message(self.epoch.elapsed(), me, proof.into());
-        }
-        self.carry_out()?;
         loop {
-            let (core, now) = (&mut self.core, self.epoch.elapsed());
+            let now = self.epoch.elapsed();
             if let Some(number) = self.store.poll_synced()? {
-                core.handle_synced(now, number);
+                self.core.handle_synced(now, number);
             }
-            let allowances = &mut self.allowances;
-            self.transport.receive(&mut Delivery { core, allowances, me, now });
-            if !self.take_commands(now, &waker) {
+            self.receive(now);
+            if !self.take_commands(now) {
                 return Ok(());
             }
             self.core.advance(self.epoch.elapsed());
@@ -78,79 +91,80 @@ impl<P: Machine> Driver<P> {
                 self.allowances.set_convicted(proofs.map(|proof| proof.0.entry.slot).collect());
                 let other_versions = self.transport.other_versions(&status.unheard);
                 self.reporter.set_other_versions(other_versions.len());
-                self.inbox.set_other_versions(other_versions);
+                self.requests.inbox.set_other_versions(other_versions);
                 self.reporter.report(now, &status, &self.config.roster, self.store.busy_for());
             }
-            self.transport.wait(self.epoch + self.core.deadline().min(self.reporter.deadline()))?;
+            let deadline = self.core.deadline().min(self.reporter.deadline());
+            let is_busy = self.from_reads.has_more();
+            self.transport.wait(self.epoch + if is_busy { now } else { deadline })?;
         }
+    }
+
+    fn receive(&mut self, now: Time) {
+        let Self { core, allowances, metrics, transport, .. } = self;
+        let to_reads = (!self.has_reader).then_some(&mut self.to_reads);
+        let (me, skippers) = (self.config.me, Vec::new());
+        let mut delivery = Delivery { core, allowances, to_reads, skippers, metrics, me, now };
+        for (from, news) in std::iter::from_fn(|| self.from_reads.take()).take(CROSSED_MAX) {
+            match news {
+                ForDriver::Message(message, length) => _ = delivery.deliver(from, message, length),
+                ForDriver::Meeting(key, Meeting { progress, is_new_process }) => {
+                    delivery.handle_note(Note::Met(key, progress));
+                    transport.note_met(from, is_new_process);
+                }
+                ForDriver::Parcel(parcel) => transport.send(parcel),
+            }
+        }
+        transport.receive(&mut delivery);
+        delivery.skippers.into_iter().for_each(|peer| transport.handle_skipping(peer));
+        self.to_reads.flush();
     }
 
     /// Returns whether more can come.
-    fn take_commands(&mut self, now: Time, waker: &Waker) -> bool {
-        for _ in 0..COMMANDS_MAX {
-            let next = pin!(self.inbox.recv()).poll(&mut Context::from_waker(waker));
-            match next {
-                Poll::Pending => return true,
-                Poll::Ready(None) => return false,
-                Poll::Ready(Some(command)) => self.take_command(now, command),
-            }
-        }
-        waker.wake_by_ref();
-        true
-    }
-
-    fn take_command(&mut self, now: Time, command: Command) {
-        match command {
-            Command::Update { request, value } => {
-                self.asked.insert(request, now);
-                self.core.handle_update(now, request, value);
-            }
-            Command::Scan { request } => {
-                self.asked.insert(request, now);
-                self.core.handle_scan(now, request);
-            }
-            Command::Cancel { request } => {
-                if self.asked.remove(&request).is_some() {
-                    self.metrics.abandoned.inc();
-                    self.core.handle_cancel(request);
-                }
-            }
-            Command::Submit(next) => {
-                self.core.handle_message(now, self.config.me, Note::Next(next).into());
-            }
-            Command::Status { request } => self.inbox.status(request, self.core.status(now)),
-        }
+    fn take_commands(&mut self, now: Time) -> bool {
+        let (core, me) = (&mut self.core, self.config.me);
+        self.requests.take(now, |inbox, command| match command {
+            Command::Update { request, value } => core.handle_update(now, request, value),
+            Command::Scan { request } => core.handle_scan(now, request),
+            Command::Cancel { request } => core.handle_cancel(request),
+            Command::Submit(next) => core.handle_message(now, me, Note::Next(next).into()),
+            Command::Status { request } => inbox.status(request, core.status(now)),
+        })
     }
 
     fn carry_out(&mut self) -> Result<()> {
         let now = self.epoch.elapsed();
-        let time = |asked: Option<Time>, histogram: &Histogram| {
-            if let Some(asked) = asked {
-                histogram.observe((now - asked).as_secs_f64());
-            }
-        };
         while let Some(output) = self.core.poll_output() {
             match output {
-                Output::Send { to, message } => {
+                Output::Send { mut to, message } => {
+                    if matches!(message.bare(), Message::Skipping) {
+                        self.transport.skip(&mut to);
+                    }
                     self.allowances.note_sent(now, &to, &message);
-                    self.transport.send(&to, message.lane(), message.kind(), message.encode());
+                    if let Some(parcel) = self.post.send(now, to, &message) {
+                        self.transport.send(parcel);
+                    }
                 }
                 Output::Write(write) => self.store.push(write),
-                Output::Chore(chore) => _ = self.spare.try_send(chore),
                 Output::Updated { request, seq, superseded, snapshot } => {
-                    time(self.asked.remove(&request), &self.metrics.update_seconds);
-                    self.inbox.updated(request, seq, superseded, snapshot);
+                    self.requests.note_updated(now, request);
+                    self.requests.inbox.updated(request, seq, superseded, snapshot);
                 }
-                Output::Scanned { request, snapshot } => {
-                    time(self.asked.remove(&request), &self.metrics.scan_seconds);
-                    self.inbox.scanned(request, snapshot);
+                Output::Scanned { request, snapshot, stages } => {
+                    self.requests.scanned(now, request, snapshot, stages)
                 }
-                Output::Advanced(snapshot) => self.inbox.advanced(snapshot),
+                Output::Wake => self.to_reads.wake(),
+                Output::Advanced(snapshot) => self.requests.inbox.advanced(snapshot),
                 Output::Roster(roster) => self.change_roster(roster)?,
                 Output::Tidings(tidings) => self.set_tidings(*tidings),
                 Output::Halt(cause) => return Err(cause.into()),
             }
         }
+        self.post.flush();
+        for (peer, addresses) in self.transport.take_addresses() {
+            self.to_reads.tell(ForReads::Addresses(peer, addresses));
+        }
+        self.to_reads.flush();
         self.store.flush();
         self.transport.flush();
         Ok(())
@@ -159,13 +173,13 @@ impl<P: Machine> Driver<P> {
     fn set_tidings(&mut self, tidings: Tidings) {
         if let Some(((roster, _), proof)) = tidings.in_force.as_ref().zip(tidings.proof_for(0)) {
             self.roster_file.save_proof(proof);
-            self.inbox.set_in_force(roster.number());
+            self.requests.inbox.set_in_force(roster.number());
         }
-        self.transport.tidings = tidings;
+        self.transport.set_tidings(tidings);
     }
 
     fn change_roster(&mut self, roster: Arc<Roster>) -> Result<()> {
-        self.inbox.set_roster(roster.clone());
+        self.requests.inbox.set_roster(roster.clone());
         let (me, number) = (self.config.me, roster.number());
         if roster.keys(me) != self.config.roster.keys(me) {
             tracing::warn!(
@@ -187,6 +201,7 @@ impl<P: Machine> Driver<P> {
         self.reporter.set_roster(&roster);
         self.allowances.set_roster(&roster);
         self.roster_file.save(roster.clone());
+        self.to_reads.tell(ForReads::Roster(roster.clone()));
         let old = std::mem::replace(&mut self.config.roster, roster);
         self.transport.change_roster(&old, &self.config)
     }
@@ -195,16 +210,34 @@ impl<P: Machine> Driver<P> {
 struct Delivery<'a, P> {
     core: &'a mut P,
     allowances: &'a mut Allowances,
+    /// Takes the read lane, if the core does not.
+    to_reads: Option<&'a mut Giver<ForReads>>,
+    /// The peers that have said that they skip.
+    skippers: Vec<NodeId>,
+    metrics: &'a PeerMetrics,
     me: NodeId,
     now: Time,
 }
 
+impl<P: Machine> Delivery<'_, P> {
+    /// Returns how long `from` should go unread, if at all.
+    fn deliver(&mut self, from: NodeId, message: Message, length: usize) -> Option<Duration> {
+        let mute_for = self.allowances.note_received(self.now, from, &message, length);
+        self.skippers.extend(matches!(message.bare(), Message::Skipping).then_some(from));
+        match &mut self.to_reads {
+            Some(to_reads) if message.lane() == Lane::Read => {
+                let has_room = to_reads.give(from, ForReads::Message(message), length);
+                self.metrics.crowded.inc_by((!has_room).into());
+            }
+            _ => self.core.handle_message(self.now, from, message),
+        }
+        mute_for
+    }
+}
+
 impl<P: Machine> Sink for Delivery<'_, P> {
     fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> std::io::Result<Option<Duration>> {
-        let message = Message::decode(frame)?;
-        let mute_for = self.allowances.note_received(self.now, from, &message, frame.len());
-        self.core.handle_message(self.now, from, message);
-        Ok(mute_for)
+        Ok(self.deliver(from, Message::decode(frame)?, frame.len()))
     }
 
     fn handle_link(&mut self, peer: NodeId, up: bool) {

@@ -1,20 +1,24 @@
 //! Runs a Stillframe member: the sockets, the disk and the clock around the protocol core.
 //!
-//! A node has four busy threads. The driver's owns the core and the peers' sockets. The others wait
-//! for the disk, serve clients, and do the core's chores.
+//! A node has four busy threads. One serves clients, and one, in `reads`, serves scans and receives
+//! datagrams. The other two have a lower priority: the driver's, which owns the rest of the core and
+//! the TCP connections, and the one that waits for the disk.
 
 mod allowance;
 mod budget;
 mod clients;
+mod crossing;
 mod daemon;
 mod datagram;
 mod driver;
 mod metrics;
 mod notify;
+mod post;
 pub mod provision;
+mod reads;
 mod report;
+mod requests;
 mod roster_file;
-mod spare;
 pub mod store;
 #[cfg(test)]
 mod testing;

@@ -1,5 +1,6 @@
 //! What `/metrics` shows. No metric has a label for each peer.
 
+use std::f64::consts::SQRT_2;
 use std::sync::atomic::AtomicU64;
 
 use prometheus_client::encoding::text::encode;
@@ -47,6 +48,7 @@ pub struct PeerMetrics {
     pub handshakes: Counter,
     pub silent: Gauge,
     pub detoured: Counter,
+    pub crowded: Counter,
 }
 
 impl PeerMetrics {
@@ -70,6 +72,7 @@ impl PeerMetrics {
             handshakes: add(r, "peer_datagram_handshakes", "Handshakes begun or replied to by UDP"),
             silent: add(r, "members_without_datagrams", "Members that do not answer by UDP"),
             detoured: add(r, "peer_messages_detoured", "Messages for them, offered to TCP"),
+            crowded: add(r, "peer_messages_unread", "Messages that their sender had no room for"),
         }
     }
 
@@ -101,17 +104,34 @@ impl DiskMetrics {
     }
 }
 
+#[derive(Clone)]
 pub struct RequestMetrics {
     pub update_seconds: Histogram,
     pub scan_seconds: Histogram,
+    pub queued_seconds: Histogram,
+    pub poll_seconds: Histogram,
+    pub view_seconds: Histogram,
+    pub hand_over_seconds: Histogram,
     pub abandoned: Counter,
 }
 
 impl RequestMetrics {
     pub fn new(r: &mut Registry) -> Self {
+        let update_seconds = add_seconds(r, "update_seconds", "Time until an update is saved");
+        let scan_seconds = add_seconds(r, "scan_seconds", "Time until a scan has its view");
+        let mut stage = |name: &str, help: &str| {
+            // From a quarter of a millisecond to a second, in half steps.
+            let histogram = Histogram::new(exponential_buckets(0.00025, SQRT_2, 25));
+            r.register(format!("scan_{name}_seconds"), help, histogram.clone());
+            histogram
+        };
         Self {
-            update_seconds: add_seconds(r, "update_seconds", "Time until an update is saved"),
-            scan_seconds: add_seconds(r, "scan_seconds", "Time until a scan has its view"),
+            update_seconds,
+            scan_seconds,
+            queued_seconds: stage("queued", "A scan's wait until its poll is sent"),
+            poll_seconds: stage("poll", "A scan's wait for a quorum's answers"),
+            view_seconds: stage("view", "A scan's wait for a view as high as the answers"),
+            hand_over_seconds: stage("hand_over", "A scan's wait for the clients' thread"),
             abandoned: add(r, "requests_abandoned", "Updates and scans given up by their client"),
         }
     }

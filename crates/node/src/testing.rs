@@ -29,6 +29,8 @@ pub fn configs(addresses: &[SocketAddr]) -> Vec<Config> {
         tuning: Tuning::default(),
         api: ApiSettings::default(),
         peer_listen: addresses[id],
+        datagrams: true,
+        bulk_nice: 0,
         routes: Default::default(),
         folder: stillframe_config::Folder(Default::default()),
     };

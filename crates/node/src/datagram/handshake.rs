@@ -113,7 +113,7 @@ impl Local {
         host: &mut impl Host,
     ) {
         // The last process is dead, or else a twin, which will shake hands again and be found out.
-        if host.handle_meeting(id, greeting) {
+        if host.handle_meeting(id, peer.keys.signing, greeting) {
             peer.sessions.clear();
         }
         peer.adopt(now, session, source);

@@ -20,15 +20,18 @@ mod wire;
 
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::task::Waker;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use stillframe_config::Config;
+use stillframe_core::roster::SigningKey;
 use stillframe_core::{NodeId, Roster, Time};
 
 use self::noise::Noise;
+pub use self::path::Silence;
 use self::path::{Paths, Route};
 use self::peer::Peer;
 use self::sender::Early;
@@ -50,7 +53,7 @@ pub trait Host {
     fn accepts(&mut self, greeting: &[u8]) -> bool;
     /// `peer` has stood by `greeting` since this process began. Returns whether it is another
     /// process than the last that spoke for that member.
-    fn handle_meeting(&mut self, peer: NodeId, greeting: &[u8]) -> bool;
+    fn handle_meeting(&mut self, peer: NodeId, key: SigningKey, greeting: &[u8]) -> bool;
     fn handle_message(&mut self, from: NodeId, message: &[u8]);
 }
 
@@ -88,12 +91,12 @@ impl Endpoint {
     /// It calls no one before [`Endpoint::set_addresses`]. Senders wake `waker`.
     pub fn new(
         config: &Config,
-        socket: Arc<UdpSocket>,
+        socket: UdpSocket,
         waker: Waker,
         metrics: PeerMetrics,
     ) -> std::io::Result<Self> {
         socket::enlarge_buffers(&socket, config.roster.voters().len())?;
-        let cluster = config.roster.listing().cluster;
+        let (socket, cluster) = (Arc::new(socket), config.roster.listing().cluster);
         let (early_sender, early) = sync_channel(EARLY_MAX);
         let local = Local {
             noise: Noise { me: config.me, keys: config.keys.clone(), cluster },
@@ -121,6 +124,11 @@ impl Endpoint {
         Ok(endpoint)
     }
 
+    /// It is readable when there is something to receive.
+    pub fn socket(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+
     pub fn sender(&self) -> Sender {
         let metrics = self.local.metrics.clone();
         Sender {
@@ -130,6 +138,10 @@ impl Endpoint {
             endpoint: self.waker.clone(),
             metrics,
         }
+    }
+
+    pub fn silence(&self) -> Silence {
+        Silence(self.paths.clone())
     }
 
     /// Whoever `roster` drops or gives a new key is cut off at once.

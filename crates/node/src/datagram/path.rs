@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use stillframe_core::Time;
+use stillframe_core::{NodeId, Time};
 
 use super::session::Cipher;
 use super::socket::Batch;
@@ -20,6 +20,23 @@ const ASK_AFTER: Time = Time::from_millis(250);
 
 /// By slot. This node's own and retired ones are empty.
 pub type Paths = Arc<ArcSwap<Vec<Option<Arc<Path>>>>>;
+
+/// The peers that have left this node's datagrams unanswered for about a second. By default, none.
+#[derive(Default)]
+pub struct Silence(pub(super) Paths);
+
+impl Silence {
+    pub fn covers(&self, peer: NodeId) -> bool {
+        matches!(self.0.load().get(usize::from(peer)), Some(Some(path)) if path.is_silent.get())
+    }
+
+    #[cfg(test)]
+    pub fn set_all(&self, members: usize, is_silent: bool) {
+        let path = Arc::new(Path::default());
+        path.is_silent.set(is_silent);
+        self.0.store(Arc::new(vec![Some(path); members]));
+    }
+}
 
 #[derive(Clone)]
 pub struct Route {

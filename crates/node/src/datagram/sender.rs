@@ -65,9 +65,4 @@ impl Sender {
     pub fn flush(&mut self) {
         self.batch.flush();
     }
-
-    /// Whether `peer` has left this node's datagrams unanswered for about a second.
-    pub fn is_silent(&self, peer: NodeId) -> bool {
-        matches!(self.paths.load().get(usize::from(peer)), Some(Some(path)) if path.is_silent.get())
-    }
 }

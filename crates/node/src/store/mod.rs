@@ -16,6 +16,7 @@ use parking_lot::{Condvar, Mutex};
 use stillframe_core::io::Write;
 
 pub use self::log::{Found, Locked, Log};
+use crate::daemon::lower_priority;
 use crate::metrics::DiskMetrics;
 
 #[derive(Default)]
@@ -40,12 +41,15 @@ pub(crate) struct Store(Arc<Shared>);
 
 impl Store {
     /// `waker` is woken whenever [`Store::poll_synced`] has news.
-    pub fn spawn(log: Log, metrics: DiskMetrics, waker: Waker) -> Result<Self> {
+    pub fn spawn(log: Log, metrics: DiskMetrics, waker: Waker, nice: u8) -> Result<Self> {
         let shared = Arc::new(Shared::default());
         let store = Self(shared.clone());
         metrics.bytes_used.set(log.bytes() as i64);
         let thread = std::thread::Builder::new().name("disk".into());
-        thread.spawn(move || commit_all(log, &shared, &metrics, &waker))?;
+        thread.spawn(move || {
+            lower_priority(nice);
+            commit_all(log, &shared, &metrics, &waker)
+        })?;
         Ok(store)
     }
 

@@ -16,7 +16,7 @@ use super::link::LinkId;
 use super::queue::Queue;
 use super::stream::Stream;
 use super::twins::Card;
-use super::{Connection, Fault, Sink, Stage, Transport, hello};
+use super::{Connection, Fault, Sink, Stage, Transport};
 
 const ACCEPTS_MAX: usize = 16;
 
@@ -29,7 +29,7 @@ const CROSSING: Duration = Duration::from_secs(1);
 
 impl Transport {
     pub(super) fn dial(&mut self, id: LinkId) {
-        if !self.links[id].needs_dialling() {
+        if !self.links[id].needs_dialling() || !self.may_dial(id) {
             return;
         }
         let address = &self.directory.addresses[usize::from(id.peer)];
@@ -53,6 +53,8 @@ impl Transport {
             let complaint = || format!("cannot look up {host}, so its last address stays: {fault}");
             self.complaints.log(self.now, complaint);
         }
+        let members = (0..).zip(&self.directory.addresses);
+        self.relocated.extend(members.filter(|(_, at)| at.host == host).map(|(peer, _)| peer));
         for id in self.links.peers().flat_map(LinkId::both) {
             let address = self.directory.addresses.get(usize::from(id.peer));
             if self.links[id].needs_dialling() && address.is_some_and(|at| at.host == host) {
@@ -66,12 +68,23 @@ impl Transport {
 
     /// Looks up every member's name once, since DNS may be down by the time that it is dialled.
     pub(super) fn learn_names(&mut self) {
-        for address in &self.directory.addresses {
+        for (peer, address) in (0..).zip(&self.directory.addresses) {
             if address.literal().is_none() && self.resolver.known(&address.host).is_none() {
                 self.resolver.look_up(&address.host);
+                self.relocated.push(peer);
             }
         }
         self.resolver.save();
+    }
+
+    /// What each member's address stands for, where that may have changed.
+    pub fn take_addresses(&mut self) -> impl Iterator<Item = (NodeId, Vec<SocketAddr>)> {
+        self.relocated.drain(..).filter_map(|peer| {
+            let address = self.directory.addresses.get(usize::from(peer))?;
+            let known = self.resolver.known(&address.host).unwrap_or_default();
+            let named = known.iter().map(|ip| SocketAddr::new(*ip, address.port));
+            Some((peer, address.literal().into_iter().chain(named).collect()))
+        })
     }
 
     /// Carries on with the links whose name has been looked up, or whose back-off has ended.
@@ -155,13 +168,8 @@ impl Transport {
             return Err(Fault::Refused(format!("it holds the key of member {peer}")));
         }
         connection.stage = peer.map_or(Stage::Unlisted, Stage::Proven);
-        let hello = Hello {
-            is_bulk: connection.dialled_for.is_some_and(|id| id.lane == Lane::Bulk),
-            cards: peer.map(|peer| self.twins.cards_for(peer)),
-            lineage: self.directory.lineage.clone(),
-            progress: self.tidings.progress,
-        };
-        connection.stream.greet(&hello::encode(&self.directory.cluster, hello))?;
+        let lane = connection.dialled_for.map_or(Lane::Control, |id| id.lane);
+        connection.stream.greet(&self.greeter.greeting(peer, lane))?;
         // The end that dialled need not wait a round trip for the other's hello.
         if let Some(id) = connection.dialled_for.filter(|_| peer.is_some()) {
             self.choose_writer(id, key);
@@ -188,9 +196,8 @@ impl Transport {
     }
 
     fn open(&mut self, key: usize, peer: NodeId, lane: Lane, cards: [Card; 2]) {
-        if self.twins.handle_cards(peer, cards) {
-            self.part_from(peer);
-        }
+        let is_new_process = self.greeter.0.lock().twins.handle_cards(peer, cards);
+        self.note_met(peer, is_new_process);
         let connection = &mut self.connections[key];
         let id = connection.dialled_for.unwrap_or(LinkId { peer, lane });
         connection.stage = Stage::Open(id);
@@ -202,12 +209,21 @@ impl Transport {
             }
             self.links[id].accepted = Some(key);
             self.choose_writer(id, key);
+        } else {
+            self.detours.note_reached(self.now, peer);
+        }
+        tracing::debug!(peer, lane = ?id.lane, "connected");
+    }
+
+    /// A handshake with `peer` has succeeded, by TCP or by UDP.
+    pub fn note_met(&mut self, peer: NodeId, is_new_process: bool) {
+        if is_new_process {
+            self.part_from(peer);
         }
         for id in LinkId::both(peer) {
             self.links[id].forget_failures();
             self.links.make_due(id);
         }
-        tracing::debug!(peer, lane = ?id.lane, "connected");
         self.hints.push((peer, true));
     }
 

@@ -1,14 +1,14 @@
 //! Throws away the bulk that is on its way between two members.
 //!
 //! A slow link would otherwise spend many seconds on old bundles, which sit in the senders' queues
-//! and sockets. Only a reset empties a socket. The slow end asks for one with an empty frame on the
-//! control lane, right behind the message that stops its bundles, so no more of them follow.
+//! and sockets. Only a reset empties a socket. A peer does that when it has read the slow end's
+//! `Skipping`, which stops its bundles, so no more of them follow.
 
 use std::time::Duration;
 
 use socket2::SockRef;
 use stillframe_core::NodeId;
-use stillframe_core::message::{Lane, SKIPPING};
+use stillframe_core::message::Lane;
 
 use super::link::{Link, LinkId};
 use super::{Fault, Transport};
@@ -20,9 +20,8 @@ const CLOGGED_LINKS_MIN: usize = 3;
 const CLOGGED_AFTER: Duration = Duration::from_millis(500);
 
 impl Transport {
-    /// Sends `message`, which says that this node skips, and has `peers` reset their bulk.
-    pub(super) fn skip(&mut self, peers: &[NodeId], message: Vec<u8>) {
-        let mut peers = peers.to_vec();
+    /// Call this as `peers` are told that this node skips. It may add others who must be told.
+    pub fn skip(&mut self, peers: &mut Vec<NodeId>) {
         let bulk = |peer| LinkId { peer, lane: Lane::Bulk };
         // Nothing new would get out before all that the uplink holds.
         if self.links.iter().filter(|link| self.is_clogged(link)).count() >= CLOGGED_LINKS_MIN {
@@ -33,15 +32,18 @@ impl Transport {
                 LinkId::both(peer).into_iter().for_each(|id| self.reset(id));
             }
         }
-        self.queue(&peers, Lane::Control, SKIPPING, message);
-        self.queue(&peers, Lane::Control, SKIPPING, Vec::new());
-        for peer in peers {
+        for &mut peer in peers {
             if self.links.peers().contains(&peer) {
                 let link = &mut self.links[bulk(peer)];
                 self.metrics.dropped.inc_by(link.queue.clear());
                 link.discarded_at = link.writer.map(|_| self.now);
             }
         }
+    }
+
+    /// Call this once the core has read that `peer` skips.
+    pub fn handle_skipping(&mut self, peer: NodeId) {
+        self.reset(LinkId { peer, lane: Lane::Bulk });
     }
 
     fn is_clogged(&self, link: &Link) -> bool {
@@ -60,7 +62,7 @@ impl Transport {
         }
     }
 
-    pub(super) fn reset(&mut self, id: LinkId) {
+    fn reset(&mut self, id: LinkId) {
         let link = &mut self.links[id];
         self.metrics.dropped.inc_by(link.queue.clear());
         for key in link.connections() {

@@ -8,6 +8,7 @@ use stillframe_core::NodeId;
 use stillframe_core::message::Lane;
 
 use super::LANES;
+use super::detours::Turn;
 use super::queue::Queue;
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
@@ -25,6 +26,11 @@ impl LinkId {
     }
 }
 
+/// Each peer has two links. The read lane shares the control lane's.
+pub fn place(lane: Lane) -> usize {
+    usize::from(lane == Lane::Bulk)
+}
+
 /// A link has two connections only when both ends dialled at once, or when the peer restarted
 /// unseen. Both are read, one is written, and the other closes when it has been idle.
 #[derive(Default)]
@@ -40,6 +46,7 @@ pub struct Link {
     is_due: bool,
     /// When this node asked the peer to reset the connection. Meanwhile nothing more is put into it.
     pub discarded_at: Option<Instant>,
+    pub turn: Turn,
     pub failures: u32,
     pub redial_at: Option<Instant>,
 }
@@ -99,12 +106,12 @@ impl Links {
 
     pub fn make_due(&mut self, id: LinkId) {
         if !std::mem::replace(&mut self[id].is_due, true) {
-            self.due[id.lane as usize].push_back(id.peer);
+            self.due[place(id.lane)].push_back(id.peer);
         }
     }
 
     pub fn next_due(&mut self, lane: Lane) -> Option<LinkId> {
-        let id = LinkId { peer: self.due[lane as usize].pop_front()?, lane };
+        let id = LinkId { peer: self.due[place(lane)].pop_front()?, lane };
         self[id].is_due = false;
         Some(id)
     }
@@ -114,12 +121,12 @@ impl Index<LinkId> for Links {
     type Output = Link;
 
     fn index(&self, id: LinkId) -> &Link {
-        &self.links[usize::from(id.peer)][id.lane as usize]
+        &self.links[usize::from(id.peer)][place(id.lane)]
     }
 }
 
 impl IndexMut<LinkId> for Links {
     fn index_mut(&mut self, id: LinkId) -> &mut Link {
-        &mut self.links[usize::from(id.peer)][id.lane as usize]
+        &mut self.links[usize::from(id.peer)][place(id.lane)]
     }
 }

@@ -6,7 +6,9 @@
 mod caps;
 mod complaints;
 mod connect;
+mod detours;
 mod discard;
+mod greeter;
 mod hello;
 mod lineage;
 mod link;
@@ -42,14 +44,16 @@ use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::message::{Lane, WIRE_VERSION};
 
 use self::complaints::Complaints;
+use self::detours::Detours;
+pub use self::greeter::{Greeter, Meeting};
 use self::link::{LinkId, Links};
 use self::queue::Gauge;
 use self::resolver::Resolver;
 use self::roster::Directory;
 use self::stream::Stream;
 pub use self::twins::Twin;
-use self::twins::Twins;
 use self::visit::Visit;
+use crate::datagram::Silence;
 use crate::metrics::PeerMetrics;
 
 const LANES: [Lane; 2] = [Lane::Control, Lane::Bulk];
@@ -127,7 +131,7 @@ pub struct Transport {
     me: NodeId,
     directory: Directory,
     /// What this node says of rosters to whomever it meets.
-    pub tidings: Tidings,
+    tidings: Tidings,
     poll: Poll,
     events: Events,
     waker: Waker,
@@ -150,7 +154,10 @@ pub struct Transport {
     scratch: Vec<u8>,
     now: Instant,
     upkeep_at: Instant,
-    twins: Twins,
+    greeter: Greeter,
+    detours: Detours,
+    /// Members whose addresses [`Transport::take_addresses`] has yet to give.
+    relocated: Vec<NodeId>,
     other_versions: BTreeMap<NodeId, u16>,
     complaints: Complaints,
     metrics: PeerMetrics,
@@ -170,6 +177,7 @@ impl Transport {
         config: &Config,
         listener: std::net::TcpListener,
         strangers_max: usize,
+        silence: Silence,
         metrics: PeerMetrics,
     ) -> Result<Self> {
         let poll = Poll::new()?;
@@ -200,7 +208,9 @@ impl Transport {
             scratch: vec![0; receive::READ_BYTES],
             now,
             upkeep_at: now,
-            twins: Twins::new(config.me, &config.keys),
+            greeter: Greeter::new(config),
+            detours: Detours::new(silence, now),
+            relocated: (0..config.roster.slots() as NodeId).collect(),
             other_versions: BTreeMap::new(),
             complaints: Complaints::default(),
             metrics,
@@ -212,15 +222,25 @@ impl Transport {
         self.waker.clone()
     }
 
+    pub fn greeter(&self) -> Greeter {
+        self.greeter.clone()
+    }
+
+    pub fn set_tidings(&mut self, tidings: Tidings) {
+        self.greeter.0.lock().progress = tidings.progress;
+        self.tidings = tidings;
+    }
+
     /// Sleeps until there is something to do, or at most until `deadline`. Fails with [`Twin`] if
     /// this process must give way to another.
     pub fn wait(&mut self, deadline: Instant) -> Result<()> {
-        self.twins.check()?;
+        self.greeter.0.lock().twins.check()?;
         let is_busy = self.listener_is_ready
             || !self.hints.is_empty()
             || self.lines.iter().any(|line| !line.is_empty());
         let redial_at = self.redials.first().map_or(deadline, |(at, _)| *at);
-        let until = deadline.min(redial_at).min(self.upkeep_at);
+        let turn_at = self.detours.deadline().unwrap_or(deadline);
+        let until = deadline.min(redial_at).min(turn_at).min(self.upkeep_at);
         let timeout =
             if is_busy { Duration::ZERO } else { until.saturating_duration_since(Instant::now()) };
         match self.poll.poll(&mut self.events, Some(timeout)) {
@@ -247,6 +267,7 @@ impl Transport {
         connected.into_iter().for_each(|key| self.check_packet_size(key));
         self.accept();
         self.redial();
+        self.give_turns();
         self.keep_up();
         Ok(())
     }

@@ -20,13 +20,15 @@ pub struct Frame {
     pub length: [u8; 4],
     pub body: Vec<u8>,
     pub made: Instant,
+    /// It is not worth a connection once its recipient answers by UDP.
+    pub is_detour: bool,
     gauge: Gauge,
 }
 
 impl Frame {
-    pub fn new(body: Vec<u8>, gauge: &Gauge, made: Instant) -> Rc<Self> {
+    pub fn new(body: Vec<u8>, is_detour: bool, gauge: &Gauge, made: Instant) -> Rc<Self> {
         gauge.0.set(gauge.bytes() + body.len());
-        Rc::new(Self { length: length_of(&body), body, made, gauge: gauge.clone() })
+        Rc::new(Self { length: length_of(&body), body, made, is_detour, gauge: gauge.clone() })
     }
 
     pub fn bytes(&self) -> usize {

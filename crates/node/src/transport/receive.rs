@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use stillframe_core::message::Lane;
 use stillframe_core::roster::SigningKey;
 
-use super::link::LinkId;
 use super::tls::Tls;
 use super::{Connection, Fault, Sink, Stage, Transport, hello};
 
@@ -134,15 +133,8 @@ impl Transport {
         let Stage::Open(id) = connection.stage else { return Ok(bytes) };
         self.hints.drain(..).for_each(|(peer, up)| sink.handle_link(peer, up));
         let malformed = |error| Fault::Refused(format!("it sent a malformed message: {error}"));
-        let mut is_discarding = false;
         for _ in 0..MESSAGES_MAX {
-            let deliver = |frame: &[u8]| {
-                if frame.is_empty() && id.lane == Lane::Control {
-                    is_discarding = true;
-                    return Ok(None);
-                }
-                sink.handle_frame(id.peer, frame).map_err(malformed)
-            };
+            let deliver = |frame: &[u8]| sink.handle_frame(id.peer, frame).map_err(malformed);
             let taken = connection.stream.take_frame(self.directory.frame_bytes_max, now, deliver);
             let Some(mute_for) = taken? else { break };
             self.metrics.messages_received.inc();
@@ -151,9 +143,6 @@ impl Transport {
                 self.metrics.muted.inc();
                 break;
             }
-        }
-        if is_discarding {
-            self.reset(LinkId { lane: Lane::Bulk, ..id });
         }
         Ok(bytes)
     }

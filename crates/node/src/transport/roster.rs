@@ -67,6 +67,8 @@ impl Transport {
             link.forget_failures();
         }
         self.links.grow_to(new.slots());
+        self.relocated.extend(self.links.peers());
+        self.greeter.0.lock().lineage = directory.lineage.clone();
         self.directory = directory;
         Ok(())
     }

@@ -1,36 +1,25 @@
 //! Queues messages, and writes them as their connections allow.
 
-use stillframe_core::NodeId;
-use stillframe_core::message::{Lane, SKIPPING};
-
-use super::link::LinkId;
+use super::link::{LinkId, place};
 use super::queue::{Frame, Queue};
 use super::{LANES, Transport};
+use crate::post::Parcel;
 
 /// Caps on one link's queue. Each also has room for one message of the largest size.
 pub const QUEUE_FRAMES_MAX: usize = 1024;
 const QUEUE_BYTES_MAX: [usize; 2] = [1 << 20, 8 << 20];
 
 impl Transport {
-    /// Queues a message, dropping older ones where there is no room. `kind` labels its metrics.
-    pub fn send(&mut self, to: &[NodeId], lane: Lane, kind: &'static str, message: Vec<u8>) {
-        if kind == SKIPPING { self.skip(to, message) } else { self.queue(to, lane, kind, message) }
-    }
-
-    pub(super) fn queue(
-        &mut self,
-        to: &[NodeId],
-        lane: Lane,
-        kind: &'static str,
-        message: Vec<u8>,
-    ) {
-        let frame = Frame::new(message, &self.queued, self.now);
+    /// Queues a message, dropping older ones where there is no room.
+    pub fn send(&mut self, Parcel { to, lane, kind, bytes, is_detour }: Parcel) {
+        let (lane, frame) =
+            (LANES[place(lane)], Frame::new(bytes, is_detour, &self.queued, self.now));
         let frame_bytes_max = self.directory.frame_bytes_max;
         if frame.body.len() > frame_bytes_max {
             let cause = format!("a message of {} bytes is too long to send", frame.body.len());
             return self.complaints.log(self.now, || cause);
         }
-        let bytes_max = QUEUE_BYTES_MAX[lane as usize] + frame_bytes_max;
+        let bytes_max = QUEUE_BYTES_MAX[place(lane)] + frame_bytes_max;
         let (mut recipients, mut dropped) = (0, 0);
         let peers = self.links.peers();
         for &peer in to.iter().filter(|peer| **peer != self.me && peers.contains(peer)) {
@@ -42,7 +31,11 @@ impl Transport {
             self.links.make_due(id);
             recipients += 1;
         }
-        self.metrics.count_sent(kind, recipients, frame.bytes());
+        if is_detour {
+            self.metrics.detoured.inc_by(recipients);
+        } else {
+            self.metrics.count_sent(kind, recipients, frame.bytes());
+        }
         self.metrics.dropped.inc_by(dropped);
     }
 

@@ -11,7 +11,6 @@ use stillframe_core::crypto::SecretKeys;
 use stillframe_core::handover::{Note, Progress};
 use stillframe_core::lattice::Certificate;
 use stillframe_core::message::Lane::{self, Bulk, Control};
-use stillframe_core::message::SKIPPING;
 use stillframe_core::roster::{Edit, Listing};
 use stillframe_core::{NodeId, Roster};
 
@@ -22,6 +21,7 @@ use super::send::QUEUE_FRAMES_MAX;
 use super::{Fault, Sink, Transport, hello};
 use crate::daemon::listen;
 use crate::metrics::PeerMetrics;
+use crate::post::Parcel;
 use crate::testing::{configs, keys};
 
 const STRANGERS_MAX: usize = 32;
@@ -62,7 +62,8 @@ fn any_port() -> std::net::TcpListener {
 impl End {
     fn new(config: Config, listener: std::net::TcpListener) -> Self {
         let metrics = PeerMetrics::new(&mut Registry::default());
-        let transport = Transport::new(&config, listener, STRANGERS_MAX, metrics).unwrap();
+        let transport =
+            Transport::new(&config, listener, STRANGERS_MAX, Default::default(), metrics).unwrap();
         Self { transport, heard: Heard::default(), config }
     }
 
@@ -78,7 +79,8 @@ impl End {
     }
 
     fn send(&mut self, to: NodeId, lane: Lane, message: &[u8]) {
-        self.transport.send(&[to], lane, "test", message.to_vec());
+        let bytes = message.to_vec();
+        self.transport.send(Parcel { to: vec![to], lane, kind: "test", bytes, is_detour: false });
     }
 
     fn turn(&mut self) {
@@ -170,19 +172,17 @@ fn crossed_dials_lose_nothing_and_a_restart_is_noticed() {
 #[test]
 fn a_node_that_skips_gets_none_of_the_old_bulk_and_loses_no_later_message() {
     let mut ends = connected(2, Bulk);
-    ends[0].send(1, Control, b"hi");
-    run_until(&mut ends, |ends| ends[1].has(0, b"hi"));
     (0..64).for_each(|_| ends[1].send(0, Bulk, &[0; 128 << 10]));
     ends[1].turn();
-    ends[0].transport.send(&[1], Control, SKIPPING, b"stop".to_vec());
+    ends[0].transport.skip(&mut vec![1]);
     ends[0].send(1, Bulk, b"want");
     ends[0].transport.flush();
-    run_until(&mut ends[1..], |ends| ends[0].transport.queued.bytes() == 0);
+    ends[1].transport.handle_skipping(0);
+    assert_eq!(ends[1].transport.queued.bytes(), 0);
     run_until(&mut ends, |ends| ends[1].has(0, b"want"));
     ends[1].send(0, Bulk, b"view");
     run_until(&mut ends, |ends| ends[0].has(1, b"view"));
     assert!(ends[0].heard.frames.len() < 64, "only what had already arrived is handed on");
-    assert!(ends[1].heard.frames.iter().all(|(_, frame)| !frame.is_empty()));
     assert!(ends.iter().flat_map(|end| &end.heard.links).all(|(_, up)| *up));
 }
 
@@ -373,4 +373,51 @@ fn oversized_and_unfinished_messages_cost_bounded_memory() {
         ends[0].refusals() > 10
     });
     assert!(ends[0].heard.frames.is_empty());
+}
+
+/// Member 0 finds every other silent by UDP, and has a message for each.
+fn detour_to_all(ends: &mut [End], count: usize) {
+    let to = Vec::from_iter(1..count as NodeId);
+    ends[0].transport.detours.silence.set_all(count, true);
+    let bytes = b"detour".to_vec();
+    ends[0].transport.send(Parcel { to, lane: Control, kind: "test", bytes, is_detour: true });
+}
+
+#[test]
+fn hundreds_of_silent_members_are_dialled_a_few_a_second_and_not_at_all_once_they_answer() {
+    let mut ends = ends(200);
+    // Their ports stay open, and nothing answers there.
+    let (ends, _hung) = ends.split_at_mut(1);
+    let began = Instant::now();
+    detour_to_all(ends, 200);
+    run_until(ends, |ends| ends[0].transport.connections.len() >= 20);
+    let dialled = ends[0].transport.connections.len();
+    assert!(dialled as u128 <= 17 + began.elapsed().as_millis() / 100);
+
+    ends[0].transport.detours.silence.set_all(200, false);
+    run_until(ends, |ends| ends[0].transport.detours.deadline().is_none());
+    assert!(ends[0].transport.connections.len() <= dialled);
+}
+
+#[test]
+fn members_that_answer_only_by_tcp_earn_more_dials() {
+    let (mut ends, mut now) = (ends(200), Instant::now());
+    let began = now;
+    detour_to_all(&mut ends, 200);
+    let reached = |ends: &[End]| ends.iter().filter(|end| end.has(0, b"detour")).count();
+    // Member 0's clock leaps, and its upkeep never runs.
+    while reached(&ends) < 199 {
+        let end = &mut ends[0].transport;
+        end.upkeep_at = now + Duration::from_secs(3600);
+        end.flush();
+        now += Duration::from_secs(2);
+        end.now = now;
+        end.give_turns();
+        end.flush();
+        let dialled = end.connections.len();
+        run_until(&mut ends, |ends| {
+            reached(ends) >= dialled && ends[0].heard.links.len() >= dialled
+        });
+    }
+    assert!(now - began <= Duration::from_secs(8), "the budget alone would take 20 s");
 }

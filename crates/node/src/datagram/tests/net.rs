@@ -1,7 +1,6 @@
 //! Endpoints on loopback with a fake clock. Every datagram passes through the test's hands.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
-use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
 
@@ -33,7 +32,7 @@ impl Host for Heard {
         greeting != b"another roster"
     }
 
-    fn handle_meeting(&mut self, peer: NodeId, greeting: &[u8]) -> bool {
+    fn handle_meeting(&mut self, peer: NodeId, _: [u8; 32], greeting: &[u8]) -> bool {
         self.meetings.push((peer, greeting.to_vec()));
         false
     }
@@ -88,7 +87,7 @@ pub fn socket(ip: IpAddr) -> UdpSocket {
 impl End {
     pub fn new(config: Config, front: UdpSocket, listed: &[SocketAddr]) -> Self {
         let metrics = PeerMetrics::new(&mut Registry::default());
-        let socket = Arc::new(socket(front.local_addr().unwrap().ip()));
+        let socket = socket(front.local_addr().unwrap().ip());
         let mut endpoint =
             Endpoint::new(&config, socket, Waker::noop().clone(), metrics.clone()).unwrap();
         (0..).zip(listed).for_each(|(id, address)| endpoint.set_addresses(id, vec![*address]));

@@ -1,0 +1,46 @@
+//! Scans, which may be served by another thread than the rest.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillframe_core::Snapshot;
+use stillframe_core::roster::number_at;
+
+use super::{Command, Handle, Inbox, Reply, Stopped, channel};
+
+pub(super) struct Scans {
+    /// It has a queue of its own, so no number of updates can hold up a scan.
+    handle: Handle,
+    note_hand_over: Box<dyn Fn(Duration) + Send + Sync>,
+}
+
+impl Inbox {
+    /// An inbox that gets every scan from now on, and its cancellation. `note_hand_over` is told how
+    /// long each took from [`Inbox::scanned`] to the server's thread.
+    pub fn split_off_scans(
+        &self,
+        server: &Handle,
+        note_hand_over: impl Fn(Duration) + Send + Sync + 'static,
+    ) -> Self {
+        let (handle, inbox) = channel(server.slot(), server.roster(), String::new);
+        let scans = Scans { handle, note_hand_over: Box::new(note_hand_over) };
+        assert!(server.0.scans.set(scans).is_ok(), "scans are split off once");
+        Self { newest: self.newest.clone(), ..inbox }
+    }
+}
+
+impl Handle {
+    pub(crate) async fn scan(&self) -> Result<Arc<Snapshot>, Stopped> {
+        self.check_membership()?;
+        let scans = self.0.scans.get();
+        let way = scans.map_or(self, |scans| &scans.handle);
+        let ask = way.ask(|request| Command::Scan { request }, Reply::Scan);
+        let answer = async { ask.await?.answer().await }.await;
+        let (snapshot, answered) = answer.map_err(|_| self.0.stopped())?;
+        scans.inspect(|scans| (scans.note_hand_over)(answered.elapsed()));
+        // The first view under a roster can overtake the driver's word of that roster.
+        let (mut roster, number) = (self.0.roster.clone(), number_at(snapshot.round()));
+        roster.wait_for(|roster| roster.number() >= number).await.map_err(|_| self.0.stopped())?;
+        Ok(snapshot)
+    }
+}

@@ -1,0 +1,35 @@
+//! Chooses between UDP and TCP for what one thread sends.
+
+use stillframe_core::message::Lane;
+use stillframe_core::{Message, NodeId, Time};
+
+use crate::datagram::Sender;
+
+/// A message for the transport.
+pub struct Parcel {
+    pub to: Vec<NodeId>,
+    pub lane: Lane,
+    /// Labels its metrics.
+    pub kind: &'static str,
+    pub bytes: Vec<u8>,
+    /// Whether it would have gone by UDP alone if the recipients answered there.
+    pub is_detour: bool,
+}
+
+/// It holds nothing if datagrams are turned off.
+pub struct Post(pub Option<Sender>);
+
+impl Post {
+    /// Returns what has to go by TCP.
+    pub fn send(&mut self, now: Time, to: Vec<NodeId>, message: &Message) -> Option<Parcel> {
+        let (lane, kind, bytes) = (message.lane(), message.kind(), message.encode());
+        let sender = self.0.as_mut().filter(|_| lane != Lane::Bulk && Sender::can_carry(&bytes));
+        let is_detour = sender.is_some();
+        let to = sender.map(|sender| sender.send(now, &to, kind, &bytes)).unwrap_or(to);
+        (!to.is_empty()).then_some(Parcel { to, lane, kind, bytes, is_detour })
+    }
+
+    pub fn flush(&mut self) {
+        self.0.iter_mut().for_each(Sender::flush);
+    }
+}

@@ -1,0 +1,191 @@
+//! The read thread: it serves scans and polls, and receives every datagram.
+//!
+//! It never waits for the driver, and does nothing whose cost grows with the values.
+
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::task::Wake;
+use std::time::Instant;
+
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
+use stillframe_api::Command;
+use stillframe_core::message::Lane;
+use stillframe_core::roster::SigningKey;
+use stillframe_core::{Message, NodeId, Output, Reader, Roster, Time};
+
+use crate::crossing::{Giver, Taker};
+use crate::datagram::{Endpoint, Host};
+use crate::driver::ForDriver;
+use crate::metrics::PeerMetrics;
+use crate::post::Post;
+use crate::requests::Requests;
+use crate::transport::Greeter;
+
+/// What a turn takes at most, before the reader may act on it.
+const BATCHES_MAX: usize = 8;
+const CROSSED_MAX: usize = 256;
+/// How long to sleep with nothing to wait for.
+const IDLE: Time = Time::from_secs(60);
+
+pub enum ForReads {
+    /// One of the read lane that came by TCP.
+    Message(Message),
+    Roster(Arc<Roster>),
+    Addresses(NodeId, Vec<SocketAddr>),
+}
+
+/// Ends the read thread's sleep.
+pub struct Alarm(OwnedFd);
+
+impl Alarm {
+    pub fn new() -> std::io::Result<Arc<Self>> {
+        Ok(Arc::new(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)))
+    }
+}
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        rustix::io::write(&self.0, &1u64.to_ne_bytes()).expect("an eventfd takes any write");
+    }
+}
+
+pub struct Reads {
+    pub epoch: Instant,
+    pub alarm: Arc<Alarm>,
+    pub endpoint: Option<Endpoint>,
+    pub post: Post,
+    pub from_driver: Taker<ForReads>,
+    pub sorter: Sorter,
+}
+
+/// Hands what arrives to the reader or to the driver.
+pub struct Sorter {
+    pub me: NodeId,
+    pub now: Time,
+    /// A wrapped core keeps its reader, and then the driver gets everything.
+    pub scans: Option<(Reader, Requests)>,
+    pub to_driver: Giver<ForDriver>,
+    pub greeter: Greeter,
+    pub metrics: PeerMetrics,
+}
+
+impl Reads {
+    /// Runs until the driver or the client server has gone.
+    pub fn run(mut self) {
+        while self.take_in() && !self.from_driver.is_over() {
+            let now = self.epoch.elapsed();
+            self.carry_out(now);
+            if let Some(endpoint) = &mut self.endpoint {
+                endpoint.advance(now, &mut self.sorter);
+                endpoint.flush();
+            }
+            self.sorter.to_driver.flush();
+            self.sleep();
+        }
+    }
+
+    /// Returns whether clients can ask for more.
+    fn take_in(&mut self) -> bool {
+        let (now, sorter) = (self.epoch.elapsed(), &mut self.sorter);
+        sorter.now = now;
+        let mut endpoint = self.endpoint.as_mut();
+        for (from, news) in std::iter::from_fn(|| self.from_driver.take()).take(CROSSED_MAX) {
+            match (news, &mut endpoint, &mut sorter.scans) {
+                (ForReads::Message(message), _, Some((reader, _))) => {
+                    reader.handle_message(now, from, message)
+                }
+                (ForReads::Roster(roster), Some(endpoint), _) => endpoint.set_roster(&roster),
+                (ForReads::Addresses(peer, addresses), Some(endpoint), _) => {
+                    endpoint.set_addresses(peer, addresses)
+                }
+                _ => {}
+            }
+        }
+        if let Some(endpoint) = endpoint {
+            (0..BATCHES_MAX).all(|_| endpoint.receive(now, sorter));
+        }
+        let Some((reader, requests)) = &mut sorter.scans else { return true };
+        requests.take(now, |_, command| match command {
+            Command::Scan { request } => reader.handle_scan(now, request),
+            Command::Cancel { request } => reader.handle_cancel(request),
+            _ => unreachable!("only scans come this way"),
+        })
+    }
+
+    fn carry_out(&mut self, now: Time) {
+        let Sorter { me, scans: Some((reader, requests)), to_driver, metrics, .. } =
+            &mut self.sorter
+        else {
+            return;
+        };
+        reader.advance(now);
+        while let Some(output) = reader.poll_output() {
+            match output {
+                Output::Send { to, message } => {
+                    let Some(parcel) = self.post.send(now, to, &message) else { continue };
+                    let (count, bytes) = (parcel.to.len(), parcel.bytes.len());
+                    if !to_driver.give(*me, ForDriver::Parcel(parcel), bytes) {
+                        metrics.dropped.inc_by(count as u64);
+                    }
+                }
+                Output::Scanned { request, snapshot, stages } => {
+                    requests.scanned(now, request, snapshot, stages)
+                }
+                Output::Wake => to_driver.wake(),
+                _ => unreachable!("a reader gives no other output"),
+            }
+        }
+        self.post.flush();
+    }
+
+    /// `ppoll` takes nanoseconds, where `epoll_wait` rounds up to a millisecond.
+    fn sleep(&self) {
+        let deadlines = [
+            self.from_driver.has_more().then_some(Time::ZERO),
+            self.sorter.scans.as_ref().map(|(reader, _)| reader.deadline()),
+            self.endpoint.as_ref().map(Endpoint::deadline),
+        ];
+        let now = self.epoch.elapsed();
+        let waits = deadlines.into_iter().flatten().map(|deadline| deadline.saturating_sub(now));
+        let wait = waits.fold(IDLE, Time::min).try_into().expect("a minute is a timespec");
+        let alarm = self.alarm.0.as_fd();
+        let socket = self.endpoint.as_ref().map_or(alarm, Endpoint::socket);
+        let mut sources = [alarm, socket].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+        // It fails only for a signal, and a turn too many does no harm.
+        poll(&mut sources, Some(&wait)).ok();
+        if !sources[0].revents().is_empty() {
+            rustix::io::read(alarm, &mut [0; 8]).ok();
+        }
+    }
+}
+
+impl Host for Sorter {
+    fn greeting(&mut self, peer: NodeId) -> Vec<u8> {
+        self.greeter.greeting(Some(peer), Lane::Control)
+    }
+
+    fn accepts(&mut self, greeting: &[u8]) -> bool {
+        self.greeter.accepts(greeting)
+    }
+
+    fn handle_meeting(&mut self, peer: NodeId, key: SigningKey, greeting: &[u8]) -> bool {
+        let Some(meeting) = self.greeter.meet(peer, greeting) else { return false };
+        self.to_driver.give(peer, ForDriver::Meeting(key, meeting), 0);
+        meeting.is_new_process
+    }
+
+    fn handle_message(&mut self, from: NodeId, bytes: &[u8]) {
+        let message = Message::decode(bytes).ok().filter(|message| message.lane() != Lane::Bulk);
+        match (message, &mut self.scans) {
+            (None, _) => _ = self.metrics.datagrams_refused.inc(),
+            (Some(message), Some((reader, _))) if message.lane() == Lane::Read => {
+                reader.handle_message(self.now, from, message)
+            }
+            (Some(message), _) => {
+                let news = ForDriver::Message(message, bytes.len());
+                self.metrics.crowded.inc_by((!self.to_driver.give(from, news, bytes.len())).into());
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! What a node says of itself whenever it meets a peer, by TCP or by UDP, and what it remembers.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use stillframe_config::Config;
+use stillframe_core::NodeId;
+use stillframe_core::handover::Progress;
+use stillframe_core::message::Lane;
+
+use super::hello::{self, Hello};
+use super::lineage::Lineage;
+use super::twins::Twins;
+
+/// Two threads share it, and lock it for a moment in each handshake.
+#[derive(Clone)]
+pub struct Greeter(pub(super) Arc<Mutex<Introduction>>);
+
+pub(super) struct Introduction {
+    pub cluster: [u8; 16],
+    pub lineage: Lineage,
+    pub progress: Progress,
+    pub twins: Twins,
+}
+
+/// What a peer's greeting has shown.
+#[derive(Clone, Copy)]
+pub struct Meeting {
+    pub progress: Progress,
+    /// Whether it is another process than the last that spoke for that member.
+    pub is_new_process: bool,
+}
+
+impl Greeter {
+    pub(super) fn new(config: &Config) -> Self {
+        Self(Arc::new(Mutex::new(Introduction {
+            cluster: config.roster.listing().cluster,
+            lineage: Lineage::of(&config.roster),
+            progress: Progress::UNKNOWN,
+            twins: Twins::new(config.me, &config.keys),
+        })))
+    }
+
+    /// `peer` is `None` for a key that the roster lacks.
+    pub fn greeting(&self, peer: Option<NodeId>, lane: Lane) -> Vec<u8> {
+        let own = self.0.lock();
+        let hello = Hello {
+            is_bulk: lane == Lane::Bulk,
+            cards: peer.map(|peer| own.twins.cards_for(peer)),
+            lineage: own.lineage.clone(),
+            progress: own.progress,
+        };
+        hello::encode(&own.cluster, hello)
+    }
+
+    /// Whether the two can exchange messages. If not, they will find out why by TCP.
+    pub fn accepts(&self, greeting: &[u8]) -> bool {
+        let own = self.0.lock();
+        hello::check(&own.cluster, greeting)
+            .is_ok_and(|hello| hello.cards.is_some() && own.lineage.agrees_with(&hello.lineage))
+    }
+
+    pub fn meet(&self, peer: NodeId, greeting: &[u8]) -> Option<Meeting> {
+        let mut own = self.0.lock();
+        let Hello { cards, progress, .. } = hello::check(&own.cluster, greeting).ok()?;
+        Some(Meeting { progress, is_new_process: own.twins.handle_cards(peer, cards?) })
+    }
+}
