@@ -1,5 +1,7 @@
-//! A slow link: proxies on loopback whose connections all share one rate in each direction.
+//! A slow link: proxies on loopback whose connections and datagrams all share one rate in each direction.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -7,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, UdpSocket};
 use tokio::runtime::Runtime;
 use tokio::time::Instant;
 
@@ -44,11 +46,18 @@ impl Throttle {
     /// An address that leads to `target`, which is the slow node or one of its peers.
     pub fn proxy(&self, target: SocketAddr, is_slow_node: bool) -> Result<SocketAddr> {
         let _runtime = self.runtime.enter();
-        let socket = socket()?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let (socket, datagrams) = loop {
+            let socket = socket()?;
+            socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+            match datagram_socket(socket.local_addr()?) {
+                Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
+                datagrams => break (socket, datagrams?),
+            }
+        };
         let listener = socket.listen(1024)?;
         let (address, mut directions) = (listener.local_addr()?, self.directions.clone());
         directions.rotate_left(usize::from(!is_slow_node));
+        tokio::spawn(serve_datagrams(datagrams, target, directions.clone()));
         tokio::spawn(serve(listener, target, directions));
         Ok(address)
     }
@@ -79,18 +88,64 @@ async fn carry(
 ) -> std::io::Result<()> {
     let mut packet = [0; PACKET_BYTES];
     while let length @ 1.. = from.read(&mut packet).await? {
-        let arrives_at = {
-            let (rate, free_at) = &mut *direction.lock().expect("no holder panics");
-            rate.map(|rate| {
-                *free_at =
-                    Instant::now().max(*free_at) + Duration::from_secs_f64(length as f64 / rate);
-                *free_at
-            })
-        };
-        if let Some(at) = arrives_at {
-            tokio::time::sleep_until(at).await;
-        }
+        transmit(&direction, length).await;
         to.write_all(&packet[..length]).await?;
     }
     Ok(())
+}
+
+/// Waits until the link has carried a packet.
+async fn transmit(direction: &Direction, length: usize) {
+    let arrives_at = {
+        let (rate, free_at) = &mut *direction.lock().expect("no holder panics");
+        rate.map(|rate| {
+            *free_at = Instant::now().max(*free_at) + Duration::from_secs_f64(length as f64 / rate);
+            *free_at
+        })
+    };
+    if let Some(at) = arrives_at {
+        tokio::time::sleep_until(at).await;
+    }
+}
+
+fn datagram_socket(address: SocketAddr) -> std::io::Result<Arc<UdpSocket>> {
+    let socket = std::net::UdpSocket::bind(address)?;
+    socket.set_nonblocking(true)?;
+    Ok(Arc::new(UdpSocket::from_std(socket)?))
+}
+
+/// Like a router, it gives each caller a port of its own. What outgrows a socket's buffer is lost.
+async fn serve_datagrams(
+    front: Arc<UdpSocket>,
+    target: SocketAddr,
+    [there, back]: [Direction; 2],
+) -> std::io::Result<()> {
+    let (mut ports, mut packet) = (HashMap::new(), [0; PACKET_BYTES]);
+    loop {
+        let (length, caller) = front.recv_from(&mut packet).await?;
+        let port = match ports.entry(caller) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let port = datagram_socket((Ipv4Addr::LOCALHOST, 0).into())?;
+                tokio::spawn(carry_back(port.clone(), front.clone(), caller, back.clone()));
+                new.insert(port)
+            }
+        };
+        transmit(&there, length).await;
+        port.send_to(&packet[..length], target).await?;
+    }
+}
+
+async fn carry_back(
+    port: Arc<UdpSocket>,
+    front: Arc<UdpSocket>,
+    caller: SocketAddr,
+    direction: Direction,
+) -> std::io::Result<()> {
+    let mut packet = [0; PACKET_BYTES];
+    loop {
+        let length = port.recv(&mut packet).await?;
+        transmit(&direction, length).await;
+        front.send_to(&packet[..length], caller).await?;
+    }
 }

@@ -26,8 +26,8 @@ use crate::transport::{Meeting, Sink, Transport};
 const CROSSED_MAX: usize = 256;
 
 pub enum ForDriver {
-    /// One that came by UDP, and its length.
-    Message(Message, usize),
+    /// One that came by UDP from the holder of that key, and its length.
+    Message(SigningKey, Message, usize),
     Meeting(SigningKey, Meeting),
     /// The reader's, which has to go by TCP.
     Parcel(Parcel),
@@ -107,7 +107,12 @@ impl<P: Machine> Driver<P> {
         let mut delivery = Delivery { core, allowances, to_reads, skippers, metrics, me, now };
         for (from, news) in std::iter::from_fn(|| self.from_reads.take()).take(CROSSED_MAX) {
             match news {
-                ForDriver::Message(message, length) => _ = delivery.deliver(from, message, length),
+                // The slot may have been given to another key since.
+                ForDriver::Message(key, message, length) => {
+                    if self.config.roster.keys(from).is_some_and(|keys| keys.signing == key) {
+                        delivery.deliver(from, message, length);
+                    }
+                }
                 ForDriver::Meeting(key, Meeting { progress, is_new_process }) => {
                     delivery.handle_note(Note::Met(key, progress));
                     transport.note_met(from, is_new_process);

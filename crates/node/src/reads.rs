@@ -175,7 +175,7 @@ impl Host for Sorter {
         meeting.is_new_process
     }
 
-    fn handle_message(&mut self, from: NodeId, bytes: &[u8]) {
+    fn handle_message(&mut self, from: NodeId, key: SigningKey, bytes: &[u8]) {
         let message = Message::decode(bytes).ok().filter(|message| message.lane() != Lane::Bulk);
         match (message, &mut self.scans) {
             (None, _) => _ = self.metrics.datagrams_refused.inc(),
@@ -183,7 +183,7 @@ impl Host for Sorter {
                 reader.handle_message(self.now, from, message)
             }
             (Some(message), _) => {
-                let news = ForDriver::Message(message, bytes.len());
+                let news = ForDriver::Message(key, message, bytes.len());
                 self.metrics.crowded.inc_by((!self.to_driver.give(from, news, bytes.len())).into());
             }
         }

@@ -54,7 +54,7 @@ pub trait Host {
     /// `peer` has stood by `greeting` since this process began. Returns whether it is another
     /// process than the last that spoke for that member.
     fn handle_meeting(&mut self, peer: NodeId, key: SigningKey, greeting: &[u8]) -> bool;
-    fn handle_message(&mut self, from: NodeId, message: &[u8]);
+    fn handle_message(&mut self, from: NodeId, key: SigningKey, message: &[u8]);
 }
 
 pub struct Endpoint {

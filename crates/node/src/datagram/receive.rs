@@ -79,7 +79,7 @@ impl Local {
         };
         if !message.is_empty() {
             self.metrics.messages_received.inc();
-            host.handle_message(from, message);
+            host.handle_message(from, peer.keys.signing, message);
         }
         Some(())
     }

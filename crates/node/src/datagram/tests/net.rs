@@ -37,7 +37,7 @@ impl Host for Heard {
         false
     }
 
-    fn handle_message(&mut self, from: NodeId, message: &[u8]) {
+    fn handle_message(&mut self, from: NodeId, _: [u8; 32], message: &[u8]) {
         self.messages.push((from, message.to_vec()));
     }
 }
