@@ -23,13 +23,16 @@ impl Endpoint {
     pub fn advance(&mut self, now: Time, host: &mut impl Host) {
         self.hold_early(now);
         for _ in 0..HELLOS_A_TURN {
-            let urgent = self.local.urgent.pop_first();
-            let Some(id) = urgent.or_else(|| self.next_to_greet(now)) else { break };
-            if let Some(Some(peer)) = self.peers.get_mut(usize::from(id))
-                && peer.needs_session
-                && peer.calling.is_none()
-                && (urgent.is_some() || peer.offers[0].is_none())
-            {
+            let lost = self.local.lost.pop_first();
+            let Some(id) = lost.or_else(|| self.next_to_greet(now)) else { break };
+            let Some(Some(peer)) = self.peers.get_mut(usize::from(id)) else { continue };
+            if !peer.needs_session || peer.calling.is_some() {
+                continue;
+            }
+            if lost.is_none() && peer.offers[0].is_some() {
+                // Its own handshake is about to end, unless that hello was a replay.
+                peer.calling = Some(Calling { since: now, next_at: now + CALL_GAP_MIN, calls: 0 });
+            } else {
                 self.local.call(now, (id, peer), host);
             }
         }
@@ -47,7 +50,7 @@ impl Endpoint {
 
     /// When to call [`Endpoint::advance`], unless its waker is woken sooner.
     pub fn deadline(&self) -> Time {
-        match (self.local.urgent.first(), self.ungreeted.first()) {
+        match (self.local.lost.first().or(self.awaited.first()), self.ungreeted.first()) {
             (Some(_), _) => Time::ZERO,
             (None, Some(_)) => self.review_at.min(self.pace.ready_at()),
             (None, None) => self.review_at,
@@ -72,16 +75,17 @@ impl Endpoint {
                 let Some(Some(peer)) = self.peers.get_mut(usize::from(id)) else { continue };
                 self.local.metrics.dropped.inc_by(peer.hold(message.clone()));
                 peer.send_held(now, &mut self.local.batch);
-                self.local.urgent.insert(id);
+                self.awaited.insert(id);
             }
         }
     }
 
     /// Members that start together begin with different peers, so few handshakes cross.
     fn next_to_greet(&mut self, now: Time) -> Option<NodeId> {
-        let after = self.ungreeted.range(self.local.noise.me..).next();
-        let id = *after.or(self.ungreeted.first()).filter(|_| self.pace.take(now))?;
-        self.ungreeted.take(&id)
+        let is_awaited = !self.awaited.is_empty();
+        let peers = if is_awaited { &mut self.awaited } else { &mut self.ungreeted };
+        let id = *peers.range(self.local.noise.me..).next().or(peers.first())?;
+        (is_awaited || self.pace.take(now)).then(|| peers.take(&id))?
     }
 }
 

@@ -68,6 +68,8 @@ pub struct Endpoint {
     waker: Waker,
     /// Peers whose turn for a first hello has yet to come.
     ungreeted: BTreeSet<NodeId>,
+    /// Peers that a message waits for. They need no turn.
+    awaited: BTreeSet<NodeId>,
     pace: Budget,
     review_at: Time,
     local: Local,
@@ -80,8 +82,8 @@ struct Local {
     began: Time,
     batch: Batch,
     spare_handshakes: [Budget; 3],
-    /// Peers that get their hello before the rest, since a message waits.
-    urgent: BTreeSet<NodeId>,
+    /// Peers whose session one end has been found to lack. They get their hello first.
+    lost: BTreeSet<NodeId>,
     /// Peers that have asked for an answer in this turn.
     owed: Vec<NodeId>,
     metrics: PeerMetrics,
@@ -103,7 +105,7 @@ impl Endpoint {
             began: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default(),
             batch: Batch::new(socket.clone(), metrics.clone()),
             spare_handshakes: [SPARE_HANDSHAKES; _],
-            urgent: BTreeSet::new(),
+            lost: BTreeSet::new(),
             owed: Vec::new(),
             metrics,
         };
@@ -116,6 +118,7 @@ impl Endpoint {
             early_sender,
             waker,
             ungreeted: BTreeSet::new(),
+            awaited: BTreeSet::new(),
             pace: PACE,
             review_at: Time::ZERO,
             local,

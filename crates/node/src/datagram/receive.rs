@@ -91,7 +91,7 @@ impl Local {
         (header, body, source): (Header, &[u8], SocketAddr),
     ) {
         if peer.needs_session && peer.calling.is_none() && peer.addresses.contains(&source) {
-            self.urgent.insert(header.from);
+            self.lost.insert(header.from);
         } else if body.len() >= TAG_BYTES {
             // This is no longer than the datagram, so any source may have it.
             let notice = Header { kind: Kind::Unknown, from: self.noise.me, ..header };
@@ -104,7 +104,7 @@ impl Local {
         let is_current = peer.path.route.load().as_ref()?.cipher.their_index == header.index;
         if is_current && !peer.needs_session {
             (peer.needs_session, peer.calling) = (true, None);
-            self.urgent.insert(header.from);
+            self.lost.insert(header.from);
         }
         Some(())
     }

@@ -26,6 +26,17 @@ fn all_pairs_meet_unasked_and_then_fall_quiet() {
 }
 
 #[test]
+fn members_that_start_together_with_a_message_for_all_shake_hands_about_once_a_pair() {
+    let (mut net, all) = (Net::new(40), Vec::from_iter(0..40));
+    net.ends.iter_mut().for_each(|end| _ = end.sender.send(net.now, &all, "test", b"all"));
+    net.run(200);
+    for id in 0..40 {
+        assert_eq!(net.got(id).len(), 39);
+        assert!(handshakes(&net, id) < 50);
+    }
+}
+
+#[test]
 fn a_message_waits_for_its_session_which_goes_first() {
     let mut net = Net::new(40);
     assert!(!net.send(0, 20, b"early"));
