@@ -14,7 +14,7 @@ use stillframe_core::roster::{SignedChange, number_at};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use self::ages::Ages;
+use self::ages::{Ages, Fresh};
 
 /// Caps the queue: a request holds a place until the driver answers it or takes its cancellation.
 /// Further requests wait their turn.
@@ -59,8 +59,8 @@ impl Newest {
         !self.ages.is_empty()
     }
 
-    fn advance(&mut self, snapshot: Arc<Snapshot>) {
-        self.ages.note_newest(&snapshot);
+    fn advance(&mut self, snapshot: Arc<Snapshot>, fresh: &Fresh) {
+        self.ages.note_newest(&snapshot, fresh);
         self.snapshot = snapshot;
     }
 }
@@ -132,8 +132,8 @@ pub fn channel(
         metrics: Box::new(metrics),
         halted: halted.clone(),
     }));
-    let (waiters, findings) = Default::default();
-    (handle, Inbox { letters, waiters, newest, roster, in_force, halted, findings })
+    let (waiters, findings, fresh) = Default::default();
+    (handle, Inbox { letters, waiters, newest, roster, in_force, halted, findings, fresh })
 }
 
 /// The driver's end. Dropping it fails every request, now and later.
@@ -145,6 +145,7 @@ pub struct Inbox {
     roster: watch::Sender<Arc<Roster>>,
     in_force: watch::Sender<u32>,
     findings: Findings,
+    fresh: Fresh,
 }
 
 impl Inbox {
@@ -183,7 +184,7 @@ impl Inbox {
         snapshot: Arc<Snapshot>,
     ) {
         if let Some((Reply::Update(reply), began, _)) = self.waiters.remove(&request) {
-            self.note_fresh(began, &snapshot);
+            self.fresh.note(began, &snapshot);
             reply.send(Saved { seq, superseded, snapshot }).ok();
         }
     }
@@ -191,17 +192,9 @@ impl Inbox {
     /// Passes on `Output::Scanned`.
     pub fn scanned(&mut self, request: RequestId, snapshot: Arc<Snapshot>) {
         if let Some((Reply::Scan(reply), began, _)) = self.waiters.remove(&request) {
-            self.note_fresh(began, &snapshot);
+            self.fresh.note(began, &snapshot);
             reply.send((snapshot, std::time::Instant::now())).ok();
         }
-    }
-
-    fn note_fresh(&self, began: Time, snapshot: &Arc<Snapshot>) {
-        // It is no news to those who watch.
-        self.newest.send_if_modified(|newest| {
-            newest.ages.note_fresh(began, snapshot);
-            false
-        });
     }
 
     /// Adds a warning to every status, that the node's storage would not outlast a blackout.
@@ -223,7 +216,7 @@ impl Inbox {
 
     /// Passes on `Output::Advanced`.
     pub fn advanced(&self, snapshot: Arc<Snapshot>) {
-        self.newest.send_modify(|newest| newest.advance(snapshot));
+        self.newest.send_modify(|newest| newest.advance(snapshot, &self.fresh));
     }
 
     /// Like dropping the inbox, but clients are told `cause`.

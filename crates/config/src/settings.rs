@@ -1,7 +1,7 @@
 //! `node.toml`. `docs/configuration.md` describes each setting.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::{NonZeroU8, NonZeroU32, NonZeroU64};
+use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -70,10 +70,10 @@ impl Default for PeerSettings {
 struct TuningSettings {
     wave_bytes_per_second: Option<NonZeroU64>,
     wave_gap_min_ms: Option<u32>,
-    grid_levels: Option<NonZeroU8>,
     code_from_bytes: Option<usize>,
-    claims_from: Option<usize>,
     poll_gap_ms: Option<u32>,
+    poll_block: Option<NonZeroUsize>,
+    cutter_rounds: Option<NonZeroU64>,
     patience_min_ms: Option<NonZeroU32>,
     checkpoint_after_bytes: Option<NonZeroU64>,
     leaderless: Option<bool>,
@@ -121,12 +121,12 @@ impl Settings {
         let (given, mut tuning) = (&self.tuning, Tuning::default());
         set(&mut tuning.wave_bytes_per_second, given.wave_bytes_per_second);
         set(&mut tuning.wave_gap_min, given.wave_gap_min_ms.map(ms));
-        set(&mut tuning.grid_levels, given.grid_levels.map(|levels| usize::from(levels.get())));
+        set(&mut tuning.poll_block, given.poll_block);
         set(&mut tuning.patience_min, given.patience_min_ms.map(|given| ms(given.get())));
         set(&mut tuning.checkpoint_after_bytes, given.checkpoint_after_bytes);
         set(&mut tuning.leaderless, given.leaderless);
         set(&mut tuning.code_from_bytes, given.code_from_bytes);
-        set(&mut tuning.claims_from, given.claims_from);
+        set(&mut tuning.cutter_rounds, given.cutter_rounds);
         set(&mut tuning.poll_gap, given.poll_gap_ms.map(ms));
         tuning
     }

@@ -92,7 +92,8 @@ fn serve<P: Machine>(
     let endpoint = endpoint.transpose()?;
     let silence = endpoint.as_ref().map(Endpoint::silence).unwrap_or_default();
     let transport = Transport::new(&config, peer_listener, strangers_max, silence, peers.clone())?;
-    let (handle, mut inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
+    let (handle, mut inbox) =
+        stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     inbox.set_volatile(volatile);
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
 use rustix::time::{ClockId, clock_gettime};
 use stillframe_core::{Snapshot, Time};
 
@@ -22,26 +23,31 @@ struct Change {
     seen_at: Time,
 }
 
+/// The fresh view whose request began last, and when that was. Scans note it without a lock. If two
+/// threads race, the older view may stay, which only widens a bound.
+#[derive(Clone, Default)]
+pub(crate) struct Fresh(Arc<ArcSwapOption<(Time, Arc<Snapshot>)>>);
+
+impl Fresh {
+    pub fn note(&self, began: Time, snapshot: &Arc<Snapshot>) {
+        if self.0.load().as_deref().is_none_or(|(at, _)| *at < began) {
+            self.0.store(Some(Arc::new((began, snapshot.clone()))));
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Ages {
     changes: Vec<Change>,
-    /// The fresh view whose request began last, and when that was.
-    fresh: Option<(Time, Arc<Snapshot>)>,
 }
 
 impl Ages {
-    pub fn note_fresh(&mut self, began: Time, snapshot: &Arc<Snapshot>) {
-        if self.fresh.as_ref().is_none_or(|(at, _)| *at < began) {
-            self.fresh = Some((began, snapshot.clone()));
-        }
-    }
-
-    pub fn note_newest(&mut self, snapshot: &Snapshot) {
-        let seen_at = now();
+    pub fn note_newest(&mut self, snapshot: &Snapshot, fresh: &Fresh) {
+        let (fresh, seen_at) = (fresh.0.load_full(), now());
         self.changes.resize(snapshot.values.len(), Change::default());
         for ((slot, seq, _), change) in snapshot.slots().zip(&mut self.changes) {
             if seq != change.seq {
-                let lacking = self.fresh.as_ref().filter(|(_, fresh)| fresh.view.seq(slot) < seq);
+                let lacking = fresh.as_deref().filter(|(_, fresh)| fresh.view.seq(slot) < seq);
                 let absent_at = lacking.map(|(began, _)| *began).max(change.absent_at);
                 *change = Change { seq, absent_at, seen_at };
             }

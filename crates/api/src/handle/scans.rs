@@ -25,7 +25,7 @@ impl Inbox {
         let (handle, inbox) = channel(server.slot(), server.roster(), String::new);
         let scans = Scans { handle, note_hand_over: Box::new(note_hand_over) };
         assert!(server.0.scans.set(scans).is_ok(), "scans are split off once");
-        Self { newest: self.newest.clone(), ..inbox }
+        Self { fresh: self.fresh.clone(), ..inbox }
     }
 }
 

@@ -11,7 +11,7 @@ use stillframe_core::crypto::SecretKeys;
 use stillframe_core::handover::{Note, Progress};
 use stillframe_core::lattice::Certificate;
 use stillframe_core::message::Lane::{self, Bulk, Control};
-use stillframe_core::roster::{Edit, Listing};
+use stillframe_core::roster::{Edit, Listing, Member};
 use stillframe_core::{NodeId, Roster};
 
 use super::caps::HELD_BYTES_MAX;
