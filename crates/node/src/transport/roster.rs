@@ -67,9 +67,13 @@ impl Transport {
             link.forget_failures();
         }
         self.links.grow_to(new.slots());
+        self.set_directory(directory);
+        Ok(())
+    }
+
+    pub(super) fn set_directory(&mut self, directory: Directory) {
         self.relocated.extend(self.links.peers());
         self.greeter.0.lock().lineage = directory.lineage.clone();
         self.directory = directory;
-        Ok(())
     }
 }

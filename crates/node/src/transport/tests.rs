@@ -247,7 +247,7 @@ fn only_a_key_that_was_once_listed_is_shown_a_later_roster() {
         for ((at, roster), seed) in [(0, &next), (2, &first)].into_iter().zip(secrets) {
             let End { transport, config, .. } = &mut ends[at];
             config.keys = keys(seed);
-            transport.directory = Directory::new(roster, config).unwrap();
+            transport.set_directory(Directory::new(roster, config).unwrap());
         }
         ends[0].transport.tidings.in_force = Some((next.clone(), Certificate::genesis(&next)));
         ends[dialler].send(2 - dialler as NodeId, Control, b"secret");
