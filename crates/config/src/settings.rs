@@ -77,6 +77,11 @@ struct TuningSettings {
     patience_min_ms: Option<NonZeroU32>,
     checkpoint_after_bytes: Option<NonZeroU64>,
     leaderless: Option<bool>,
+    /// These two have no effect. Files that were written for an earlier release may set them.
+    #[serde(rename = "grid_levels")]
+    _grid_levels: Option<u8>,
+    #[serde(rename = "claims_from")]
+    _claims_from: Option<usize>,
 }
 
 impl Settings {
@@ -140,4 +145,17 @@ fn assign(table: &mut toml::Table, assignment: &str) -> Result<Settings> {
     let section = table.entry(section).or_insert(toml::Table::new().into());
     section.as_table_mut().context(form)?.insert(key.into(), value);
     Ok(table.clone().try_into()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn settings_that_an_earlier_release_named_change_nothing() {
+        let read = |text| format!("{:?}", toml::from_str::<Settings>(text).unwrap().tuning());
+        assert_eq!(read("[tuning]\ngrid_levels = 3\nclaims_from = 1\n"), read(""));
+        assert_ne!(read("[tuning]\npoll_block = 3\n"), read(""));
+        assert!(toml::from_str::<Settings>("[tuning]\ngrid_level = 3\n").is_err());
+    }
 }
