@@ -6,12 +6,11 @@ use std::process::Child;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::Signal;
 use serde_json::Value;
 use stillframe_core::{NodeId, Tuning};
-use stillframe_liars::{Choice, Plot, Role};
+use stillframe_liars::{Choice, Plot};
 
-use crate::cluster::{Cluster, WAIT_MAX, part};
+use crate::cluster::{Cluster, part};
 use crate::fault::Nemesis;
 use crate::largest;
 use crate::member::{TOLD, list};
@@ -106,7 +105,6 @@ fn run(
     let mut nemesis = Nemesis::prepare(&mut cluster, &scenario.faults, plot.dupes(), needed)?;
     cluster.ids().try_for_each(|id| cluster.start(id))?;
     cluster.await_ready(&Vec::from_iter(cluster.ids()))?;
-    seat_liar(&mut cluster, &plot)?;
 
     let share = Duration::from_secs(options.seconds.into());
     let duration = share * scenario.faults.len().max(1) as u32;
@@ -200,30 +198,6 @@ fn cast(options: &Options, scenario: &Scenario, cluster: &mut Cluster) -> Result
     }
     let choice = scenario.lies.clone().unwrap_or_else(Choice::mixed);
     Ok(Plot::new(cluster.roster.clone(), Tuning::default(), &choice, count, seed))
-}
-
-/// The lead may change while nodes start. If only a lead can tell the plot's lies, pauses one lead
-/// after another until a liar has the place.
-fn seat_liar(cluster: &mut Cluster, plot: &Plot) -> Result<()> {
-    if plot.cast.is_empty() || plot.cast.values().any(|kind| kind.role != Role::Lead) {
-        return Ok(());
-    }
-    let (began, witness) = (Instant::now(), *plot.cast.keys().next().expect("it is not empty"));
-    let lead = |cluster: &Cluster| {
-        anyhow::Ok(cluster.ask(witness, async |client| client.status().await)??.lead)
-    };
-    loop {
-        let old = lead(cluster)?;
-        if plot.cast.contains_key(&old) {
-            return cluster.await_ready(&Vec::from_iter(cluster.ids()));
-        }
-        cluster.signal(&[old], Signal::STOP)?;
-        while lead(cluster)? == old {
-            ensure!(began.elapsed() < WAIT_MAX, "no liar leads after {WAIT_MAX:?}");
-            std::thread::sleep(Duration::from_millis(20));
-        }
-        cluster.signal(&[old], Signal::CONT)?;
-    }
 }
 
 /// After the load, every correct node must serve, and must accuse only liars.

@@ -8,9 +8,11 @@ use bytes::Bytes;
 use fastrand::Rng;
 use stillframe_core::crypto::{Digest, SecretKeys};
 use stillframe_core::grid::Grid;
-use stillframe_core::lattice::{Published, Round, Seq};
+use stillframe_core::kernel::{Kernel, Storage};
+use stillframe_core::lattice::{Cut, LIVE_ROUNDS, Places, Published, Round, Seq, seq_of};
 use stillframe_core::members::Members;
-use stillframe_core::{Message, NodeId, Output, Roster, Snapshot, Time, Tuning};
+use stillframe_core::message::{Nonce, Proposal, Pushed, Share, Subject};
+use stillframe_core::{Message, NodeId, Order, Output, Roster, Snapshot, Time, Tuning};
 
 use crate::{Plot, Told};
 
@@ -34,12 +36,15 @@ pub(crate) struct Context {
     /// When the lie next wants a turn.
     pub wake_at: Option<Time>,
     first_half: Members,
+    /// Those of the current round and the two before it, newest first.
+    orders: Vec<Order>,
+    kernel: Option<Kernel>,
 }
 
 impl Context {
     pub fn new(plot: &Plot, me: NodeId, keys: SecretKeys) -> Self {
         let (grid, dupes) = (Grid::new(&plot.roster, &plot.tuning), plot.dupes());
-        Self {
+        let mut cx = Self {
             roster: plot.roster.clone(),
             tuning: plot.tuning.clone(),
             grid,
@@ -56,10 +61,58 @@ impl Context {
             outputs: VecDeque::new(),
             delayed: BTreeMap::new(),
             wake_at: None,
-        }
+            orders: Vec::new(),
+            kernel: None,
+        };
+        cx.advance_to(cx.snapshot.clone());
+        cx
     }
 
-    /// The current round, which is also the seq that owners may sign.
+    /// Returns the old snapshot.
+    pub fn advance_to(&mut self, snapshot: Arc<Snapshot>) -> Arc<Snapshot> {
+        let live = (0..=snapshot.round() + 1).rev().take(LIVE_ROUNDS as usize);
+        self.orders = live.map(|round| self.order_of(round)).collect();
+        std::mem::replace(&mut self.snapshot, snapshot)
+    }
+
+    pub fn order_of(&self, round: Round) -> Order {
+        Order::new(&self.roster, &self.grid, &self.tuning, round)
+    }
+
+    pub fn cutter(&self) -> NodeId {
+        self.orders[0].members()[0]
+    }
+
+    pub fn collectors(&self) -> Vec<NodeId> {
+        self.orders[0].collectors().to_vec()
+    }
+
+    /// This member's best rank in any round whose cuts are live, and that round.
+    pub fn best_rank(&self) -> (usize, Round) {
+        let rank = |order: &Order| order.members().iter().take_while(|id| **id != self.me).count();
+        let ranks = self.orders.iter().map(rank).zip((0..=self.round()).rev());
+        ranks.min_by_key(|(rank, _)| *rank).expect("there is a current round")
+    }
+
+    /// A blank kernel with this member's keys, to make tags with.
+    pub fn kernel(&mut self) -> &Kernel {
+        self.kernel.get_or_insert_with(|| {
+            let storage =
+                Storage { records: Vec::new(), closed_for: None, checkpoint_after_bytes: 0 };
+            Kernel::new(self.roster.clone(), self.me, self.keys.clone(), storage, Nonce::default())
+        })
+    }
+
+    /// The seq that owners sign in the current round.
+    pub fn seq(&self) -> Seq {
+        seq_of(self.round())
+    }
+
+    /// The lowest seq above `seq` that would raise this member's slot, and that a cut may hold now.
+    pub fn lowest_seq_above(&self, seq: Seq) -> Seq {
+        (seq.max(self.snapshot.view.seq(self.me)) + 1).max(self.round() + 4).next_multiple_of(2)
+    }
+
     pub fn round(&self) -> Round {
         self.snapshot.round() + 1
     }
@@ -139,4 +192,51 @@ impl Context {
         self.rng.fill(&mut value);
         Published::sign(&self.roster, &self.keys, self.me, seq, Bytes::from(value))
     }
+
+    pub fn nonce(&mut self) -> Nonce {
+        Nonce(std::array::from_fn(|_| self.rng.u8(..)))
+    }
+
+    /// Its row, and those in other rows that hear from it unless they say otherwise.
+    pub fn listeners(&self) -> Vec<NodeId> {
+        let (grid, row) = (&self.grid, self.grid.row_of(self.me));
+        let listens =
+            |id: &NodeId| grid.row_of(*id) == row || grid.sources(*id, row).next() == Some(self.me);
+        self.roster.voters().iter().filter(listens).collect()
+    }
+
+    /// Starts `entry` along the grid, by way of those whom `passes` picks.
+    pub fn publish(&mut self, entry: &Published, passes: impl Fn(NodeId) -> bool) {
+        let to = self.listeners().into_iter().filter(|id| passes(*id)).collect();
+        self.tell(to, Message::Bundle(vec![pushed(entry)]));
+    }
+
+    /// This member's share, whatever the rules say.
+    pub fn share(&self, subject: Subject) -> Message {
+        Message::Share(Box::new(Share::forge(&self.roster, &self.keys, self.me, subject)))
+    }
+
+    /// A cut that names an entry of every slot, and whose batch does not exist.
+    pub fn made_up_cut(&mut self) -> Message {
+        let cut =
+            Cut { round: self.best_rank().1, batch: self.digest(), root: None, renewed: false };
+        let common = vec![(seq_of(cut.round), self.roster.voters().clone())];
+        let places = Places { common, rare: Vec::new() };
+        Message::Cut(Box::new(Proposal { cut, places, wave_in_micros: u32::MAX }))
+    }
+
+    /// Vouches for whatever a fellow cuts, unseen, and tells only that fellow.
+    pub fn collude(&mut self, from: NodeId, message: &Message) {
+        if let Message::Cut(proposal) = message
+            && self.liars.contains(from)
+        {
+            self.send(vec![from], self.share(Subject::Cut(proposal.cut)));
+        }
+    }
+}
+
+/// An entry as it travels in a bundle, whole.
+pub(crate) fn pushed(entry: &Published) -> Pushed {
+    let Published { slot, seq, signature, value } = entry.clone();
+    Pushed { slot, seq, signature, base: 0, bytes: value }
 }

@@ -3,33 +3,75 @@
 use std::fmt;
 use std::str::FromStr;
 
+use crate::floods::{self, Flood};
 use crate::liar::Lie;
-use crate::voters;
-
-/// The part that a member must play before it can tell a lie.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// It signs for its slot by itself, and never answers its clients' updates.
-    Owner,
-    /// It is honest until it leads.
-    Lead,
-    /// It needs entries or calls to pass on, which takes more than 12 members.
-    Relay,
-    Member,
-}
+use crate::{Seat, any, owners, relays, voters};
 
 #[derive(Clone, Copy)]
 pub struct Kind {
     pub name: &'static str,
-    pub role: Role,
+    pub seat: Seat,
+    /// The lie signs for its slot by itself. The node then must not, or the two would equivocate, so it
+    /// never answers its clients' updates.
+    pub(crate) signs: bool,
     pub(crate) make: fn() -> Box<dyn Lie>,
 }
 
 impl Kind {
-    pub const ALL: &[Self] = &[Self::of::<voters::Silent>("silent", Role::Member)];
+    pub const ALL: &[Self] = &[
+        Self::signing::<owners::Equivocate>("equivocate"),
+        Self::signing::<owners::BadSignature>("bad-signature"),
+        Self::signing::<owners::BadDelta>("bad-delta"),
+        Self::signing::<owners::Withhold>("withhold"),
+        Self::signing::<owners::HalfSpread>("half-spread"),
+        Self::signing::<owners::StaleSeq>("stale-seq"),
+        Self::signing::<owners::Bloat>("bloat"),
+        Self::signing::<owners::Plead>("plead"),
+        Self::of::<owners::Trickle>("trickle"),
+        Self::of::<relays::Swallow>("swallow").at(Seat::Hubs),
+        Self::of::<relays::Skim>("skim").at(Seat::Hubs),
+        Self::of::<relays::Corrupt>("corrupt").at(Seat::Hubs),
+        Self::of::<relays::Delay>("delay").at(Seat::Hubs),
+        Self::of::<relays::FalseAlarm>("false-alarm").at(Seat::Hubs),
+        Self::of::<relays::Offbeat>("offbeat").at(Seat::Hubs),
+        Self::of::<relays::SpoilSums>("spoil-sums").at(Seat::Hubs),
+        Self::of::<relays::CensorScanner>("censor-scanner").at(Seat::Hubs),
+        Self::of::<relays::Besiege>("besiege").at(Seat::Relays),
+        Self::of::<voters::Silent>("silent"),
+        Self::of::<voters::SignAnything>("sign-anything"),
+        Self::of::<voters::WithholdShares>("withhold-shares"),
+        Self::of::<voters::BadShare>("bad-share"),
+        Self::of::<voters::BadTag>("bad-tag"),
+        Self::of::<voters::FalseVote>("false-vote"),
+        Self::of::<voters::FalseRefusal>("false-refusal"),
+        Self::of::<voters::FalseAnswer>("false-answer"),
+        Self::of::<voters::Dole>("dole"),
+        Self::of::<voters::SlowPong>("slow-pong"),
+        Self::of::<voters::Slander>("slander"),
+        Self::of::<Flood<floods::Fetches>>("flood-fetches"),
+        Self::of::<Flood<floods::Asks>>("flood-asks"),
+        Self::signing::<Flood<floods::Pleas>>("flood-pleas"),
+        Self::of::<Flood<floods::Calls>>("flood-calls"),
+        Self::of::<Flood<floods::Shares>>("flood-shares"),
+        Self::of::<Flood<floods::Probes>>("flood-probes"),
+        Self::signing::<Flood<floods::Entries>>("flood-entries"),
+        Self::of::<Flood<floods::Polls>>("flood-polls"),
+        Self::of::<Flood<floods::More>>("flood-more"),
+        Self::of::<any::Twins>("twins"),
+        Self::of::<any::Replay>("replay"),
+        Self::of::<any::Garble>("garble"),
+    ];
 
-    const fn of<L: Lie + Default + 'static>(name: &'static str, role: Role) -> Self {
-        Self { name, role, make: || Box::new(L::default()) }
+    const fn of<L: Lie + Default + 'static>(name: &'static str) -> Self {
+        Self { name, seat: Seat::Anywhere, signs: false, make: || Box::new(L::default()) }
+    }
+
+    const fn signing<L: Lie + Default + 'static>(name: &'static str) -> Self {
+        Self { signs: true, ..Self::of::<L>(name) }
+    }
+
+    pub const fn at(self, seat: Seat) -> Self {
+        Self { seat, ..self }
     }
 }
 
@@ -44,17 +86,37 @@ impl FromStr for Kind {
 
 impl fmt::Debug for Kind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(self.name)
+        let is_usual = |kind: &Self| (kind.name, kind.seat) == (self.name, self.seat);
+        match Self::ALL.iter().any(is_usual) {
+            true => f.pad(self.name),
+            false => f.pad(&format!("{}@{}", self.name, self.seat.name())),
+        }
     }
 }
 
-/// The lies that a run's liars share out. Written as `mixed`, or as names joined by `+`.
+/// The lies that a run's liars share out. Written as names or `mixed`, joined by `+`. Each may be
+/// followed by a [`Seat`], as in `dawdle@cutters`.
 #[derive(Clone, Debug)]
 pub struct Choice(pub Vec<Kind>);
 
 impl Choice {
     pub fn mixed() -> Self {
         Self(Kind::ALL.to_vec())
+    }
+
+    fn part(text: &str) -> Result<Vec<Kind>, String> {
+        let Some((name, seat)) = text.split_once('@') else {
+            let is_mixed = text.eq_ignore_ascii_case("mixed");
+            return Ok(if is_mixed { Kind::ALL.to_vec() } else { vec![text.parse()?] });
+        };
+        let known = Seat::ALL.into_iter().find(|it| it.name().eq_ignore_ascii_case(seat));
+        let names = Seat::ALL.map(Seat::name);
+        let seat = known.ok_or(format!("no seat is named {seat:?}: try one of {names:?}"))?;
+        Ok(Self::part(name)?.into_iter().map(|kind| kind.at(seat)).collect())
+    }
+
+    fn names(&self) -> String {
+        Vec::from_iter(self.0.iter().map(|kind| format!("{kind:?}"))).join("+")
     }
 }
 
@@ -68,16 +130,14 @@ impl FromStr for Choice {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        if text.eq_ignore_ascii_case("mixed") {
-            return Ok(Self::mixed());
-        }
-        text.split('+').map(str::parse).collect::<Result<_, _>>().map(Self)
+        let parts: Result<Vec<_>, _> = text.split('+').map(Self::part).collect();
+        Ok(Self(parts?.concat()))
     }
 }
 
 impl fmt::Display for Choice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let names: Vec<_> = self.0.iter().map(|kind| kind.name).collect();
-        f.pad(&if names.len() == Kind::ALL.len() { "mixed".into() } else { names.join("+") })
+        let names = self.names();
+        f.pad(if names == Self::mixed().names() { "mixed" } else { &names })
     }
 }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Roster, Status, Time};
 
+use crate::Plot;
 use crate::context::Context;
-use crate::{Plot, Role};
 
 /// One way to break the protocol. Whatever it leaves alone is done honestly.
 pub(crate) trait Lie: Send {
@@ -28,11 +28,6 @@ pub(crate) trait Lie: Send {
 
     /// Runs at the end of each of the node's turns.
     fn act(&mut self, _cx: &mut Context) {}
-
-    /// Whether the node is given its clients' updates.
-    fn takes_updates(&self, _cx: &Context) -> bool {
-        true
-    }
 }
 
 /// Counts lies: messages that were made up, changed, delayed or suppressed. Clones share the count.
@@ -52,7 +47,7 @@ impl Told {
 pub struct Liar {
     node: Box<dyn Machine + Send>,
     lie: Box<dyn Lie>,
-    role: Role,
+    signs: bool,
     plot: Plot,
     cx: Context,
     honest_for: Duration,
@@ -78,7 +73,7 @@ impl Liar {
         Self {
             node,
             lie: (kind.make)(),
-            role: kind.role,
+            signs: kind.signs,
             plot: plot.clone(),
             cx,
             honest_for,
@@ -109,7 +104,7 @@ impl Liar {
                 self.lie.say(&mut self.cx, to, message);
             }
             Output::Advanced(snapshot) => {
-                let old = std::mem::replace(&mut self.cx.snapshot, snapshot.clone());
+                let old = self.cx.advance_to(snapshot.clone());
                 if is_lying && snapshot.round() > old.round() {
                     self.lie.begin_round(&mut self.cx);
                 }
@@ -135,6 +130,7 @@ impl Machine for Liar {
             return self.node.handle_message(now, from, message.under(number));
         }
         let cx = &mut self.cx;
+        cx.collude(from, &message);
         if let Some(message) = self.lie.hear(cx, from, message) {
             self.node.handle_message(now, from, message.under(number));
         }
@@ -146,7 +142,7 @@ impl Machine for Liar {
 
     fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes) {
         (self.cx.value_bytes, self.waits_for_load) = (value.len(), false);
-        if !self.is_lying(now) || (self.role != Role::Owner && self.lie.takes_updates(&self.cx)) {
+        if !self.is_lying(now) || !self.signs {
             self.node.handle_update(now, request, value);
         }
     }

@@ -2,18 +2,24 @@
 //!
 //! A [`Liar`] wraps a real node, holds its keys, and changes what it hears and says. All liars of a
 //! run share one [`Plot`], so they know each other, pick the same victim and sign whatever a fellow
-//! proposes. Given the same plot and the same events, a liar tells the same lies.
+//! cuts. Given the same plot and the same events, a liar tells the same lies.
 //!
 //! Each lie is one file. `docs/faults.md` lists them, with what each costs correct nodes.
 
+mod any;
 mod context;
+mod floods;
 mod kind;
 mod liar;
 mod mutate;
+mod owners;
 mod plot;
+mod relays;
+mod seat;
 mod voters;
 
-pub use kind::{Choice, Kind, Role};
+pub use kind::{Choice, Kind};
 pub use liar::{Liar, Told};
 pub use mutate::mutate;
 pub use plot::Plot;
+pub use seat::Seat;

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Roster, Tuning};
 
-use crate::{Choice, Kind};
+use crate::{Choice, Kind, Seat};
 
 #[derive(Clone)]
 pub struct Plot {
@@ -25,8 +25,8 @@ pub struct Plot {
 }
 
 impl Plot {
-    /// Casts `count` liars. The first leads get the lies that only a lead can tell, if `choice` has
-    /// any. The seed picks the others, who take the lies in turn.
+    /// Casts `count` liars, who take the lies in turn. Each gets the best free place of its lie's seat, or
+    /// else one that the seed picks.
     pub fn new(
         roster: Arc<Roster>,
         tuning: Tuning,
@@ -37,9 +37,19 @@ impl Plot {
         let mut rng = Rng::with_seed(seed);
         let mut kinds = choice.0.clone();
         rng.shuffle(&mut kinds);
-        let mut members: Vec<_> = roster.voters().iter().collect();
+        let dealt: Vec<_> = kinds.into_iter().cycle().take(count).collect();
+        let mut members = shuffled(&roster, seed);
+        let victim = members[0];
         rng.shuffle(&mut members);
-        let cast = members.into_iter().zip(kinds.into_iter().cycle()).take(count).collect();
+        let mut cast = BTreeMap::new();
+        for seat in Seat::ALL {
+            let mut places =
+                seat.places(&roster, &tuning, victim).into_iter().chain(members.clone());
+            for kind in dealt.iter().filter(|kind| kind.seat == seat) {
+                let place = places.find(|id| *id != victim && !cast.contains_key(id));
+                cast.extend(place.map(|id| (id, *kind)));
+            }
+        }
         Self { roster, tuning, cast, seed, honest_for: Duration::ZERO, waits_for_load: false }
     }
 
@@ -50,9 +60,14 @@ impl Plot {
     /// The correct members, in an order that every liar agrees on. The first is the victim of lies
     /// that single one out, and lies that split the cluster do so between the halves.
     pub fn dupes(&self) -> Vec<NodeId> {
-        let voters = self.roster.voters().iter();
-        let mut dupes: Vec<_> = voters.filter(|id| !self.cast.contains_key(id)).collect();
-        Rng::with_seed(!self.seed).shuffle(&mut dupes);
+        let mut dupes = shuffled(&self.roster, self.seed);
+        dupes.retain(|id| !self.cast.contains_key(id));
         dupes
     }
+}
+
+fn shuffled(roster: &Roster, seed: u64) -> Vec<NodeId> {
+    let mut voters: Vec<_> = roster.voters().iter().collect();
+    Rng::with_seed(!seed).shuffle(&mut voters);
+    voters
 }
