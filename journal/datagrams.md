@@ -46,21 +46,25 @@ includes the kernel's delivery. The machine had 32 cores and a load of 40.
 | 16,000 bytes | 71 µs | 29 µs |
 
 A handshake takes 0.83 ms at its two ends together. A datagram has 34 bytes besides its message. In a cold start of 200 processes,
-a node made 201 handshakes on average, and sent nothing by a detour.
+a node made 202 handshakes on average, and offered 4 messages to TCP.
 
 ## UDP against TCP
 
-`scripts/bench/regions` with 32 nodes, each on a link of its own, with telemetry and `--set peers.datagrams=...`. One run of 12 s a
-cell, on a machine with a load of 15 to 25. Times are ms, p50 / p99.
+The `cellular` case of `scripts/bench/regions` with 32 nodes and `--set peers.datagrams=...`, and with `stillframe-network` given
+`--cellular-round-trip 20ms --cellular-mbit 1000` and the loss. Each cell has two runs of 12 s, on a machine with a load of 18 to 33.
+Times are ms, p50 / p99.
 
-These runs had the earlier protocol, whose polls ran on the driver, over standing connections, with retries timed for TCP. So they
-show the change of transport alone, and **that gained nothing that one run can tell from noise.**
-
-| Links | Scan, UDP | Scan, TCP | Acknowledgment, UDP | Acknowledgment, TCP |
+| Loss | Scan, UDP | Scan, TCP | Acknowledgment, UDP | Acknowledgment, TCP |
 |---|---|---|---|---|
-| 20 ms, no loss | 75 / 89 | 73 / 87 | 206 / 273 | 204 / 271 |
-| 20 ms, 2% loss | 71 / 179 | 75 / 165 | 275 / 529 | 293 / 556 |
-| 80 ms, 0.5% loss, 20 Mbit/s | 278 / 333 | 281 / 347 | 683 / 875 | 727 / 929 |
+| None | 48 / 93, 46 / 55 | 46 / 54, 50 / 67 | 201 / 355, 145 / 226 | 134 / 182, 158 / 225 |
+| 2% | 47 / 138, 47 / 138 | 67 / 92, 71 / 142 | 262 / 461, 270 / 518 | 249 / 405, 320 / 618 |
+
+Without loss, the runs differ more than the two ways do. With loss, UDP keeps the median scan where it was, and TCP adds 20 ms to it.
+The slowest scans gain nothing, probably because a lost poll waits for the scanner's retry, while TCP on a busy connection repairs
+a loss in a round trip. At this size every pair keeps a connection, so the runs do not show what TCP's handshakes cost a large fleet.
+
+With the earlier protocol, whose polls ran on the driver, one run a cell showed no gain from the transport alone: scans took 75 / 89 by UDP
+and 73 / 87 by TCP, and with 2% loss 71 / 179 and 75 / 165.
 
 ## What is left
 

@@ -52,7 +52,7 @@ pub(crate) struct PeerSettings {
     pub listen: Option<SocketAddr>,
     /// `false` sends everything by TCP. A site whose firewall drops UDP then reaches its peers a few
     /// seconds sooner after a start, and stops calling them by UDP. It is not the default because a
-    /// scan then waits for handshakes, for the driver's thread, and 200 ms for a lost packet. Use it
+    /// scan then waits for handshakes, for the driver's thread, and behind each lost packet. Use it
     /// at such a site, or to compare the two: `journal/datagrams.md` has the figures.
     pub datagrams: bool,
     /// How far the threads that carry and save values stand behind those that serve scans.
