@@ -57,6 +57,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [fencing-late-updates](fencing-late-updates.md) | A late request cannot overwrite a newer one |
 | [python-client](python-client.md) | The Python client's transport |
 | [library-assumptions](library-assumptions.md) | What the code assumes about its libraries |
+| [true-status](true-status.md) | The margin, ages and volatile storage |
 | **Checking and measuring** | |
 | [checking-the-protocol](checking-the-protocol.md) | Seeds, scripted traces and models |
 | [simulating-large-fleets](simulating-large-fleets.md) | The simulator charges for work, predicts the fleet, and holds 10,000 members |

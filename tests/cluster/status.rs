@@ -155,4 +155,5 @@ async fn the_program_its_status_and_its_metrics_state_one_version() {
     assert!(cluster.printed(0, "status").contains(&both));
     let metric = format!(r#"stillframe_build_info{{version="{release}",wire_version="{wire}"}}"#);
     assert_eq!(cluster.metric(0, &metric).await, 1.0);
+    assert!(include_str!("../../CHANGELOG.md").contains(&format!("\n## {release}\n")));
 }

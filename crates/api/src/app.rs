@@ -39,12 +39,12 @@ pub(crate) struct App {
 
 impl App {
     pub async fn status(&self) -> Result<Status, Failure> {
-        let status = timeout(STATUS_WAIT, self.handle.status()).await.map_err(|_| {
+        let condition = timeout(STATUS_WAIT, self.handle.status()).await.map_err(|_| {
             let message = "the node is too busy to describe itself: check its processor and log";
             Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
         })??;
-        let mut report = status::report(self.handle.slot(), &self.handle.roster(), &status);
-        if status.standing == stillframe_core::io::Standing::CatchingUp {
+        let mut report = status::report(self.handle.slot(), &self.handle.roster(), &condition);
+        if condition.status.standing == stillframe_core::io::Standing::CatchingUp {
             report.warnings.extend(self.handle.doubt());
         }
         if let Some(why) = self.handle.retirement() {

@@ -70,14 +70,6 @@ pub(crate) struct Condition {
     pub findings: Findings,
 }
 
-impl std::ops::Deref for Condition {
-    type Target = Status;
-
-    fn deref(&self) -> &Status {
-        &self.status
-    }
-}
-
 #[derive(Clone, Default)]
 pub(crate) struct Findings {
     /// A warning that the node's storage would not outlast a blackout.

@@ -226,3 +226,24 @@ async fn a_view_that_was_encoded_ahead_is_sent_only_to_a_scan_that_returns_it() 
         assert_shows(&node.showing(&blank, client.scan()).await.unwrap(), &old);
     }
 }
+
+#[tokio::test]
+async fn proven_liars_are_no_part_of_the_margin_though_their_votes_may_serve() {
+    let mut node = Served::start(10).await;
+    let signed = |slot, value: &[u8]| SignedEntry {
+        entry: Entry { slot, seq: 1, digest: Digest::of(value) },
+        signature: [0; 64],
+    };
+    let proofs = [7, 8, 9].map(|slot| Equivocation(signed(slot, b"a"), signed(slot, b"b")));
+    for (not_voting, margin, is_serving, words) in [
+        (vec![], 0, true, "would depend on nodes caught lying"),
+        (vec![1, 9], -1, true, "only with the votes of nodes caught lying"),
+        (vec![1, 2, 3, 9], -3, false, "has lost its quorum"),
+    ] {
+        let status = Status { not_voting, equivocations: proofs.into(), ..healthy() };
+        let client = node.client.clone();
+        let report = node.stalled(&status, client.status()).await.unwrap();
+        assert_eq!((report.margin, report.is_serving()), (margin, is_serving));
+        assert!(report.summary.contains(words), "{}", report.summary);
+    }
+}
