@@ -5,9 +5,10 @@
 //! slowest quorum can vote on them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use stillframe_kernel::NoVouch;
+use stillframe_kernel::{Filled, NoVouch};
 
 use super::{Pleas, Stock, Voter};
 use crate::base::{Base, stagger};
@@ -32,8 +33,9 @@ struct Offer {
 #[derive(Default)]
 pub(crate) struct Cuts {
     offers: BTreeMap<NodeId, Offer>,
-    /// The last few that were vouched for, until their seals come, and when each arrived.
-    vouched: Vec<(Cut, Time)>,
+    /// Those that were vouched for, and when each arrived. Their seals will need the values, which may
+    /// be nowhere else.
+    vouched: Vec<(Cut, Time, Arc<Filled>)>,
     round: Round,
     /// How often each cutter has been admitted in this round.
     turns: BTreeMap<NodeId, u32>,
@@ -88,6 +90,7 @@ impl Cuts {
         voter: &mut Voter,
     ) {
         self.forget(base);
+        self.vouched.iter().for_each(|(.., filled)| stock.batches.hold(filled));
         if self.offers.is_empty() {
             return;
         }
@@ -120,15 +123,15 @@ impl Cuts {
         let seals = base.kernel.seals();
         let is_sealed = |cut: &Cut| seals.iter().any(|sealed| sealed.warrant().cut() == Some(cut));
         let offered = self.offers.extract_if(.., |_, offer| is_sealed(&offer.proposal.cut));
-        let offered = offered.map(|(_, offer)| (offer.proposal.cut, offer.arrived_at));
-        for (_, at) in self.vouched.extract_if(.., |(cut, _)| is_sealed(cut)).chain(offered).take(1)
-        {
+        let offered = offered.map(|(_, offer)| offer.arrived_at);
+        let vouched = self.vouched.extract_if(.., |(cut, ..)| is_sealed(cut)).map(|(_, at, _)| at);
+        if let Some(at) = vouched.chain(offered).min() {
             base.pace.to_seal.add(now.saturating_sub(at));
         }
         if std::mem::replace(&mut self.round, round) != round {
             self.offers
                 .retain(|_, it| it.proposal.cut.round > round || it.proposal.cut.is_live_in(round));
-            self.vouched.retain(|(cut, _)| cut.is_live_in(round));
+            self.vouched.retain(|(cut, ..)| cut.is_live_in(round));
             self.turns = self
                 .offers
                 .iter()
@@ -136,7 +139,7 @@ impl Cuts {
                 .map(|(id, _)| (*id, 1))
                 .collect();
             // A cut that is still open keeps its head start, so that liars cannot hurry it out of its rounds.
-            self.vouches = self.vouched.iter().any(|(cut, _)| cut.round + 1 == round).into();
+            self.vouches = self.vouched.iter().any(|(cut, ..)| cut.round + 1 == round).into();
             (self.evictions, self.first) = (0, None);
         }
     }
@@ -196,7 +199,7 @@ impl Cuts {
         else {
             return;
         };
-        let is_repeated = self.vouched.iter().any(|(vouched, _)| *vouched == cut);
+        let is_repeated = self.vouched.iter().any(|(vouched, ..)| *vouched == cut);
         let is_needless = cut.round < self.round && !filled.raises(&base.kernel.joined_view());
         if is_repeated || is_needless || pleas.objects_to(base, cutter, &cut, &filled) {
             self.offers.remove(&cutter);
@@ -217,7 +220,7 @@ impl Cuts {
             Err(NoVouch::Miscoded) => base.ban(cutter),
             Ok(()) => {
                 (self.vouches, self.vouched_at) = (self.vouches + 1, base.cx.now);
-                self.vouched.push((cut, arrived_at));
+                self.vouched.push((cut, arrived_at, filled));
             }
         }
         self.offers.remove(&cutter);

@@ -55,7 +55,9 @@ impl Seals {
             return;
         }
         let own = || self.offers.iter().flat_map(|(id, offers)| Some((offers.get(&from)?.at, *id)));
-        if own().all(|(_, other)| other != id) && own().count() >= base.cx.cap(SEALS_SHOWN_MAX, 1) {
+        // What this node has added up itself, no one else may have.
+        let is_full = quorate.is_none() && own().count() >= base.cx.cap(SEALS_SHOWN_MAX, 1);
+        if is_full && own().all(|(_, other)| other != id) {
             let Some((_, oldest)) = own().min().filter(|(at, _)| base.cx.now > *at + OFFER_FOR)
             else {
                 return;

@@ -74,6 +74,11 @@ impl Choice {
         answers * 8 <= self.blocks[block].usual * 7
     }
 
+    /// Whether the block's first hub has been late for several polls on end.
+    pub fn is_slow(&self, block: usize) -> bool {
+        self.blocks[block].silences > 2
+    }
+
     /// `answers` is what the block's first hub brought in time.
     pub fn note_first(&mut self, block: usize, answers: usize) {
         let Block { silences, usual } = &mut self.blocks[block];

@@ -118,14 +118,19 @@ impl Hub {
     fn gap(&self, cx: &Context, trips: RoundTrips) -> Duration {
         let gap = gap(cx, trips);
         let is_popular = self.crowd * 40 >= cx.roster.voters().len();
+        // While its block is slow to answer, more questions would only make that slower.
+        let is_owed = |it: &Question| it.answered.len() * 2 < self.prompt[0].max(self.total[0]);
+        let is_backed_up = self.open.iter().rev().take(2).filter(|it| is_owed(it)).count() == 2;
         match self.rank {
             _ if !cx.grid.is_flat() && self.waiting.values().all(|request| request.idle) => {
                 IDLE_GAP
             }
+            0..8 if is_backed_up => gap * 4,
             0 => gap,
             1..8 if is_popular => gap,
-            1..8 => gap * 3,
-            _ => gap * 12,
+            1..4 => gap * 3,
+            4..8 => gap * 5,
+            _ => gap * 16,
         }
     }
 

@@ -27,9 +27,13 @@ pub(crate) struct RoundTrips {
     pub near: Duration,
 }
 
-/// How long a hub gathers scans. A small cluster can afford less, and slow links need more.
+/// How long a hub gathers scans. A small cluster can afford less, but gains little by it unless its
+/// round trips are short too. Slow links need more.
 fn gap(cx: &Context, trips: RoundTrips) -> Duration {
     let most = cx.tuning.poll_gap;
-    let slow = if cx.grid.is_flat() { Duration::ZERO } else { (trips.near / 4).min(most * 4) };
-    (most * cx.roster.voters().len() as u32 / 400).min(most).max(slow)
+    let by_size = (most * cx.roster.voters().len() as u32 / 400).min(most);
+    if cx.grid.is_flat() {
+        return by_size;
+    }
+    by_size.max((trips.far / 2).min(most)).max((trips.near / 4).min(most * 4))
 }

@@ -31,7 +31,6 @@ struct Ask {
     block: usize,
     hub: NodeId,
     at: Time,
-    was_thorough: bool,
     /// The places of the voters whose tags were right, and of those that also came in time.
     right: Members,
     timely: Members,
@@ -292,17 +291,14 @@ impl Scanner {
     /// Ends the polls that are served or needless, once their hubs have had their time.
     fn retire(&mut self, cx: &mut Context, trips: RoundTrips) {
         while let Some(poll) = self.polls.front() {
-            let asked_at = poll.asks.last().map_or(poll.sent_at, |ask| ask.at);
-            let late = poll.late(cx, trips);
-            // A census also hears the slowest voters, but its hubs are judged as soon as a poll needs it.
-            let is_patient =
-                poll.request.thorough && poll.hedges == 0 && poll.asks.len() == cx.grid.blocks();
+            let (asked_at, late) = (poll.asks.iter().map(|ask| ask.at).max(), poll.late(cx, trips));
+            let (asked_at, is_race) =
+                (asked_at.unwrap_or_default(), poll.asks.len() > cx.grid.blocks());
             let ends_at = match poll.is_served {
                 true if self.polls.len() > KEPT_MAX => cx.now,
-                true if is_patient => asked_at + late.max(CENSUS_EVERY / 2),
-                true if poll.hedges > 0 => {
-                    asked_at + late.min(cx.now.saturating_sub(asked_at) * 2 + late / 2)
-                }
+                true if is_race => (asked_at + late).max(poll.sent_at + late * 2),
+                // A census also hears the slowest voters.
+                true if poll.request.thorough => asked_at + late.max(CENSUS_EVERY / 2),
                 true => asked_at + late,
                 false if poll.request.idle || !self.freshness.has_scans() => {
                     poll.sent_at + (late * 3).max(CENSUS_EVERY)
@@ -319,18 +315,23 @@ impl Scanner {
     fn end(&mut self, cx: &Context, at: usize) {
         let Some(poll) = self.polls.remove(at) else { return };
         self.freshness.end_poll(poll.request.nonce);
-        for block in 0..cx.grid.blocks() {
+        let blocks = cx.grid.blocks();
+        let first = |block: usize| poll.asks.iter().find(|ask| ask.block == block);
+        let is_calm =
+            (0..blocks).flat_map(first).filter(|ask| !ask.timely.is_empty()).count() * 2 >= blocks;
+        for block in 0..blocks {
             let asks = || poll.asks.iter().filter(|ask| ask.block == block && !ask.is_excused);
             if let Some(first) = asks().next() {
                 self.choice.note_first(block, first.timely.len());
             }
             // While the poll is served in time, a few answers more or less are chance.
             let margin = if poll.hedges > 1 { 0 } else { cx.grid.block_members(block).len() / 8 };
+            // A hub is busier than its challengers, so in a fleet that is late throughout it is the latest.
+            let is_slow = is_calm && self.choice.is_slow(block);
             for ask in asks() {
                 let beats = |other: &Ask| {
-                    other.timely.iter().filter(|place| !ask.timely.contains(*place)).count()
-                        > margin
-                        || (ask.right.is_empty() && !other.right.is_empty())
+                    other.right.iter().filter(|place| !ask.right.contains(*place)).count() > margin
+                        || (is_slow && ask.timely.is_empty() && !other.timely.is_empty())
                 };
                 if asks().any(beats) {
                     self.choice.note_loss(cx, block, ask.hub);
@@ -352,24 +353,9 @@ impl Poll {
     fn ask(&mut self, cx: &mut Context, hubs: &[(usize, NodeId)], own: &mut Vec<(usize, Request)>) {
         let Request { nonce, singly, thorough, idle } = self.request;
         for &(block, hub) in hubs {
-            match self.asks.iter_mut().find(|ask| (ask.block, ask.hub) == (block, hub)) {
-                // A hub that was not asked to be thorough gets a second chance.
-                Some(ask) if !ask.was_thorough && !ask.timely.is_empty() => {
-                    (ask.at, ask.was_thorough) = (cx.now, thorough)
-                }
-                Some(_) => {}
-                None => {
-                    let (right, timely) = Default::default();
-                    self.asks.push(Ask {
-                        block,
-                        hub,
-                        at: cx.now,
-                        was_thorough: thorough,
-                        right,
-                        timely,
-                        is_excused: false,
-                    });
-                }
+            if self.asks.iter().all(|ask| (ask.block, ask.hub) != (block, hub)) {
+                let (right, timely) = Default::default();
+                self.asks.push(Ask { block, hub, at: cx.now, right, timely, is_excused: false });
             }
             own.extend((hub == cx.me).then_some((block, self.request)));
         }
