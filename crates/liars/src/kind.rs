@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use crate::floods::{self, Flood};
 use crate::liar::Lie;
-use crate::{Seat, any, owners, relays, voters};
+use crate::{Seat, any, cutters, owners, relays, sieges, voters};
 
 #[derive(Clone, Copy)]
 pub struct Kind {
@@ -28,6 +28,28 @@ impl Kind {
         Self::signing::<owners::Bloat>("bloat"),
         Self::signing::<owners::Plead>("plead"),
         Self::of::<owners::Trickle>("trickle"),
+        Self::signing::<cutters::Fork>("fork"),
+        Self::signing::<cutters::Forge>("forge"),
+        Self::of::<cutters::Miscode>("miscode"),
+        Self::of::<cutters::CensorSlot>("censor-slot"),
+        Self::of::<cutters::Hide>("hide"),
+        Self::signing::<cutters::Hoard>("hoard"),
+        Self::signing::<cutters::Rival>("rival"),
+        Self::of::<cutters::Stall>("stall"),
+        Self::of::<cutters::Stall>("ambush").at(Seat::Cutters),
+        Self::of::<cutters::Abandon>("abandon"),
+        Self::of::<cutters::Dawdle>("dawdle"),
+        Self::of::<cutters::Stifle>("stifle"),
+        Self::of::<cutters::Hurry>("hurry"),
+        Self::signing::<cutters::Usurp>("usurp"),
+        Self::signing::<sieges::Pile>("pile"),
+        Self::signing::<sieges::Sprawl>("sprawl"),
+        Self::signing::<sieges::Flush>("flush"),
+        Self::of::<sieges::Tease>("tease"),
+        Self::signing::<sieges::Clog>("clog"),
+        Self::signing::<sieges::Churn>("churn").at(Seat::Relays),
+        Self::signing::<sieges::Climb>("climb"),
+        Self::of::<sieges::Unpin>("unpin"),
         Self::of::<relays::Swallow>("swallow").at(Seat::Hubs),
         Self::of::<relays::Skim>("skim").at(Seat::Hubs),
         Self::of::<relays::Corrupt>("corrupt").at(Seat::Hubs),

@@ -10,6 +10,7 @@ use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Roster, Statu
 
 use crate::Plot;
 use crate::context::Context;
+use crate::sealer::Sealer;
 
 /// One way to break the protocol. Whatever it leaves alone is done honestly.
 pub(crate) trait Lie: Send {
@@ -26,7 +27,10 @@ pub(crate) trait Lie: Send {
     /// The node has entered a new round.
     fn begin_round(&mut self, _cx: &mut Context) {}
 
-    /// Runs at the end of each of the node's turns.
+    /// Runs at the end of each of the node's turns, for lies that have batches sealed.
+    fn cut(&mut self, _cx: &mut Context, _sealer: &mut Sealer) {}
+
+    /// Runs after that.
     fn act(&mut self, _cx: &mut Context) {}
 }
 
@@ -47,6 +51,7 @@ impl Told {
 pub struct Liar {
     node: Box<dyn Machine + Send>,
     lie: Box<dyn Lie>,
+    sealer: Sealer,
     signs: bool,
     plot: Plot,
     cx: Context,
@@ -73,6 +78,7 @@ impl Liar {
         Self {
             node,
             lie: (kind.make)(),
+            sealer: Sealer::default(),
             signs: kind.signs,
             plot: plot.clone(),
             cx,
@@ -91,6 +97,7 @@ impl Liar {
     fn enter(&mut self, roster: Arc<Roster>) {
         self.plot.roster = roster;
         self.lie = (self.plot.cast[&self.cx.me].make)();
+        self.sealer = Sealer::default();
         let new = Context::new(&self.plot, self.cx.me, self.cx.keys.clone());
         let old = std::mem::replace(&mut self.cx, new);
         (self.cx.now, self.cx.told) = (old.now, old.told);
@@ -131,7 +138,8 @@ impl Machine for Liar {
         }
         let cx = &mut self.cx;
         cx.collude(from, &message);
-        if let Some(message) = self.lie.hear(cx, from, message) {
+        let message = self.sealer.hear(cx, from, message);
+        if let Some(message) = message.and_then(|message| self.lie.hear(cx, from, message)) {
             self.node.handle_message(now, from, message.under(number));
         }
     }
@@ -166,6 +174,8 @@ impl Machine for Liar {
             self.carry_out(output, is_lying);
         }
         if is_lying {
+            self.lie.cut(&mut self.cx, &mut self.sealer);
+            self.sealer.advance(&mut self.cx);
             self.lie.act(&mut self.cx);
         }
         let cx = &mut self.cx;
@@ -181,7 +191,7 @@ impl Machine for Liar {
 
     fn deadline(&self) -> Time {
         let own = self.cx.delayed.keys().next().copied().into_iter().chain(self.cx.wake_at);
-        own.fold(self.node.deadline(), Time::min)
+        own.chain(self.sealer.deadline()).fold(self.node.deadline(), Time::min)
     }
 
     fn status(&self, now: Time) -> Status {

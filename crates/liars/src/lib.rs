@@ -8,6 +8,7 @@
 
 mod any;
 mod context;
+mod cutters;
 mod floods;
 mod kind;
 mod liar;
@@ -15,7 +16,9 @@ mod mutate;
 mod owners;
 mod plot;
 mod relays;
+mod sealer;
 mod seat;
+mod sieges;
 mod voters;
 
 pub use kind::{Choice, Kind};

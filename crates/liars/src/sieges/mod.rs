@@ -1,0 +1,36 @@
+//! Lies that aim at a cap, a cache or a queue, to keep a round open or a node from catching up.
+
+mod churn;
+mod climb;
+mod clog;
+mod flush;
+mod pile;
+mod sprawl;
+mod tease;
+mod unpin;
+
+pub(crate) use churn::Churn;
+pub(crate) use climb::Climb;
+pub(crate) use clog::Clog;
+pub(crate) use flush::Flush;
+pub(crate) use pile::Pile;
+pub(crate) use sprawl::Sprawl;
+pub(crate) use tease::Tease;
+pub(crate) use unpin::Unpin;
+
+use std::time::Duration;
+
+use stillframe_core::{Message, NodeId};
+
+use crate::context::Context;
+
+/// Well under a round trip, so that each message comes before the last has been dealt with.
+const BADGER_EVERY: Duration = Duration::from_millis(5);
+
+/// Sends all but its node's cuts and shares, so that a round needs every correct voter.
+fn abstain(cx: &mut Context, to: Vec<NodeId>, message: Message) {
+    match message {
+        Message::Cut(_) | Message::Share(_) => cx.told.add(),
+        _ => cx.send(to, message),
+    }
+}
