@@ -205,7 +205,7 @@ impl Nemesis {
         }
     }
 
-    /// One machine or several, with a grudge against the lead.
+    /// One machine or several, with a grudge against the round's first cutter.
     fn victims(&mut self, world: &World) -> Vec<Pid> {
         let mut pids: Vec<_> = (0..world.processes.len()).collect();
         self.rng.shuffle(&mut pids);

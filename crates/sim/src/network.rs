@@ -12,6 +12,14 @@ use stillframe_core::{NodeId, Time};
 const BACKLOG_MAX: Duration = Duration::from_secs(5);
 const RESEND_TIMEOUT: Duration = Duration::from_millis(200);
 const PACKET_BYTES: usize = 1460;
+/// What one datagram carries of a message, and how many a message may take, as in `stillframe-node`.
+const PART_BYTES: usize = 1166;
+const PARTS_MAX: usize = 15;
+
+/// Whether such a message travels as datagrams. Any other goes by TCP.
+pub(crate) fn is_datagram(lane: Lane, bytes: usize) -> bool {
+    lane != Lane::Bulk && bytes <= PART_BYTES * PARTS_MAX
+}
 
 /// The network when nothing is wrong with it.
 #[derive(Clone, Debug)]
@@ -39,7 +47,8 @@ pub struct Noise {
     pub straggling: f64,
     /// The longest wait of a straggler or a duplicate.
     pub straggle_max: Duration,
-    /// Of each packet. As in TCP, a loss holds up the message and those behind it.
+    /// Of each packet. In TCP a loss holds up the message and those behind it. A message that
+    /// travels as datagrams is lost with any of them.
     pub packet_loss: f64,
 }
 
@@ -139,7 +148,7 @@ impl Network {
     pub(crate) fn arrivals(
         &mut self,
         left: Time,
-        connection @ (from, to, _): (NodeId, NodeId, Lane),
+        connection @ (from, to, lane): (NodeId, NodeId, Lane),
         bytes: usize,
     ) -> [Option<Time>; 2] {
         let (noise, one_way) = (self.noise, self.one_way(from, to));
@@ -150,7 +159,11 @@ impl Network {
         let own_loss = |id: NodeId| self.packet_loss[usize::from(id)];
         let packet_loss =
             noise.packet_loss + own_loss(from) + own_loss(to) + self.uplink[usize::from(from)].1;
-        if packet_loss > 0.0 {
+        if packet_loss > 0.0 && is_datagram(lane, bytes) {
+            if self.rng.f64() > (1.0 - packet_loss).powi(bytes.div_ceil(PART_BYTES) as i32) {
+                return [None, None];
+            }
+        } else if packet_loss > 0.0 {
             let (last_left, last_at) = self.last.get(&connection).copied().unwrap_or_default();
             let gap = left.saturating_sub(last_left);
             let wait = self.resend_wait(packet_loss, bytes, self.round_trip(from, to), gap);

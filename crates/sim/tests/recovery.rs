@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stillframe_core::Message;
 use stillframe_core::members::Members;
+use stillframe_core::message::Want;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::measure::leave_unheard;
 use stillframe_sim::network::{Cut, Geography};
@@ -41,26 +42,23 @@ fn a_region_that_could_not_be_heard_is_soon_served_whenever_that_ends() {
     }
 }
 
-/// While it was not heard, the region found every peer outside it down, and then heard the lead first.
+/// While it was not heard, the region found every peer outside it down, and then heard a few first.
 #[test]
-fn a_region_that_fell_behind_fetches_its_views_from_many_and_not_from_the_lead() {
+fn a_region_that_fell_behind_fetches_its_views_from_many() {
     let mut world = busy(48, ValueKind::Random(16 << 10));
-    let lead = world.status(0).unwrap().lead;
-    let (inside, outside): (Vec<_>, Vec<_>) =
-        (0..48).partition(|id| id / 12 == (lead / 12 + 1) % 4);
+    let (inside, outside): (Vec<_>, Vec<_>) = (0..48).partition(|id| id / 12 == 1);
     let pids = Vec::from_iter(inside.iter().map(|id| usize::from(*id)));
     leave_unheard(&mut world, &pids, ms(10_000)).unwrap();
     let asked = Rc::new(RefCell::new(Members::default()));
     let seen = asked.clone();
     world.filter(move |parcel, to| {
-        if matches!(parcel.message, Message::WantView(_)) && inside.contains(&parcel.from) {
+        if matches!(parcel.message, Message::Want { want: Want::View { .. }, .. }) && inside.contains(&parcel.from) {
             seen.borrow_mut().insert(to);
         }
         Verdict::Pass
     });
     let took = time_to_serve_all(&mut world);
     assert!(took < ms(2000), "{took:?}");
-    assert!(!asked.borrow().contains(lead));
     assert!(outside.iter().filter(|id| asked.borrow().contains(**id)).count() >= 6);
 }
 
@@ -91,7 +89,7 @@ fn the_first_nodes_back_from_a_blackout_neither_skip_nor_leave_their_sources() {
     let log = world.transport.log.take().unwrap();
     let count =
         |is_it: fn(&Message) -> bool| log.iter().filter(|sent| is_it(&sent.message)).count();
-    assert!(count(|message| matches!(message, Message::WantShard(_))) > 0);
+    assert!(count(|message| matches!(message, Message::Want { want: Want::Shard(_), .. })) > 0);
     assert_eq!(count(|message| matches!(message, Message::Skipping)), 0);
     assert_eq!(count(|message| matches!(message, Message::Subscribe { on: false })), 0);
 

@@ -1,11 +1,11 @@
 //! Members on cellular links, among members on fast ones. Times are simulated, so runs repeat exactly.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use clap::Parser;
+use stillframe_core::grid::Grid;
 use stillframe_core::members::Members;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::load::{Load, ValueKind};
@@ -47,7 +47,6 @@ fn a_slow_regions_members_soon_catch_up_when_they_miss_a_wave() {
 #[test]
 fn a_slow_quarter_keeps_up_and_hardly_slows_the_rest() {
     let (calm, mixed) = (report(""), report("--cellular 6"));
-    assert!(mixed.contains("cellular members: 0 heads, and not the last lead"), "{mixed}");
     for (operation, slow_max) in [("scan", 200.0), ("update", 600.0)] {
         let [slow, rest] = medians(&mixed, operation)[..] else { panic!("{mixed}") };
         assert!(slow < slow_max, "{mixed}");
@@ -56,11 +55,10 @@ fn a_slow_quarter_keeps_up_and_hardly_slows_the_rest() {
 }
 
 #[test]
-fn a_slow_region_hardly_slows_the_rest_even_if_the_lead_was_in_it() {
+fn a_slow_region_hardly_slows_the_rest_whichever_it_is() {
     let calm = report("--warm-up 8s");
     for region in 0..4 {
         let mixed = report(&format!("--warm-up 8s --slow-region {region}"));
-        assert!(mixed.contains("and not the last lead"), "{mixed}");
         for operation in ["scan", "update"] {
             let rest = medians(&mixed, operation)[1];
             assert!(rest < medians(&calm, operation)[0] * 1.25, "{calm}{mixed}");
@@ -111,27 +109,27 @@ fn a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips() {
     }
 }
 
-/// They might as well be liars. A node that found the quorum slow would send its entries to all.
+/// They might as well be liars. Every wait of a node follows the round trip that it has found.
 #[test]
-fn a_roll_call_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members() {
+fn a_node_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members() {
     let (mut world, pids) = with_a_slow_third(0);
-    let lead = world.status(0).unwrap().lead;
-    let caller = pids[5..].iter().map(|pid| *pid as NodeId).find(|id| *id != lead).unwrap();
-    let (pinged, supplied) = <(Rc<RefCell<BTreeMap<_, usize>>>, Rc<RefCell<Members>>)>::default();
-    let seen = (pinged.clone(), supplied.clone());
+    let caller = pids[5] as NodeId;
+    let supplied = Rc::<RefCell<Members>>::default();
+    let seen = supplied.clone();
     // Its entries are lost, which makes it impatient.
-    world.filter(move |parcel, to| match parcel.message {
-        Message::Ping { number, .. } if parcel.from == caller => {
-            *seen.0.borrow_mut().entry(number).or_default() += 1;
-            Verdict::Pass
-        }
-        Message::Bundle { level, .. } if parcel.from == caller => {
-            seen.1.borrow_mut().extend((level == 0).then_some(to));
+    world.filter(move |parcel, to| match &parcel.message {
+        Message::Bundle(entries) if parcel.from == caller => {
+            seen.borrow_mut().extend(matches!(&entries[..], [it] if it.slot == caller).then_some(to));
             Verdict::Drop
         }
         _ => Verdict::Pass,
     });
-    world.run_for(ms(10_000)).unwrap();
-    assert!(pinged.borrow().values().filter(|peers| **peers == 15).count() >= 2);
-    assert_eq!(supplied.borrow().len(), 3, "the rest of its row");
+    for _ in 0..100 {
+        world.run_for(ms(100)).unwrap();
+        assert!(world.status(caller.into()).unwrap().round_trip < SLOW_ROUND_TRIP / 2);
+    }
+    let grid = Grid::new(&world.roster, &world.setup.tuning);
+    let in_row = |id: &NodeId| grid.row_of(*id) == grid.row_of(caller);
+    assert_eq!(supplied.borrow().iter().filter(in_row).count(), 3, "the rest of its row");
+    assert!(supplied.borrow().len() <= 6, "its row and its subscribers");
 }

@@ -32,7 +32,6 @@ impl Inbox {
                 self.messages += 1;
                 self.lanes.entry(parcel.lane).or_default().push_back(parcel);
             }
-
             other => self.others.push(other),
         }
     }

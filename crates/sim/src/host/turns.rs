@@ -16,6 +16,7 @@ use stillframe_core::{NodeId, Output, Time};
 use super::inbox::Inbox;
 use super::{Connection, Effect, Host, Role, Then, Usage, costs};
 use crate::ms;
+use crate::network::is_datagram;
 use crate::process::{Input, Parcel, Process};
 
 const LONG_TURN: Duration = ms(2);
@@ -162,8 +163,7 @@ impl Host {
     fn send(&mut self, node: usize, to: NodeId, parcel: &Arc<Parcel>) {
         let (connection, role) = ((to, parcel.lane), self.role_for(node, parcel.lane));
         let tenant = &mut self.tenants[node];
-        // Datagrams need no connection.
-        if parcel.lane != Lane::Bulk || tenant.open.contains(&connection) {
+        if is_datagram(parcel.lane, parcel.bytes) || tenant.open.contains(&connection) {
             let leaves = Then::Emit(Effect::Leaves(to, parcel.clone()));
             let then = self.tunnel(Role::TunnelOut, to, parcel.bytes, leaves);
             return self.push(node, role, costs::MESSAGE.of(parcel.bytes), then);

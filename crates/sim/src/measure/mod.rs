@@ -4,7 +4,7 @@ mod options;
 mod report;
 mod timeline;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use stillframe_core::{NodeId, Time, Tuning};
 use stillframe_liars::{Kind, Liar, Plot};
 
 pub use self::options::Options;
-use self::report::{costs, latencies, longest_silence, parts_played, processors};
+use self::report::{costs, latencies, longest_silence, processors};
 use self::timeline::{Sample, timeline};
 use crate::clients::Operation;
 use crate::host::Hardware;
@@ -67,17 +67,14 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
 
     let mut operations =
         Vec::from_iter(world.clients.operations[first..last].iter().filter(is_live));
-    let (liars, lead) = (&world.watch.dishonest, world.status(live[0]).map(|status| status.lead));
-    if !liars.is_empty() {
-        let lead = if lead.is_some_and(|lead| liars.contains(lead)) { "a liar" } else { "correct" };
-        let count = world.told.count();
-        report += &format!("{count} lies were told by {cast:?}, and the last lead was {lead}\n");
+    if !cast.is_empty() {
+        let kinds = BTreeSet::from_iter(cast.values().map(|kind| kind.name));
+        let (count, liars) = (world.told.count(), cast.len());
+        report += &format!("{count} lies were told by {liars} liars: {kinds:?}\n");
     }
     for (name, pids) in groups.iter().filter(|(_, pids)| !pids.is_empty()) {
         let apart = Vec::from_iter(operations.extract_if(.., |op| pids.contains(&op.pid)));
-        let parts = parts_played(pids, &meter, lead.map(usize::from));
-        let _ =
-            writeln!(report, "{name} members: {parts}\n{}\n", latencies(&apart, &[], options.n));
+        let _ = writeln!(report, "{name} members\n{}\n", latencies(&apart, &[], options.n));
     }
     let (seconds, start, end) =
         (options.span.as_secs_f64(), &samples[0], &samples[samples.len() - 1]);
@@ -214,8 +211,7 @@ impl Options {
         live.retain(|pid| !world.watch.dishonest.contains(world.processes[*pid].id));
         world.run_for(self.warm_up)?;
         if let Some(span) = self.unheard_for {
-            let lead = world.status(live[0]).map_or(0, |status| usize::from(status.lead));
-            let pids = Vec::from_iter(self.members_of((self.region_of(lead) + 1) % self.regions));
+            let pids = Vec::from_iter(self.members_of(1 % self.regions));
             leave_unheard(world, &pids, span)?;
             groups.push(("unheard", pids));
         }
@@ -283,7 +279,7 @@ impl Options {
 }
 
 /// Cuts off what `pids` send to the rest, for `span`. With no acknowledgments, TCP soon stalls the way
-/// in too: bulk at once, and small messages later.
+/// in too. Datagrams stop later, as they do behind a firewall that sees no answers.
 pub fn leave_unheard(world: &mut World, pids: &[usize], span: Duration) -> Result<(), Violation> {
     let inside: Members = pids.iter().map(|pid| world.processes[*pid].id).collect();
     let outside: Members =

@@ -93,7 +93,7 @@ pub struct Options {
     /// The most that is added at random to each message's delay
     #[arg(long, default_value = "0ms", value_parser = parse_duration)]
     pub(super) jitter: Duration,
-    /// The percentage of packets that TCP has to send again
+    /// The percentage of packets that are lost. TCP sends its own again, and datagrams stay lost
     #[arg(long, default_value_t = 0.0)]
     pub(super) loss: f64,
     /// Each member's link, each way. A machine's members pool theirs [default: no limit]
@@ -115,7 +115,7 @@ pub struct Options {
     /// Regions whose members add 60 ms and 1% loss to all that they send. Their waits are given apart
     #[arg(long, value_delimiter = ',', conflicts_with = "cellular")]
     pub(super) slow_region: Vec<usize>,
-    /// Before the measured span, a region other than the lead's cannot be heard for this long.
+    /// Before the measured span, the second region cannot be heard for this long.
     /// Its waits are given apart
     #[arg(long, value_parser = parse_duration, conflicts_with_all = ["cellular", "slow_region"])]
     pub(super) unheard_for: Option<Duration>,
@@ -164,7 +164,7 @@ pub struct Options {
     /// The budget that paces waves of values, in bytes a second [default: the node's]
     #[arg(long)]
     pub(super) wave_budget: Option<u64>,
-    /// How long relays gather scans [default: the node's]
+    /// How long hubs gather scans [default: the node's]
     #[arg(long, value_parser = parse_duration)]
     pub(super) poll_gap: Option<Duration>,
     /// The most voters that a hub asks [default: the node's]
@@ -188,7 +188,7 @@ pub struct Options {
     /// Kill members this long into the measured span
     #[arg(long, value_parser = parse_duration)]
     pub(super) kill_at: Option<Duration>,
-    /// Which members to kill [default: the lead]
+    /// Which members to kill [default: the round's first cutter]
     #[arg(long, value_delimiter = ',', requires = "kill_at")]
     pub(super) kill: Vec<usize>,
     /// They hang with their connections open instead of dying

@@ -9,13 +9,6 @@ use crate::clients::Operation;
 use crate::host::{Role, Usage};
 use crate::meter::{Meter, Traffic};
 
-pub(super) fn parts_played(pids: &[usize], meter: &Meter, lead: Option<usize>) -> String {
-    let shares = meter.traffic.get("Share");
-    let heads = pids.iter().filter(|pid| shares.is_some_and(|nodes| nodes[**pid].messages_in > 0));
-    let also = if lead.is_some_and(|lead| pids.contains(&lead)) { "also" } else { "not" };
-    format!("{} heads, and {also} the last lead", heads.count())
-}
-
 pub(super) fn table(header: &[&str]) -> Table {
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header(header);
