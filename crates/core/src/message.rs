@@ -193,6 +193,8 @@ pub enum Goods {
     Entries(Vec<Published>),
     View(Box<Certificate>, View),
     Shard(Box<Shard>),
+    /// The encoding of `Entries`' list, compressed.
+    Packed(Bytes),
 }
 
 /// An entry to fetch. The digest is absent when only its place in a batch is known.

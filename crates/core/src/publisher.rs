@@ -8,13 +8,13 @@ use stillframe_kernel::Held;
 use crate::agree::{Recaps, Stock};
 use crate::base::Base;
 use crate::context::doubled;
-use crate::lattice::{Round, may_cut};
+use crate::lattice::{LIVE_ROUNDS, Round, may_cut};
 use crate::spread::{Relay, is_own_turn};
 use crate::{Message, Time};
 
 /// With this many entries uncovered, the owner waits longer and longer between signings.
 const IN_FLIGHT_MAX: usize = 3;
-const WAIT_MAX: Duration = Duration::from_secs(4);
+const WAIT_MAX: Duration = Duration::from_secs(1);
 /// A plea to all costs about this for each voter, besides its bytes.
 const PLEA_TAKES: Duration = Duration::from_micros(500);
 
@@ -33,12 +33,19 @@ pub(crate) struct Publisher {
 }
 
 impl Publisher {
-    /// Says whether an update needs the current round to end.
-    pub fn advance(&mut self, base: &mut Base, stock: &mut Stock, relay: &mut Relay) -> bool {
+    /// Says whether an update needs the current round to end. The snapshot is `lag` rounds behind.
+    pub fn advance(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        relay: &mut Relay,
+        lag: Round,
+    ) -> bool {
         let (round, certified) = (base.round(), base.kernel.snapshot().view.seq(base.cx.me));
         if std::mem::replace(&mut self.certified, certified) != certified {
             self.repeats = 0;
-            self.uncovered_since = (base.kernel.uncovered() > 0).then_some((base.cx.now, round));
+            self.uncovered_since =
+                (base.kernel.uncovered() > 0).then_some((base.cx.now, round + lag));
         }
         let Some(bytes) = base.kernel.waiting_bytes() else { return false };
         if base.kernel.may_sign()
@@ -48,12 +55,16 @@ impl Publisher {
             && let Some(held) = base.kernel.sign_update()
         {
             (self.last, self.ready) = (Some((held.clone(), base.cx.now)), None);
-            self.uncovered_since.get_or_insert((base.cx.now, round));
+            self.uncovered_since.get_or_insert((base.cx.now, round + lag));
             stock.wave.note_entry(base, held.entry().seq);
-            relay.publish(base, &mut stock.pool, held, false);
+            // The rest may have forgotten the value that an old snapshot shows.
+            relay.publish(base, &mut stock.pool, held, lag >= LIVE_ROUNDS);
         }
         let is_below_floor = base.kernel.floor().is_some_and(|floor| round < floor);
-        self.repeat(base, stock, relay) || is_below_floor
+        // A snapshot from before the entry went out says nothing about its fate.
+        let is_too_old =
+            lag > 1 && self.uncovered_since.is_some_and(|(_, since)| round <= since + 3);
+        (!is_too_old && self.repeat(base, stock, relay)) || is_below_floor
     }
 
     fn has_reason(&self, base: &mut Base) -> bool {

@@ -52,7 +52,9 @@ fn a_region_that_fell_behind_fetches_its_views_from_many() {
     let asked = Rc::new(RefCell::new(Members::default()));
     let seen = asked.clone();
     world.filter(move |parcel, to| {
-        if matches!(parcel.message, Message::Want { want: Want::View { .. }, .. }) && inside.contains(&parcel.from) {
+        if matches!(parcel.message, Message::Want { want: Want::View { .. }, .. })
+            && inside.contains(&parcel.from)
+        {
             seen.borrow_mut().insert(to);
         }
         Verdict::Pass

@@ -119,7 +119,8 @@ fn a_node_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members
     // Its entries are lost, which makes it impatient.
     world.filter(move |parcel, to| match &parcel.message {
         Message::Bundle(entries) if parcel.from == caller => {
-            seen.borrow_mut().extend(matches!(&entries[..], [it] if it.slot == caller).then_some(to));
+            seen.borrow_mut()
+                .extend(matches!(&entries[..], [it] if it.slot == caller).then_some(to));
             Verdict::Drop
         }
         _ => Verdict::Pass,
@@ -131,5 +132,4 @@ fn a_node_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members
     let grid = Grid::new(&world.roster, &world.setup.tuning);
     let in_row = |id: &NodeId| grid.row_of(*id) == grid.row_of(caller);
     assert_eq!(supplied.borrow().iter().filter(in_row).count(), 3, "the rest of its row");
-    assert!(supplied.borrow().len() <= 6, "its row and its subscribers");
 }

@@ -14,7 +14,7 @@ use super::{Pleas, Stock, Voter};
 use crate::base::{Base, stagger};
 use crate::context::doubled;
 use crate::fetch::Need;
-use crate::lattice::{Cut, Round};
+use crate::lattice::{Cut, Places, Round};
 use crate::members::Members;
 use crate::message::{Proposal, Subject};
 use crate::{NodeId, Time};
@@ -62,18 +62,16 @@ impl Cuts {
         }
     }
 
-    /// The owners in a cut that has been offered.
-    pub fn owners(&self, base: &Base, cut: &Cut) -> Option<Members> {
+    /// The name of a cut's batch, if the cut has been offered.
+    pub fn places(&self, cut: &Cut) -> Option<&Places> {
         let offer = self.offers.values().find(|offer| offer.proposal.cut == *cut)?;
-        Some(
-            offer
-                .proposal
-                .places
-                .list(base.cx.roster.slots())?
-                .into_iter()
-                .map(|(slot, _)| slot)
-                .collect(),
-        )
+        Some(&offer.proposal.places)
+    }
+
+    /// The owners in such a cut.
+    pub fn owners(&self, base: &Base, cut: &Cut) -> Option<Members> {
+        let places = self.places(cut)?.list(base.cx.roster.slots())?;
+        Some(places.into_iter().map(|(slot, _)| slot).collect())
     }
 
     /// Whether the member at `rank` may stand in yet.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use stillframe_kernel::{Held, NoVouch, Quorate};
 
 use super::voter::matters;
-use super::{Stock, Voter};
+use super::{Cuts, Stock, Voter};
 use crate::base::Base;
 use crate::crypto::Digest;
 use crate::fetch::Need;
@@ -87,6 +87,7 @@ impl Seals {
         &mut self,
         base: &mut Base,
         stock: &mut Stock,
+        cuts: &Cuts,
         voter: &Voter,
         stands_in: bool,
     ) -> bool {
@@ -107,7 +108,7 @@ impl Seals {
                 .flat_map(|it| it.seal.warrant.cut())
                 .any(|cut| cut.round > round + 2);
             let is_done = shown.is_empty()
-                || (!is_far_off && Self::take_in(base, stock, shown, &mut pairings));
+                || (!is_far_off && Self::take_in(base, stock, cuts, shown, &mut pairings));
             if is_done {
                 let showers = offers.remove(&id).unwrap_or_default().into_keys().collect();
                 self.pass_on(base, id, &showers, voter.last_vote_at.is_some(), stands_in);
@@ -122,6 +123,7 @@ impl Seals {
     fn take_in(
         base: &mut Base,
         stock: &mut Stock,
+        cuts: &Cuts,
         shown: &mut BTreeMap<NodeId, Offer>,
         pairings: &mut usize,
     ) -> bool {
@@ -155,7 +157,7 @@ impl Seals {
         }
         let need = Need {
             batch: warrant.batch(),
-            places: None,
+            places: warrant.cut().and_then(|cut| cuts.places(cut)),
             holders: &holders,
             beyond: lasting.as_ref(),
         };

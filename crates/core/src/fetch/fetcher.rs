@@ -15,7 +15,7 @@ use crate::{Message, NodeId, Time};
 const REQUEST_EVERY: Duration = Duration::from_millis(4);
 const REQUESTS_SAVED: Duration = Duration::from_secs(1);
 const CHUNK_BYTES_MIN: usize = 8 << 10;
-/// The chunk grows and shrinks so that an answer takes about this long at most.
+/// The chunk grows and shrinks so that an answer takes about this long at most, besides a few round trips.
 const CHUNK_TAKES: Duration = Duration::from_millis(400);
 const WAIT_MAX: Duration = Duration::from_secs(8);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -164,7 +164,8 @@ impl Fetcher {
         if is_chunk {
             self.byte_times.rotate_right(1);
             self.byte_times[0] = took.as_secs_f64() / size as f64;
-            let fits = self.chunk_bytes as f64 * CHUNK_TAKES.div_duration_f64(took).min(2.0);
+            let allowed = CHUNK_TAKES + base.pace.trips.far * 3;
+            let fits = self.chunk_bytes as f64 * allowed.div_duration_f64(took).min(2.0);
             self.chunk_bytes = (fits as usize).clamp(CHUNK_BYTES_MIN, CHUNK_BYTES);
         }
         // A peer that doles things out must not have its time renewed for each.
@@ -191,7 +192,7 @@ impl Fetcher {
             Goods::Entries(entries) => {
                 entries.iter().map(|it| it.value.len() + ENTRY_OVERHEAD_BYTES).sum()
             }
-            Goods::Nothing | Goods::Batch(_) | Goods::View(..) | Goods::Shard(_) => 0,
+            _ => 0,
         }
     }
 }

@@ -5,14 +5,16 @@
 
 mod batches;
 mod fetcher;
+mod packing;
 mod pins;
 mod supply;
 mod views;
 
 pub(crate) use batches::{Batches, Need};
 pub(crate) use fetcher::{Fetcher, Route};
+pub(crate) use packing::unpack;
 pub(crate) use supply::Supply;
 pub(crate) use views::Views;
 
 /// The most values that one answer holds, give or take one.
-pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+pub(crate) const CHUNK_BYTES: usize = 768 << 10;

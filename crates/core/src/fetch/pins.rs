@@ -66,11 +66,11 @@ impl Pins {
         pin.snapshot.clone()
     }
 
-    /// `peer` wants values of the view with this hash.
-    pub fn note_use(&mut self, now: Time, peer: NodeId, view: Digest) {
-        for pin in self.pins.iter_mut().filter(|pin| pin.snapshot.certificate.ballot.view == view) {
-            pin.holders.entry(peer).and_modify(|at| *at = now);
-        }
+    /// `peer` wants values of the view with this hash. Says whether it holds that view's pin.
+    pub fn note_use(&mut self, now: Time, peer: NodeId, view: Digest) -> bool {
+        let pins = self.pins.iter_mut().filter(|pin| pin.snapshot.certificate.ballot.view == view);
+        let used_at = pins.filter_map(|pin| pin.holders.get_mut(&peer)).next();
+        used_at.map(|at| *at = now).is_some()
     }
 
     pub fn snapshots(&self) -> impl Iterator<Item = &Arc<Snapshot>> {

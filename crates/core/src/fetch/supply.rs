@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::packing::pack;
 use super::pins::Pins;
 use super::{Batches, CHUNK_BYTES};
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
@@ -80,7 +81,7 @@ impl Supply {
         match want {
             Want::Batch => Some(Goods::Batch(batches.batch(base, job)?.entries().to_vec())),
             Want::Entries { wanted, bytes_max } => {
-                self.pins.note_use(base.cx.now, peer, job);
+                let is_slow = self.pins.note_use(base.cx.now, peer, job);
                 let (mut room, filled) =
                     (CHUNK_BYTES.min(bytes_max as usize).max(1), batches.filled(base, job));
                 let find = |wanted: &Wanted| {
@@ -95,7 +96,8 @@ impl Supply {
                     let left = room.saturating_sub(entry.value.len() + ENTRY_OVERHEAD_BYTES);
                     std::mem::replace(&mut room, left) > 0
                 };
-                Some(Goods::Entries(wanted.iter().flat_map(find).take_while(fits).collect()))
+                let entries = wanted.iter().flat_map(find).take_while(fits).collect();
+                Some(if is_slow { pack(entries) } else { Goods::Entries(entries) })
             }
             Want::View { above, keep } => {
                 let newest =

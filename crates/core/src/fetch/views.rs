@@ -17,7 +17,7 @@ use crate::{NodeId, Time};
 /// The job that asks for a peer's newest view.
 const NEWEST: Digest = Digest([0; 32]);
 /// The best certificate is kept, and the lowest few others, whose views may be made from seals.
-const AHEAD_MAX: usize = 4;
+const AHEAD_MAX: usize = 16;
 /// A view whose values this many peers have failed to supply is given up for a newer one.
 const TRIES_MAX: u32 = 4;
 

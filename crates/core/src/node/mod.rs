@@ -17,7 +17,7 @@ use crate::agree::{
 use crate::base::Base;
 use crate::context::Context;
 use crate::crypto::Digest;
-use crate::fetch::{Batches, Fetcher, Supply, Views};
+use crate::fetch::{Batches, Fetcher, Supply, Views, unpack};
 use crate::lattice::{Certificate, Cut};
 use crate::message::Goods;
 use crate::publisher::Publisher;
@@ -119,6 +119,7 @@ impl Node {
         match message {
             Message::Under(..) | Message::Handover(_) | Message::Read(_) => {}
             Message::Bundle(bundle) if self.sources.admits(base, from) => {
+                self.skipping.note_bundle(from, &bundle, self.views.best(base).ballot.round);
                 self.relay.handle_bundle(base, &mut stock.pool, &mut stock.wave, from, bundle);
             }
             Message::Bundle(_) => {}
@@ -181,6 +182,7 @@ impl Node {
 
     fn take_goods(&mut self, from: NodeId, job: Digest, goods: Goods) {
         let Self { base, stock, .. } = self;
+        let goods = unpack(goods);
         let size = Fetcher::size_of(&goods);
         let gained = match goods {
             Goods::Shard(shard) => base.kernel.handle_shard(*shard).into(),
@@ -245,7 +247,9 @@ impl Node {
 
         let Self { base, stock, .. } = self;
         let takes_part = self.skipping.advance(base, &self.views, &mut self.sources);
-        if takes_part && self.seals.advance(base, stock, &self.voter, self.cutter.stands_in) {
+        if takes_part
+            && self.seals.advance(base, stock, &self.cuts, &self.voter, self.cutter.stands_in)
+        {
             self.relay.retry_differences(base, &mut stock.pool, &mut stock.wave);
             self.views.adopt_held(base);
             self.take_effects();
@@ -256,7 +260,7 @@ impl Node {
         if takes_part {
             self.cuts.advance(base, stock, &self.pleas, &mut self.voter);
         }
-        let is_wanted = self.publisher.advance(base, stock, &mut self.relay)
+        let is_wanted = self.publisher.advance(base, stock, &mut self.relay, self.views.lag(base))
             | self.restart.advance(base, &mut stock.fetcher, |base| self.sources.neighbours(base))
             | awaits_view
             | (base.kernel.voted() > base.kernel.snapshot().height() && base.kernel.may_vote())

@@ -1,15 +1,17 @@
 //! Decides when a node's link cannot carry the waves, so that it had better fetch whole views.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::Time;
 use crate::base::Base;
 use crate::context::doubled;
 use crate::fetch::Views;
-use crate::lattice::Round;
+use crate::lattice::{Round, round_of};
+use crate::message::Pushed;
 use crate::spread::Sources;
+use crate::{NodeId, Time};
 
-/// A node skips once it has been this many rounds behind for this long.
+/// A node skips once it has been this many rounds behind for this long, and most of its bundles are too.
 const LAG_MAX: Round = 3;
 const LAG_FOR: Duration = Duration::from_millis(500);
 /// It tries the waves again after this time at the soonest, and waits longer each time that it fails.
@@ -18,12 +20,20 @@ const SKIP_FOR_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Skipping {
+    /// Whether each neighbour's last bundle was stale when it came.
+    is_stale: BTreeMap<NodeId, bool>,
     lags_since: Option<Time>,
     relapses: u32,
     resume_at: Time,
 }
 
 impl Skipping {
+    /// Certificates overtake bundles that queue for the link. `round` is that of the best.
+    pub fn note_bundle(&mut self, from: NodeId, bundle: &[Pushed], round: Round) {
+        let newest = bundle.iter().map(|pushed| round_of(pushed.seq)).max();
+        self.is_stale.extend(newest.map(|newest| (from, newest + LAG_MAX <= round + 1)));
+    }
+
     /// Says whether the node takes part in the rounds. One that skips still does if they stop without it.
     pub fn advance(&mut self, base: &mut Base, views: &Views, sources: &mut Sources) -> bool {
         let (now, lag) = (base.cx.now, views.lag(base));
@@ -36,8 +46,9 @@ impl Skipping {
             }
             return has_stopped || !sources.is_skipping();
         }
-        // A node that has just started is behind for another reason.
-        if lag < LAG_MAX || base.kernel.floor().is_none() && now < base.pace.round_at + SKIP_FOR {
+        // A node that is behind for any other reason needs the waves to catch up.
+        let stale = || self.is_stale.values().filter(|is_stale| **is_stale).count();
+        if lag < LAG_MAX || stale() * 2 <= self.is_stale.len() {
             self.lags_since.take_if(|_| lag <= 1);
         } else if base.cx.is_due(
             *self.lags_since.get_or_insert(now)
@@ -46,6 +57,7 @@ impl Skipping {
             self.relapses = if now < self.resume_at + SKIP_FOR_MAX { self.relapses + 1 } else { 0 };
             (self.lags_since, self.resume_at) =
                 (None, now + doubled(SKIP_FOR, self.relapses, SKIP_FOR_MAX));
+            self.is_stale.clear();
             sources.set_skipping(base, true);
         }
         !sources.is_skipping()

@@ -27,7 +27,10 @@ pub(super) struct Pings {
 
 impl Pings {
     pub fn trips(&self) -> RoundTrips {
-        RoundTrips { far: self.far.usual().max(self.near.usual()), near: self.near.usual() }
+        let (far, near) = (self.far.usual(), self.near.usual());
+        let far = if self.far.is_empty() { near } else { far };
+        // A few slow row mates must not make the quorum seem slow.
+        RoundTrips { far, near: near.min(far * 2) }
     }
 
     pub fn advance(&mut self, cx: &mut Context) {

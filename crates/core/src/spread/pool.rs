@@ -13,7 +13,9 @@ use crate::lattice::{Entry, Equivocation, Published, Round, Seq, may_cut};
 use crate::message::{Proof, Pushed};
 use crate::{NodeId, Time, VALUE_BYTES_MAX};
 
-const ENTRIES_PER_SLOT_MAX: usize = 4;
+/// A node that is some rounds behind needs each of their waves to catch up.
+const ENTRIES_PER_SLOT_MAX: usize = 12;
+const BYTES_PER_SLOT_MAX: usize = 4 * VALUE_BYTES_MAX;
 
 struct Item {
     held: Arc<Held>,
@@ -24,12 +26,21 @@ struct Item {
 pub(crate) struct Pool {
     /// In order of arrival.
     slots: Vec<Vec<Item>>,
-    /// Each slot's last difference whose base this node lacked, and its sender.
-    parked: BTreeMap<NodeId, (NodeId, Pushed)>,
+    /// Each slot's last few differences whose bases this node lacked, with their senders.
+    parked: BTreeMap<NodeId, Vec<(NodeId, Pushed)>>,
     pub(super) packer: Packer,
     /// Rises with every change, so that others need look only then.
     pub changes: u64,
     pub arrived_at: Time,
+}
+
+/// Drops the oldest of a slot's items until the rest fit its place.
+fn trim<T>(base: &Base, items: &mut Vec<T>, bytes: impl Fn(&T) -> usize) {
+    while items.len() > base.cx.cap(ENTRIES_PER_SLOT_MAX, 1)
+        || items.iter().map(&bytes).sum::<usize>() > BYTES_PER_SLOT_MAX
+    {
+        items.remove(0);
+    }
 }
 
 impl Pool {
@@ -67,10 +78,10 @@ impl Pool {
         let value = if pushed.base == 0 {
             pushed.bytes.clone()
         } else {
-            let known = base.kernel.find(slot, pushed.base, None);
-            let Some(earlier) = known.or_else(|| self.find(slot, pushed.base, None).cloned())
-            else {
-                self.parked.insert(slot, (from, pushed.clone()));
+            let Some(earlier) = self.base_of(base, pushed) else {
+                let parked = self.parked.entry(slot).or_default();
+                parked.push((from, pushed.clone()));
+                trim(base, parked, |(_, it)| it.bytes.len());
                 return None;
             };
             self.packer.unpack(&pushed.bytes, earlier.value())?
@@ -79,13 +90,21 @@ impl Pool {
         self.insert(base, held, (pushed.base == 0).then_some(from))
     }
 
+    fn base_of(&self, base: &Base, difference: &Pushed) -> Option<Arc<Held>> {
+        let (slot, seq) = (difference.slot, difference.base);
+        base.kernel.find(slot, seq, None).or_else(|| self.find(slot, seq, None).cloned())
+    }
+
     /// The differences whose bases have come since, each with its sender.
     pub(super) fn unpark(&mut self, base: &Base) -> Vec<(NodeId, Pushed)> {
-        self.parked.retain(|slot, (_, pushed)| pushed.seq > base.kernel.snapshot().view.seq(*slot));
-        let has_base = |slot: &NodeId, (_, it): &mut (_, Pushed)| {
-            base.kernel.find(*slot, it.base, None).is_some()
-        };
-        self.parked.extract_if(.., has_base).map(|(_, parked)| parked).collect()
+        let (mut parked, mut ready) = (std::mem::take(&mut self.parked), Vec::new());
+        parked.retain(|slot, waiting| {
+            waiting.retain(|(_, it)| it.seq > base.kernel.snapshot().view.seq(*slot));
+            ready.extend(waiting.extract_if(.., |(_, it)| self.base_of(base, it).is_some()));
+            !waiting.is_empty()
+        });
+        self.parked = parked;
+        ready
     }
 
     /// Returns the pool's copy, unless the entry is of no use. Its slot must be a voter's.
@@ -112,10 +131,8 @@ impl Pool {
             return None;
         }
         let items = &mut self.slots[usize::from(slot)];
-        if items.len() >= base.cx.cap(ENTRIES_PER_SLOT_MAX, 1) {
-            items.remove(0);
-        }
         items.push(Item { held: held.clone(), sender });
+        trim(base, items, |item| item.held.value().len());
         (self.changes, self.arrived_at) = (self.changes + 1, base.cx.now);
         Some(held)
     }

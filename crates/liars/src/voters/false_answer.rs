@@ -26,7 +26,7 @@ impl Lie for FalseAnswer {
             }
             Message::Recap(recap) => recap.height.round += cx.rng.u64(..1000),
             Message::Supply { goods, .. } => match goods {
-                Goods::Nothing | Goods::Batch(_) => {
+                Goods::Nothing | Goods::Batch(_) | Goods::Packed(_) => {
                     *goods = Goods::Batch(old.view.entries().collect())
                 }
                 Goods::View(..) => {

@@ -78,12 +78,6 @@ impl<T> Cores<T> {
         thread.tasks.push_back((cost.as_secs_f64() * self.slowness, task));
     }
 
-    /// Gives the thread whose task was just done one to do before all its others.
-    pub fn push_first(&mut self, id: usize, cost: Duration, task: T) {
-        self.push(id, cost, task);
-        self.threads[id].tasks.rotate_right(1);
-    }
-
     /// Runs until a task is done, or else until `end`. The task's thread keeps its core if it is
     /// given more to do before the next call.
     pub fn next_done(&mut self, end: Time) -> Option<T> {
