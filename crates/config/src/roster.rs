@@ -64,9 +64,28 @@ struct ChangeTable {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields, tag = "action", rename_all = "lowercase")]
 enum EditTable {
-    Add { address: String, region: String, key: String },
-    Retire { slot: NodeId },
-    Replace { slot: NodeId, address: String, region: String, key: String },
+    Add {
+        address: String,
+        region: String,
+        key: String,
+    },
+    Retire {
+        slot: NodeId,
+    },
+    Replace {
+        slot: NodeId,
+        address: String,
+        region: String,
+        key: String,
+    },
+    Operator {
+        key: Operator,
+    },
+    Restart {
+        #[serde(with = "hex")]
+        view: [u8; 32],
+        weight: String,
+    },
 }
 
 /// Reads a roster and makes every check on it, at about a millisecond a member.
@@ -131,6 +150,10 @@ fn parse_change(table: ChangeTable) -> Result<SignedChange> {
         EditTable::Replace { slot, address, region, key } => {
             member(&address, region, &key).map(|member| Edit::Replace(slot, member))
         }
+        EditTable::Operator { key: Operator(key) } => Ok(Edit::Operator(key)),
+        EditTable::Restart { view, weight } => {
+            Ok(Edit::Restart { view: Digest(view), weight: weight.parse()? })
+        }
     });
     let edits = edits.collect::<Result<_>>().with_context(|| format!("change {number}"))?;
     let change = Change { number, previous: Digest(previous), faults, edits };
@@ -149,7 +172,7 @@ fn format(roster: &Roster) -> Result<String> {
         cluster,
         number: roster.number(),
         faults,
-        operator: roster.operator().map(Operator),
+        operator: roster.first_operator().map(Operator),
         member: members.into_iter().enumerate().map(row).collect(),
         change: roster.changes().iter().cloned().map(format_change).collect(),
     };
@@ -165,6 +188,11 @@ fn format_change(SignedChange { change, signature }: SignedChange) -> ChangeTabl
         Edit::Retire(slot) => EditTable::Retire { slot },
         Edit::Replace(slot, Member { keys, address, region }) => {
             EditTable::Replace { slot, address, region, key: keys::format_public(&keys) }
+        }
+        Edit::Operator(key) => EditTable::Operator { key: Operator(key) },
+        // TOML has no integer as large as a weight can be.
+        Edit::Restart { view, weight } => {
+            EditTable::Restart { view: view.0, weight: weight.to_string() }
         }
     });
     ChangeTable { number, previous, faults, signature, edit: edits.collect() }

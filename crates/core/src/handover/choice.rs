@@ -4,6 +4,7 @@
 //! goes on serving meanwhile. `campaign` collects the pledges.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -11,8 +12,9 @@ use super::campaign::Campaign;
 use super::news::Favour;
 use super::{Note, Site};
 use crate::crypto::{MultiSignature, Rank, Statement};
+use crate::lattice::Certificate;
 use crate::roster::SignedChange;
-use crate::{NodeId, Time};
+use crate::{NodeId, Roster, Time};
 
 /// A change that stands to be chosen.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -113,7 +115,9 @@ impl Site {
             let topic = Statement::Back(below).topic(roster);
             roster.is_multi_signed(topic, &bid.backing, roster.quorum())
         });
-        if !is_backed || self.build(std::slice::from_ref(&bid.next)).is_none() {
+        // H8: a restart is never chosen, so no one closes for it.
+        let is_ordinary = |next: Arc<Roster>| Certificate::restart(&next).is_none();
+        if !is_backed || !self.build(std::slice::from_ref(&bid.next)).is_some_and(is_ordinary) {
             return self.node.base.ban(from);
         }
         let to = self.audience(from);

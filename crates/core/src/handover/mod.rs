@@ -1,4 +1,4 @@
-//! Moves a site from one roster to the next. The rules (H1 to H7) are in `docs/roster.md`.
+//! Moves a site from one roster to the next. The rules (H1 to H8) are in `docs/roster.md`.
 //!
 //! The members first **choose** one of the changes that the operator has signed, and serve meanwhile.
 //! A voter that sees the decision **closes**: from then on it answers no scan, and votes only to
@@ -14,11 +14,13 @@ mod header;
 mod news;
 mod node;
 mod note;
+mod restart;
 mod site;
 mod tidings;
 
 pub use crate::crypto::Rank;
 pub use choice::{Bid, Decision, Pledge};
 pub use note::{Enclosed, Note};
+pub use restart::{RestartError, restart_record};
 pub use site::Site;
 pub use tidings::{Progress, Tidings};

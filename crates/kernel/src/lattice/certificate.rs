@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Round, View};
 use crate::crypto::{Digest, MultiSignature, Statement};
+use crate::roster::Edit;
 use crate::{NodeId, Roster};
 
 /// What a voter signs (R7).
@@ -55,10 +56,20 @@ impl Certificate {
         Self { ballot, votes: MultiSignature::none() }
     }
 
+    /// H8: the view that the operator has named for `roster` to begin from. It needs no votes either.
+    pub fn restart(roster: &Roster) -> Option<Self> {
+        let [Edit::Restart { view, weight }] = roster.changes().last()?.change.edits[..] else {
+            return None;
+        };
+        let ballot = Ballot::new(roster.first_round(), view, weight, None);
+        Some(Self { ballot, votes: MultiSignature::none() })
+    }
+
     /// Never true of a hand-over, which answers no scan and acknowledges nothing (H2).
     pub fn is_valid(&self, roster: &Roster) -> bool {
         (self.ballot.successor.is_none() && self.has_quorum(roster))
             || *self == Self::genesis(roster)
+            || Self::restart(roster).is_some_and(|restart| restart == *self)
     }
 
     /// Whether a quorum of `roster` made it, which shows that all earlier rosters have ended.

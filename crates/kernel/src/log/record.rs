@@ -6,7 +6,7 @@ use bytes::Bytes;
 use super::format2;
 use crate::crypto::{Digest, Signature, encode};
 use crate::lattice::{Certificate, Coding, Entry, Height, Places, Seal};
-use crate::{NodeId, Shard};
+use crate::{Contents, Kernel, NodeId, Roster, Shard};
 
 /// The order of the variants is part of the disk format.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -57,4 +57,18 @@ pub(crate) struct StoredSeal {
 
 pub(crate) fn first_record() -> Vec<u8> {
     encode(&Record::Born)
+}
+
+impl Kernel {
+    /// H8: the checkpoint of a member that has signed nothing under `roster`, a restart. It is as if
+    /// it had voted for the operator's view, so no scan takes the empty one for fresh. `None` unless
+    /// `contents` are that view.
+    pub fn restart_record(roster: &Roster, contents: &Contents) -> Option<Vec<u8>> {
+        let snapshot =
+            Certificate::restart(roster).filter(|it| it.ballot.view == contents.hash())?;
+        let (values, entries) = (contents.values().to_vec(), contents.view().entries().collect());
+        let (voted, coded, lock) = (snapshot.height(), Vec::new(), Vec::new());
+        let state = State { values, sound: true, voted, snapshot, entries, coded, lock };
+        Some(encode(&Record::Checkpoint(Box::new(state), Vec::new())))
+    }
 }

@@ -22,6 +22,11 @@ pub enum Edit {
     Retire(NodeId),
     /// The slot's member gets another key, address or region.
     Replace(NodeId, Member),
+    /// This key signs later changes, and the present one no more.
+    Operator(OperatorKey),
+    /// As a change's only edit: the roster begins from the view with this hash and weight, in place
+    /// of a hand-over (H8).
+    Restart { view: Digest, weight: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,6 +71,7 @@ pub(super) struct Edition {
     pub voters: Members,
     pub digest: Digest,
     pub first: Listing,
+    pub first_operator: Option<OperatorKey>,
     pub operator: Option<OperatorKey>,
     pub changes: Vec<SignedChange>,
     /// The voters that the last change left with their key and address.
@@ -79,6 +85,7 @@ impl Edition {
             digest: hash_of("roster", &(&first, operator)),
             listing: first.clone(),
             first,
+            first_operator: operator,
             operator,
             changes: Vec::new(),
             staying: Members::default(),
@@ -90,7 +97,7 @@ impl Edition {
         let voters = edits.iter().fold(self.voters.len(), |voters, edit| match edit {
             Edit::Add(_) => voters + 1,
             Edit::Retire(_) => voters.saturating_sub(1),
-            Edit::Replace(..) => voters,
+            Edit::Replace(..) | Edit::Operator(_) | Edit::Restart { .. } => voters,
         });
         let (old, most) = (self.listing.faults, most_faults(voters));
         let faults = if old == most_faults(self.voters.len()) { most } else { old.min(most) };
@@ -158,6 +165,8 @@ impl Edition {
                 self.voters.insert(members.len() as NodeId);
                 members.push(new.clone());
             }
+            Edit::Operator(key) => self.operator = Some(*key),
+            Edit::Restart { .. } => {}
         }
         Ok(())
     }
@@ -167,7 +176,7 @@ impl Edition {
         let later = self.changes.iter().flat_map(|SignedChange { change, .. }| {
             change.edits.iter().filter_map(|edit| match edit {
                 Edit::Add(member) | Edit::Replace(_, member) => Some((change.number, member)),
-                Edit::Retire(_) => None,
+                Edit::Retire(_) | Edit::Operator(_) | Edit::Restart { .. } => None,
             })
         });
         self.first.members.iter().map(|member| (self.first.number, member)).chain(later)

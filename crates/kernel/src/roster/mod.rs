@@ -3,6 +3,8 @@
 mod change;
 mod commons;
 mod past;
+#[cfg(all(test, feature = "stand-in"))]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -129,7 +131,7 @@ impl Roster {
 
     /// The roster that `changes` make of this cluster's first. No proof is checked.
     pub fn replay(&self, changes: &[SignedChange]) -> Result<Self, RosterError> {
-        self.derive(Edition::new(self.first().clone(), self.operator()), changes)
+        self.derive(Edition::new(self.first().clone(), self.first_operator()), changes)
     }
 
     /// This roster's ancestor with that number, or itself.
@@ -226,6 +228,11 @@ impl Roster {
         &self.edition.first
     }
 
+    pub fn first_operator(&self) -> Option<OperatorKey> {
+        self.edition.first_operator
+    }
+
+    /// The key that signs the next change.
     pub fn operator(&self) -> Option<OperatorKey> {
         self.edition.operator
     }
@@ -264,7 +271,7 @@ impl Roster {
         let edits = self.changes().iter().take(number as usize).flat_map(|it| &it.change.edits);
         let retired = edits.filter_map(|edit| match edit {
             Edit::Retire(slot) => Some(*slot),
-            Edit::Add(_) | Edit::Replace(..) => None,
+            _ => None,
         });
         Members::from_iter(retired).iter().collect()
     }

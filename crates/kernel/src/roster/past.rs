@@ -56,6 +56,7 @@ impl Roster {
                         let key = new.keys.signing;
                         (Some(std::mem::replace(&mut slots[usize::from(*slot)], key)), Some(key))
                     }
+                    Edit::Operator(_) | Edit::Restart { .. } => (None, None),
                 };
                 if leaving == coming {
                     continue;

@@ -40,7 +40,7 @@ fn lines(roster: &Roster) -> impl Iterator<Item = (String, String)> {
     let first = roster.first();
     let head = [
         ("`faults`", first.faults.to_string()),
-        ("`operator`", roster.operator().map(hex::encode).unwrap_or_default()),
+        ("`operator`", roster.first_operator().map(hex::encode).unwrap_or_default()),
         ("the number of members", first.members.len().to_string()),
     ];
     let members = first.members.iter().enumerate().flat_map(|(slot, member)| {

@@ -1,0 +1,45 @@
+//! Puts a stopped site under a roster that begins from the operator's choice of view (H8).
+
+use stillframe_kernel::{Contents, Kernel};
+
+use super::Note;
+use super::header::Header;
+use crate::Roster;
+use crate::lattice::Certificate;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum RestartError {
+    /// The roster's last change is no restart.
+    NoRestart,
+    OtherView,
+    /// The site may have signed under that roster, and would forget it.
+    Begun,
+    /// The site has been under a roster that does not lead to that one.
+    Rival,
+}
+
+/// The checkpoint that replaces a site's `records`. `proof` is the one in its folder.
+pub fn restart_record(
+    listed: &Roster,
+    contents: &Contents,
+    mut records: Vec<Vec<u8>>,
+    proof: Option<Note>,
+) -> Result<Vec<u8>, RestartError> {
+    let restart = Certificate::restart(listed).ok_or(RestartError::NoRestart)?;
+    let stored = Header::take_from(&mut records).unwrap_or_default();
+    let mut entered = vec![stored.changes];
+    if let Some(Note::InForce { changes, .. }) = proof {
+        entered.push(changes);
+    }
+    for changes in entered {
+        if changes.starts_with(listed.changes()) {
+            return Err(RestartError::Begun);
+        }
+        if !listed.changes().starts_with(&changes) {
+            return Err(RestartError::Rival);
+        }
+    }
+    let mut record = Kernel::restart_record(listed, contents).ok_or(RestartError::OtherView)?;
+    Header { proof: Some(restart), ..Header::under(listed) }.put_before(&mut record);
+    Ok(record)
+}

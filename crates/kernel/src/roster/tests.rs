@@ -1,0 +1,30 @@
+use super::*;
+use crate::crypto::SecretKeys;
+use crate::lattice::{Certificate, View};
+
+#[test]
+fn a_replaced_operator_key_signs_nothing_more() {
+    let [old, new] = [0, 1].map(|seed| SecretKeys::from_seed(&[seed; 32]));
+    let first = Roster::stand_in(5, 1).0;
+    let swap = first.propose(vec![Edit::Operator(new.public().signing)]);
+    assert_eq!(first.follow(&[swap.clone().sign(&new)]).unwrap_err(), RosterError::NotSigned(1));
+    let second = first.follow(&[swap.sign(&old)]).unwrap();
+    let retire = second.propose(vec![Edit::Retire(4)]);
+    assert_eq!(second.follow(&[retire.clone().sign(&old)]).unwrap_err(), RosterError::NotSigned(2));
+    let third = second.follow(&[retire.sign(&new)]).unwrap();
+    assert_eq!(third.earlier(0).unwrap().digest(), first.digest());
+}
+
+#[test]
+fn a_restarts_view_is_valid_under_its_own_roster_only_and_puts_none_in_force() {
+    let operator = SecretKeys::from_seed(&[0; 32]);
+    let next = |roster: &Roster, edit| roster.follow(&[roster.propose(vec![edit]).sign(&operator)]);
+    let first = Roster::stand_in(5, 1).0;
+    let second = next(&first, Edit::Restart { view: View::empty(1).hash(), weight: 4 }).unwrap();
+    let third = next(&second, Edit::Retire(4)).unwrap();
+    let mut certificate = Certificate::restart(&second).unwrap();
+    assert!(certificate.is_valid(&second) && !certificate.is_made_under(&second));
+    assert!(!certificate.is_valid(&first) && !certificate.is_valid(&third));
+    certificate.ballot.weight += 1;
+    assert!(!certificate.is_valid(&second));
+}
