@@ -83,7 +83,7 @@ function drawTiles({ status, round_in_roster: round }) {
   const rate = (1000 * (round - rounds[0].round)) / Math.max(now - rounds[0].at, POLL_MS);
   write("round", round.toLocaleString("en"));
   write("round-rate", `${number(rate)} a second`);
-  write("round-note", `Roster ${roster} · lead: node ${status.lead} · round trip ${span(status.round_trip_ms)}`);
+  write("round-note", `Roster ${roster} · round trip ${span(status.round_trip_ms)}`);
   if (rounds.length > 1) drawTrend("round", rate);
 
   for (const kind of ["scans", "updates"]) {
@@ -97,7 +97,9 @@ function drawTiles({ status, round_in_roster: round }) {
 function statesOf({ status, slots }) {
   const byAge = (least, most) => (most < 1000 ? "fresh" : most < 10_000 ? "recent" : least >= 10_000 ? "old" : "unsure");
   const states = slots.map((slot) => (slot.seq ? byAge(slot.age_min_ms, slot.age_ms ?? Infinity) : "empty"));
-  const { unheard, not_voting: unable, shunned, equivocators: lying, retired } = status;
+  const voided = [...slots.keys()].filter((id) => slots[id].void);
+  const { unheard, not_voting: unable, shunned, equivocators, retired } = status;
+  const lying = [...equivocators, ...voided];
   for (const [state, ids] of Object.entries({ unheard, unable, shunned, lying, retired })) ids.forEach((id) => (states[id] = state));
   return states;
 }
@@ -182,15 +184,14 @@ function readable(base64) {
 
 function drawSlot({ status, slots, chosen: { slot: id, value } }, states) {
   const slot = slots[id];
-  const roles = [id === status.slot && "this node", id === status.lead && "the lead"];
   const heard = ["unheard", "unable", "shunned", "lying", "retired"].includes(states[id]) ? STATES[states[id]] : "Heard";
   const least = span(slot.age_min_ms ?? 0);
   const age = slot.age_ms === null ? `Unknown, but at least ${least} ago` : `Between ${least} and ${span(slot.age_ms)} ago`;
-  write("slot-name", [`Slot ${id}`, ...roles.filter(Boolean)].join(" · "));
+  write("slot-name", `Slot ${id}${id === status.slot ? " · this node" : ""}`);
   write("slot-state", heard);
   write("slot-age", slot.seq ? age : "Never");
   write("slot-seq", slot.seq.toLocaleString("en"));
-  write("slot-size", `${number(slot.bytes)} bytes`);
+  write("slot-size", slot.void ? "Void: its key signed two values for one seq" : `${number(slot.bytes)} bytes`);
   write("slot-address", slot.address);
   write("slot-value", readable(value ?? ""));
   // On a phone it lies below the map.

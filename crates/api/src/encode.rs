@@ -3,15 +3,15 @@
 //! A chunk is made only when the socket can take it. It is still in the cache when it is sent, and
 //! a client that stops reading holds a chunk or two instead of a whole encoded view.
 
-use std::sync::Arc;
-
 use base64_simd::STANDARD as BASE64;
 use bytes::Bytes;
 use serde::Serialize;
 use stillframe_client::{Ack, Format, Proof};
-use stillframe_core::lattice::Seq;
 use stillframe_core::roster::number_at;
 use stillframe_core::{NodeId, Roster, Snapshot};
+
+use crate::sent::Held;
+use crate::shown::{Row, Shown};
 
 /// All of an answer but its slots.
 #[derive(Serialize)]
@@ -49,31 +49,30 @@ impl Preamble {
 /// The chunks of one answer.
 pub(crate) struct Chunks {
     format: Format,
-    snapshot: Arc<Snapshot>,
+    shown: Shown,
     opening: Vec<u8>,
     slots: std::iter::Peekable<std::vec::IntoIter<NodeId>>,
     remaining: usize,
 }
 
 impl Chunks {
-    /// Leaves out the slots whose seqs are those in `held`, and without a preamble, the [`opening`].
+    /// Leaves out the slots that are `held`, and without a preamble, the [`opening`].
     pub fn new(
         format: Format,
         preamble: Option<&Preamble>,
-        snapshot: Arc<Snapshot>,
-        held: Option<&[Seq]>,
+        shown: Shown,
+        held: Option<&Held>,
     ) -> Self {
-        let differs = |slot: NodeId, seq| held.is_none_or(|held| held[usize::from(slot)] != seq);
-        let listed = snapshot.slots().filter(|(slot, seq, _)| differs(*slot, *seq));
+        let listed = shown.slots().filter(|row| !held.is_some_and(|held| held.has(row)));
         let (slots, sizes): (Vec<_>, Vec<_>) =
-            listed.map(|(slot, seq, value)| (slot, slot_length(format, slot, seq, value))).unzip();
+            listed.map(|row| (row.slot, slot_length(format, row))).unzip();
         let opening = preamble.map_or(Vec::new(), |it| opening(format, it, slots.len()));
         let punctuation = match format {
             Format::Json => slots.len().saturating_sub(1) + JSON_CLOSING.len(),
             Format::Cbor => 0,
         };
         let remaining = opening.len() + sizes.iter().sum::<usize>() + punctuation;
-        Self { format, snapshot, opening, slots: slots.into_iter().peekable(), remaining }
+        Self { format, shown, opening, slots: slots.into_iter().peekable(), remaining }
     }
 
     /// How many bytes are still to come.
@@ -88,16 +87,15 @@ impl Chunks {
         }
         let mut chunk = Vec::with_capacity(self.remaining.min(size));
         chunk.append(&mut self.opening);
-        let Self { format, snapshot, slots, .. } = self;
+        let Self { format, shown, slots, .. } = self;
         while let Some(&slot) = slots.peek() {
-            let seq = snapshot.view.seq(slot);
-            let value = (seq > 0).then(|| &snapshot.values[usize::from(slot)]);
-            let length = slot_length(*format, slot, seq, value) + JSON_CLOSING.len();
+            let row = shown.slot(slot);
+            let length = slot_length(*format, row) + JSON_CLOSING.len();
             if !chunk.is_empty() && chunk.len() + length > size {
                 break;
             }
             chunk.reserve_exact(length.min(self.remaining - chunk.len()));
-            write_slot(*format, &mut chunk, slot, seq, value);
+            write_slot(*format, &mut chunk, row);
             slots.next();
             if *format == Format::Json && slots.peek().is_some() {
                 chunk.push(b',');
@@ -132,13 +130,15 @@ pub(crate) fn opening(format: Format, preamble: &Preamble, slots: usize) -> Vec<
     }
 }
 
-fn slot_length(format: Format, slot: NodeId, seq: Seq, value: Option<&Bytes>) -> usize {
+fn slot_length(format: Format, row: Row) -> usize {
+    let Row { slot, seq, value, .. } = row;
     match format {
         Format::Json => {
             let digits = |number: u64| number.checked_ilog10().unwrap_or(0) as usize + 1;
             let quoted = |value: &Bytes| BASE64.encoded_length(value.len()) + 2;
             let value = value.map_or("null".len(), quoted);
-            r#"{"slot":,"seq":,"value":}"#.len() + digits(slot.into()) + digits(seq) + value
+            let marks: usize = row.marks().map(|mark| r#","":true"#.len() + mark.len()).sum();
+            r#"{"slot":,"seq":,"value":}"#.len() + digits(slot.into()) + digits(seq) + value + marks
         }
         Format::Cbor => {
             let value = value.map_or(1, |value| minicbor::len(value.len()) + value.len());
@@ -146,11 +146,13 @@ fn slot_length(format: Format, slot: NodeId, seq: Seq, value: Option<&Bytes>) ->
                 + minicbor::len(slot)
                 + minicbor::len(seq)
                 + value
+                + row.marks().map(|mark| minicbor::len(mark) + minicbor::len(true)).sum::<usize>()
         }
     }
 }
 
-fn write_slot(format: Format, out: &mut Vec<u8>, slot: NodeId, seq: Seq, value: Option<&Bytes>) {
+fn write_slot(format: Format, out: &mut Vec<u8>, row: Row) {
+    let Row { slot, seq, value, .. } = row;
     match format {
         Format::Json => {
             out.extend_from_slice(br#"{"slot":"#);
@@ -161,17 +163,20 @@ fn write_slot(format: Format, out: &mut Vec<u8>, slot: NodeId, seq: Seq, value: 
                 Some(value) => {
                     out.extend_from_slice(br#","value":""#);
                     BASE64.encode_append(value, out);
-                    out.extend_from_slice(br#""}"#);
+                    out.push(b'"');
                 }
-                None => out.extend_from_slice(br#","value":null}"#),
+                None => out.extend_from_slice(br#","value":null"#),
             }
+            row.marks().for_each(|mark| out.extend(format!(r#","{mark}":true"#).bytes()));
+            out.push(b'}');
         }
         Format::Cbor => {
             let value = value.map(|value| <&minicbor::bytes::ByteSlice>::from(&value[..]));
             let mut encoder = minicbor::Encoder::new(out);
-            (encoder.map(3))
+            (encoder.map(3 + row.marks().count() as u64))
                 .and_then(|map| map.str("slot")?.u16(slot)?.str("seq")?.u64(seq))
                 .and_then(|map| map.str("value")?.encode(value))
+                .and_then(|map| row.marks().try_fold(map, |map, mark| map.str(mark)?.bool(true)))
                 .expect(IN_MEMORY);
         }
     }

@@ -8,13 +8,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use stillframe_core::crypto::{Digest, PublicKeys};
-use stillframe_core::lattice::Seq;
+use stillframe_core::crypto::PublicKeys;
+use stillframe_core::lattice::{Equivocation, Seq};
 use stillframe_core::roster::{SignedChange, number_at};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use self::ages::{Ages, Fresh};
+use crate::shown::Shown;
 
 /// Caps the queue: a request holds a place until the driver answers it or takes its cancellation.
 /// Further requests wait their turn.
@@ -47,11 +48,13 @@ pub(crate) struct Saved {
 pub(crate) struct Newest {
     pub snapshot: Arc<Snapshot>,
     pub ages: Ages,
+    /// One proof for each slot whose present key has signed two values for one seq.
+    pub evidence: Vec<Equivocation>,
 }
 
 impl Newest {
-    pub fn id(&self) -> Digest {
-        self.snapshot.certificate.ballot.view
+    pub fn shown(&self) -> Shown {
+        Shown::new(self.snapshot.clone(), &self.evidence)
     }
 
     /// Until then an empty view stands in, which would undo what a client saw before a restart.
@@ -104,6 +107,7 @@ pub fn channel(
     let newest = watch::Sender::new(Newest {
         snapshot: Arc::new(Snapshot::genesis(&roster)),
         ages: Ages::default(),
+        evidence: Vec::new(),
     });
     let halted = Arc::<OnceLock<String>>::default();
     let (keys, listed) = (roster.keys(slot).cloned(), roster.number());
@@ -209,6 +213,11 @@ impl Inbox {
     /// Passes on `Output::Advanced`.
     pub fn advanced(&self, snapshot: Arc<Snapshot>) {
         self.newest.send_modify(|newest| newest.advance(snapshot, &self.fresh));
+    }
+
+    /// Replaces the proofs of equivocation, whose slots are marked in every view from now on.
+    pub fn set_evidence(&self, evidence: Vec<Equivocation>) {
+        self.newest.send_modify(|newest| newest.evidence = evidence);
     }
 
     /// Like dropping the inbox, but clients are told `cause`.

@@ -25,6 +25,7 @@ mod roster;
 mod sent;
 mod server;
 mod settings;
+mod shown;
 mod status;
 mod stream;
 mod turns;

@@ -15,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::app::App;
 use crate::failure::Failure;
 use crate::request::Params;
+use crate::shown::Row;
 use crate::status::diagnosis;
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -66,6 +67,8 @@ pub(crate) struct Overview {
 struct Outline {
     seq: u64,
     bytes: usize,
+    /// The slot was written, but has no value.
+    void: bool,
     /// The value took effect at most this long ago, if this node can tell.
     age_ms: Option<u64>,
     /// It took effect at least this long ago.
@@ -100,24 +103,27 @@ pub(crate) async fn overview(
     }
     let (roster, newest) = (app.handle.roster(), app.handle.newest());
     let newest = newest.borrow();
-    let members = newest.snapshot.slots().zip(&roster.listing().members);
-    let outlines = members.map(|((slot, seq, value), member)| {
+    let shown = newest.shown();
+    let members = shown.slots().zip(&roster.listing().members);
+    let outlines = members.map(|(Row { slot, seq, value, void, .. }, member)| {
         let [least, most] = newest.ages.bounds(slot);
         Outline {
             seq,
             bytes: value.map_or(0, |value| value.len()),
+            void,
             age_ms: most.map(|age| age.as_micros().div_ceil(1000) as u64),
             age_min_ms: least.map(|age| age.as_millis() as u64),
             address: member.address.clone(),
             region: member.region.clone(),
         }
     });
-    let chosen = newest.snapshot.slots().find(|(slot, ..)| Some(*slot) == query.slot);
-    let chosen = chosen.map(|(slot, seq, value)| Slot {
+    let chosen = shown.slots().find(|row| Some(row.slot) == query.slot);
+    let chosen = chosen.map(|Row { slot, seq, value, equivocated, void }| Slot {
         slot,
         seq,
         value: value.cloned(),
-        ..Slot::default()
+        equivocated,
+        void,
     });
     let round_in_roster = report.round.saturating_sub(roster.first_round());
     Ok(Json(Overview { status: report, state, round_in_roster, slots: outlines.collect(), chosen }))

@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
+use base64_simd::STANDARD as BASE64;
 use serde::Deserialize;
 use stillframe_client::wire::{Answer, Problem};
 use stillframe_client::{Ack, Proof};
@@ -21,6 +22,7 @@ use crate::encode::Preamble;
 use crate::failure::Failure;
 use crate::fence::{Rank, Stamp};
 use crate::request::{FenceNumber, Millis, Params, Upload, ViewId};
+use crate::shown::Shown;
 use crate::status::diagnosis;
 use crate::stream::Reader;
 
@@ -58,7 +60,7 @@ pub(crate) struct ScanQuery {
     /// The `id` of a view that the client holds. The answer may then list only what differs.
     #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
     since: Option<ViewId>,
-    /// Adds the view's certificate.
+    /// Adds the view's certificate, and the evidence against each slot that is marked `equivocated`.
     #[serde(default)]
     proof: bool,
 }
@@ -254,13 +256,17 @@ fn answer(
     update: Option<Ack>,
 ) -> Response {
     let since = query.since.map(|id| id.0);
-    let held = app.sent.exchange(&snapshot, since);
+    let (roster, evidence) =
+        (number_at(snapshot.round()), app.handle.newest().borrow().evidence.clone());
+    let shown = Shown::new(snapshot.clone(), &evidence);
+    let held = app.sent.exchange(&shown, since);
     let mut preamble = Preamble::of(&snapshot, &app.handle.roster());
     preamble.since = since.filter(|_| held.is_some()).map(|id| hex::encode(id.0));
     preamble.update = update;
     preamble.proof = query.proof.then(|| Proof {
-        roster: number_at(snapshot.round()),
-        certificate: base64_simd::STANDARD.encode_to_string(encode(&snapshot.certificate)),
+        roster,
+        certificate: BASE64.encode_to_string(encode(&snapshot.certificate)),
+        equivocations: evidence.iter().map(|it| BASE64.encode_to_string(encode(it))).collect(),
     });
-    reader.answer(&preamble, snapshot, held.as_deref(), &app.prepared)
+    reader.answer(&preamble, shown, held.as_ref(), &app.prepared)
 }

@@ -3,18 +3,17 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use stillframe_client::Format;
-use stillframe_core::Snapshot;
-use stillframe_core::crypto::Digest;
 
 use crate::encode::Chunks;
 use crate::handle::Handle;
+use crate::shown::{Name, Shown};
 
 /// A smaller view takes no time to encode, and a larger one too much memory to keep.
 const VIEW_BYTES: std::ops::Range<usize> = 64 << 10..4 << 20;
 
 /// All of a view's slots, as they follow an answer's opening.
 pub(crate) struct Encoded {
-    view: (Digest, usize),
+    view: Name,
     pub slots: Vec<u8>,
 }
 
@@ -27,8 +26,8 @@ impl Prepared {
         self.0[format as usize].lock().expect("nothing panics under this lock")
     }
 
-    pub fn get(&self, format: Format, snapshot: &Snapshot) -> Option<Arc<Encoded>> {
-        self.last(format).clone().filter(|encoded| encoded.view == name(snapshot))
+    pub fn get(&self, format: Format, shown: &Shown) -> Option<Arc<Encoded>> {
+        self.last(format).clone().filter(|encoded| encoded.view == shown.name())
     }
 
     /// Runs `scan`, and until it ends encodes each view that is the node's newest.
@@ -41,8 +40,8 @@ impl Prepared {
         let prepare = async {
             let mut newest = handle.newest();
             loop {
-                let snapshot = newest.borrow_and_update().snapshot.clone();
-                self.prepare(format, snapshot);
+                let shown = newest.borrow_and_update().shown();
+                self.prepare(format, shown);
                 if newest.changed().await.is_err() {
                     return std::future::pending().await;
                 }
@@ -55,21 +54,17 @@ impl Prepared {
         }
     }
 
-    fn prepare(&self, format: Format, snapshot: Arc<Snapshot>) {
-        if self.get(format, &snapshot).is_some() {
+    fn prepare(&self, format: Format, shown: Shown) {
+        if self.get(format, &shown).is_some() {
             return;
         }
         *self.last(format) = None;
-        let view = name(&snapshot);
-        let mut slots = Chunks::new(format, None, snapshot, None);
+        let view = shown.name();
+        let mut slots = Chunks::new(format, None, shown, None);
         let length = slots.remaining();
         if VIEW_BYTES.contains(&length) {
             let slots = slots.next(usize::MAX).expect("the view is not empty");
             *self.last(format) = Some(Arc::new(Encoded { view, slots }));
         }
     }
-}
-
-fn name(snapshot: &Snapshot) -> (Digest, usize) {
-    (snapshot.certificate.ballot.view, snapshot.values.len())
 }

@@ -12,8 +12,6 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use stillframe_client::wire::{CBOR, CBOR_SEQUENCE, Format, JSON};
-use stillframe_core::Snapshot;
-use stillframe_core::lattice::Seq;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -21,6 +19,8 @@ use crate::account::{Account, Charge};
 use crate::encode::{Chunks, Preamble, opening};
 use crate::handle::{Handle, Newest};
 use crate::prepared::{Encoded, Prepared};
+use crate::sent::Held;
+use crate::shown::Shown;
 
 const JSON_LINES: &str = "application/x-ndjson";
 
@@ -68,22 +68,22 @@ fn preferred<'a>(ranges: impl Iterator<Item = &'a str>) -> Format {
 }
 
 impl Reader {
-    /// One view, without the slots whose seqs are those in `held`.
+    /// One view, without the slots that are `held`.
     pub fn answer(
         self,
         preamble: &Preamble,
-        snapshot: Arc<Snapshot>,
-        held: Option<&[Seq]>,
+        shown: Shown,
+        held: Option<&Held>,
         prepared: &Prepared,
     ) -> Response {
-        let (length, chunks) = match prepared.get(self.format, &snapshot) {
+        let (length, chunks) = match prepared.get(self.format, &shown) {
             Some(encoded) if held.is_none() => {
-                let opening = opening(self.format, preamble, snapshot.values.len());
+                let opening = opening(self.format, preamble, shown.snapshot.values.len());
                 let length = opening.len() + encoded.slots.len();
                 (length, stream::iter([opening.into()]).chain(self.slices(encoded)).left_stream())
             }
             _ => {
-                let (length, chunks) = self.chunks(preamble, snapshot, held);
+                let (length, chunks) = self.chunks(preamble, shown, held);
                 (length, chunks.right_stream())
             }
         };
@@ -103,22 +103,23 @@ impl Reader {
             let change = async {
                 sleep_until(due).await;
                 newest
-                    .wait_for(|newest| newest.is_known() && Some(newest.id()) != sent)
+                    .wait_for(|newest| newest.is_known() && Some(newest.shown().name()) != sent)
                     .await
-                    .map(|newest| (newest.id(), newest.snapshot.clone()))
+                    .map(|newest| newest.shown())
             };
             let change = timeout(HEARTBEAT_GAP, change).await;
             match change {
-                Ok(Ok((id, snapshot))) => {
-                    Some((Some(snapshot), (newest, Instant::now() + interval, Some(id))))
+                Ok(Ok(shown)) => {
+                    let sent = Some(shown.name());
+                    Some((Some(shown), (newest, Instant::now() + interval, sent)))
                 }
                 Ok(Err(_stopped)) => None,
                 Err(_quiet) => Some((None, (newest, due, sent))),
             }
         };
-        let send = move |snapshot: Option<Arc<Snapshot>>| match snapshot {
-            Some(snapshot) => self
-                .chunks(&Preamble::of(&snapshot, &handle.roster()), snapshot, None)
+        let send = move |shown: Option<Shown>| match shown {
+            Some(shown) => self
+                .chunks(&Preamble::of(&shown.snapshot, &handle.roster()), shown, None)
                 .1
                 .left_stream(),
             None => stream::iter([Bytes::from(vec![heartbeat])]).right_stream(),
@@ -140,12 +141,12 @@ impl Reader {
     fn chunks(
         &self,
         preamble: &Preamble,
-        snapshot: Arc<Snapshot>,
-        held: Option<&[Seq]>,
+        shown: Shown,
+        held: Option<&Held>,
     ) -> (usize, impl Stream<Item = Bytes> + use<>) {
         let account = self.account.clone();
-        let view_charge = account.charge_view(&snapshot);
-        let mut chunks = Chunks::new(self.format, Some(preamble), snapshot, held);
+        let view_charge = account.charge_view(&shown.snapshot);
+        let mut chunks = Chunks::new(self.format, Some(preamble), shown, held);
         let length = chunks.remaining();
         let next = move || chunks.next(account.chunk_bytes()).map(Bytes::from);
         (length, holding(view_charge, stream::iter(std::iter::from_fn(next))))

@@ -38,12 +38,13 @@ pub fn screenful(view: &View, screen: Screen) -> String {
 
 fn table(view: &View, slots: &[Slot], screen: Option<Screen>) -> String {
     let written = view.slots.iter().filter(|slot| slot.seq > 0).count();
-    let width = view.round.to_string().len().max("SEQ".len());
+    let highest = view.slots.iter().map(|slot| slot.seq).max().unwrap_or(0);
+    let width = highest.to_string().len().max("SEQ".len());
     // A column of its own, so that no value can pass for the mark or hide it.
-    let (retired, [heading, gone, live]) = match view.retired.len() {
-        0 => (String::new(), [""; 3]),
-        count => (format!(", {count} retired"), ["SITE     ", "retired  ", "member   "]),
-    };
+    let has_marks = view.slots.iter().any(|slot| site(view, slot) != MEMBER);
+    let column = |word| if has_marks { format!("{word:<9}") } else { String::new() };
+    let (heading, count) = (column("SITE"), view.retired.len());
+    let retired = if count == 0 { String::new() } else { format!(", {count} retired") };
     let mut text = format!(
         "Round {}: {written} of {} slots written{retired}\n SLOT  {heading}{:>width$}  VALUE\n",
         view.round,
@@ -51,8 +52,9 @@ fn table(view: &View, slots: &[Slot], screen: Option<Screen>) -> String {
         "SEQ"
     );
     for slot in slots {
-        let shown = slot.value.as_deref().map_or("(never written)".into(), value);
-        let site = if view.retired.contains(&slot.slot) { gone } else { live };
+        let lacking = if slot.void { "(void)" } else { "(never written)" };
+        let shown = slot.value.as_deref().map_or(lacking.into(), value);
+        let site = column(site(view, slot));
         let mut line = format!("{:>5}  {site}{:>width$}  {shown}", slot.slot, slot.seq);
         if let Some(Screen { columns, .. }) = screen
             && line.chars().nth(columns).is_some()
@@ -63,6 +65,16 @@ fn table(view: &View, slots: &[Slot], screen: Option<Screen>) -> String {
         text.push('\n');
     }
     text
+}
+
+const MEMBER: &str = "member";
+
+fn site(view: &View, slot: &Slot) -> &'static str {
+    match slot {
+        _ if view.retired.contains(&slot.slot) => "retired",
+        Slot { equivocated: true, .. } | Slot { void: true, .. } => "lying",
+        _ => MEMBER,
+    }
 }
 
 /// A value on one line: JSON and text as they are, anything else in hex.
@@ -97,7 +109,7 @@ fn escape(text: &str) -> String {
 }
 
 pub fn status(status: &Status) -> String {
-    let Status { members, quorum, faults, round, lead, roster, .. } = status;
+    let Status { members, quorum, faults, round, roster, .. } = status;
     let mut text = format!("{}\n", escape(&status.summary));
     for warning in &status.warnings {
         text += &format!("! {}\n", escape(warning));
@@ -117,7 +129,6 @@ pub fn status(status: &Status) -> String {
     let rows = [
         ("Nodes", format!("{counted} of {members} count, quorum {quorum}, up to {faults} faulty")),
         ("Round", format!("{round}{}", certified.unwrap_or_default())),
-        ("Lead", format!("node {lead}")),
         ("Roster", format!("number {roster}")),
         ("Round trip", format!("{:.1} ms", status.round_trip_ms)),
         ("Scans", latency(status.scans)),
@@ -148,6 +159,24 @@ mod tests {
         let shown = value("\x1b[2J\u{9b}\r\n\u{202e}\x7f".as_bytes());
         assert_eq!(shown, r"\u{1b}[2J\u{9b}\r\n\u{202e}\u{7f}");
         assert_eq!(value("\"\u{9b}\"\r".as_bytes()), r#""\u{9b}""#);
+    }
+
+    #[test]
+    fn a_void_slot_is_not_shown_as_never_written_and_no_value_passes_for_a_mark() {
+        let slots = vec![
+            Slot { slot: 0, seq: 1000, value: Some("(void)".into()), ..Slot::default() },
+            Slot { slot: 1, seq: 9, void: true, ..Slot::default() },
+            Slot { slot: 2, equivocated: true, ..Slot::default() },
+        ];
+        let lines = [
+            "Round 499: 2 of 3 slots written",
+            " SLOT  SITE      SEQ  VALUE",
+            "    0  member   1000  (void)",
+            "    1  lying       9  (void)",
+            "    2  lying       0  (never written)",
+        ];
+        let text = view(&View { round: 499, slots, ..View::default() }, None);
+        assert_eq!(Vec::from_iter(text.lines()), lines);
     }
 
     #[test]

@@ -34,10 +34,14 @@ impl Scan {
         let slot = view.slots.get(usize::from(number)).with_context(|| {
             format!("there is no slot {number}: the cluster has {}, from 0", view.slots.len())
         })?;
+        ensure!(!slot.void, "slot {number} is void: its key signed two values for one seq");
         let value =
             slot.value.as_ref().with_context(|| format!("slot {number} was never written"))?;
         if view.retired.contains(&number) {
             eprintln!("note: slot {number} is retired, and this is the last value of its site");
+        }
+        if slot.equivocated {
+            eprintln!("note: the key of slot {number} has signed two values for one seq");
         }
         match display::screen() {
             Some(_) => print(display::value(value) + "\n"),

@@ -8,7 +8,7 @@ use stillframe_client::wire::Answer;
 use stillframe_client::{Format, View};
 use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{self, Certificate, Version};
+use stillframe_core::lattice::{self, Certificate, Entry, Equivocation, Version};
 
 use crate::{print, print_json};
 
@@ -32,19 +32,26 @@ impl Verify {
         let roster = stillframe_config::read_roster(&self.roster)?;
         let earlier = view.proof.as_ref().filter(|proof| proof.roster < roster.number());
         let roster = earlier.and_then(|proof| roster.earlier(proof.roster)).unwrap_or(roster);
-        let signers =
-            signers_of(&view, &roster).with_context(|| format!("{name} is NOT verified"))?;
+        let check = || anyhow::Ok((signers_of(&view, &roster)?, equivocations(&view, &roster)?));
+        let (signers, caught) = check().with_context(|| format!("{name} is NOT verified"))?;
         let (round, slots, quorum) = (view.round, view.slots.len(), roster.quorum());
         let (cluster, number) = (hex::encode(roster.listing().cluster), roster.number());
         if self.json {
+            let caught =
+                caught.iter().map(|it| serde_json::json!({"slot": it.slot, "seq": it.seq}));
             return print_json(&serde_json::json!({
                 "verified": true, "round": round, "id": view.id, "slots": slots,
                 "signers": signers, "quorum": quorum, "cluster": cluster, "roster": number,
+                "equivocations": Vec::from_iter(caught),
             }));
         }
+        let accuse = |Entry { slot, seq, .. }: &Entry| {
+            format!("Proven: the key of slot {slot} signed two values for seq {seq}.\n")
+        };
+        let caught: String = caught.iter().map(accuse).collect();
         print(format!(
             "Verified: {signers} members signed these {slots} slots as a view of round {round}. \
-             A quorum is {quorum}.\nCluster {cluster}, roster number {number}.\n"
+             A quorum is {quorum}.\nCluster {cluster}, roster number {number}.\n{caught}"
         ))
     }
 }
@@ -70,9 +77,8 @@ pub fn signers_of(view: &View, roster: &Roster) -> Result<usize> {
         "it was certified under roster number {}, and this roster is number {number}",
         proof.roster
     );
-    let certificate: Certificate = (base64_simd::STANDARD.decode_to_vec(&proof.certificate).ok())
-        .and_then(|encoded| borsh::from_slice(&encoded).ok())
-        .context("its certificate is damaged")?;
+    let certificate: Certificate =
+        decode(&proof.certificate).context("its certificate is damaged")?;
     let Certificate { ballot, votes } = &certificate;
 
     let (slots, members) = (view.slots.len(), roster.slots());
@@ -92,14 +98,37 @@ pub fn signers_of(view: &View, roster: &Roster) -> Result<usize> {
     Ok(signers)
 }
 
+/// One of the two entries that convict each marked slot. No certificate covers the marks.
+fn equivocations(view: &View, roster: &Roster) -> Result<Vec<Entry>> {
+    let check = |encoded: &String| {
+        let proof: Equivocation = decode(encoded).context("its evidence is damaged")?;
+        let entry = proof.0.entry;
+        ensure!(proof.is_valid(roster), "its evidence against slot {} is false", entry.slot);
+        Ok(entry)
+    };
+    let evidence = view.proof.iter().flat_map(|proof| &proof.equivocations);
+    let caught: Vec<_> = evidence.map(check).collect::<Result<_>>()?;
+    let marked = view.slots.iter().filter(|slot| slot.equivocated).map(|slot| slot.slot);
+    ensure!(
+        marked.eq(caught.iter().map(|entry| entry.slot)),
+        "the slots that it marks as equivocated are not those that it has evidence against"
+    );
+    Ok(caught)
+}
+
+fn decode<T: borsh::BorshDeserialize>(text: &str) -> Option<T> {
+    borsh::from_slice(&base64_simd::STANDARD.decode_to_vec(text).ok()?).ok()
+}
+
 fn hash(view: &View) -> Result<Digest> {
     let version = |(place, slot): (usize, &stillframe_client::Slot)| {
         ensure!(usize::from(slot.slot) == place, "slot {} is out of order", slot.slot);
         ensure!(
-            slot.value.is_some() == (slot.seq > 0),
-            "slot {place} must have a value if, and only if, its seq is above 0"
+            slot.value.is_some() == (slot.seq > 0 && !slot.void),
+            "slot {place} must have a value if, and only if, its seq is above 0 and it is not void"
         );
-        let digest = slot.value.as_deref().map(Digest::of).unwrap_or_default();
+        let lacking = if slot.void { Digest::VOID } else { Digest::default() };
+        let digest = slot.value.as_deref().map_or(lacking, Digest::of);
         Ok(Version { seq: slot.seq, digest })
     };
     Ok(lattice::View(view.slots.iter().enumerate().map(version).collect::<Result<_>>()?).hash())

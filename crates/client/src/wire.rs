@@ -93,6 +93,10 @@ pub struct Proof {
     pub roster: u32,
     /// The certificate in its binary encoding, as base64 text in CBOR too.
     pub certificate: String,
+    /// For each slot that is marked `equivocated`, two entries that its key signed for one seq,
+    /// encoded like the certificate.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub equivocations: Vec<String>,
 }
 
 /// How far a node has come since it started.
@@ -138,6 +142,7 @@ pub struct Status {
     pub warnings: Vec<String>,
     pub standing: Standing,
     pub round: u64,
+    /// The first cutter of the current round. It changes with every round.
     pub lead: u16,
     pub roster: u32,
     pub members: usize,

@@ -28,6 +28,9 @@ pub struct Cell {
 impl Cell {
     /// A slot that was never written.
     pub const EMPTY: Self = Self { seq: 0, value: 0 };
+
+    /// What a void slot has in place of a value. No update may carry it.
+    pub const VOID: Value = Value::MAX;
 }
 
 /// A view stored by [`History::view`]. It means nothing in another history.

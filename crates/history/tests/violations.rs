@@ -147,6 +147,16 @@ fn p3_a_slot_holds_only_what_its_owner_was_given() {
 }
 
 #[test]
+fn p3_only_a_liars_slot_may_be_void() {
+    let story = story().update(1, [1, 2], 7, saved(4)).scan(0, [3, 4], &[EMPTY, (5, Cell::VOID)]);
+    assert_eq!(story.kinds(), [Void]);
+    let liar = Assumptions { faulty: [1].into(), ..Assumptions::default() };
+    assert_eq!(story.kinds_under(&liar), []);
+    let other = story.scan(0, [5, 6], &[EMPTY, (5, 7)]);
+    assert_eq!(other.kinds_under(&liar), [TwoValues]);
+}
+
+#[test]
 fn p5_a_failure_needs_an_excuse() {
     let mut story = story().update(0, [10, 20], 7, Outcome::Unknown);
     story.0.record_scan(Scan { node: 1, start: 30, end: 40, seen: None });

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde_json::Value;
 use stillframe_api::{Command, Inbox, Settings, channel, serve};
 use stillframe_client::{Client, Slot, View};
+use stillframe_core::crypto::Digest;
 use stillframe_core::io::Standing;
+use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
 use stillframe_core::{RequestId, Snapshot, Status};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -96,12 +98,22 @@ pub fn healthy() -> Status {
     }
 }
 
+/// Nobody signed it.
+pub fn equivocation(slot: u16) -> Equivocation {
+    let signed = |value: &[u8]| SignedEntry {
+        entry: Entry { slot, seq: 4, digest: Digest::of(value) },
+        signature: [0; 64],
+    };
+    Equivocation(signed(b"a"), signed(b"b"))
+}
+
 #[track_caller]
 pub fn assert_shows(view: &View, snapshot: &Snapshot) {
     let slots = snapshot.slots().map(|(slot, seq, value)| Slot {
         slot,
         seq,
         value: value.cloned(),
+        void: snapshot.is_void(slot),
         ..Slot::default()
     });
     assert_eq!(view.round, snapshot.round());

@@ -3,6 +3,7 @@
 mod access;
 mod fences;
 mod fixture;
+mod marks;
 mod operations;
 mod refusals;
 mod snapshots;

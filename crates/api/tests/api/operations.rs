@@ -6,12 +6,10 @@ use futures_util::future::join_all;
 use serde_json::json;
 use stillframe_api::Command;
 use stillframe_client::{Ack, Error, Format};
-use stillframe_core::crypto::Digest;
 use stillframe_core::io::Standing;
-use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
 use stillframe_core::{Snapshot, Status};
 
-use crate::fixture::{Served, ask, assert_shows, healthy, send};
+use crate::fixture::{Served, ask, assert_shows, equivocation, healthy, send};
 use crate::snapshots::{after, random, refilled};
 
 #[tokio::test]
@@ -193,11 +191,7 @@ async fn a_watch_skips_views_for_a_slow_reader_and_ends_with_the_node() {
 #[tokio::test]
 async fn status_counts_each_lost_node_once_and_names_a_liar() {
     let mut node = Served::start(10).await;
-    let signed = |value: &[u8]| SignedEntry {
-        entry: Entry { slot: 8, seq: 1, digest: Digest::of(value) },
-        signature: [0; 64],
-    };
-    let equivocations = vec![Equivocation(signed(b"a"), signed(b"b"))];
+    let equivocations = vec![equivocation(8)];
     let status = Status { unheard: vec![2, 8], shunned: vec![8], equivocations, ..healthy() };
     let client = node.client.clone();
     let report = node.stalled(&status, client.status()).await.unwrap();

@@ -50,7 +50,8 @@ pub(super) fn cells(namer: Namer, view: &View, slots: Node) -> Vec<Cell> {
     let unlisted = (view.slots.len()..slots as usize).map(|_| Cell::EMPTY);
     (view.slots.iter().zip(0..))
         .map(|(slot, place)| {
-            let value = slot.value.as_ref().map_or(0, |value| namer.name(place, value));
+            let lacking = if slot.void { Cell::VOID } else { 0 };
+            let value = slot.value.as_ref().map_or(lacking, |value| namer.name(place, value));
             Cell { seq: slot.seq, value }
         })
         .chain(unlisted)

@@ -9,7 +9,7 @@ use std::collections::{HashMap, HashSet};
 use super::chain::Chain;
 use super::order::Placed;
 use super::{Kind, Verdict};
-use crate::history::{History, Node, Outcome, Seq, Time, Update, Value};
+use crate::history::{Cell, History, Node, Outcome, Seq, Time, Update, Value};
 
 /// What is known about one seq of the slot.
 #[derive(Default)]
@@ -105,7 +105,12 @@ fn check_values(
         let Some(value) = at.value else { continue };
         let Some(&update) = by_value.get(&value) else {
             let example = || format!("slot {slot} has value {value} at seq {seq}");
-            if !inherited.contains(&value) {
+            if value == Cell::VOID {
+                // One that was there before the run may be an earlier key's.
+                if newest.is_some() || !inherited.contains(&value) {
+                    verdict.add(Kind::Void, || format!("slot {slot} at seq {seq}"));
+                }
+            } else if !inherited.contains(&value) {
                 verdict.add(Kind::Forged, example);
             } else if let Some(newest) = newest {
                 verdict.add(Kind::ArrivalOrder, || format!("{}, after {newest}", example()));

@@ -23,6 +23,8 @@ pub enum Kind {
     TwoValues,
     #[error("P3: a slot holds a value that its owner was never given")]
     Forged,
+    #[error("P3: a correct owner's slot is void")]
+    Void,
     #[error("P4: a node's scan went backward")]
     Backward,
     #[error("P5: an operation failed at a correct node")]

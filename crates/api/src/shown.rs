@@ -1,0 +1,58 @@
+//! A snapshot, and the marks that its slots are sent with.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::{Equivocation, Seq};
+use stillframe_core::members::Members;
+use stillframe_core::{NodeId, Snapshot};
+
+/// A snapshot as clients get it.
+#[derive(Clone)]
+pub(crate) struct Shown {
+    pub snapshot: Arc<Snapshot>,
+    /// The slots to mark `equivocated`. That is this node's own knowledge, and no part of the view.
+    equivocators: Members,
+}
+
+pub(crate) type Name = (Digest, usize, Members);
+
+impl Shown {
+    pub fn new(snapshot: Arc<Snapshot>, evidence: &[Equivocation]) -> Self {
+        Self { snapshot, equivocators: evidence.iter().map(|proof| proof.0.entry.slot).collect() }
+    }
+
+    /// Equal names mean equal slots.
+    pub fn name(&self) -> Name {
+        let Self { snapshot, equivocators } = self;
+        (snapshot.certificate.ballot.view, snapshot.values.len(), equivocators.clone())
+    }
+
+    pub fn slot(&self, slot: NodeId) -> Row<'_> {
+        let (seq, void) = (self.snapshot.view.seq(slot), self.snapshot.is_void(slot));
+        let value = (seq > 0 && !void).then(|| &self.snapshot.values[usize::from(slot)]);
+        Row { slot, seq, value, equivocated: self.equivocators.contains(slot), void }
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Row<'_>> {
+        self.snapshot.slots().map(|(slot, ..)| self.slot(slot))
+    }
+}
+
+/// One slot of an answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a> {
+    pub slot: NodeId,
+    pub seq: Seq,
+    pub value: Option<&'a Bytes>,
+    pub equivocated: bool,
+    pub void: bool,
+}
+
+impl Row<'_> {
+    /// The keys that are sent as `true`. A false one is left out.
+    pub fn marks(self) -> impl Iterator<Item = &'static str> {
+        self.equivocated.then_some("equivocated").into_iter().chain(self.void.then_some("void"))
+    }
+}

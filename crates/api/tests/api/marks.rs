@@ -1,0 +1,72 @@
+//! Void slots, and the mark on a proven equivocator's slot.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde_json::json;
+use stillframe_client::{Format, View};
+use stillframe_core::Snapshot;
+use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::Entry;
+
+use crate::fixture::{Served, ask, assert_shows, equivocation, healthy};
+use crate::snapshots::{after, refilled};
+
+/// `base` with a rival of the slot's value joined in. Its seq must be even.
+fn voided(base: &Snapshot, slot: u16) -> Arc<Snapshot> {
+    let mut next = base.clone();
+    assert!(next.view.join(&Entry { slot, seq: base.view.seq(slot), digest: Digest::of(b"no") }));
+    next.values[usize::from(slot)] = Bytes::new();
+    after(&next, [])
+}
+
+fn marked(view: &View) -> Vec<u16> {
+    view.slots.iter().filter(|slot| slot.equivocated).map(|slot| slot.slot).collect()
+}
+
+#[tokio::test]
+async fn a_void_slot_has_a_seq_and_no_value_in_every_kind_of_answer() {
+    let mut node = Served::start(64).await;
+    let whole = refilled(&after(&node.genesis, []), 5000);
+    let void = voided(&whole, 1);
+    let expected = json!({"slot": 1, "seq": 3, "value": null, "void": true});
+    let (_, body) = node.showing(&void, ask(node.address, "GET /v1/scan", b"")).await;
+    assert_eq!(body["slots"][1], expected);
+
+    node.inbox.advanced(void.clone());
+    for format in [Format::Json, Format::Cbor] {
+        let client = node.client.clone().with_format(format);
+        assert_shows(&node.showing(&void, client.scan()).await.unwrap(), &void);
+        let scanner = client.scanner();
+        for snapshot in [&whole, &void, &void, &refilled(&void, 9)] {
+            assert_shows(&node.showing(snapshot, scanner.scan()).await.unwrap(), snapshot);
+        }
+    }
+    let mut watch = node.client.watch(Duration::ZERO).await.unwrap();
+    assert_shows(&watch.next().await.unwrap(), &void);
+    let overview = ask(node.address, "GET /v1/overview?slot=1", b"");
+    let (_, body) = node.stalled(&healthy(), overview).await;
+    assert_eq!((&body["chosen"], &body["slots"][1]["void"]), (&expected, &json!(true)));
+}
+
+#[tokio::test]
+async fn a_mark_comes_and_goes_though_the_view_stays_the_same() {
+    for format in [Format::Json, Format::Cbor] {
+        let mut node = Served::start(64).await;
+        let snapshot = voided(&refilled(&after(&node.genesis, []), 5000), 2);
+        node.inbox.advanced(snapshot.clone());
+        let client = node.client.clone().with_format(format);
+        let (first, second) = (client.scanner(), client.scanner());
+        let mut watch = client.watch(Duration::ZERO).await.unwrap();
+        for liars in [&[][..], &[2], &[2, 63], &[63], &[]] {
+            node.inbox.set_evidence(liars.iter().map(|slot| equivocation(*slot)).collect());
+            let view = node.showing(&snapshot, client.scan()).await.unwrap();
+            assert_eq!(marked(&view), liars);
+            for scanner in [&first, &second] {
+                assert!(node.showing(&snapshot, scanner.scan()).await.unwrap() == view);
+            }
+            assert!(watch.next().await.unwrap() == view);
+        }
+    }
+}
