@@ -20,9 +20,10 @@ fn recertify(view: &mut View, change: impl FnOnce(&mut Certificate)) {
     let proof = view.proof.as_mut().unwrap();
     let mut certificate: Certificate =
         borsh::from_slice(&BASE64.decode_to_vec(&proof.certificate).unwrap()).unwrap();
+    let lacking = |void| if void { Digest::VOID } else { Digest::default() };
     let versions = view.slots.iter().map(|slot| Version {
         seq: slot.seq,
-        digest: slot.value.as_deref().map(Digest::of).unwrap_or_default(),
+        digest: slot.value.as_deref().map_or(lacking(slot.void), Digest::of),
     });
     certificate.ballot.view = lattice::View(versions.collect()).hash();
     view.id = hex::encode(certificate.ballot.view.0);
@@ -66,9 +67,18 @@ async fn only_a_view_that_a_quorum_of_this_roster_signed_is_verified() {
     };
     assert_fails(&changed(&rehashed), 1, "did not sign it");
 
+    let voided = |view: &mut View| (view.slots[1].value, view.slots[1].void) = (None, true);
+    assert_fails(&changed(&voided), 1, "not the ones that were certified");
+    assert_fails(&changed(&|view| view.slots[1].void = true), 1, "slot 1");
+    assert_fails(
+        &changed(&|view| view.slots[0].void = true),
+        1,
+        "not the ones that were certified",
+    );
+
     // With the members' own keys, three signatures pass and two do not.
     let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
-    let signed_by = |signers: u16| {
+    let signed_by = |signers: u16, edit: &dyn Fn(&mut View)| {
         let sign = |certificate: &mut Certificate| {
             let topic = Statement::Vote(&certificate.ballot).topic(&roster);
             let share = |node: u16| {
@@ -77,8 +87,12 @@ async fn only_a_view_that_a_quorum_of_this_roster_signed_is_verified() {
             };
             certificate.votes = roster.add_up((0..signers).map(share).collect::<Vec<_>>().iter());
         };
-        changed(&|view| recertify(view, sign))
+        changed(&|view| {
+            edit(view);
+            recertify(view, sign);
+        })
     };
-    printed(signed_by(3));
-    assert_fails(&signed_by(2), 1, "2 signers, and a quorum is 3");
+    printed(signed_by(3, &|_| ()));
+    printed(signed_by(3, &voided));
+    assert_fails(&signed_by(2, &|_| ()), 1, "2 signers, and a quorum is 3");
 }

@@ -113,7 +113,12 @@ async fn records_that_make_no_sense_are_reported_and_kept() {
     let bad_roster_header = vec![first, &[0xff, 1]];
 
     for records in [unknown_kind, cut_short, two_checkpoints, bad_roster_header] {
-        Log::create(Locked::take(&data).unwrap(), sound.header.identity, &records).unwrap();
+        // Not in `data`: a child that another test is starting would keep this process's lock.
+        let aside = tempfile::tempdir().unwrap();
+        Log::create(Locked::take(aside.path()).unwrap(), sound.header.identity, &records).unwrap();
+        for file in ["log", "receipt"] {
+            fs::copy(aside.path().join(file), data.join(file)).unwrap();
+        }
         cluster.start_all().await;
         assert_eq!(cluster.metric(3, "stillframe_disk_damaged").await, 1.0);
         cluster.process(3).logs("holds records that this node cannot use").await;

@@ -6,6 +6,7 @@ mod common;
 mod commands;
 mod datagrams;
 mod disks;
+mod evidence;
 mod formats;
 mod mistakes;
 mod neighbours;

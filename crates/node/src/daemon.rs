@@ -21,6 +21,7 @@ use crate::clients;
 use crate::crossing::crossing;
 use crate::datagram::Endpoint;
 use crate::driver::Driver;
+use crate::evidence::Evidence;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::post::Post;
 use crate::reads::{Alarm, Reads, Sorter};
@@ -95,6 +96,8 @@ fn serve<P: Machine>(
     let (handle, mut inbox) =
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     inbox.set_volatile(volatile);
+    let evidence = Evidence::open(&config.folder.data(), site.roster())?;
+    inbox.set_evidence(evidence.proofs());
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         members = roster.voters().len(),
@@ -125,6 +128,7 @@ fn serve<P: Machine>(
         reporter: Reporter::start(status),
         metrics: peers.clone(),
         roster_file: RosterFile::spawn(config.folder.clone(), config.roster.clone())?,
+        evidence,
         transport,
         config,
     };

@@ -7,12 +7,14 @@ use anyhow::Result;
 use stillframe_api::Command;
 use stillframe_config::{Config, read_proof};
 use stillframe_core::handover::{Note, Tidings};
+use stillframe_core::lattice::Equivocation;
 use stillframe_core::message::Lane;
 use stillframe_core::roster::SigningKey;
 use stillframe_core::{Machine, Message, NodeId, Output, Roster, Time};
 
 use crate::allowance::Allowances;
 use crate::crossing::{Giver, Taker};
+use crate::evidence::Evidence;
 use crate::metrics::PeerMetrics;
 use crate::post::{Parcel, Post};
 use crate::reads::ForReads;
@@ -51,6 +53,7 @@ pub struct Driver<P> {
     /// Its roster is the one that the transport follows.
     pub config: Config,
     pub roster_file: RosterFile,
+    pub evidence: Evidence,
 }
 
 impl<P: Machine> Driver<P> {
@@ -86,6 +89,7 @@ impl<P: Machine> Driver<P> {
 
             if self.reporter.deadline() <= now {
                 let status = self.core.status(now);
+                self.exchange_evidence(now, &status.equivocations);
                 self.allowances.set_shunned(&status.unread);
                 let proofs = status.equivocations.iter();
                 self.allowances.set_convicted(proofs.map(|proof| proof.0.entry.slot).collect());
@@ -97,6 +101,15 @@ impl<P: Machine> Driver<P> {
             let deadline = self.core.deadline().min(self.reporter.deadline());
             let is_busy = self.from_reads.has_more();
             self.transport.wait(self.epoch + if is_busy { now } else { deadline })?;
+        }
+    }
+
+    fn exchange_evidence(&mut self, now: Time, known: &[Equivocation]) {
+        if self.evidence.learn(known) {
+            self.requests.inbox.set_evidence(self.evidence.proofs());
+        }
+        if let Some(reminder) = self.evidence.reminder(known, &self.config.roster) {
+            self.core.handle_message(now, self.config.me, reminder);
         }
     }
 
@@ -184,6 +197,9 @@ impl<P: Machine> Driver<P> {
     }
 
     fn change_roster(&mut self, roster: Arc<Roster>) -> Result<()> {
+        // Scans under this roster wait for word of it, so none has a mark that it has cleared.
+        self.evidence.set_roster(&roster);
+        self.requests.inbox.set_evidence(self.evidence.proofs());
         self.requests.inbox.set_roster(roster.clone());
         let (me, number) = (self.config.me, roster.number());
         if roster.keys(me) != self.config.roster.keys(me) {

@@ -11,6 +11,7 @@ mod crossing;
 mod daemon;
 mod datagram;
 mod driver;
+mod evidence;
 mod metrics;
 mod notify;
 mod post;

@@ -35,6 +35,8 @@ async fn values_of_every_size_survive_both_formats() {
         std::sync::Arc::make_mut(&mut snapshot).certificate.ballot.round = round;
         snapshot =
             after(&snapshot, (0..12).map(|i| (i * 25 + shift, random(sizes[(i + shift) % 12]))));
+        // A round also names its roster, which the node must know. The seqs stay as large.
+        Arc::make_mut(&mut snapshot).certificate.ballot.round = (round + 1).min(1 << 35);
         for format in [Format::Cbor, Format::Json] {
             let client = node.client.clone().with_format(format);
             assert_shows(&node.showing(&snapshot, client.scan()).await.unwrap(), &snapshot);
@@ -224,11 +226,7 @@ async fn a_view_that_was_encoded_ahead_is_sent_only_to_a_scan_that_returns_it() 
 #[tokio::test]
 async fn proven_liars_are_no_part_of_the_margin_though_their_votes_may_serve() {
     let mut node = Served::start(10).await;
-    let signed = |slot, value: &[u8]| SignedEntry {
-        entry: Entry { slot, seq: 1, digest: Digest::of(value) },
-        signature: [0; 64],
-    };
-    let proofs = [7, 8, 9].map(|slot| Equivocation(signed(slot, b"a"), signed(slot, b"b")));
+    let proofs = [7, 8, 9].map(equivocation);
     for (not_voting, margin, is_serving, words) in [
         (vec![], 0, true, "would depend on nodes caught lying"),
         (vec![1, 9], -1, true, "only with the votes of nodes caught lying"),

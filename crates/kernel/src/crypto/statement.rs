@@ -30,8 +30,12 @@ pub enum Statement<'a> {
 impl Statement<'_> {
     /// What is signed: it binds the statement's kind, the cluster and the roster's number.
     pub fn topic(&self, roster: &Roster) -> Digest {
-        let listing = roster.listing();
-        hash_of("statement", &(listing.cluster, listing.number, self))
+        self.topic_under(roster, roster.number())
+    }
+
+    /// Its topic under the same cluster's roster with that number.
+    pub(crate) fn topic_under(&self, roster: &Roster, number: u32) -> Digest {
+        hash_of("statement", &(roster.listing().cluster, number, self))
     }
 }
 

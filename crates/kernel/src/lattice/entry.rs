@@ -5,6 +5,7 @@ use bytes::Bytes;
 
 use super::Seq;
 use crate::crypto::{Digest, Signature, Statement};
+use crate::roster::number_at;
 use crate::{NodeId, Roster};
 
 /// The largest value that a slot holds.
@@ -73,11 +74,19 @@ impl Published {
 pub struct Equivocation(pub SignedEntry, pub SignedEntry);
 
 impl Equivocation {
+    /// Whether it convicts the key that `roster` gives the slot. So a proof that was made under the
+    /// roster that its seq belongs to holds under later ones, until that key is replaced.
     pub fn is_valid(&self, roster: &Roster) -> bool {
         let (a, b) = (self.0.entry, self.1.entry);
+        let is_signed_under = |number| {
+            [self.0, self.1].iter().all(|SignedEntry { entry, signature }| {
+                let topic = Statement::Entry(entry).topic_under(roster, number);
+                roster.is_signed(entry.slot, topic, signature)
+            })
+        };
+        let (now, then) = (roster.number(), number_at(a.seq));
         (a.slot, a.seq) == (b.slot, b.seq)
             && a.digest != b.digest
-            && self.0.is_valid(roster)
-            && self.1.is_valid(roster)
+            && (is_signed_under(now) || (then < now && is_signed_under(then)))
     }
 }

@@ -1,0 +1,124 @@
+//! Proof that a site equivocated lasts until its key is replaced, and anyone can check it.
+
+use std::fs;
+
+use base64_simd::STANDARD as BASE64;
+use stillframe_client::View;
+use stillframe_config::{Folder, keys, read_roster};
+use stillframe_core::crypto::encode;
+use stillframe_core::lattice::{Equivocation, Published};
+
+use crate::common::{Cluster, until};
+use crate::rosters::assert_says;
+
+const LIAR: usize = 3;
+
+/// Two entries for the liar's slot, signed with the key of `signer`.
+fn two_values(cluster: &Cluster, signer: usize, values: [&'static str; 2]) -> Vec<u8> {
+    let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
+    let keys = keys::read_secret(&Folder::of(cluster.dir.path(), signer).secret_key()).unwrap();
+    let sign = |value: &'static str| Published::sign(&roster, &keys, LIAR as u16, 6, value.into());
+    let [first, second] = values.map(|value| sign(value).signed_entry());
+    encode(&Equivocation(first, second))
+}
+
+fn marked(view: &View) -> Vec<usize> {
+    view.slots.iter().filter(|slot| slot.equivocated).map(|slot| slot.slot.into()).collect()
+}
+
+async fn until_all_have_stored_it(cluster: &Cluster) {
+    for node in 0..LIAR {
+        let file = cluster.folder(node).join("data/evidence");
+        until("the proof is stored", async || file.exists()).await;
+    }
+}
+
+/// A cluster in which node 0 alone had caught the liar, whose site is now off.
+async fn with_a_proven_liar() -> Cluster {
+    let mut cluster = Cluster::init(4);
+    let lines = [two_values(&cluster, 1, ["a", "b"]), two_values(&cluster, LIAR, ["a", "b"])];
+    let text = format!("{}\n{}\ndamage", hex::encode(&lines[1]), hex::encode(&lines[0]));
+    fs::write(cluster.folder(0).join("data/evidence"), text).unwrap();
+    cluster.start_all().await;
+    cluster.update(1, "one").await;
+    until_all_have_stored_it(&cluster).await;
+    cluster
+}
+
+fn verify(cluster: &Cluster, view: &View) -> Result<String, String> {
+    fs::write(cluster.dir.path().join("saved.json"), serde_json::to_vec(view).unwrap()).unwrap();
+    cluster.operate("verify saved.json --roster=roster.toml")
+}
+
+#[tokio::test]
+async fn the_mark_outlasts_restarts_a_blackout_and_a_lost_disk() {
+    let mut cluster = with_a_proven_liar().await;
+    for stopped in [0..1, 1..2, 2..3, 3..4, 0..4] {
+        stopped.for_each(|node| cluster.kill(node));
+        cluster.start_all().await;
+        for node in 0..LIAR {
+            let client = cluster.client(node);
+            assert_eq!(marked(&client.scan().await.unwrap()), [LIAR]);
+            let names_it = async || client.status().await.unwrap().equivocators == [LIAR as u16];
+            until("the status names the liar", names_it).await;
+        }
+    }
+    cluster.kill(2);
+    fs::remove_dir_all(cluster.folder(2).join("data")).unwrap();
+    cluster.start_all().await;
+    until_all_have_stored_it(&cluster).await;
+    assert_eq!(marked(&cluster.client(2).scan().await.unwrap()), [LIAR]);
+}
+
+#[tokio::test]
+async fn only_a_new_key_clears_the_mark() {
+    let mut cluster = with_a_proven_liar().await;
+    let (client, scanner) = (cluster.client(1).with_proofs(true), cluster.client(1).scanner());
+    let added = cluster.grow().await;
+    let newcomer = cluster.client(added);
+    until("a new site knows", async || marked(&newcomer.scan().await.unwrap()) == [LIAR]).await;
+    assert_eq!(marked(&scanner.scan().await.unwrap()), [LIAR]);
+    let saved = client.scan().await.unwrap();
+
+    let (new, site) = cluster.new_site();
+    cluster.operate(&format!("roster replace {LIAR} {site}")).unwrap();
+    cluster.submit_once_all_are_heard(1).await;
+    assert!(marked(&scanner.scan().await.unwrap()).is_empty());
+    cluster.kill(LIAR);
+    cluster.start_with_roster(new).await;
+    cluster.client(new).update("honest").await.unwrap();
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.ready(1).await;
+    let mut view = cluster.client(1).with_proofs(true).scan().await.unwrap();
+    assert!(marked(&view).is_empty());
+
+    // The old proof still holds, but says nothing against the new key.
+    assert_says(verify(&cluster, &saved).unwrap(), "slot 3 signed two values for seq 6");
+    view.slots[LIAR].equivocated = true;
+    view.proof.as_mut().unwrap().equivocations = saved.proof.unwrap().equivocations;
+    assert_says(verify(&cluster, &view).unwrap_err(), "evidence against slot 3 is false");
+}
+
+#[tokio::test]
+async fn verify_believes_a_mark_only_with_its_evidence() {
+    let mut cluster = with_a_proven_liar().await;
+    let node = format!("--node=http://127.0.0.1:{}", cluster.ports.api(2));
+    let saved = cluster.operate(&format!("scan --proof {node}")).unwrap();
+    assert_says(cluster.operate(&format!("scan {node}")).unwrap(), "3  lying");
+    (0..4).for_each(|node| cluster.kill(node));
+    let changed = |change: &dyn Fn(&mut View)| {
+        let mut view: View = serde_json::from_str(&saved).unwrap();
+        change(&mut view);
+        verify(&cluster, &view)
+    };
+    assert_says(changed(&|_| ()).unwrap(), "Proven: the key of slot 3 signed two values");
+    assert_says(changed(&|view| view.slots[1].equivocated = true).unwrap_err(), "not those");
+    assert_says(changed(&|view| view.slots[3].equivocated = false).unwrap_err(), "not those");
+    for (signer, values) in [(1, ["a", "b"]), (LIAR, ["a", "a"])] {
+        let forged = BASE64.encode_to_string(two_values(&cluster, signer, values));
+        let forge =
+            |view: &mut View| view.proof.as_mut().unwrap().equivocations[0] = forged.clone();
+        assert_says(changed(&forge).unwrap_err(), "is false");
+    }
+}
