@@ -184,7 +184,9 @@ impl Site {
             }
             Ground::Certificate(from, certificate) => {
                 let mut node = self.node.succeed(roster.clone(), None);
-                node.views.handle_certificate(&mut node.base, from, &certificate);
+                // A retired member can show it, and cannot be asked for its view.
+                let holder = if roster.voters().contains(from) { from } else { me };
+                node.views.handle_certificate(&mut node.base, holder, &certificate);
                 (node, certificate)
             }
         };

@@ -61,7 +61,9 @@ impl Sources {
 
     /// A row mate has supplied entries of these slots, which the sources had not.
     pub fn note_missed(&mut self, base: &mut Base, slots: &Members) {
-        let rows: Members = slots.iter().map(|slot| base.cx.grid.row_of(slot) as NodeId).collect();
+        // A hand-over also holds the slots of retired members, which are in no row.
+        let owners = slots.iter().filter(|slot| base.cx.roster.voters().contains(*slot));
+        let rows: Members = owners.map(|slot| base.cx.grid.row_of(slot) as NodeId).collect();
         // If nearly all were late, it is this node that is.
         if self.is_skipping || rows.len() * 4 > self.rows.len().max(4) * 3 {
             return;
