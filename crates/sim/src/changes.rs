@@ -54,6 +54,7 @@ impl World {
         self.note(&[self.processes[pid].id], "fault", format_args!("is GIVEN {roster:?}"));
         if self.processes[pid].is_up() {
             self.hand_note(pid, Note::Next(next));
+            self.wake(pid, self.now());
         }
     }
 

@@ -1,6 +1,7 @@
 //! All that the simulator knows about the shape of messages.
 
 use stillframe_core::crypto::Signature;
+use stillframe_core::handover::Note;
 use stillframe_core::lattice::{Certificate, Published, Seq};
 use stillframe_core::message::{Goods, Share};
 use stillframe_core::{Message, NodeId};
@@ -15,10 +16,15 @@ pub fn kind(message: &Message) -> String {
     }
 }
 
+/// The certificate or the hand-over that the message shows.
 pub fn certificate(message: &Message) -> Option<&Certificate> {
     match message.bare() {
         Message::Certificate(certificate)
         | Message::Supply { goods: Goods::View(certificate, _), .. } => Some(certificate),
+        Message::Handover(note) => match &**note {
+            Note::InForce { proof, .. } => Some(proof),
+            _ => None,
+        },
         _ => None,
     }
 }

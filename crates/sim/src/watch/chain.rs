@@ -24,6 +24,12 @@ impl Chain {
         self.0.get(&ballot.height()) == Some(&ballot.view)
     }
 
+    /// The lowest ballot of `round`.
+    pub fn first_in(&self, round: Round) -> Option<Height> {
+        let (height, _) = self.0.range(Height { round, weight: 0 }..).next()?;
+        (height.round == round).then_some(*height)
+    }
+
     /// R7: forgets the ballots that are no higher than one of `certified` from before `round`.
     pub fn forget_passed_over(&mut self, certified: &Self, round: Round) {
         let passed = certified.0.range(..Height { round, weight: 0 }).next_back();

@@ -38,10 +38,15 @@ impl Entries {
         known.len() > 1
     }
 
+    /// Whether the entry has been on the wire with its owner's signature.
+    pub fn is_signed(&self, entry: &Entry) -> bool {
+        let mut known = self.signed.get(&(entry.slot, entry.seq)).into_iter().flatten();
+        known.any(|signed| signed.entry == *entry)
+    }
+
     /// Whether a client has handed the entry's owner its value.
     pub fn is_an_update(&self, entry: &Entry) -> bool {
-        self.updates
-            .get(&entry.slot)
-            .is_some_and(|values| values.iter().rfind(|it| **it == entry.digest).is_some())
+        let mut values = self.updates.get(&entry.slot).into_iter().flatten().rev();
+        values.any(|value| *value == entry.digest)
     }
 }

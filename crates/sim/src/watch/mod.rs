@@ -2,20 +2,21 @@
 
 mod chain;
 mod entries;
+mod shares;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stillframe_core::crypto::{Digest, encode};
+use stillframe_core::crypto::Digest;
 use stillframe_core::io::{Halt, Standing};
-use stillframe_core::lattice::{Ballot, Certificate, Cut, Height, LIVE_ROUNDS, View};
+use stillframe_core::lattice::{Certificate, Entry, Height, View};
 use stillframe_core::members::Members;
-use stillframe_core::message::Subject;
 use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
 
 use self::chain::Chain;
 use self::entries::Entries;
+use self::shares::Shares;
 use crate::process::{Parcel, Pid, Process};
 use crate::wire;
 
@@ -44,9 +45,10 @@ pub struct Watch {
     enabled: bool,
     violation: Option<Violation>,
     certified: Chain,
-    /// What each member has voted for under each roster, since it last lost its disk.
-    votes: BTreeMap<(NodeId, u32), Chain>,
+    shares: Shares,
     entries: Entries,
+    /// Entries of honest slots that have been found to be their owners'.
+    owned: BTreeSet<Entry>,
     /// Every certified view that a node has given out, by weight.
     views: BTreeMap<u64, View>,
     /// Values that are known to match their digests.
@@ -68,8 +70,8 @@ impl Watch {
             enabled,
             violation: None,
             certified: Chain::default(),
-            votes: BTreeMap::new(),
-
+            shares: Shares::default(),
+            owned: BTreeSet::new(),
             entries: Entries::default(),
             views: BTreeMap::new(),
             values: BTreeMap::new(),
@@ -104,8 +106,9 @@ impl Watch {
         self.entries.note_update(id, value);
     }
 
-    pub(crate) fn forget_votes(&mut self, id: NodeId) {
-        self.votes.retain(|(voter, _), _| *voter != id);
+    /// The last snapshot that an honest member gave out.
+    pub fn snapshot(&self, id: NodeId) -> Option<&Arc<Snapshot>> {
+        self.last_snapshots.get(&id)
     }
 
     pub(crate) fn sent(
@@ -136,36 +139,8 @@ impl Watch {
                 self.report(entry.slot, "equivocation", format!("signed seq {} twice", entry.seq));
             }
         }
-        match wire::share(message).filter(|share| share.voter == id).map(|share| share.subject) {
-            Some(Subject::Cut(cut)) => self.vouch(sender, &cut),
-            Some(Subject::Ballot(ballot)) => self.vote(sender, &ballot),
-            None => {}
-        }
-    }
-
-    /// R15: its shard is on its disk, unless a checkpoint of a late enough round has replaced it.
-    fn vouch(&mut self, voter: &Process, cut: &Cut) {
-        let is_passed =
-            || voter.disk.checkpoint_round().is_some_and(|it| it >= cut.round + LIVE_ROUNDS);
-        if cut.coding().is_some_and(|coding| !voter.disk.holds(&encode(&coding))) && !is_passed() {
-            self.report(voter.id, "unsynced", "vouched before its shard was synced".into());
-        }
-    }
-
-    /// R7 and R8, seen from outside: a voter's ballots form a chain across restarts, and the
-    /// height of this one, or of a higher one, stands in a record that it has synced.
-    fn vote(&mut self, voter: &Process, ballot: &Ballot) {
-        if voter.amnesiac {
-            return;
-        }
-        let votes = self.votes.entry((voter.id, self.roster.number())).or_default();
-        let is_repeated = votes.holds(ballot);
-        votes.forget_passed_over(&self.certified, ballot.round);
-        if let Err(both) = votes.add(ballot) {
-            self.report(voter.id, "votes", format!("voted for {both}"));
-        }
-        if !is_repeated && voter.disk.voted().is_none_or(|voted| voted < ballot.height()) {
-            self.report(voter.id, "unsynced", format!("sent a vote for {ballot:?} before a sync"));
+        if let Some(share) = wire::share(message).filter(|share| share.voter == id) {
+            self.share(sender, share.subject);
         }
     }
 
@@ -212,12 +187,13 @@ impl Watch {
             if entry.is_void() && value.is_empty() && !is_honest {
                 continue;
             }
-            if is_honest
-                && !self.values.contains_key(&entry.digest)
-                && !self.entries.is_an_update(&entry)
-            {
-                return self
-                    .fail("forgery", format!("{entry:?} is certified, and is not its owner's"));
+            if is_honest && self.owned.insert(entry) {
+                // A member that is a quorum by itself need not send its entries.
+                let is_signed = self.entries.is_signed(&entry) || self.roster.quorum() == 1;
+                if !is_signed || !self.entries.is_an_update(&entry) {
+                    let detail = format!("{entry:?} is certified, and is not its owner's");
+                    return self.fail("forgery", detail);
+                }
             }
             if !self.values.get(&entry.digest).is_some_and(|known| is_same(known, value)) {
                 if Digest::of(value) != entry.digest {
