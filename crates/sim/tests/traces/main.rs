@@ -1,13 +1,16 @@
-//! Schedules that broke drafts of the protocol, scripted on four nodes.
+//! Schedules that broke drafts of the protocol, and forgeries, scripted on four nodes.
 //!
-//! X, Y and Z are correct. B is the lead at the start, and lies in some scripts. Each test asserts
-//! that it reached the situation that it is about. The simulator checks its invariants throughout.
+//! X, Y and Z are correct. B is the first cutter at the start, and lies in some scripts. Each test
+//! asserts that it reached the situation that it is about. The simulator checks its invariants throughout.
 
-mod leads;
-mod lies;
+mod cutters;
+mod lapses;
 mod owners;
-mod refusals;
+mod polls;
 mod restarts;
 mod rosters;
+#[path = "../script/mod.rs"]
 mod script;
+mod seals;
 mod votes;
+mod vouches;

@@ -9,6 +9,8 @@ use crate::script::{carries_entry_of, cluster, entries_of, is};
 #[test]
 fn an_entry_from_before_a_restart_is_certified_after_it_and_is_no_twin() {
     let (mut script, [b, x, y, z]) = cluster();
+    // Its seq must still be in the window once the restart has used up its rounds.
+    script.urge(x, 20);
     script.block(Verdict::Hold, move |_, _, message| carries_entry_of(message, x));
     script.update(x);
     script.until("X signs", |world| !entries_of(world, x).is_empty());

@@ -1,15 +1,17 @@
 //! Coming back (R10 to R12).
 
 use stillframe_core::io::Standing;
+use stillframe_core::lattice::{Round, seq_of};
 use stillframe_core::{Message, NodeId, Tuning};
 use stillframe_sim::chaos::RECOVERY_MAX;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::process::Pid;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
-use crate::lies;
+use crate::polls::{from_the_past, witness};
 use crate::script::{
-    Script, carries_entry_of, cluster, cluster_with, entries_of, is, sent_by, votes_of,
+    Mode, Script, carries_entry_of, cluster, cluster_with, entries_of, is, is_of_a_round, sent_by,
+    vote_in, votes_of, vouches_of,
 };
 
 #[test]
@@ -21,8 +23,8 @@ fn a_node_that_was_rolled_back_does_not_answer_a_scan() {
     let (seq, _) = script.answer(update).saved.unwrap();
 
     script.block(Verdict::Drop, move |from, to, _| from == y || to == y || to == b);
-    script.set_paused(b, true);
-    script.watch.dishonest.insert(b as NodeId);
+    script.cast(&[b], Mode::Silent);
+    let witness = witness(&script, b);
     script.wait(ms(10));
     script.swap_disk(x, backup);
     script.start(x);
@@ -30,8 +32,7 @@ fn a_node_that_was_rolled_back_does_not_answer_a_scan() {
     for _ in 0..1000 {
         script.forget();
         script.wait(ms(10));
-        let replies =
-            sent_by(&script, z).filter_map(|it| lies::answer_from_the_past(&script, b, it));
+        let replies = sent_by(&script, z).filter_map(|it| from_the_past(&witness, it));
         for reply in Vec::from_iter(replies) {
             script.send(b, &[z as NodeId], reply);
             lies_told += 1;
@@ -41,7 +42,7 @@ fn a_node_that_was_rolled_back_does_not_answer_a_scan() {
     assert!(script.clients.answer(scan).is_none());
 
     script.unblock();
-    script.set_paused(b, false);
+    script.plot().mode = Mode::Honest;
     assert!(script.answer(scan).view.seq(y as NodeId) >= seq);
     script.finish(&[x, y, z]);
 }
@@ -63,15 +64,20 @@ fn an_owner_signs_no_seq_twice_across_a_blackout() {
     script.finish(&[x, y, z]);
 }
 
-/// Returns r. No ballot of a round after r+1 reaches anyone.
-fn wipe_and_stop_at_r_plus_1(script: &mut Script, x: Pid) -> u64 {
-    let r = script.round();
+/// No share of a round after `last` reaches anyone.
+fn stop_at(script: &mut Script, last: Round) {
     script.block(Verdict::Drop, move |_, _, message| {
-        wire::proposal(message).is_some_and(|ballot| ballot.round > r + 1)
+        wire::share(message).is_some_and(|share| share.subject.round() > last)
     });
+}
+
+/// Returns r, the round before the wipe.
+fn wipe_and_stop_at_r_plus_3(script: &mut Script, x: Pid) -> Round {
+    let r = script.round();
+    stop_at(script, r + 3);
     script.swap_disk(x, Vec::new());
     script.start(x);
-    script.until("X holds round r+1", |world| world.status(x).unwrap().round == r + 1);
+    script.until("X holds round r+3", |world| world.status(x).unwrap().round == r + 3);
     r
 }
 
@@ -82,7 +88,7 @@ fn assert_x_stays_blank(script: &mut Script, x: Pid, y: Pid) {
     let scan = script.scan(y);
     script.wait(ms(10_000));
     assert!(is(script, x, Standing::Blank));
-    assert_eq!(votes_of(script, x).count(), 0);
+    assert_eq!(votes_of(script, x).count() + vouches_of(script, x).count(), 0);
     assert!(script.clients.answer(scan).is_none());
 }
 
@@ -105,9 +111,7 @@ fn a_wiped_node_does_not_make_up_a_quorum() {
 #[test]
 fn a_wiped_node_that_crashes_while_catching_up_is_still_blank() {
     let (mut script, [b, x, y, z]) = cluster();
-    wipe_and_stop_at_r_plus_1(&mut script, x);
-    script.update(y);
-    script.until("X has half a disk", |world| !world.processes[x].disk.durable.is_empty());
+    wipe_and_stop_at_r_plus_3(&mut script, x);
     script.crash(b);
     script.restart(x);
     assert_x_stays_blank(&mut script, x, y);
@@ -116,9 +120,75 @@ fn a_wiped_node_that_crashes_while_catching_up_is_still_blank() {
 }
 
 #[test]
+fn a_disk_that_does_not_remember_a_certified_vote_is_blank_from_then_on() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let backup = script.processes[x].disk.durable.clone();
+    script.crash(b);
+    let update = script.update(y);
+    script.answer(update);
+    script.wait(ms(100));
+    script.swap_disk(x, backup.clone());
+    script.start(x);
+    assert!(is(&script, x, Standing::CatchingUp));
+    script.until("X sees its vote", |world| is(world, x, Standing::Blank));
+    assert_ne!(script.processes[x].disk.durable, backup);
+    script.restart(x);
+    assert!(is(&script, x, Standing::Blank));
+    assert_x_stays_blank(&mut script, x, y);
+    script.start(b);
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn answers_from_before_a_start_give_no_floor_and_no_muster() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.restart(x);
+    script.until("X votes again", |world| is(world, x, Standing::Voting));
+    let mut old = script.transport.log.clone().unwrap();
+    old.retain(|parcel| matches!(parcel.message, Message::Answer(_)));
+    assert!([b, y, z].iter().all(|pid| old.iter().any(|it| usize::from(it.from) == *pid)));
+
+    script.block(Verdict::Drop, |_, _, message| matches!(message, Message::Answer(_)));
+    script.restart(x);
+    old.iter().for_each(|parcel| script.deliver(x, parcel));
+    script.urge(y, script.round() + 8);
+    script.wait(ms(2000));
+    assert!(is(&script, x, Standing::CatchingUp));
+    assert_eq!(script.status(x).unwrap().round, script.round());
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
+fn a_muster_needs_the_locks_of_all_but_f() {
+    let (mut script, [_, x, y, z]) = cluster();
+    script.blackout(&[x, y]);
+    script.wait(ms(5000));
+    assert!(sent_by(&script, y).any(|it| matches!(it, Message::Answer(_))));
+    assert!([x, y].iter().all(|pid| is(&script, *pid, Standing::CatchingUp)));
+    script.start(z);
+    script.finish(&[x, y, z]);
+}
+
+/// It may have signed in round r+1 before it stopped.
+#[test]
+fn a_restarted_owner_signs_nothing_below_its_floor() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let r = script.round();
+    stop_at(&mut script, r);
+    script.restart(x);
+    script.update(x);
+    script.wait(ms(3000));
+    assert!(is(&script, x, Standing::Mustered) && entries_of(&script, x).is_empty());
+    stop_at(&mut script, r + 1);
+    script.until("X signs", |world| !entries_of(world, x).is_empty());
+    assert_eq!(entries_of(&script, x)[0].seq, seq_of(r + 2));
+    script.finish(&[b, x, y, z]);
+}
+
+#[test]
 fn an_owner_whose_entry_was_sealed_without_it_votes_after_a_blackout() {
     let (mut script, [_, x, y, z]) = cluster();
-    script.block(Verdict::Drop, move |_, to, _| to == x);
+    script.block(Verdict::Drop, move |_, to, message| to == x || vote_in(message).is_some());
     let weight = script.watch.height().weight;
     script.update(x);
     script.until("the others lock it", |world| {
@@ -127,21 +197,22 @@ fn an_owner_whose_entry_was_sealed_without_it_votes_after_a_blackout() {
     script.blackout(&[x, y, z]);
     script.forget();
     script.finish(&[x, y, z]);
-    assert!(script.status(x).unwrap().lead == x as NodeId || votes_of(&script, x).count() > 0);
+    assert!(votes_of(&script, x).count() > 0);
 }
 
-/// Its lost vote in round r+1 could still complete a certificate that its new lock does not cover.
+/// Its lost vote or shard of round r+1 could still matter to a certificate of round r+3.
 #[test]
-fn a_wiped_node_does_not_vote_again_at_r_plus_1() {
+fn a_wiped_node_does_not_vote_again_before_r_plus_4() {
     let (mut script, [b, x, y, z]) = cluster();
-    let r = wipe_and_stop_at_r_plus_1(&mut script, x);
+    let r = wipe_and_stop_at_r_plus_3(&mut script, x);
     script.wait(ms(3000));
-    assert_eq!(script.round(), r + 1);
+    assert_eq!(script.round(), r + 3);
     assert!(is(&script, x, Standing::Blank));
+    assert_eq!(votes_of(&script, x).count() + vouches_of(&script, x).count(), 0);
 
     script.unblock();
     script.until("X votes again", |world| is(world, x, Standing::Voting));
-    assert!(script.status(x).unwrap().round >= r + 2);
+    assert!(script.status(x).unwrap().round >= r + 4);
     script.finish(&[b, x, y, z]);
 }
 
@@ -164,9 +235,9 @@ fn a_value_that_no_disk_holds_whole_survives_a_blackout_and_a_dead_node() {
     }
 }
 
-/// B is the lead and votes, but neither hears nor calls the two that restart.
+/// B and an accomplice vote, but neither hear nor speak to the two that restart.
 #[test]
-fn restarted_nodes_that_the_lead_ignores_muster_with_each_other() {
+fn restarted_nodes_that_two_others_ignore_muster_with_each_other() {
     let mut world = World::new(Setup::new(7));
     world.clients.loads.fill(Load { updates_per_second: 50.0, ..Load::default() });
     world.start_all();
@@ -194,14 +265,10 @@ fn a_wiped_node_has_a_whole_view_on_disk_when_it_votes_again() {
     let (mut script, [b, x, y, z]) =
         cluster_with(Tuning { code_from_bytes: 1, ..Tuning::default() });
     script.clients.loads[y].values = ValueKind::Random(4096);
-    wipe_and_stop_at_r_plus_1(&mut script, x);
-    script.update(y);
-    // Its first write is a checkpoint in any case, so that must come earlier.
-    script.until("X stores a shard", |world| !world.processes[x].disk.durable.is_empty());
     let weight = script.watch.height().weight;
-    script.block(Verdict::Drop, move |_, _, message| {
-        wire::proposal(message).is_some_and(|it| it.weight == weight)
-    });
+    script.update(y);
+    wipe_and_stop_at_r_plus_3(&mut script, x);
+    script.unblock();
     script.until("X votes again", |world| is(world, x, Standing::Voting));
 
     assert!(script.watch.height().weight > weight);
@@ -215,17 +282,20 @@ fn a_wiped_node_has_a_whole_view_on_disk_when_it_votes_again() {
 fn a_rebuilding_voter_drops_a_view_that_later_rounds_have_passed_over() {
     let tuning = Tuning { code_from_bytes: 1, ..Tuning::default() };
     let (mut script, [b, x, y, z]) = cluster_with(tuning);
-    let is_sealed = |it: &Message| wire::proposal(it).is_some() && !wire::seals(it).is_empty();
-    script.block(Verdict::Drop, move |_, to, message| to != x && is_sealed(message));
-    script.set_disk(b, ms(1), true);
+    // Only X gets the seal, and no one gets X's vote.
+    script.block(Verdict::Drop, move |from, to, message| {
+        to != x && (wire::share(message).is_some() || (from == x && is_of_a_round(message)))
+    });
     script.update(y);
     script.until("X votes", |world| votes_of(world, x).any(|it| it.weight > 0));
     script.blackout(&[]);
-    script.set_disk(b, ms(1), false);
+    script.unblock();
     [b, y, z].into_iter().for_each(|pid| script.start(pid));
     script.wait(ms(3000));
     script.forget();
     script.start(x);
-    script.until("X votes without the entry", |world| votes_of(world, x).any(|it| it.weight == 0));
+    script.until("X votes again", |world| is(world, x, Standing::Voting));
+    script.urge(y, script.round() + 1);
+    assert!(votes_of(&script, x).any(|it| it.weight == 0), "it votes without the entry");
     script.finish(&[b, x, y, z]);
 }

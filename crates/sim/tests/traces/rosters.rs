@@ -5,7 +5,8 @@ use std::sync::Arc;
 use stillframe_core::crypto::{Digest, SecretKeys, Statement, encode};
 use stillframe_core::handover::{Bid, Decision, Note, Pledge, Progress};
 use stillframe_core::io::Standing;
-use stillframe_core::lattice::Certificate;
+use stillframe_core::lattice::{Certificate, Published, Seal, Warrant};
+use stillframe_core::message::Read;
 use stillframe_core::roster::{Change, number_at};
 use stillframe_core::{Message, NodeId, Roster};
 use stillframe_sim::changes::Step;
@@ -14,7 +15,7 @@ use stillframe_sim::network::Geography;
 use stillframe_sim::process::Pid;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
-use crate::script::{Script, cluster, is, sent_by};
+use crate::script::{Mode, Script, cluster, is, sent_by, vote_in, votes_of, vouch_in};
 
 /// The next roster, with the same members.
 fn renewal(world: &World) -> Arc<Roster> {
@@ -34,14 +35,18 @@ fn is_decision(message: &Message) -> bool {
 }
 
 fn hand_over_in(message: &Message) -> Option<&Certificate> {
-    let Note::InForce { proof, .. } = note_in(message)? else { return None };
-    proof.ballot.successor.map(|_| proof)
+    wire::certificate(message).filter(|it| it.ballot.successor.is_some())
 }
 
-/// `maker`, the lead, makes a hand-over, and nothing that it says after that gets out.
+fn votes_to_hand_over(message: &Message) -> bool {
+    vote_in(message).is_some_and(|ballot| ballot.successor.is_some())
+}
+
+/// `maker` alone gets the votes for a hand-over, and nothing that it says after that gets out.
 fn hide_hand_over(script: &mut Script, maker: Pid, next: &Roster) {
-    script.block(Verdict::Hold, move |from, _, message| {
-        from == maker && (hand_over_in(message).is_some() || matches!(message, Message::Under(..)))
+    script.block(Verdict::Hold, move |from, to, message| {
+        let is_later = hand_over_in(message).is_some() || matches!(message, Message::Under(..));
+        (from == maker && is_later) || (to != maker && votes_to_hand_over(message))
     });
     script.submit(maker, next);
     script.until("a hand-over", |world| is_under(world, maker, 1));
@@ -68,18 +73,23 @@ fn a_member_that_hears_of_no_change_gets_no_fresh_view_of_the_old_roster() {
     let next = renewal(&script);
     // Y and Z have closed, and neither they nor X learn of the hand-over that B has made.
     script.block(Verdict::Hold, move |from, to, message| match message {
-        Message::Handover(_) => to == x || hand_over_in(message).is_some(),
+        _ if hand_over_in(message).is_some() => true,
+        Message::Handover(_) => to == x,
         Message::Under(..) => from == b,
-        _ => false,
+        _ => to != b && votes_to_hand_over(message),
     });
     script.submit(b, &next);
     script.until("a hand-over", |world| is_under(world, b, 1));
     script.forget();
     let (scan, update) = (script.scan(x), script.update(x));
     script.wait(ms(5000));
-    let is_answer = |it: &Message| matches!(it, Message::Answer { .. } | Message::Tagged { .. });
-    assert!(sent_by(&script, x).any(|it| matches!(it, Message::Plea(_))));
-    assert!(!sent_by(&script, y).chain(sent_by(&script, z)).any(is_answer));
+    let tags = |it: &Message| match it {
+        Message::Read(Read::Stated { tags, .. }) => Some(tags.len()),
+        _ => None,
+    };
+    for pid in [y, z] {
+        assert_eq!(sent_by(&script, pid).filter_map(tags).max(), Some(0), "it is asked in vain");
+    }
     assert!(script.clients.answer(scan).is_none() && script.clients.answer(update).is_none());
     script.finish(&[b, x, y, z]);
 }
@@ -89,29 +99,36 @@ fn a_larger_hand_over_that_surfaces_late_is_joined() {
     let (mut script, [b, x, y, z]) = cluster();
     let (next, early) = (renewal(&script), script.update(y));
     script.answer(early);
-    hide_hand_over(&mut script, b, &next);
 
-    // The other three seal an entry of X's, and one of them hands that over too.
-    script.block(Verdict::Hold, move |from, to, message| {
-        from == b
-            || to == b
-            || (wire::proposal(message).is_some() && wire::seals(message).is_empty())
-            || hand_over_in(message).is_some()
-            || matches!(message, Message::Under(..))
-    });
+    // Z alone has a seal on an entry of X's, so the others hand over without it.
+    let (maker, weight) = (z, script.watch.height().weight);
+    let hides_seal = move |from, to, message: &Message| {
+        (to != z && vouch_in(message).is_some())
+            || (from == z && matches!(message, Message::Seal(_)))
+    };
+    script.block(Verdict::Drop, hides_seal);
     let late = script.update(x);
-    script.until("X's entry is signed", |world| {
-        sent_by(world, x).any(|it| !wire::entries(it).is_empty())
-    });
+    script.until("Z votes for it", |world| votes_of(world, z).any(|it| it.weight > weight));
     script.cancel(late);
-    script.until("another hand-over", |world| [x, y, z].iter().any(|pid| is_under(world, *pid, 1)));
-    let maker = [x, y, z].into_iter().find(|pid| is_under(&script, *pid, 1)).unwrap();
+    let hides_hand_overs = move |maker, to, message: &Message| {
+        hand_over_in(message).is_some()
+            || matches!(message, Message::Under(..))
+            || (to != maker && votes_to_hand_over(message))
+    };
+    script.block(Verdict::Drop, move |from, to, message| {
+        hides_seal(from, to, message) || hides_hand_overs(b, to, message)
+    });
+    script.submit(b, &next);
+    script.until("a hand-over", |world| is_under(world, b, 1));
+
+    // The other three then come to Z's ballot, and only Z learns that.
+    script.block(Verdict::Drop, move |_, to, message| to == b || hides_hand_overs(z, to, message));
+    script.until("another hand-over", |world| is_under(world, maker, 1));
     let weight = |pid| sent_by(&script, pid).find_map(hand_over_in).unwrap().ballot.weight;
     assert!(weight(maker) > weight(b));
 
     // The new roster begins on the smaller one.
     script.block(Verdict::Hold, move |from, to, _| from == maker || to == maker);
-    script.release();
     let scan = script.scan(b);
     let scan = script.answer(scan);
     assert_eq!((number_at(scan.round), scan.view.seq(x as NodeId)), (1, 0));
@@ -132,6 +149,7 @@ fn the_rest_make_another_hand_over_after_a_blackout_that_takes_the_first() {
     let (seq, _) = script.answer(update).saved.unwrap();
     hide_hand_over(&mut script, b, &next);
     script.blackout(&[x, y, z]);
+    script.block(Verdict::Hold, move |from, _, _| from == b);
     let scan = script.scan(z);
     let scan = script.answer(scan);
     assert_eq!((number_at(scan.round), scan.view.seq(x as NodeId)), (1, seq));
@@ -144,7 +162,9 @@ fn a_hand_over_replayed_to_a_wiped_member_does_not_let_it_vote() {
     let next = renewal(&script);
     script.submit(b, &next);
     script.until("all have entered", |world| (0..4).all(|pid| is_under(world, pid, 1)));
-    let replay = sent_by(&script, b).find(|it| hand_over_in(it).is_some()).unwrap().clone();
+    let proof =
+        (0..4).flat_map(|pid| sent_by(&script, pid)).find_map(hand_over_in).unwrap().clone();
+    let replay = Message::from(Note::InForce { changes: next.changes().to_vec(), proof });
     let update = script.update(x);
     script.answer(update);
 
@@ -158,6 +178,26 @@ fn a_hand_over_replayed_to_a_wiped_member_does_not_let_it_vote() {
     script.wait(ms(2000));
     assert!(is(&script, x, Standing::Blank));
     script.finish(&[b, x, y, z]);
+}
+
+/// The votes sign the view's hash, and not the batch that the seal names.
+#[test]
+fn a_hand_over_that_is_shown_with_another_batch_is_no_seal() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let (next, update) = (renewal(&script), script.update(y));
+    script.answer(update);
+    script.cast(&[b], Mode::Honest);
+    script.submit(b, &next);
+    script.until("all have entered", |world| (0..4).all(|pid| is_under(world, pid, 1)));
+    script.wait(ms(500));
+    let Certificate { ballot, votes: vouchers } =
+        (0..4).flat_map(|pid| sent_by(&script, pid)).find_map(hand_over_in).unwrap().clone();
+    let forged = Published { slot: y as NodeId, ..script.entry(b, script.seq(), "forged") };
+    let batch = script.cut_of(&[forged]).batch;
+    let seal = Seal { warrant: Warrant::HandOver { ballot, batch }, vouchers };
+    script.send(b, &[x as NodeId], Message::Seal(Box::new(seal)).under(1));
+    script.until("X shuns B", |world| world.status(x).unwrap().shunned == [b as NodeId]);
+    script.finish(&[x, y, z]);
 }
 
 #[test]
