@@ -81,7 +81,7 @@ async fn only_a_new_key_clears_the_mark() {
     let saved = client.scan().await.unwrap();
 
     let (new, site) = cluster.new_site();
-    cluster.operate(&format!("roster replace {LIAR} {site}")).unwrap();
+    cluster.operate(&format!("roster rekey {LIAR} {site}")).unwrap();
     cluster.submit_once_all_are_heard(1).await;
     assert!(marked(&scanner.scan().await.unwrap()).is_empty());
     cluster.kill(LIAR);

@@ -1,6 +1,7 @@
 //! Takes the operator's next roster.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -10,7 +11,7 @@ use stillframe_client::wire::Problem;
 use stillframe_client::{Standing, Status};
 use stillframe_core::Roster;
 use stillframe_core::roster::{RosterError, SignedChange};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use utoipa::IntoParams;
 
 use crate::app::App;
@@ -18,6 +19,10 @@ use crate::failure::Failure;
 use crate::operations::default_timeout;
 use crate::request::{Millis, Params, Upload};
 use crate::status::diagnosis;
+
+/// A node's status learns within this time that a member can vote again.
+const STATUS_LAG: Duration = Duration::from_millis(1500);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -56,7 +61,7 @@ pub(crate) async fn submit(
     let (number, current) = (signed.change.number, app.handle.roster());
     if current.changes().last() != Some(&signed) {
         let next = follow(current, signed.clone()).await?;
-        check_quorum(&app.status().await?, &next)?;
+        await_quorum(&app, &next, deadline).await?;
         check_open(&app, number, deadline).await?;
         app.handle.submit(signed.clone()).await?;
     }
@@ -112,6 +117,18 @@ async fn check_open(app: &App, number: u32, deadline: Instant) -> Result<(), Fai
             );
             Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "no_quorum", message))
         }
+    }
+}
+
+/// Refuses only once the status has had the time to be right.
+async fn await_quorum(app: &App, next: &Roster, deadline: Instant) -> Result<(), Failure> {
+    let last_look_at = deadline.min(Instant::now() + STATUS_LAG);
+    loop {
+        let outcome = check_quorum(&app.status().await?, next);
+        if outcome.is_ok() || Instant::now() + LOOK_EVERY >= last_look_at {
+            return outcome;
+        }
+        sleep(LOOK_EVERY).await;
     }
 }
 

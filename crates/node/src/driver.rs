@@ -126,7 +126,7 @@ impl<P: Machine> Driver<P> {
                         delivery.deliver(from, message, length);
                     }
                 }
-                ForDriver::Meeting(key, Meeting { progress, is_new_process }) => {
+                ForDriver::Meeting(key, Meeting { progress, is_new_process, .. }) => {
                     delivery.handle_note(Note::Met(key, progress));
                     transport.note_met(from, is_new_process);
                 }

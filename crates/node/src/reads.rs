@@ -172,7 +172,7 @@ impl Host for Sorter {
     fn handle_meeting(&mut self, peer: NodeId, key: SigningKey, greeting: &[u8]) -> bool {
         let Some(meeting) = self.greeter.meet(peer, greeting) else { return false };
         self.to_driver.give(peer, ForDriver::Meeting(key, meeting), 0);
-        meeting.is_new_process
+        meeting.ends_sessions
     }
 
     fn handle_message(&mut self, from: NodeId, key: SigningKey, bytes: &[u8]) {

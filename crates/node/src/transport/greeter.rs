@@ -29,6 +29,8 @@ pub struct Meeting {
     pub progress: Progress,
     /// Whether it is another process than the last that spoke for that member.
     pub is_new_process: bool,
+    /// Whether the member's earlier sessions are another process's.
+    pub ends_sessions: bool,
 }
 
 impl Greeter {
@@ -63,6 +65,8 @@ impl Greeter {
     pub fn meet(&self, peer: NodeId, greeting: &[u8]) -> Option<Meeting> {
         let mut own = self.0.lock();
         let Hello { cards, progress, .. } = hello::check(&own.cluster, greeting).ok()?;
-        Some(Meeting { progress, is_new_process: own.twins.handle_cards(peer, cards?) })
+        let ends_sessions = own.twins.begin_session(peer, &cards?[0]);
+        let is_new_process = own.twins.handle_cards(peer, cards?);
+        Some(Meeting { progress, is_new_process, ends_sessions })
     }
 }

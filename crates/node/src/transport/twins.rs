@@ -34,6 +34,8 @@ pub struct Twins {
     younger: Life,
     /// The card that each peer showed last.
     held: HashMap<NodeId, Card>,
+    /// The life that each peer showed last by UDP.
+    in_session: HashMap<NodeId, Life>,
     has_elder: bool,
 }
 
@@ -43,7 +45,8 @@ impl Twins {
         let mut life: Life = random();
         life[..8].copy_from_slice(&(began.as_micros() as u64).to_be_bytes());
         let key = blake3::derive_key("stillframe twin card key", &keys.signing_secret());
-        Self { me, key, life, younger: Life::default(), held: HashMap::new(), has_elder: false }
+        let (younger, held, in_session) = Default::default();
+        Self { me, key, life, younger, held, in_session, has_elder: false }
     }
 
     /// This process's card, and the one that goes back to `peer`.
@@ -68,6 +71,13 @@ impl Twins {
         }
         let last = self.held.insert(peer, theirs);
         last.is_some_and(|last| last[..LIFE_BYTES] != theirs[..LIFE_BYTES])
+    }
+
+    /// Notes that `card` opens a session by UDP, and says whether the peer's earlier ones are another
+    /// process's. That holds even if TCP has met this process first.
+    pub fn begin_session(&mut self, peer: NodeId, card: &Card) -> bool {
+        let life = *card.first_chunk().expect("a card begins with a life");
+        self.in_session.insert(peer, life).is_some_and(|last| last != life)
     }
 
     pub fn check(&self) -> Result<(), Twin> {
@@ -118,6 +128,15 @@ mod tests {
             }
             assert!(node.check().is_ok());
         }
+    }
+
+    #[test]
+    fn twins_never_keep_sessions_side_by_side_whichever_way_they_were_met_first() {
+        let (mut peer, elder, mut younger) = (process(0, 1), process(1, 1), process(1, 2));
+        assert!(!peer.begin_session(1, &elder.cards_for(0)[0]));
+        meet(&mut peer, &mut younger);
+        assert!(peer.begin_session(1, &younger.cards_for(0)[0]));
+        assert!(!peer.begin_session(1, &younger.cards_for(0)[0]));
     }
 
     #[test]
