@@ -71,3 +71,51 @@ fn shuffled(roster: &Roster, seed: u64) -> Vec<NodeId> {
     Rng::with_seed(!seed).shuffle(&mut voters);
     voters
 }
+
+#[cfg(test)]
+mod tests {
+    use stillframe_core::Order;
+    use stillframe_core::grid::Grid;
+
+    use super::*;
+
+    fn plot(lies: &str, tuning: Tuning) -> (Plot, Grid) {
+        let roster = Arc::new(Roster::stand_in(100, 4).0);
+        let grid = Grid::new(&roster, &tuning);
+        (Plot::new(roster, tuning, &lies.parse().unwrap(), 33, 1), grid)
+    }
+
+    #[test]
+    fn lying_hubs_come_first_in_every_block() {
+        let (plot, grid) = plot("swallow", Tuning::default());
+        for hub in (0..grid.blocks()).flat_map(|block| grid.hubs(block).take(8)) {
+            assert!(plot.liars().contains(hub) || hub == plot.dupes()[0]);
+        }
+    }
+
+    #[test]
+    fn liars_can_take_every_place_that_relays_to_the_victim() {
+        let (plot, grid) = plot("mixed@relays", Tuning::default());
+        let victim = plot.dupes()[0];
+        let sources = (0..grid.rows()).flat_map(|row| grid.sources(victim, row).next());
+        for relay in sources.chain(grid.row_members(grid.row_of(victim)).iter().copied()) {
+            assert!(plot.liars().contains(relay) || relay == victim);
+        }
+    }
+
+    #[test]
+    fn liars_can_take_the_first_places_of_a_standing_order() {
+        let (plot, grid) = plot("ambush", Tuning { cutter_rounds: u64::MAX, ..Tuning::default() });
+        for cutter in &Order::new(&plot.roster, &grid, &plot.tuning, 1000).members()[..33] {
+            assert!(plot.liars().contains(*cutter) || *cutter == plot.dupes()[0]);
+        }
+    }
+
+    #[test]
+    fn a_choice_is_written_as_it_is_read() {
+        for text in ["mixed", "ambush+hoard@cutters+swallow@anywhere"] {
+            assert_eq!(text.parse::<Choice>().unwrap().to_string(), text);
+        }
+        assert!("hoard@home".parse::<Choice>().unwrap_err().contains("no seat"));
+    }
+}
