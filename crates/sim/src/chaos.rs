@@ -6,7 +6,7 @@ use fastrand::Rng;
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Site, Tuning, VALUE_BYTES_MAX};
 use stillframe_history::{Assumptions, Excuse, check};
-use stillframe_liars::{Choice, Kind, Liar, Plot};
+use stillframe_liars::{Choice, Kind, Liar, Plot, Seat};
 
 use crate::changes::Changes;
 use crate::load::{Load, ValueKind};
@@ -70,6 +70,8 @@ impl Plan {
         let mut tuning =
             Tuning { leaderless: rng.u8(..8) == 0 && members <= 16, ..Tuning::default() };
         tuning.least_caps = seed % 4 == 1;
+        // One order then stands for ever, and any liars take its first places.
+        tuning.cutter_rounds = if seed % 7 == 3 { u64::MAX } else { 1 };
         if rng.bool() {
             tuning.wave_gap_min = any_ms(rng, if is_large { 50.0 } else { 5.0 }, 200.0);
             tuning.patience_min = any_ms(rng, if is_large { 100.0 } else { 10.0 }, 500.0);
@@ -175,7 +177,11 @@ impl Plan {
         let (Some(lies), faults @ 1..) = (&self.lies, world.faults_max) else { return };
         let count = if rng.bool() { faults } else { rng.usize(1..=faults) };
         let (roster, tuning) = (world.roster.clone(), self.setup.tuning.clone());
-        let mut plot = Plot::new(roster, tuning, lies, count, rng.u64(..));
+        let mut lies = lies.clone();
+        if tuning.cutter_rounds > 1 {
+            lies.0.iter_mut().for_each(|kind| kind.seat = Seat::Cutters);
+        }
+        let mut plot = Plot::new(roster, tuning, &lies, count, rng.u64(..));
         plot.honest_for = if rng.bool() { Duration::ZERO } else { any_ms(rng, 100.0, 2000.0) };
         for (&id, kind) in &plot.cast {
             world.note(&[id], "fault", format_args!("LIES: {kind:?}, after {:?}", plot.honest_for));

@@ -8,6 +8,7 @@ use stillframe_core::members::Members;
 use crate::disk::{Disk, Image};
 use crate::network::Cut;
 use crate::process::{Pid, Process, Running};
+use crate::undivided::Undivided;
 use crate::world::{World, Wrapper};
 
 impl World {
@@ -116,7 +117,11 @@ impl World {
     pub fn turn_liar(&mut self, pid: Pid, wrap: impl FnOnce(Running) -> Running) {
         let process = &mut self.processes[pid];
         self.watch.dishonest.insert(process.id);
-        process.machine = process.machine.take().map(wrap);
+        let whole = process.machine.take().map(|node| match process.reader.take() {
+            Some(reader) => Box::new(Undivided::new(node, reader)),
+            None => node,
+        });
+        process.machine = whole.map(wrap);
     }
 
     /// The members that count among the f: liars, twins, and those with a lost or old disk.

@@ -21,7 +21,8 @@ pub mod process;
 mod revival;
 pub mod trace;
 mod transport;
-pub mod watch;
+pub mod undivided;
+mod watch;
 pub mod wire;
 mod world;
 

@@ -99,9 +99,12 @@ impl Wave {
         );
         self.periods.rotate_right(1);
         self.periods[0] = period;
-        // A cutter can move the beat only so far.
         let wanted = self.next_at.take().unwrap_or(self.starts_at + period);
-        self.starts_at = wanted.max(self.starts_at + period / 2).clamp(now, now + period);
+        // A wave that is still to come keeps its time, or hurried rounds would put it off for ever.
+        if self.starts_at < now {
+            // A cutter can move the beat only so far.
+            self.starts_at = wanted.max(self.starts_at + period / 2).clamp(now, now + period);
+        }
         (self.first_entry_at, self.cut_at) = (None, None);
     }
 }
