@@ -1,0 +1,59 @@
+//! `deploy/upgrade` switches every site at one moment.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+
+use crate::common::{Cluster, PROGRAM, Process, until};
+use crate::rosters::assert_says;
+
+impl Cluster {
+    /// In place of systemd, its restart leaves a file for the test to act on.
+    fn upgrade(&self, node: usize, args: &[&str]) -> Result<String, String> {
+        let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/deploy/upgrade"));
+        script.env("DIR", self.folder(node)).env("PROGRAM", self.folder(node).join("program"));
+        let output = script.env("RESTART", r#"touch "$DIR/restart""#).args(args).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        if output.status.success() { Ok(text) } else { Err(text) }
+    }
+}
+
+fn now() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap()
+}
+
+#[tokio::test]
+async fn armed_sites_switch_at_the_time_and_a_cancelled_one_does_not() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(0, "before").await;
+    let new = cluster.dir.path().join("new");
+    fs::write(&new, format!("#!/bin/sh\nexec '{PROGRAM}' \"$@\"\n")).unwrap();
+    assert_says(cluster.upgrade(0, &["stage", "/bin/false"]).unwrap_err(), "does not run here");
+    assert_says(cluster.upgrade(0, &["arm", "99"]).unwrap_err(), "nothing is staged");
+    for node in 0..4 {
+        symlink(PROGRAM, cluster.folder(node).join("program")).unwrap();
+        assert_says(cluster.upgrade(node, &["stage", new.to_str().unwrap()]).unwrap(), "wire");
+    }
+    assert_says(cluster.upgrade(0, &["arm", "99"]).unwrap_err(), "has passed");
+    assert_says(cluster.upgrade(0, &["arm", "12:00"]).unwrap_err(), "seconds since 1970");
+
+    let at = now().as_secs() + 5;
+    cluster.upgrade(3, &["arm", &at.to_string()]).unwrap();
+    cluster.upgrade(3, &["cancel"]).unwrap();
+    (0..3).for_each(|node| drop(cluster.upgrade(node, &["arm", &(at + 1).to_string()]).unwrap()));
+    for node in 0..3 {
+        let folder = cluster.folder(node);
+        until("the site restarts", async || folder.join("restart").exists()).await;
+        assert!(now().as_secs() > at);
+        assert!(fs::read(folder.join("program")).unwrap() == fs::read(&new).unwrap());
+        assert_eq!(fs::read_link(folder.join("program.previous")).unwrap().to_str(), Some(PROGRAM));
+        cluster.kill(node);
+        let mut program = Command::new(folder.join("program"));
+        cluster.nodes[node] = Some(Process::spawn(program.arg("node").arg("--dir").arg(folder)));
+    }
+    assert!(cluster.folder(3).join("program").is_symlink());
+    assert!(!cluster.folder(3).join("restart").exists());
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(2).await[0], "before");
+}
