@@ -32,12 +32,21 @@ groups:
           summary: A member's key has signed two values for one seq
           runbook: A compromised site
 
-      - alert: StillframeLeadFlapping
-        expr: quantile(0.5, changes(stillframe_lead[10m])) > 10
+      - alert: StillframeMemberSlow
+        expr: count by (slot) (stillframe_member_slow) > on () group_left () count(stillframe_ready) / 2
+        for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The lead keeps changing
-          runbook: Slow scans
+          summary: "Most nodes find member {{ $labels.slot }} slow"
+          runbook: Slow updates
+
+      - alert: StillframeUpdatesSlow
+        expr: quantile(0.5, histogram_quantile(0.99, rate(stillframe_update_seconds_bucket[5m])) >= 0) > 2
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: At most sites, the slowest 1% of updates take over 2 s
+          runbook: Slow updates
 
   - name: stillframe-node
     rules:

@@ -51,3 +51,31 @@ tests:
             exp_annotations:
               summary: Only 50 more members can fail before the fleet stalls
               runbook: A node is down or not ready
+
+  - name: a member is slow only if most nodes say so, and updates only if they are at most sites
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_ready{instance="a"}', values: 1+0x20 }
+      - { series: 'stillframe_ready{instance="b"}', values: 1+0x20 }
+      - { series: 'stillframe_ready{instance="c"}', values: 1+0x20 }
+      - { series: 'stillframe_member_slow{instance="a",slot="2"}', values: 1+0x20 }
+      - { series: 'stillframe_member_slow{instance="b",slot="2"}', values: 1+0x20 }
+      - { series: 'stillframe_member_slow{instance="c",slot="0"}', values: 1+0x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="a",le="1"}', values: 0+0x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="a",le="4"}', values: 0+9x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="a",le="+Inf"}', values: 0+9x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="idle",le="1"}', values: 0+0x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="idle",le="+Inf"}', values: 0+0x20 }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: StillframeMemberSlow
+        exp_alerts:
+          - exp_labels: { severity: warning, slot: "2" }
+            exp_annotations: { summary: Most nodes find member 2 slow, runbook: Slow updates }
+      - eval_time: 15m
+        alertname: StillframeUpdatesSlow
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: At most sites, the slowest 1% of updates take over 2 s
+              runbook: Slow updates

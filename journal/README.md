@@ -28,6 +28,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [connection-storms](connection-storms.md) | A lead connects to everyone before it needs to |
 | [twins](twins.md) | How two processes with one key find each other |
 | [roster-changes](roster-changes.md) | Voters close a roster and hand its view over |
+| [restarts](restarts.md) | Starting again when too few sites have their data |
 | **Speed** | |
 | [polls](polls.md) | Scans ask voters under pairwise keys, not through the lead |
 | [portals](portals.md) | Portals follow from the roster, apart from the heads |
@@ -58,6 +59,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [fencing-late-updates](fencing-late-updates.md) | A late request cannot overwrite a newer one |
 | [python-client](python-client.md) | The Python client's transport |
 | [library-assumptions](library-assumptions.md) | What the code assumes about its libraries |
+| [slow-members](slow-members.md) | How status finds a slow member |
 | [true-status](true-status.md) | The margin, ages and volatile storage |
 | **Checking and measuring** | |
 | [checking-the-protocol](checking-the-protocol.md) | Seeds, scripted traces and models |

@@ -66,6 +66,7 @@ pub(crate) fn router(handle: Handle) -> Router {
         .routes(routes!(operations::update_then_scan))
         .routes(routes!(operations::watch))
         .routes(routes!(roster::submit))
+        .routes(routes!(roster::salvage))
         .routes(routes!(monitor::status))
         .routes(routes!(monitor::overview))
         .routes(routes!(monitor::healthz))

@@ -248,6 +248,12 @@ async fn late(app: &App, what: String) -> Failure {
     Failure::new(StatusCode::GATEWAY_TIMEOUT, code, format!("{what} {why}"))
 }
 
+/// `snapshot` whole, with its certificate.
+pub(crate) fn proven(app: &App, reader: Reader, snapshot: Arc<Snapshot>) -> Response {
+    let query = ScanQuery { timeout_ms: default_timeout(), since: None, proof: true };
+    answer(app, reader, &query, snapshot, None)
+}
+
 fn answer(
     app: &App,
     reader: Reader,

@@ -1,4 +1,4 @@
-//! Takes the operator's next roster.
+//! Takes the operator's next roster, and gives out the view that a restart may begin from.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,19 +6,21 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::Response;
 use serde::Deserialize;
-use stillframe_client::wire::Problem;
+use stillframe_client::wire::{Answer, Problem};
 use stillframe_client::{Standing, Status};
 use stillframe_core::Roster;
-use stillframe_core::roster::{RosterError, SignedChange};
+use stillframe_core::roster::{Edit, RosterError, SignedChange};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use utoipa::IntoParams;
 
 use crate::app::App;
 use crate::failure::Failure;
-use crate::operations::default_timeout;
+use crate::operations::{default_timeout, proven};
 use crate::request::{Millis, Params, Upload};
 use crate::status::diagnosis;
+use crate::stream::Reader;
 
 /// A node's status learns within this time that a member can vote again.
 const STATUS_LAG: Duration = Duration::from_millis(1500);
@@ -58,6 +60,10 @@ pub(crate) async fn submit(
     })??;
     let signed: SignedChange = borsh::from_slice(&body)
         .map_err(|_| conflict("the body is not a signed change: use `stillframe roster submit`"))?;
+    if matches!(signed.change.edits[..], [Edit::Restart { .. }]) {
+        let advice = "a restart is not submitted: run `stillframe roster begin` at each site";
+        return Err(conflict(advice));
+    }
     let (number, current) = (signed.change.number, app.handle.roster());
     if current.changes().last() != Some(&signed) {
         let next = follow(current, signed.clone()).await?;
@@ -74,6 +80,29 @@ pub(crate) async fn submit(
         return Err(conflict(format!("another roster number {number} came into force first")));
     }
     app.status().await.map(Json)
+}
+
+/// Read the newest view that this node holds, however old, as `stillframe roster salvage` does
+#[utoipa::path(
+    get,
+    path = "/v1/roster/salvage",
+    responses(
+        (status = 200, description = "A view with its proof. It is not a fresh scan",
+            content((Answer = "application/json"), ("application/cbor"))),
+        (status = "4XX", description = "Refused, or the node holds no view", body = Problem),
+        (status = 503, description = "The node has stopped", body = Problem),
+    )
+)]
+pub(crate) async fn salvage(
+    State(app): State<Arc<App>>,
+    reader: Reader,
+) -> Result<Response, Failure> {
+    let snapshot = app.handle.status().await?.status.snapshot;
+    if snapshot.certificate.votes.signers.is_empty() {
+        let message = "this node holds no view that a quorum has certified";
+        return Err(Failure::new(StatusCode::NOT_FOUND, "not_found", message));
+    }
+    Ok(proven(&app, reader, snapshot))
 }
 
 fn delay(status: &Status, number: u32) -> String {

@@ -41,6 +41,7 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         quorum_heard_ago_ms: status.quorum_heard_ago.map(|ago| ago.as_millis() as u64),
         unheard,
         not_voting: sorted(status.not_voting.iter().copied()),
+        slow: sorted(status.slow.iter().copied()),
         equivocators,
         shunned,
         other_versions: (findings.other_versions.iter())
@@ -118,6 +119,12 @@ fn warnings(report: &Report) -> Vec<String> {
             format!(
                 "Running, but unable to vote: {nodes}. The status there says whether the disk is \
                  empty, behind or hung."
+            )
+        }),
+        nodes(&report.slow).map(|nodes| {
+            format!(
+                "Slow: {nodes}. A quorum that needs them has to wait. Check for lost packets, a \
+                 full link, a slow disk or a busy processor there."
             )
         }),
         nodes(&report.equivocators).map(|nodes| {

@@ -12,7 +12,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 pub use crate::connection::Connection;
-pub use crate::verify::signers_of;
+pub use crate::verify::{read_verified, signers_of};
 
 /// Flatten this into the program's own subcommands.
 #[derive(Debug, clap::Subcommand)]

@@ -1,14 +1,14 @@
 //! `stillframe verify`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use stillframe_client::wire::Answer;
 use stillframe_client::{Format, View};
-use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{self, Certificate, Entry, Equivocation, Version};
+use stillframe_core::{Roster, Snapshot};
 
 use crate::{print, print_json};
 
@@ -27,11 +27,9 @@ pub struct Verify {
 impl Verify {
     pub fn run(self) -> Result<()> {
         let name = self.scan.display();
-        let saved = std::fs::read(&self.scan).with_context(|| format!("cannot read {name}"))?;
-        let view = parse(saved.into()).with_context(|| format!("{name} is not a saved scan"))?;
+        let view = read(&self.scan)?;
         let roster = stillframe_config::read_roster(&self.roster)?;
-        let earlier = view.proof.as_ref().filter(|proof| proof.roster < roster.number());
-        let roster = earlier.and_then(|proof| roster.earlier(proof.roster)).unwrap_or(roster);
+        let roster = earlier_for(&view, &roster).unwrap_or(roster);
         let check = || anyhow::Ok((signers_of(&view, &roster)?, equivocations(&view, &roster)?));
         let (signers, caught) = check().with_context(|| format!("{name} is NOT verified"))?;
         let (round, slots, quorum) = (view.round, view.slots.len(), roster.quorum());
@@ -56,6 +54,25 @@ impl Verify {
     }
 }
 
+/// A saved scan that a quorum of `roster`, or of one before it, has signed.
+pub fn read_verified(path: &Path, roster: &Roster) -> Result<Snapshot> {
+    let view = read(path)?;
+    let certificate = certificate_of(&view, earlier_for(&view, roster).as_ref().unwrap_or(roster))
+        .with_context(|| format!("{} is NOT verified", path.display()))?;
+    let values = view.slots.iter().map(|slot| slot.value.clone().unwrap_or_default()).collect();
+    Ok(Snapshot { certificate, view: versions(&view)?, values })
+}
+
+fn earlier_for(view: &View, roster: &Roster) -> Option<Roster> {
+    roster.earlier(view.proof.as_ref().filter(|proof| proof.roster < roster.number())?.roster)
+}
+
+fn read(path: &Path) -> Result<View> {
+    let name = path.display();
+    let saved = std::fs::read(path).with_context(|| format!("cannot read {name}"))?;
+    parse(saved.into()).with_context(|| format!("{name} is not a saved scan"))
+}
+
 fn parse(saved: Bytes) -> Result<View> {
     const CBOR_MAP: std::ops::RangeInclusive<u8> = 0xa0..=0xbf;
     let answer = if saved.first().is_some_and(|first| CBOR_MAP.contains(first)) {
@@ -70,6 +87,10 @@ fn parse(saved: Bytes) -> Result<View> {
 
 /// How many members signed `view`, if they are a quorum of `roster`.
 pub fn signers_of(view: &View, roster: &Roster) -> Result<usize> {
+    Ok(certificate_of(view, roster)?.votes.signers.len())
+}
+
+fn certificate_of(view: &View, roster: &Roster) -> Result<Certificate> {
     let proof = view.proof.as_ref().context("it has no proof: save it with `scan --proof`")?;
     let number = roster.number();
     ensure!(
@@ -83,7 +104,10 @@ pub fn signers_of(view: &View, roster: &Roster) -> Result<usize> {
 
     let (slots, members) = (view.slots.len(), roster.slots());
     ensure!(slots == members, "it has {slots} slots, and this roster has {members}");
-    ensure!(hash(view)? == ballot.view, "its values or seqs are not the ones that were certified");
+    ensure!(
+        versions(view)?.hash() == ballot.view,
+        "its values or seqs are not the ones that were certified"
+    );
     ensure!(view.id == hex::encode(ballot.view.0), "its id is not the one that was certified");
     ensure!(view.retired == roster.retired_by(number), "its retired slots are not the roster's");
     ensure!(view.round == ballot.round, "its certificate is of round {}", ballot.round);
@@ -95,7 +119,7 @@ pub fn signers_of(view: &View, roster: &Roster) -> Result<usize> {
         certificate.is_valid(roster),
         "this roster's members did not sign it: it is forged, or comes from another cluster"
     );
-    Ok(signers)
+    Ok(certificate)
 }
 
 /// One of the two entries that convict each marked slot. No certificate covers the marks.
@@ -120,7 +144,7 @@ fn decode<T: borsh::BorshDeserialize>(text: &str) -> Option<T> {
     borsh::from_slice(&base64_simd::STANDARD.decode_to_vec(text).ok()?).ok()
 }
 
-fn hash(view: &View) -> Result<Digest> {
+fn versions(view: &View) -> Result<lattice::View> {
     let version = |(place, slot): (usize, &stillframe_client::Slot)| {
         ensure!(usize::from(slot.slot) == place, "slot {} is out of order", slot.slot);
         ensure!(
@@ -131,5 +155,5 @@ fn hash(view: &View) -> Result<Digest> {
         let digest = slot.value.as_deref().map_or(lacking, Digest::of);
         Ok(Version { seq: slot.seq, digest })
     };
-    Ok(lattice::View(view.slots.iter().enumerate().map(version).collect::<Result<_>>()?).hash())
+    Ok(lattice::View(view.slots.iter().enumerate().map(version).collect::<Result<_>>()?))
 }

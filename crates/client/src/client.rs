@@ -143,6 +143,11 @@ impl Client {
         serde_json::from_slice(&body).map_err(Error::garbled)
     }
 
+    /// The newest view that the node holds, however old, with its proof and as the node encoded it.
+    pub async fn salvage(&self) -> Result<Bytes, Error> {
+        self.call(Method::GET, "/v1/roster/salvage", self.format.media_type(), Bytes::new()).await
+    }
+
     /// Whether the node answers, has caught up, and has lately heard from a quorum.
     pub async fn is_ready(&self) -> bool {
         self.get("/readyz").await.is_ok()

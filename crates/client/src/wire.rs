@@ -160,6 +160,9 @@ pub struct Status {
     /// Members that run but cannot vote, since they are catching up or their disk hangs.
     #[serde(default)]
     pub not_voting: Vec<u16>,
+    /// Members that vote, but in the last minute kept missing polls or lagging behind their region.
+    #[serde(default)]
+    pub slow: Vec<u16>,
     /// Members whose keys provably signed two values for one seq.
     pub equivocators: Vec<u16>,
     /// Members that this node ignores for now, because they sent it something false.

@@ -99,6 +99,8 @@ pub struct Status {
     pub standing: Standing,
     /// The round of the newest whole certified view.
     pub round: Round,
+    /// That view, which need not be fresh.
+    pub snapshot: Arc<Snapshot>,
     /// The first cutter of the current round.
     pub lead: NodeId,
     /// How long ago this node last saw a new certificate, which takes a quorum.
@@ -113,6 +115,9 @@ pub struct Status {
     /// [`Standing::Voting`], or their disk hangs. It follows a change within a few seconds, with or
     /// without load or a quorum.
     pub not_voting: Vec<NodeId>,
+    /// Members, in neither of those lists, that lately kept missing polls or lagging in their votes
+    /// where their neighbours did not.
+    pub slow: Vec<NodeId>,
     /// One proof for each owner that was caught signing two values for one seq (R5).
     pub equivocations: Vec<Equivocation>,
     /// Peers that have lately sent this node something provably false.

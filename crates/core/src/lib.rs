@@ -19,6 +19,7 @@
 
 mod agree;
 mod base;
+mod census;
 mod context;
 mod fetch;
 pub mod grid;

@@ -147,6 +147,8 @@ pub struct StatusMetrics {
     margin: Gauge,
     unheard: Gauge,
     not_voting: Gauge,
+    slow: Gauge,
+    each_slow: Family<[(&'static str, u16); 1], Gauge>,
     equivocators: Gauge,
     shunned: Gauge,
     pub other_version: Gauge,
@@ -164,6 +166,8 @@ impl StatusMetrics {
             lead: add(r, "lead", "The member that this node follows"),
             margin: add(r, "margin", "How many more members can fail"),
             not_voting: add(r, "members_not_voting", "Members that run but cannot vote"),
+            slow: add(r, "members_slow", "Members that keep missing polls or lagging in votes"),
+            each_slow: add(r, "member_slow", "1, for each of those members"),
             unheard: add(r, "members_unheard", "Members with no recent sign of life"),
             equivocators: add(r, "members_equivocating", "Members caught signing rival values"),
             shunned: add(r, "members_shunned", "Members ignored for sending something false"),
@@ -189,6 +193,12 @@ impl StatusMetrics {
     pub fn set(&self, status: &Status, roster: &Roster) {
         self.margin.set(status.margin(roster));
         self.not_voting.set(status.not_voting.len() as i64);
+        self.slow.set(status.slow.len() as i64);
+        self.each_slow.clear();
+        status
+            .slow
+            .iter()
+            .for_each(|slot| _ = self.each_slow.get_or_create(&[("slot", *slot)]).set(1));
         self.ready.set(status.ready.into());
         self.round.set(status.round as i64);
         self.lead.set(status.lead.into());

@@ -6,16 +6,17 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use stillframe_config::hosts::Place;
 use stillframe_config::keys::{create_secret, random};
-use stillframe_config::{Folder, OPERATOR_KEY_FILE, ROSTER_FILE, write_roster};
+use stillframe_config::{Config, Folder, OPERATOR_KEY_FILE, ROSTER_FILE, read_proof, write_roster};
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
+use stillframe_core::handover::{RestartError, restart_record};
 use stillframe_core::roster::{Listing, Member, most_faults};
-use stillframe_core::{Node, Roster};
+use stillframe_core::{Node, Roster, Snapshot};
 
 use crate::store::format::Identity;
-use crate::store::{Locked, Log};
+use crate::store::{Found, Locked, Log};
 
 /// Makes a folder with new keys, for a member of a cluster that may have no roster yet.
 pub fn create_member(folder: &Folder, api_listen: SocketAddr) -> Result<PublicKeys> {
@@ -28,6 +29,36 @@ fn create_in(cluster: [u8; 16], folder: &Folder, api_listen: SocketAddr) -> Resu
     let identity = Identity { cluster, member: keys.signing };
     Log::create(Locked::take(&folder.data())?, identity, &[&Node::first_record()])?;
     Ok(keys)
+}
+
+/// H8: replaces a stopped node's data with the view that its roster restarts from.
+pub fn begin_restart(config: &Config, from: Option<&Snapshot>) -> Result<()> {
+    let (folder, roster) = (&config.folder, &config.roster);
+    let member = config.keys.public().signing;
+    let identity = Identity { cluster: roster.listing().cluster, member };
+    let (mut log, found) = Log::open(Locked::take(&folder.data())?, identity)?;
+    let records = match found {
+        Found::Records(records) => records,
+        Found::Damage => Vec::new(),
+    };
+    let record = restart_record(roster, from, records, read_proof(folder)).map_err(|fault| {
+        let cause = match fault {
+            RestartError::NoRestart => {
+                "its roster.toml does not end in a restart: copy in the one that `roster restart` wrote"
+            }
+            RestartError::OtherView => {
+                "the restart begins from another view: give the file that `roster restart` named"
+            }
+            RestartError::Begun => "it has been under that roster already: start it as it is",
+            RestartError::Rival => {
+                "it has been under a roster that its roster.toml lacks: sign the restart on the \
+                 newest file that any site has"
+            }
+        };
+        anyhow!("{} was not changed, for {cause}", folder.0.display())
+    })?;
+    log.copy_to("log.before-restart")?;
+    log.commit(true, &[&record]).map(drop)
 }
 
 /// A new cluster's roster, which only `operator` can change.

@@ -1,17 +1,18 @@
 //! Signs a change, and adds it to the roster file.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use stillframe_config::{Address, check_addresses, keys};
 use stillframe_config::{read_roster, replace_roster};
-use stillframe_core::crypto::encode;
-use stillframe_core::roster::{Edit, Member, RosterError};
+use stillframe_core::crypto::{SecretKeys, encode};
+use stillframe_core::roster::{Edit, Member, OperatorKey, RosterError};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
 use super::Operator;
+use super::restart::Views;
 use super::signed::Signed;
-use super::sites::{Sites, outline};
+use super::sites::{Sites, outline, outline_operator};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -63,6 +64,21 @@ pub enum Command {
         #[command(flatten)]
         signing: Signing,
     },
+    /// Replace the operator's key
+    Operator {
+        /// The new secret key. It is made here, unless the file exists
+        #[arg(long, value_name = "FILE")]
+        new_key: PathBuf,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Start again from the newest surviving view, when too few sites have their data
+    Restart {
+        #[command(flatten)]
+        views: Views,
+        #[command(flatten)]
+        signing: Signing,
+    },
 }
 
 #[derive(clap::Args)]
@@ -78,7 +94,9 @@ pub fn run(command: &Command) -> Result<()> {
     let (Command::Add { signing, .. }
     | Command::Retire { signing, .. }
     | Command::Rekey { signing, .. }
-    | Command::Move { signing, .. }) = command;
+    | Command::Move { signing, .. }
+    | Command::Operator { signing, .. }
+    | Command::Restart { signing, .. }) = command;
     let (path, key_path) = (&signing.operator.file.roster, signing.operator.key_path());
     let roster = read_roster(path)?;
     let public = roster.operator().ok_or(RosterError::NoOperator)?;
@@ -90,7 +108,8 @@ pub fn run(command: &Command) -> Result<()> {
         path.display()
     );
 
-    let signed = roster.propose(edits(command, &roster)?).sign(&operator);
+    let mut remarks = String::new();
+    let signed = roster.propose(edits(command, &roster, &mut remarks)?).sign(&operator);
     let count = signed.change.edits.len();
     ensure!(
         encode(&signed).len() <= VALUE_BYTES_MAX,
@@ -98,7 +117,7 @@ pub fn run(command: &Command) -> Result<()> {
     );
     let next = roster.follow(&[signed]).context("nothing was changed")?;
     check_addresses(&next).context("nothing was changed")?;
-    let (note, summary) = (Signed::after(&roster, &key_path), summary(&roster, &next));
+    let (note, summary) = (Signed::after(&roster, &key_path), summary(&roster, &next, &remarks));
     note.check(&next)?;
     print!("{summary}");
     if signing.dry_run {
@@ -109,15 +128,19 @@ pub fn run(command: &Command) -> Result<()> {
         if let Err(error) = note.record(&next, &summary) {
             eprintln!("warning: nothing will stop this key from signing a rival: {error:#}");
         }
-        println!(
-            "{} now holds it. Put it in force with `stillframe roster submit`.",
-            path.display()
-        );
+        let advice = match command {
+            Command::Restart { .. } => {
+                "Stop each site, copy it there, and run `stillframe roster begin`"
+            }
+            _ => "Put it in force with `stillframe roster submit`",
+        };
+        println!("{} now holds it. {advice}.", path.display());
     }
     Ok(())
 }
 
-fn edits(command: &Command, roster: &Roster) -> Result<Vec<Edit>> {
+/// `remarks` gets lines for the summary, on what the members' listing does not show.
+fn edits(command: &Command, roster: &Roster, remarks: &mut String) -> Result<Vec<Edit>> {
     let replace = |slot: NodeId, address: &Option<Address>, edit: &dyn Fn(&mut Member)| {
         roster.keys(slot).ok_or(RosterError::NoMember(slot))?;
         let old = &roster.listing().members[usize::from(slot)];
@@ -150,7 +173,33 @@ fn edits(command: &Command, roster: &Roster) -> Result<Vec<Edit>> {
                 region.iter().for_each(|region| member.region.clone_from(region));
             })
         }
+        Command::Operator { new_key, signing } => {
+            let key = new_operator(new_key, signing.dry_run)?;
+            let was = |it: &Edit| *it == Edit::Operator(key);
+            let is_spent = roster.first_operator() == Some(key)
+                || roster.changes().iter().flat_map(|it| &it.change.edits).any(was)
+                || roster.has_ever_listed(&key);
+            let shown = new_key.display();
+            ensure!(!is_spent, "{shown} has been in the roster before: name a new file");
+            *remarks = format!("  The operator becomes {}, in {shown}.\n", outline_operator(key));
+            Ok(vec![Edit::Operator(key)])
+        }
+        Command::Restart { views, .. } => {
+            let edit;
+            (edit, *remarks) = views.choose(roster)?;
+            Ok(vec![edit])
+        }
     }
+}
+
+/// It takes the secret, so that no cluster is handed to a key that nobody holds.
+fn new_operator(path: &Path, dry_run: bool) -> Result<OperatorKey> {
+    let secret = match (path.exists(), dry_run) {
+        (true, _) => keys::read_secret(path)?,
+        (false, true) => SecretKeys::from_seed(&keys::random()),
+        (false, false) => keys::create_secret(path)?,
+    };
+    Ok(secret.public().signing)
 }
 
 /// A region that the cluster has is known in any letter case.
@@ -167,8 +216,8 @@ fn choose_region(roster: &Roster, asked: &Option<String>) -> Result<String> {
     Ok(same.map_or(asked, |same| same).to_owned())
 }
 
-fn summary(old: &Roster, new: &Roster) -> String {
-    let mut text = format!("Roster {} becomes roster {}:\n", old.number(), new.number());
+fn summary(old: &Roster, new: &Roster, remarks: &str) -> String {
+    let mut text = format!("Roster {} becomes roster {}:\n{remarks}", old.number(), new.number());
     for (slot, member) in (0..).zip(&new.listing().members) {
         let line = match old.listing().members.get(usize::from(slot)) {
             None => format!("is added: {}", outline(member)),

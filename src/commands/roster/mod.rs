@@ -2,6 +2,7 @@
 
 mod change;
 mod first;
+mod restart;
 mod signed;
 mod sites;
 mod submit;
@@ -32,6 +33,10 @@ enum Command {
     Submit(submit::Args),
     /// Take back the signed changes that are neither in force nor under way
     Withdraw(withdraw::Args),
+    /// Print the newest view that a node holds, even with no quorum, for `roster restart`
+    Salvage(stillframe_cli::Connection),
+    /// Put a stopped site under the restart in its roster.toml, in place of its data
+    Begin(restart::Begin),
     /// List the members of a roster file's newest roster
     Show(File),
 }
@@ -44,6 +49,7 @@ struct File {
 }
 
 #[derive(clap::Args)]
+#[group(id = "signer")]
 struct Operator {
     #[command(flatten)]
     file: File,
@@ -64,6 +70,8 @@ pub async fn run(args: Args) -> Result<()> {
         Some(Command::Change(command)) => change::run(&command),
         Some(Command::Submit(args)) => submit::run(&args).await,
         Some(Command::Withdraw(args)) => withdraw::run(&args).await,
+        Some(Command::Salvage(connection)) => restart::salvage(&connection).await,
+        Some(Command::Begin(args)) => restart::begin(&args),
         Some(Command::Show(file)) => show(&file),
     }
 }
@@ -75,6 +83,9 @@ fn show(file: &File) -> Result<()> {
         let what = roster.keys(slot).map_or("retired".into(), |_| sites::outline(member));
         text += &format!("  slot {slot}: {what}\n");
     }
+    text.extend(
+        roster.operator().map(|key| format!("Operator: {}\n", sites::outline_operator(key))),
+    );
     std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes()).ok();
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use stillframe_config::hosts::places;
 use stillframe_config::{Address, keys};
-use stillframe_core::roster::Member;
+use stillframe_core::roster::{Member, OperatorKey};
 
 use crate::commands::{PEER_PORT_DEFAULT, port, read_hosts};
 
@@ -50,6 +50,10 @@ impl Sites {
         ensure!(missing.is_empty(), "{shown} lacks these public keys: {}", missing.join(", "));
         Ok(members)
     }
+}
+
+pub fn outline_operator(key: OperatorKey) -> String {
+    format!("key {}", hex::encode(&key[..8]))
 }
 
 /// Enough of the key to compare with the start of a site's public.key.

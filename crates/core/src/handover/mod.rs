@@ -21,6 +21,6 @@ mod tidings;
 pub use crate::crypto::Rank;
 pub use choice::{Bid, Decision, Pledge};
 pub use note::{Enclosed, Note};
-pub use restart::{RestartError, restart_record};
+pub use restart::{RestartError, restart_edit, restart_record};
 pub use site::Site;
 pub use tidings::{Progress, Tidings};

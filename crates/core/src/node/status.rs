@@ -60,11 +60,14 @@ impl Node {
             true => !self.can_vote(now),
             false => self.is_heard(&notices, *id, now) && notices.abstaining.contains(*id),
         };
+        let takes_part =
+            |id: &NodeId| !abstains(id) && (*id == cx.me || self.is_heard(&notices, *id, now));
         let is_shunned =
             |id: &NodeId| peers.is_banned(*id, now) || peers.bad_shares.contains_key(id);
         Status {
             standing: self.base.kernel.saved_standing(),
             round: self.base.kernel.snapshot().round(),
+            snapshot: self.base.kernel.snapshot().clone(),
             lead: Order::new(&cx.roster, &cx.grid, &cx.tuning, self.base.round()).members()[0],
             quorum_heard_ago,
             ready: self.can_vote(now)
@@ -72,6 +75,7 @@ impl Node {
             disk_hangs: self.disk_hangs(now),
             unheard: cx.others().filter(|id| !self.is_heard(&notices, *id, now)).collect(),
             not_voting: cx.roster.voters().iter().filter(abstains).collect(),
+            slow: notices.census.slow(cx).into_iter().filter(takes_part).collect(),
             equivocations: peers.equivocations.values().copied().collect(),
             shunned: cx.others().filter(is_shunned).collect(),
             unread: cx.others().filter(|id| peers.is_banned(*id, now)).collect(),

@@ -6,6 +6,7 @@ use stillframe_kernel::Witness;
 
 use super::RoundTrips;
 use crate::Time;
+use crate::census::Census;
 use crate::members::Members;
 
 pub(crate) struct Board {
@@ -25,6 +26,7 @@ pub(crate) struct Notices {
     pub abstaining: Members,
     /// When the last poll that a quorum answered was sent.
     pub quorum_heard_at: Option<Time>,
+    pub census: Census,
     /// A scan has long had its answers, and they are above the snapshot.
     pub awaits_view: bool,
 }

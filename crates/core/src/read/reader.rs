@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use stillframe_kernel::Freshness;
 
-use super::hub::{Hub, Request};
+use super::hub::{Hub, IDLE_GAP, Request};
 use super::pings::Pings;
 use super::scanner::Scanner;
-use super::{Board, gap};
+use super::{Board, Notices, gap};
 use crate::context::{Budget, Context};
 use crate::message::{Nonce, Read};
 use crate::{Message, NodeId, Output, RequestId, Time, Tuning};
@@ -17,6 +17,10 @@ use crate::{Message, NodeId, Output, RequestId, Time, Tuning};
 /// A member of another block may ask only for itself, and once in this time.
 const STRANGER_EVERY: Duration = Duration::from_millis(20);
 const QUESTIONS_SAVED: u32 = 64;
+/// An answer to a census is late once it has taken this much longer than twice its round trips.
+const CENSUS_SLACK: Duration = Duration::from_millis(100);
+/// A member that has been silent for this long is down, not slow.
+const DOWN_AFTER: Duration = Duration::from_millis(3500);
 
 /// A site's scans, and its part in everyone else's. It is driven like a [`Machine`](crate::Machine),
 /// and takes the messages of [`Lane::Read`](crate::message::Lane).
@@ -99,6 +103,7 @@ impl Reader {
                 }
             }
             Read::Report(report) => {
+                self.board.notices().census.note_report(cx, from, &report);
                 let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
                 scanner.handle_report(cx, &self.board, trips, from, *report);
             }
@@ -107,6 +112,17 @@ impl Reader {
 
     fn hub(&mut self, block: usize) -> &mut Hub {
         self.hubs.entry(block).or_insert_with(|| Hub::new(&self.cx, block))
+    }
+
+    fn note_census(&self, nonce: Nonce, idle: bool, hubs: &[NodeId]) {
+        let (cx, trips, mut notices) = (&self.cx, self.pings.trips(), self.board.notices());
+        let gathering = if idle { IDLE_GAP } else { gap(cx, trips) };
+        let wait = gathering + (trips.far + trips.near * 2) * 2 + CENSUS_SLACK;
+        let Notices { census, heard_at, abstaining, .. } = &mut *notices;
+        census.note_poll(cx, (nonce, wait), hubs, |id| {
+            let is_up = heard_at[usize::from(id)].is_some_and(|at| cx.now < at + DOWN_AFTER);
+            is_up && !abstaining.contains(id)
+        });
     }
 
     fn answer(&mut self, hub: NodeId, number: u64, scanners: &[(NodeId, Nonce)]) {
@@ -136,6 +152,9 @@ impl Reader {
             for (block, request) in std::mem::take(&mut scanner.own_asks) {
                 let me = self.cx.me;
                 self.hub(block).handle_poll(me, request);
+                if request.thorough && block == self.cx.grid.block_of(me) {
+                    self.note_census(request.nonce, request.idle, &[me]);
+                }
             }
             self.hubs.values_mut().for_each(|hub| hub.advance(&mut self.cx, trips, held));
             // A step that acted may have set a timer.
@@ -152,6 +171,9 @@ impl Reader {
     pub fn poll_output(&mut self) -> Option<Output> {
         Some(match self.cx.outputs.pop_front()? {
             Output::Send { to, message } => {
+                if let Message::Read(Read::Poll { nonce, thorough: true, idle, .. }) = message {
+                    self.note_census(nonce, idle, &to);
+                }
                 Output::Send { to, message: message.under(self.cx.roster.number()) }
             }
             output => output,

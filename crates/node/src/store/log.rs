@@ -149,15 +149,20 @@ impl Log {
     /// Reports a log whose records the core cannot use, and copies it. The log itself stays until
     /// the next checkpoint, in case it is the roster that is wrong.
     pub fn keep_unusable(&self) -> Result<()> {
-        let (path, copy) = (self.folder.path.join(LOG), self.folder.path.join(DAMAGED));
         tracing::error!(
             "{} holds records that this node cannot use: they do not add up to a state under its \
              roster. It is copied to {DAMAGED}, and this node will repair itself from its peers. \
              Compare roster.toml with another member's",
-            path.display()
+            self.folder.path.join(LOG).display()
         );
+        self.copy_to(DAMAGED)
+    }
+
+    /// Keeps a copy of the log beside it.
+    pub fn copy_to(&self, name: &str) -> Result<()> {
+        let copy = self.folder.path.join(name);
         let keep = || {
-            fs::copy(&path, &copy)?;
+            fs::copy(self.folder.path.join(LOG), &copy)?;
             File::open(&copy)?.sync_all()?;
             self.folder.handle.sync_all()
         };

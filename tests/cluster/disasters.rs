@@ -1,0 +1,132 @@
+//! The operator starts a cluster again on its keys, when too few sites have their data.
+
+use std::fs;
+use std::time::Duration;
+
+use crate::common::{Cluster, until};
+use crate::rosters::assert_says;
+
+impl Cluster {
+    fn lose_data(&mut self, node: usize) {
+        self.kill(node);
+        fs::remove_dir_all(self.folder(node).join("data")).unwrap();
+    }
+
+    fn salvage(&self, node: usize, file: &str) -> Result<(), String> {
+        let url = format!("http://127.0.0.1:{}", self.ports.api(node));
+        let view = self.operate(&format!("roster salvage --node={url}"))?;
+        fs::write(self.dir.path().join(file), view).unwrap();
+        Ok(())
+    }
+
+    /// `view` is empty, or a space and a file's name.
+    fn begin(&mut self, node: usize, view: &str) -> Result<String, String> {
+        self.kill(node);
+        self.copy("roster.toml", &format!("node-{node}/roster.toml"));
+        self.operate(&format!("roster begin --dir=node-{node}{view}"))
+    }
+
+    async fn assert_down(&self, node: usize) {
+        self.ready_to_listen(node).await;
+        let client = self.client(node).with_timeout(Duration::from_secs(1));
+        let (scan, update) = tokio::join!(client.scan(), client.update("must not be saved"));
+        assert!(scan.is_err() && update.is_err(), "{scan:?} {update:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_fleet_that_lost_too_many_disks_restarts_from_the_newest_view() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(2, "two").await;
+    cluster.scan(1).await;
+    cluster.kill(1);
+    cluster.update(3, "three").await;
+    let seq = cluster.client(0).update("zero").await.unwrap().seq;
+    [2, 3].into_iter().for_each(|node| cluster.lose_data(node));
+    [1, 2, 3].into_iter().for_each(|node| cluster.start(node));
+    for node in 1..4 {
+        cluster.ready_to_listen(node).await;
+    }
+    assert!(cluster.client(0).with_timeout(Duration::from_secs(1)).scan().await.is_err());
+
+    cluster.salvage(0, "new.json").unwrap();
+    let text = fs::read_to_string(cluster.dir.path().join("new.json")).unwrap();
+    fs::write(cluster.dir.path().join("forged.json"), text.replace("emVybw==", "aGVybw=="))
+        .unwrap();
+    assert_says(cluster.operate("roster restart forged.json").unwrap_err(), "NOT verified");
+    let summary = cluster.operate("roster restart new.json").unwrap();
+    assert_says(summary, "MAY BE LOST: every update that was acknowledged after round");
+    assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "roster begin");
+
+    assert_says(cluster.begin(1, "").unwrap_err(), "another view");
+    for node in 1..4 {
+        cluster.begin(node, " new.json").unwrap();
+        cluster.start(node);
+    }
+    // Node 0 has run throughout, and follows by itself.
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(1).await, ["zero", "", "two", "three"]);
+    assert!(cluster.client(0).update("again").await.unwrap().seq > seq);
+
+    let proof = cluster.folder(3).join("roster.proof");
+    until("the restart is noted in the folder", async || proof.exists()).await;
+    assert_says(cluster.begin(3, " new.json").unwrap_err(), "already");
+    cluster.lose_data(3);
+    assert_says(cluster.begin(3, " new.json").unwrap_err(), "already");
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(3).await, ["again", "", "two", "three"]);
+
+    // A second disaster is no more repaired in silence than the first.
+    [2, 3].into_iter().for_each(|node| cluster.lose_data(node));
+    [2, 3].into_iter().for_each(|node| cluster.start(node));
+    cluster.assert_down(3).await;
+}
+
+#[tokio::test]
+async fn a_new_fleet_starts_on_empty_volumes() {
+    let mut cluster = Cluster::init(4);
+    (0..4).for_each(|node| cluster.lose_data(node));
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.assert_down(0).await;
+    assert_says(cluster.salvage(0, "none.json").unwrap_err(), "holds no view");
+    assert_says(cluster.operate("roster begin --dir=node-0").unwrap_err(), "another process");
+    assert_says(cluster.begin(0, "").unwrap_err(), "does not end in a restart");
+    assert_says(cluster.operate("roster restart --empty").unwrap(), "LOST: every update");
+    (0..4).for_each(|node| drop(cluster.begin(node, "").unwrap()));
+    cluster.start_all().await;
+    cluster.update(1, "one").await;
+    assert_eq!(cluster.scan(3).await, ["", "one", "", ""]);
+}
+
+#[tokio::test]
+async fn an_old_quorum_and_a_restart_never_both_serve() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(0, "older").await;
+    cluster.salvage(0, "older.json").unwrap();
+    cluster.update(0, "kept").await;
+    cluster.salvage(0, "newer.json").unwrap();
+    let summary = cluster.operate("roster restart newer.json older.json").unwrap();
+    assert_says(summary, "restarts from newer.json");
+
+    // One site cannot take the others with it.
+    cluster.begin(3, " newer.json").unwrap();
+    cluster.start(3);
+    cluster.assert_down(3).await;
+    let lost = cluster.client(1).update("lost").await.unwrap().seq;
+
+    cluster.begin(2, " newer.json").unwrap();
+    cluster.start(2);
+    for node in 0..4 {
+        cluster.assert_down(node).await;
+    }
+
+    // The last old node is cut off meanwhile, and comes back on its old data and file.
+    cluster.kill(0);
+    cluster.begin(1, " newer.json").unwrap();
+    cluster.start(1);
+    cluster.ready(1).await;
+    assert_eq!(cluster.scan(1).await[..2], ["kept", ""]);
+    assert!(cluster.client(1).update("new").await.unwrap().seq > lost);
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(0).await[..2], ["kept", "new"]);
+}

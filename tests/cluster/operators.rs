@@ -1,0 +1,43 @@
+//! The operator's key is replaced while the cluster runs.
+
+use std::fs;
+
+use stillframe_client::Error;
+use stillframe_config::{keys, read_roster};
+use stillframe_core::crypto::encode;
+use stillframe_core::roster::Edit;
+
+use crate::common::Cluster;
+use crate::rosters::assert_says;
+
+#[tokio::test]
+async fn only_the_new_operator_key_changes_the_roster() {
+    let mut cluster = Cluster::running(4).await;
+    let path = |name: &str| cluster.dir.path().join(name);
+    let (old, new, file) = (path("operator.key"), path("new.key"), path("roster.toml"));
+    cluster.update(3, "before").await;
+    cluster.kill(3);
+    cluster.operate("roster operator --new-key=new.key --dry-run").unwrap();
+    assert!(!new.exists());
+    assert_says(cluster.operate("roster operator --new-key=operator.key").unwrap_err(), "before");
+    cluster.operate("roster operator --new-key=new.key").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+
+    let refusal = cluster.operate("roster move 1 --region=north").unwrap_err();
+    assert_says(refusal, "is not the operator key");
+    let change = read_roster(&file).unwrap().propose(vec![Edit::Retire(3)]);
+    let stale = encode(&change.sign(&keys::read_secret(&old).unwrap()));
+    let refusal = cluster.client(1).submit_roster(stale).await;
+    assert!(matches!(refusal, Err(Error::Refused { status: 403, .. })), "{refusal:?}");
+
+    fs::rename(new, old).unwrap();
+    cluster.operate("roster move 1 --region=north").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    // It was off for both changes, and knows only the first key.
+    cluster.start_all().await;
+    cluster.update(3, "after").await;
+    assert_eq!(cluster.client(3).status().await.unwrap().roster, 2);
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(0).await[3], "after");
+}
