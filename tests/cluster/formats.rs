@@ -20,12 +20,11 @@ const NODE_FILES: [&str; 3] = ["secret.key", "data/log", "data/receipt"];
 const FIXTURES: [&str; 3] = ["disk-2", "disk-2-receipt", "disk-3"];
 const NEWEST: &str = FIXTURES[FIXTURES.len() - 1];
 
-/// A record's first byte.
-const SHARD: u8 = 2;
-const CHECKPOINT: u8 = 3;
-const STATE: u8 = 4;
+/// The first byte of a shard, a checkpoint and a state, in formats 2 and 3.
+const KINDS_2: [u8; 3] = [2, 3, 4];
+const KINDS_3: [u8; 3] = [5, 6, 7];
 
-fn fixture(name: &str) -> PathBuf {
+pub fn fixture(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
 }
 
@@ -36,15 +35,16 @@ fn value(node: usize, turn: usize) -> String {
 /// Makes the fixture's roster fit any cluster's ports.
 fn addresses(cluster: &Cluster) -> impl Iterator<Item = (String, String)> {
     let address = |node| format!("\"127.0.0.1:{}\"", cluster.ports.peer(node));
-    (0..NODES).map(move |node| (address(node), format!("\"node-{node}.invalid:11400\"")))
+    let kept = |node| format!("\"node-{node}.invalid:11400\"");
+    (0..cluster.nodes.len()).map(move |node| (address(node), kept(node)))
 }
 
 /// The fixture, on free ports and not yet started.
-fn restore(name: &str) -> Cluster {
-    let cluster = Cluster::init(NODES);
+pub fn restore(name: &str) -> Cluster {
     let roster = fs::read_to_string(fixture(name).join("roster.toml")).unwrap();
+    let cluster = Cluster::init(roster.matches("[[member]]").count());
     let roster = addresses(&cluster).fold(roster, |text, (real, kept)| text.replace(&kept, &real));
-    for node in 0..NODES {
+    for node in 0..cluster.nodes.len() {
         let (from, to) = (fixture(name).join(format!("node-{node}")), cluster.folder(node));
         fs::write(to.join("roster.toml"), &roster).unwrap();
         fs::remove_file(to.join("data/receipt")).unwrap();
@@ -68,7 +68,8 @@ async fn any_quorum_of_the_fixture_has_every_value() {
             kinds.extend(log.records.iter().map(|record| record[0]));
             cluster.start(node);
         }
-        assert!(kinds.is_superset(&[CHECKPOINT, SHARD, STATE].into()), "{kinds:?}");
+        let expected = if name.starts_with("disk-2") { KINDS_2 } else { KINDS_3 };
+        assert!(kinds.is_superset(&expected.into()), "{kinds:?}");
         for node in present() {
             cluster.ready(node).await;
             assert_eq!(cluster.scan(node).await, Vec::from_iter((0..NODES).map(|at| value(at, 2))));

@@ -19,5 +19,6 @@ mod slow_members;
 mod status;
 mod systemd;
 mod twins;
+mod upgrade;
 mod upgrades;
 mod volatile;
