@@ -3,10 +3,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use stillframe_core::lattice::Published;
-use stillframe_core::message::Body;
+use stillframe_core::message::{Goods, Share};
 use stillframe_core::{Message, NodeId};
 use stillframe_liars::mutate;
 use stillframe_sim::load::{Load, ValueKind};
@@ -14,7 +13,7 @@ use stillframe_sim::{Setup, Verdict, Violation, World, ms};
 
 use crate::script::Script;
 
-/// The fewest that have rows, with heads and relays.
+/// The fewest that have rows, with collectors and hubs.
 const MEMBERS: usize = 13;
 const STEPS_MAX: usize = 64;
 const DECODE_TRIES: usize = 8;
@@ -30,8 +29,7 @@ pub(crate) struct Testbed {
 
 impl Testbed {
     fn new(members: usize) -> Self {
-        let mut setup = Setup::new(members);
-        setup.tuning.claims_from = 3;
+        let setup = Setup::new(members);
         let (mut world, last) = (World::new(setup), Rc::<RefCell<BTreeMap<_, _>>>::default());
         let seen = last.clone();
         world.filter(move |parcel, to| {
@@ -93,19 +91,21 @@ impl Testbed {
             }
         };
         match message {
-            Message::Call(signed, _) => {
-                let mut call = signed.call.clone();
-                call.proposer = from;
-                if let Body::Propose { ballot, .. } = &mut call.body {
-                    ballot.proposer = from;
+            Message::Share(share) => {
+                **share = Share::forge(roster, keys, from, share.subject.clone())
+            }
+            Message::Bundle(entries) => {
+                // A difference would have to be undone before it could be signed.
+                for pushed in entries.iter_mut().filter(|it| it.slot == from && it.base == 0) {
+                    let value = pushed.bytes.clone();
+                    pushed.signature =
+                        Published::sign(roster, keys, from, pushed.seq, value).signature;
                 }
-                *signed = Arc::new(call.sign(roster, keys));
             }
-            Message::Bundle { entries, .. } | Message::Entries(entries) => {
-                entries.iter_mut().for_each(sign);
+            Message::Supply { goods: Goods::Entries(entries), .. } => {
+                entries.iter_mut().for_each(sign)
             }
-            Message::Offer(entry) => sign(entry),
-            Message::Plea(plea) => plea.entry.iter_mut().for_each(sign),
+            Message::Plea(entry) => sign(entry),
             _ => {}
         }
     }
@@ -128,7 +128,7 @@ impl Testbed {
     }
 }
 
-/// With one liar, the lead or another, every promise must hold. With all lying, no node may panic.
+/// With one liar, the next cutter or another, every promise must hold. With all lying, no node may panic.
 pub fn messages_to_nodes(input: &[u8]) {
     let mut script = Script(input);
     let mut testbed = Testbed::new([4, 4, 4, MEMBERS][script.below(4)]);
