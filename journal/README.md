@@ -60,6 +60,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [python-client](python-client.md) | The Python client's transport |
 | [library-assumptions](library-assumptions.md) | What the code assumes about its libraries |
 | [slow-members](slow-members.md) | How status finds a slow member |
+| [lasting-evidence](lasting-evidence.md) | Where proof of equivocation is kept, and how scans carry it |
 | [true-status](true-status.md) | The margin, ages and volatile storage |
 | **Checking and measuring** | |
 | [checking-the-protocol](checking-the-protocol.md) | Seeds, scripted traces and models |
