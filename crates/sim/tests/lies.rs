@@ -45,3 +45,12 @@ fn rounds_that_are_quicker_than_the_waves_put_off_no_wave() {
         assert!(update < ms(600), "{lies}: {update:?}");
     }
 }
+
+#[test]
+fn a_flood_of_polls_pushes_out_none_of_a_hubs_own() {
+    let mut setup = Setup::new(4);
+    setup.geography.round_trip_far = ms(150);
+    setup.tuning.least_caps = true;
+    let [_, scan] = longest_waits(setup, "flood-more");
+    assert!(scan < ms(1000), "{scan:?}");
+}

@@ -29,7 +29,9 @@ pub struct Reader {
     board: Arc<Board>,
     pings: Pings,
     scanner: Option<Scanner>,
-    hubs: BTreeMap<usize, Hub>,
+    /// By block, and by whether it serves only this node's own polls. Those have their own place, so that
+    /// no flood of others' can push them out.
+    hubs: BTreeMap<(usize, bool), Hub>,
     askers: BTreeMap<NodeId, Budget>,
 }
 
@@ -93,13 +95,14 @@ impl Reader {
             }
             Read::Poll { nonce, singly, thorough, idle } => {
                 let block = cx.grid.block_of(cx.me);
-                self.hub(block).handle_poll(from, Request { nonce, singly, thorough, idle });
+                self.hub(block, false).handle_poll(from, Request { nonce, singly, thorough, idle });
             }
             Read::Question { number, scanners } => self.answer(from, number, &scanners),
             Read::Stated { number, voted, tags, abstains } => {
-                if let Some(hub) = self.hubs.get_mut(&cx.grid.block_of(from)) {
+                let block = cx.grid.block_of(from);
+                for (_, hub) in self.hubs.range_mut((block, false)..=(block, true)) {
                     let place = cx.grid.place_in_block(from) as NodeId;
-                    hub.handle_stated(place, number, (voted, tags), abstains);
+                    hub.handle_stated(place, number, (voted, tags.clone()), abstains);
                 }
             }
             Read::Report(report) => {
@@ -110,8 +113,8 @@ impl Reader {
         }
     }
 
-    fn hub(&mut self, block: usize) -> &mut Hub {
-        self.hubs.entry(block).or_insert_with(|| Hub::new(&self.cx, block))
+    fn hub(&mut self, block: usize, is_own: bool) -> &mut Hub {
+        self.hubs.entry((block, is_own)).or_insert_with(|| Hub::new(&self.cx, block))
     }
 
     fn note_census(&self, nonce: Nonce, idle: bool, hubs: &[NodeId]) {
@@ -151,7 +154,7 @@ impl Reader {
             scanner.advance(&mut self.cx, &self.board, trips);
             for (block, request) in std::mem::take(&mut scanner.own_asks) {
                 let me = self.cx.me;
-                self.hub(block).handle_poll(me, request);
+                self.hub(block, true).handle_poll(me, request);
                 if request.thorough && block == self.cx.grid.block_of(me) {
                     self.note_census(request.nonce, request.idle, &[me]);
                 }
