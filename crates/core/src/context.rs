@@ -1,5 +1,8 @@
 //! What every component needs: who we are, the time, and a way to send.
 
+#[cfg(feature = "stand-in")]
+mod caps;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -111,7 +114,12 @@ impl Context {
     }
 
     /// The size of a cache or a peer's place, which tests shrink to `least`.
+    #[track_caller]
     pub fn cap(&self, usual: usize, least: usize) -> usize {
+        #[cfg(feature = "stand-in")]
+        if self.tuning.least_caps && caps::is_spared(std::panic::Location::caller()) {
+            return usual;
+        }
         if self.tuning.least_caps { least } else { usual }
     }
 

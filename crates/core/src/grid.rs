@@ -87,7 +87,8 @@ impl Grid {
         // Members beyond a shorter row's end would otherwise all lean on its first few.
         let first = column + if column < width { 0 } else { own * width.isqrt() };
         // Those that leave one relay spread over the others.
-        let shift = move |next: usize| 1 + (own + next * width.div_ceil(SOURCES_MAX)) % (width - 1);
+        let stride = ((width - 1) / (SOURCES_MAX - 1)).max(1);
+        let shift = move |next: usize| 1 + (own + next * stride) % (width - 1);
         let others = (0..SOURCES_MAX.min(width) - 1).map(shift);
         [0].into_iter().chain(others).map(move |shift| members[(first + shift) % width])
     }
@@ -149,7 +150,7 @@ mod tests {
         for (members, regions) in [(1, 1), (4, 4), (13, 2), (37, 5), (100, 30), (601, 4)] {
             let grid = grid(members, regions);
             for (id, row) in (0..members as NodeId).zip((0..grid.rows()).cycle()) {
-                let sources: Vec<_> = grid.sources(id, row).collect();
+                let sources = std::collections::BTreeSet::from_iter(grid.sources(id, row));
                 assert_eq!(sources.len(), grid.row_members(row).len().min(SOURCES_MAX));
                 assert!(sources.iter().all(|source| grid.row_of(*source) == row));
                 assert_eq!(grid.hubs(grid.block_of(id)).filter(|hub| *hub == id).count(), 1);

@@ -7,7 +7,7 @@ use stillframe_kernel::Held;
 
 use crate::agree::{Recaps, Stock};
 use crate::base::Base;
-use crate::context::doubled;
+use crate::context::{Samples, doubled};
 use crate::lattice::{LIVE_ROUNDS, Round, may_cut};
 use crate::spread::{Relay, is_own_turn};
 use crate::{Message, Time};
@@ -25,6 +25,8 @@ pub(crate) struct Publisher {
     /// Since when, and since which round, the slot has had an uncovered entry without rising.
     uncovered_since: Option<(Time, Round)>,
     certified: u64,
+    /// How long that has lately lasted. Values may queue for the link while small messages pass them.
+    to_cover: Samples<5>,
     /// How often it has sent an entry again since then, and when it last did.
     repeats: u32,
     repeated_at: Time,
@@ -44,6 +46,7 @@ impl Publisher {
         let (round, certified) = (base.round(), base.kernel.snapshot().view.seq(base.cx.me));
         if std::mem::replace(&mut self.certified, certified) != certified {
             self.repeats = 0;
+            self.uncovered_since.iter().for_each(|(at, _)| self.to_cover.add(base.cx.now - *at));
             self.uncovered_since =
                 (base.kernel.uncovered() > 0).then_some((base.cx.now, round + lag));
         }
@@ -67,16 +70,22 @@ impl Publisher {
         (!is_too_old && self.repeat(base, stock, relay)) || is_below_floor
     }
 
+    fn patience(&self, base: &Base) -> Duration {
+        base.pace.patience().max(self.to_cover.usual() * 3)
+    }
+
     fn has_reason(&self, base: &mut Base) -> bool {
         let uncovered = base.kernel.uncovered();
         let Some((held, at)) = self.last.as_ref().filter(|_| uncovered > 0) else { return true };
         if !may_cut(held.entry().seq, base.round()) {
             return true;
         }
-        let waits = uncovered.checked_sub(IN_FLIGHT_MAX);
+        // If entries take far longer than a round should, more of them would only queue.
+        let is_queued = self.to_cover.usual() > base.pace.patience() * 2;
+        let waits = uncovered.checked_sub(if is_queued { 1 } else { IN_FLIGHT_MAX });
         base.kernel.has_unsigned_update()
             && waits.is_none_or(|waits| {
-                base.cx.is_due(*at + doubled(base.pace.patience(), waits as u32, WAIT_MAX))
+                base.cx.is_due(*at + doubled(self.patience(base), waits as u32, WAIT_MAX))
             })
     }
 
@@ -104,7 +113,7 @@ impl Publisher {
         else {
             return false;
         };
-        let wait = base.pace.patience() + stock.wave.period() * 2;
+        let wait = self.patience(base) + stock.wave.period() * 2;
         if !base.cx.is_due(since + wait) {
             return false;
         }

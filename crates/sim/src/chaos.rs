@@ -32,6 +32,8 @@ pub struct Plan {
     pub span: Duration,
     /// Long delays and wild clocks go on after the healing, though nothing is lost.
     pub asynchronous: bool,
+    /// The first f+1 cutters of every round show their cuts to too few, to the very end.
+    pub hostile_cutters: bool,
     /// What liars tell, if there are any.
     pub lies: Option<Choice>,
     /// How long the load goes on after the healed members have first served everyone.
@@ -44,6 +46,8 @@ pub struct Ending {
     pub world: World,
     /// Of any operation at a healed member, counted from the healing.
     pub longest_wait: Duration,
+    /// The copies of cuts that hostile cutters kept back.
+    pub cuts_withheld: u64,
 }
 
 impl Plan {
@@ -110,6 +114,7 @@ impl Plan {
             fault_gap: any_ms(rng, 30.0, 1000.0),
             span: any_ms(rng, 1000.0, if is_large { 2000.0 } else { 10_000.0 }),
             asynchronous: rng.u8(..8) == 0 && !is_large,
+            hostile_cutters: seed % 8 == 2 && (4..=16).contains(&members),
             lies: (members >= 4 && rng.bool()).then(|| {
                 let count = rng.usize(1..=3).min((members - 1) / 3);
                 Choice(rng.choose_multiple(Kind::ALL.iter().copied(), count))
@@ -135,10 +140,12 @@ impl Plan {
         }
         let (mut world, mut rng) = self.world(trace);
         self.cast_liars(&mut world, &mut rng);
+        let withheld = self.hostile_cutters.then(|| world.sabotage_cutters(self.setup.seed));
         world.start_all();
         Nemesis::new(rng.fork()).rage(&mut world, &self.faults, self.fault_gap, self.span)?;
         let healed = self.heal(&mut world, &mut rng);
-        self.finish(world, &healed)
+        let ending = self.finish(world, &healed)?;
+        Ok(Ending { cuts_withheld: withheld.map_or(0, |count| count.get()), ..ending })
     }
 
     /// The world before anything has started, and the source of all later choices.
@@ -169,7 +176,7 @@ impl Plan {
         let operations = world.clients.operations.iter().filter(|op| healed.contains(&op.pid));
         let waits =
             operations.filter_map(|op| op.answer.as_ref()?.at.checked_sub(op.start.max(healed_at)));
-        Ok(Ending { longest_wait: waits.max().unwrap_or_default(), world })
+        Ok(Ending { longest_wait: waits.max().unwrap_or_default(), cuts_withheld: 0, world })
     }
 
     /// Usually f of them. With fewer, the rest of the f are left for twins and lost disks.

@@ -19,6 +19,7 @@ mod nemesis;
 pub mod network;
 pub mod process;
 mod revival;
+mod saboteur;
 pub mod trace;
 mod transport;
 pub mod undivided;

@@ -112,7 +112,7 @@ fn main() -> ExitCode {
         Command::Replay { seed, overrides, trace } => {
             let plan = overrides.plan(seed);
             println!("{plan:?}");
-            plan.run(Some(trace)).map(|Ending { world, longest_wait }| {
+            plan.run(Some(trace)).map(|Ending { world, longest_wait, .. }| {
                 format!("passed at {:.3?}, with a longest wait of {longest_wait:.3?}", world.now())
             })
         }
@@ -155,11 +155,13 @@ fn run_one(plan: &Plan) -> Result<Duration, &'static str> {
 }
 
 fn describe(plan: &Plan) -> String {
-    let Plan { setup, asynchronous, lies, .. } = plan;
+    let Plan { setup, asynchronous, hostile_cutters, lies, .. } = plan;
     let traits = [
         Some(format!("n={}", setup.members)),
         setup.tuning.leaderless.then(|| "leaderless".into()),
         asynchronous.then(|| "asynchronous".into()),
+        hostile_cutters.then(|| "hostile cutters".into()),
+        setup.tuning.least_caps.then(|| "least caps".into()),
         lies.as_ref().map(Choice::to_string),
     ];
     format!("seed {} ({})", setup.seed, Vec::from_iter(traits.into_iter().flatten()).join(", "))

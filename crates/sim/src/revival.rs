@@ -24,7 +24,7 @@ impl Backup {
     pub(crate) fn revive(
         self,
         plan: &Plan,
-        Ending { mut world, longest_wait }: Ending,
+        Ending { mut world, longest_wait, .. }: Ending,
         healed: &[Pid],
         last: &Arc<Roster>,
         rng: &mut Rng,

@@ -1,5 +1,6 @@
 //! Whole runs from fixed seeds. `stillframe-sim replay SEED` shows a failing one step by step.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rayon::prelude::*;
@@ -35,14 +36,45 @@ fn larger_clusters_pass() {
 }
 
 #[test]
+fn larger_clusters_pass_with_the_least_caps() {
+    [(5, 40), (9, 40), (13, 100)].into_par_iter().for_each(|(seed, members)| {
+        let plan = Plan::new(seed, Some(members));
+        assert!(plan.setup.tuning.least_caps);
+        passes(&plan);
+    });
+}
+
+/// A run reaches a cap if it goes another way when only that cap has its usual size.
+#[test]
+fn the_quick_set_reaches_every_cap() {
+    let course = |plan: &Plan| {
+        let world = passes(plan).world;
+        Vec::from_iter(world.clients.operations.iter().map(|op| op.answer.as_ref().map(|it| it.at)))
+    };
+    let (mut reached, mut asked) = (BTreeSet::new(), BTreeSet::new());
+    let plans = (0..600).map(|seed| Plan::new(seed, None));
+    for plan in plans.filter(|it| it.setup.tuning.least_caps && it.setup.members <= 16) {
+        let (least, caps) = Tuning::sparing(None, || course(&plan));
+        let open = Vec::from_iter(caps.difference(&reached).copied()).into_par_iter();
+        let differs = |cap: &_| Tuning::sparing(Some(*cap), || course(&plan)).0 != least;
+        reached.extend(open.filter(differs).collect::<Vec<_>>());
+        asked.extend(caps);
+    }
+    assert!(asked.len() >= 12);
+    assert_eq!(Vec::from_iter(asked.difference(&reached).map(|it| it.to_string())), [""; 0]);
+}
+
+#[test]
 fn every_operation_finishes_when_all_nodes_propose_at_once() {
     run(1000..1100, |plan| plan.setup.tuning.leaderless = true);
 }
 
-/// A liar shows its certificate of a later term to one member only, whose ballots are then needed.
+/// A liar shows its certificates to one member only, whose votes are then needed.
 #[test]
-fn a_member_that_alone_knows_of_a_later_term_can_still_propose() {
-    passes(&Plan::new(15357, None));
+fn a_member_that_alone_knows_of_a_certificate_holds_up_no_one() {
+    let mut plan = Plan::new(15357, None);
+    plan.lies = Some("hide".parse().unwrap());
+    assert!(passes(&plan).world.told.count() > 0);
 }
 
 /// Clocks jump and race, and messages straggle, from the first moment to the last.
@@ -51,6 +83,16 @@ fn every_operation_finishes_when_timers_fire_at_arbitrary_moments() {
     run(1100..1200, |plan| {
         plan.faults = vec![Fault::ClockJump, Fault::ClockRate, Fault::Noise, Fault::Pause];
         plan.asynchronous = true;
+    });
+}
+
+#[test]
+fn every_operation_finishes_when_timers_are_wild_and_every_timed_cutter_is_hostile() {
+    let plans = (1200..1300).into_par_iter().map(|seed| Plan::new(seed, None));
+    plans.filter(|plan| (4..=16).contains(&plan.setup.members)).for_each(|mut plan| {
+        plan.faults = vec![Fault::ClockJump, Fault::ClockRate, Fault::Noise, Fault::Pause];
+        (plan.asynchronous, plan.hostile_cutters) = (true, true);
+        assert!(passes(&plan).cuts_withheld > 0, "seed {}", plan.setup.seed);
     });
 }
 

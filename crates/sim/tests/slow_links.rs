@@ -75,6 +75,35 @@ fn where_every_hop_is_slow_a_wave_spreads_during_the_last_ones_votes() {
     assert!(medians(&report, "update")[0] < 750.0, "{report}");
 }
 
+#[test]
+fn no_update_takes_4_s_while_liars_withhold_shares_and_a_quarter_are_cellular() {
+    let report = report("-n 49 --cellular 25% --lie withhold-shares --lie-late --span 8s");
+    assert!(report.contains("by 16 liars") && !report.contains("\n0 lies"), "{report}");
+    assert!(figures(&report, "update", 5).iter().all(|longest| *longest < 4000.0), "{report}");
+}
+
+#[test]
+fn members_on_thin_links_finish_their_updates_and_scans() {
+    let report = report("-n 64 --link-mbit 100 --cellular 20% --thin 5% --span 4s");
+    let longest = |operation| figures(&report, operation, 5)[1];
+    assert!(longest("scan") < 3000.0 && longest("update") < 3000.0, "{report}");
+}
+
+/// Plain TCP moves a round of these values in 0.5 s and 1.6 s. An update waits for up to two rounds.
+#[test]
+fn seven_members_on_thin_links_keep_up_for_as_long_as_the_load_lasts() {
+    for (flags, round) in
+        [("--link-mbit 0.5", 500.0), ("--link-mbit 2 --value-bytes 65536", 1600.0)]
+    {
+        let line = format!("measure -n 7 --regions 1 --warm-up 10s --span 60s --drain 20s {flags}");
+        let options = Arguments::parse_from(line.split_whitespace()).options;
+        let report = measure::run(&options, None).unwrap();
+        for operation in ["scan", "update"] {
+            assert!(figures(&report, operation, 5)[0] < 2.0 * 4.0 * round, "{report}");
+        }
+    }
+}
+
 /// 16 busy members, of whom the first five in the list have come to be on very slow links.
 fn with_a_slow_third(seed: u64) -> (World, Vec<usize>) {
     let geography = Geography { round_trip_near: ms(80), ..Geography::default() };

@@ -46,10 +46,17 @@ impl Base {
     }
 
     /// How many come before `id` in the order of `round`, not counting those that seem absent.
+    /// The slow come after all the rest.
     pub fn rank(&mut self, round: Round, id: NodeId) -> u32 {
         let order = self.order(round);
+        let (peers, now) = (&self.peers, self.cx.now);
+        let is_waited_for = |other: &&NodeId| !peers.is_passed_over(**other, now);
         let before = order.members().iter().take_while(|other| **other != id);
-        before.filter(|other| !self.peers.is_passed_over(**other, self.cx.now)).count() as u32
+        if !peers.slow.contains(id) {
+            return before.filter(is_waited_for).count() as u32;
+        }
+        let slow_before = before.filter(|other| peers.slow.contains(**other)).count();
+        (order.members().iter().filter(is_waited_for).count() + slow_before) as u32
     }
 
     /// One of `among` other than this node, at random among those that have served it best.

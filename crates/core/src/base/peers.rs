@@ -29,6 +29,8 @@ pub(crate) struct Peers {
     peers: Vec<Peer>,
     /// Those that polls have not lately found able to vote.
     pub absent: Members,
+    /// Those that say that their links are slow, while a quorum can do without them.
+    pub slow: Members,
     pub equivocations: BTreeMap<NodeId, Equivocation>,
     pub bad_shares: BTreeMap<NodeId, Share>,
     /// Proofs that this node has not passed on yet.
@@ -41,6 +43,7 @@ impl Peers {
         Self {
             peers: vec![Peer::default(); cx.roster.slots()],
             absent,
+            slow: Members::default(),
             equivocations,
             bad_shares,
             untold,
@@ -103,7 +106,7 @@ impl Peers {
 
     /// Whether its turn is not worth waiting for.
     pub fn is_passed_over(&self, id: NodeId, now: Time) -> bool {
-        self.absent.contains(id) || self.is_caught(id, now)
+        self.absent.contains(id) || self.slow.contains(id) || self.is_caught(id, now)
     }
 
     /// `id` seems to have let this node down. That proves nothing, so it only sends the node to peers
@@ -118,7 +121,7 @@ impl Peers {
         let peer = &self.peers[usize::from(id)];
         let strikes = peer.forgiven_at.saturating_sub(now).as_secs().div_ceil(STRIKE_FOR.as_secs());
         strikes as u32
-            + 2 * u32::from(peer.is_down || self.absent.contains(id))
+            + 2 * u32::from(peer.is_down || self.absent.contains(id) || self.slow.contains(id))
             + 2 * STRIKES_MAX * u32::from(self.is_caught(id, now))
     }
 }

@@ -76,6 +76,10 @@ impl Sources {
                 .is_some_and(|at| at < round && round - at <= MISSES_WITHIN_ROUNDS);
             if row != base.cx.row() && (is_again || base.peers.demerits(*id, base.cx.now) > 1) {
                 self.leave(base, row);
+            } else if is_again && missed_in.take().is_some() {
+                // No other can stand in for a row mate, which may think that this node still skips.
+                let mates = base.cx.row_mates().filter(|id| slots.contains(*id)).collect();
+                base.cx.send_all(mates, Message::Subscribe { on: true });
             }
         }
     }
@@ -90,6 +94,20 @@ impl Sources {
         self.refused_at.insert(old, cx.now);
         cx.send(old, Message::Subscribe { on: false });
         cx.send(id, Message::Subscribe { on: true });
+    }
+
+    /// Leaves sources that are slow or have lied, where there is a better one.
+    fn leave_unfit(&mut self, base: &mut Base) {
+        for row in 0..self.rows.len() {
+            let (cx, peers, id) = (&base.cx, &base.peers, self.rows[row].id);
+            let is_unfit = |id| peers.slow.contains(id) || peers.is_caught(id, cx.now);
+            let is_better = |other| peers.demerits(other, cx.now) < peers.demerits(id, cx.now);
+            let has_better =
+                || cx.grid.sources(cx.me, row).any(|it| !is_unfit(it) && is_better(it));
+            if id != cx.me && is_unfit(id) && has_better() {
+                self.leave(base, row);
+            }
+        }
     }
 
     pub fn is_skipping(&self) -> bool {
@@ -107,6 +125,9 @@ impl Sources {
 
     /// Subscriptions are soft, so that a restart or a lost message is mended without anyone noticing.
     pub fn advance(&mut self, base: &mut Base) {
+        if !self.is_skipping {
+            self.leave_unfit(base);
+        }
         if !base.cx.is_due(self.renew_at) {
             return;
         }

@@ -4,19 +4,23 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stillframe_core::grid::Grid;
 use stillframe_core::io::Standing;
-use stillframe_core::lattice::Seq;
-use stillframe_core::message::{Call, Route};
-use stillframe_core::{Message, NodeId, Tuning};
+use stillframe_core::lattice::{Certificate, Published, Round, Seq};
+use stillframe_core::message::{Proposal, Want};
+use stillframe_core::{Message, NodeId, Order, Tuning};
 use stillframe_liars::{Liar, Plot, Told};
+use stillframe_sim::clients::Operation;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
 use stillframe_sim::process::Parcel;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
 pub const MEMBERS: usize = 49;
+/// A member of the last row that is no block's first hub.
+pub const X: NodeId = 48;
 
 type Forgeries = BTreeMap<(NodeId, NodeId), BTreeSet<Seq>>;
 
@@ -27,12 +31,8 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn idle() -> Self {
-        Self::tuned(Tuning::default())
-    }
-
-    pub fn tuned(tuning: Tuning) -> Self {
         let geography = Geography { regions: 1, ..Geography::default() };
-        Self::settled(Setup { geography, tuning, ..Setup::new(MEMBERS) }, 5000)
+        Self::settled(Setup { geography, ..Setup::new(MEMBERS) }, 5000)
     }
 
     /// Every member has been voting for `millis`.
@@ -43,7 +43,7 @@ impl Fleet {
             |world: &World, pid| world.status(pid).unwrap().standing == Standing::Voting;
         let all_vote = |world: &World| (0..MEMBERS).all(|pid| is_voting(world, pid));
         assert!(world.run_until(ms(30_000), all_vote).unwrap());
-        let mut fleet = Self { grid: Grid::new(&world.roster), world };
+        let mut fleet = Self { grid: Grid::new(&world.roster, &world.setup.tuning), world };
         fleet.watch(millis);
         fleet
     }
@@ -78,11 +78,11 @@ impl Fleet {
         });
     }
 
-    /// Signs `call` with its proposer's key, and sends it directly.
-    pub fn call(&mut self, call: Call, to: &[NodeId]) {
-        let from = usize::from(call.proposer);
-        let signed = call.sign(&self.world.roster, &self.world.keys[from]);
-        self.world.send(from, to, Message::Call(Arc::new(signed), Route::Direct));
+    pub fn hang(&mut self, ids: &[NodeId]) {
+        for &id in ids {
+            self.world.watch.dishonest.insert(id);
+            self.world.set_paused(id.into(), true);
+        }
     }
 
     pub fn corrupt(&mut self, lies: &str) -> Plot {
@@ -116,8 +116,14 @@ impl Fleet {
         let noted = Rc::<RefCell<Forgeries>>::default();
         let (roster, shared) = (self.world.roster.clone(), noted.clone());
         self.drop_if(move |from, to, message| {
-            let Message::Bundle { entries, .. } = message else { return false };
-            for entry in entries.iter().filter(|entry| !entry.signed_entry().is_valid(&roster)) {
+            let Message::Bundle(entries) = message else { return false };
+            let whole = entries.iter().filter(|it| it.base == 0).map(|it| Published {
+                slot: it.slot,
+                seq: it.seq,
+                signature: it.signature,
+                value: it.bytes.clone(),
+            });
+            for entry in whole.filter(|entry| !entry.signed_entry().is_valid(&roster)) {
                 shared.borrow_mut().entry((from, to)).or_default().insert(entry.seq);
             }
             false
@@ -125,33 +131,97 @@ impl Fleet {
         noted
     }
 
-    pub fn lead(&self) -> NodeId {
-        self.world.status(0).unwrap().lead
+    pub fn round_at(&self, id: NodeId) -> Round {
+        self.world.status(id.into()).map_or(0, |status| status.round)
     }
 
-    pub fn heads(&mut self) -> Vec<NodeId> {
-        calls(&self.watch(100)).last().unwrap().heads.clone()
+    /// The last round that any member has seen certified.
+    pub fn round(&self) -> Round {
+        (0..MEMBERS as NodeId).map(|id| self.round_at(id)).max().unwrap()
     }
 
-    /// A member of the last row that is neither the lead nor a head.
-    pub fn bystander(&mut self) -> NodeId {
-        let (heads, lead) = (self.heads(), self.lead());
-        (0..MEMBERS as NodeId).rfind(|id| *id != lead && !heads.contains(id)).unwrap()
+    /// Gives the order of any round.
+    pub fn orders(&self) -> impl Fn(Round) -> Order + use<> {
+        let (roster, tuning) = (self.world.roster.clone(), Tuning::default());
+        let grid = Grid::new(&roster, &tuning);
+        move |round| Order::new(&roster, &grid, &tuning, round)
+    }
+
+    /// The order of the next round that no one has cut yet, once the fleet is in that round.
+    pub fn line(&mut self) -> Vec<NodeId> {
+        let (round, is_idle) =
+            (self.round(), self.world.clients.loads[0].updates_per_second == 0.0);
+        while !is_idle && self.round() == round {
+            self.watch(1);
+        }
+        self.orders()(self.round() + 1).members().to_vec()
+    }
+
+    /// A certificate that no quorum signed.
+    pub fn forged_certificate(&mut self) -> Message {
+        let log = self.watch(100);
+        let last = log.iter().rev().find_map(|it| wire::certificate(&it.message));
+        let mut forged = Certificate::clone(last.unwrap());
+        forged.ballot.round += 100;
+        Message::Certificate(Box::new(forged))
+    }
+
+    /// Runs on, and returns the sorted waits of the updates, or else the scans, that correct members begin
+    /// meanwhile. An update must finish within a second more, and a scan within half that.
+    pub fn waits(&mut self, of_updates: bool, millis: u64) -> Vec<Duration> {
+        let world = &mut self.world;
+        let first = world.clients.operations.len();
+        world.run_for(ms(millis)).unwrap();
+        let last = world.clients.operations.len();
+        world.run_for(ms(if of_updates { 1000 } else { 500 })).unwrap();
+        let counts = |op: &&Operation| {
+            op.value.is_some() == of_updates && !world.watch.dishonest.contains(op.node)
+        };
+        let operations = world.clients.operations[first..last].iter().filter(counts);
+        let wait = |op: &Operation| op.answer.as_ref().expect("it is unfinished").at - op.start;
+        let mut waits = Vec::from_iter(operations.map(wait));
+        waits.sort_unstable();
+        world.check_history().unwrap();
+        waits
+    }
+
+    pub fn median_update(&mut self, millis: u64) -> Duration {
+        let waits = self.waits(true, millis);
+        waits[waits.len() / 2]
+    }
+
+    /// Whether an update at each of `ids` finishes in time.
+    pub fn serves(&mut self, ids: &[NodeId], millis: u64) -> bool {
+        let requests = Vec::from_iter(ids.iter().map(|id| self.world.update((*id).into())));
+        let is_served =
+            |world: &World| requests.iter().all(|it| world.clients.answer(*it).is_some());
+        self.world.run_until(ms(millis), is_served).unwrap()
     }
 
     /// No operation has waited for a second, and the history keeps the promises.
     pub fn finish(self) {
         let world = &self.world;
-        let is_stuck = |(_, op): (_, &stillframe_sim::clients::Operation)| {
+        let is_stuck = |(_, op): (_, &Operation)| {
             op.start + ms(1000) < world.now() && !world.watch.dishonest.contains(op.node)
         };
-        assert!(!world.clients.pending().any(is_stuck));
+        assert_eq!(world.clients.pending().find(|it| is_stuck(*it)).map(|(_, op)| op.node), None);
         world.check_history().unwrap();
     }
 }
 
-pub fn calls(log: &[Arc<Parcel>]) -> impl Iterator<Item = &Call> {
-    log.iter().filter_map(|parcel| wire::call(&parcel.message))
+/// Each cut, with its cutter.
+pub fn cuts(log: &[Arc<Parcel>]) -> impl Iterator<Item = (NodeId, &Proposal)> {
+    log.iter().filter_map(|parcel| match &parcel.message {
+        Message::Cut(proposal) => Some((parcel.from, &**proposal)),
+        _ => None,
+    })
+}
+
+/// How often `from` asked for a whole view.
+pub fn views_wanted(log: &[Arc<Parcel>], from: NodeId) -> usize {
+    let is_it =
+        |message: &Message| matches!(message, Message::Want { want: Want::View { .. }, .. });
+    log.iter().filter(|it| it.from == from && is_it(&it.message)).count()
 }
 
 pub fn count(log: &[Arc<Parcel>], from: Option<NodeId>, kind: &str) -> usize {

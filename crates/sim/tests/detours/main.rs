@@ -1,9 +1,9 @@
-//! A fleet large enough to have heads and relays finds its way around those that fail it.
+//! A fleet large enough to have collectors, hubs and relays finds its way around those that fail it.
 
+mod collectors;
+mod cutters;
 mod fleet;
-mod heads;
-mod leads;
 mod penalties;
 mod polls;
-mod succession;
+mod stand_ins;
 mod values;

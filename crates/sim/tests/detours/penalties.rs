@@ -1,57 +1,55 @@
 //! What liars and greedy members are denied, and what they keep.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use stillframe_core::Message;
+use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::Height;
-use stillframe_core::message::{Body, Call};
-use stillframe_core::{Message, NodeId};
+use stillframe_core::message::Want;
 use stillframe_sim::{ms, wire};
 
-use crate::fleet::{Fleet, MEMBERS, calls, count};
+use crate::fleet::{Fleet, X, count, cuts};
 
 #[test]
-fn false_accusers_are_named_and_their_votes_still_count() {
+fn false_accusers_are_named_and_slow_no_one() {
     let mut fleet = Fleet::busy();
-    let liars = fleet.corrupt("slander").liars();
-    let (heads, lead) = (fleet.heads(), fleet.lead());
+    let calm = fleet.median_update(1000);
+    let plot = fleet.corrupt("slander");
     fleet.watch(2000);
-    let status = fleet.world.status(fleet.grid.row_members(0)[0].into()).unwrap();
-    assert!(!status.shunned.is_empty() && status.unread.is_empty(), "{status:?}");
+    let status = fleet.world.status(plot.dupes()[0].into()).unwrap();
+    assert!(!status.shunned.is_empty() && status.equivocations.is_empty(), "{status:?}");
     let log = fleet.watch(1000);
-    let signers = &calls(&log).last().unwrap().certificate.votes.signers;
-    assert!(!signers.is_disjoint(&liars));
-    assert_eq!((fleet.heads(), fleet.lead(), count(&log, None, "Plea")), (heads, lead, 0));
+    assert!(plot.dupes().into_iter().all(|id| count(&log, Some(id), "Plea") == 0));
+    assert!(fleet.median_update(1000) < calm * 5 / 4);
     fleet.finish();
 }
 
 #[test]
 fn a_member_that_all_shun_is_still_served_and_troubles_no_one() {
     let mut fleet = Fleet::busy();
-    let x = fleet.bystander();
-    let mut forged = calls(&fleet.watch(100)).last().unwrap().certificate.clone();
-    forged.ballot.round += 100;
-    fleet.world.watch.dishonest.insert(x);
-    let others = Vec::from_iter((0..MEMBERS as NodeId).filter(|id| *id != x));
-    fleet.world.send(x.into(), &others, Message::Certificate(Box::new(forged)));
+    let forged = fleet.forged_certificate();
+    fleet.world.watch.dishonest.insert(X);
+    fleet.world.send(X.into(), &Vec::from_iter(0..X), forged);
     fleet.watch(1000);
-    assert_eq!(fleet.world.status(fleet.lead().into()).unwrap().unread, [x]);
-    assert_eq!(count(&fleet.watch(2000), Some(x), "Plea"), 0);
+    assert_eq!(fleet.world.status(0).unwrap().unread, [X]);
+    assert_eq!(count(&fleet.watch(2000), Some(X), "Plea"), 0);
     let now = fleet.world.now();
     assert!(fleet.world.clients.pending().all(|(_, op)| now < op.start + ms(500)));
     fleet.finish();
 }
 
 #[test]
-fn owners_that_equivocate_are_neither_heads_nor_portals() {
+fn owners_that_equivocate_are_named_by_all_and_left_out_of_cuts() {
     let mut fleet = Fleet::busy();
-    let before = fleet.heads();
-    let liars = fleet.corrupt("equivocate").liars();
-    assert!(before.iter().any(|head| liars.contains(*head)));
+    let plot = fleet.corrupt("equivocate");
     fleet.watch(2000);
-    assert!(fleet.heads().iter().all(|head| !liars.contains(*head)));
-    let log = fleet.watch(500);
-    assert!(liars.iter().all(|liar| count(&log, Some(liar), "PollResult") == 0));
+    let (liars, log) = (plot.liars(), fleet.watch(500));
+    let proofs = |id: u16| fleet.world.status(id.into()).unwrap().equivocations.len();
+    assert!(plot.dupes().into_iter().all(|id| proofs(id) == liars.len()));
+    for (_, proposal) in cuts(&log).filter(|(from, _)| !liars.contains(*from)) {
+        let places = proposal.places.list(fleet.world.setup.members).unwrap();
+        assert!(places.iter().all(|(slot, _)| !liars.contains(*slot)));
+    }
     fleet.finish();
 }
 
@@ -59,8 +57,8 @@ fn owners_that_equivocate_are_neither_heads_nor_portals() {
 fn asks_without_end_add_few_ballots_to_the_waves() {
     let ballots = |fleet: &mut Fleet| {
         let log = fleet.watch(2000);
-        let ballots = log.iter().flat_map(|parcel| wire::proposal(&parcel.message));
-        ballots.map(|ballot| ballot.challenge).collect::<BTreeSet<_>>().len()
+        let made = log.iter().flat_map(|it| wire::certificate(&it.message));
+        std::collections::BTreeSet::from_iter(made.map(|it| it.height())).len()
     };
     let mut fleet = Fleet::busy();
     let calm = ballots(&mut fleet);
@@ -72,45 +70,45 @@ fn asks_without_end_add_few_ballots_to_the_waves() {
 }
 
 #[test]
-fn owners_that_forge_stop_costing_the_lead_its_cuts() {
+fn no_correct_relay_passes_on_what_owners_forge() {
     let mut fleet = Fleet::busy();
-    let (liars, lead) = (fleet.corrupt("bad-signature").liars(), fleet.lead());
+    let liars = fleet.corrupt("bad-signature").liars();
     let forgeries = fleet.note_forgeries();
-    let reach_lead =
-        || forgeries.take().keys().any(|link| !liars.contains(link.0) && link.1 == lead);
-    fleet.watch(1000);
-    assert!(reach_lead(), "relays check nothing until they are warned");
-    fleet.watch(1000);
-    assert!(!reach_lead());
+    fleet.watch(2000);
+    let links = forgeries.take();
+    assert!(!links.is_empty() && links.keys().all(|(from, _)| liars.contains(*from)));
     fleet.finish();
 }
 
 #[test]
-fn owners_that_withhold_get_few_batches_of_their_own() {
+fn owners_that_withhold_cost_few_cuts() {
     let mut fleet = Fleet::busy();
-    fleet.corrupt("withhold");
+    let (liars, round) = (fleet.corrupt("withhold").liars(), fleet.round());
     let log = fleet.watch(3000);
-    let is_side = |call: &&Call| matches!(call.body, Body::Vouch { wave: false, .. });
-    let sides: BTreeSet<_> = calls(&log).filter(is_side).map(|call| call.serial).collect();
-    // Each of three tracks has one every 1.2 s.
-    assert!((1..=9).contains(&sides.len()), "{} side batches", sides.len());
+    let made = cuts(&log).filter(|(from, _)| !liars.contains(*from)).count() as u64;
+    assert!(made <= fleet.round() - round + 9, "{made} cuts since round {round}");
     fleet.finish();
 }
 
 #[test]
-fn the_lead_stops_supplying_a_member_that_keeps_asking_for_the_view() {
+fn a_member_that_keeps_asking_for_the_view_is_supplied_ever_less() {
     let mut fleet = Fleet::busy();
-    let (x, lead) = (fleet.bystander(), fleet.lead());
+    let want = Want::View { above: Height::default(), keep: false };
     let mut views_for = |asks: usize| {
         fleet.world.transport.log = Some(Vec::new());
         for _ in 0..asks {
-            fleet.world.send(x.into(), &[lead], Message::WantView(Height::default()));
+            fleet.world.send(
+                X.into(),
+                &[0],
+                Message::Want { job: Digest([0; 32]), want: want.clone() },
+            );
             fleet.world.run_for(Duration::from_micros(250)).unwrap();
         }
-        count(&fleet.world.transport.log.take().unwrap(), Some(lead), "View")
+        count(&fleet.world.transport.log.take().unwrap(), Some(0), "Supply")
     };
     assert!(views_for(100) > 90);
     views_for(6000);
-    assert!(views_for(100) < 20);
+    let views = views_for(100);
+    assert!(views < 20, "{views}");
     fleet.finish();
 }
