@@ -6,7 +6,8 @@ use crate::crypto::Digest;
 use crate::lattice::{Coding, Cut, LIVE_ROUNDS, Round, may_cut};
 use crate::{Code, Filled, Kernel, Sealed, Shard, Subject};
 
-/// Beyond this only cuts with no coding are vouched for. Those still open new rounds, which free it.
+/// Beyond this only renewals and cuts with no coding are vouched for. Those still open new rounds, which
+/// free it.
 const SHARD_BYTES_MAX: usize = 24 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,7 +96,8 @@ impl Kernel {
         }
         let mut write = 0;
         if let Some(coding) = cut.coding() {
-            if self.shards.0.values().map(|it| it.bytes.len()).sum::<usize>() >= SHARD_BYTES_MAX {
+            let bytes: usize = self.shards.0.values().map(|it| it.bytes.len()).sum();
+            if bytes >= SHARD_BYTES_MAX && !cut.renewed {
                 return Err(NoVouch::NotYet);
             }
             let shard = self.own_shard(filled).filter(|it| it.claimed_root() == coding.root);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::{Filled, Held};
 
+use super::pleas::is_left_out;
 use super::probe::Probe;
 use super::ripening::news;
 use super::{Cuts, Pleas, Ripening, Stock, Voter};
@@ -12,6 +13,10 @@ use crate::lattice::{Cut, Round};
 use crate::members::Members;
 use crate::message::Proposal;
 use crate::{Message, NodeId, Time};
+
+/// Voters that are full of shards vouch only for cuts with no coding (R15), so cuts have none once a
+/// round has been open for this many steps.
+const CODED_FOR_STEPS: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Cutter {
@@ -24,6 +29,8 @@ pub(crate) struct Cutter {
     probe: Option<(Probe, bool, bool)>,
     /// Its own last cut, whose values it supplies for as long as that is live.
     own: Option<(Proposal, Arc<Filled>)>,
+    /// When the voters' objections to that cut will be in, until it has looked at them.
+    objected_at: Option<Time>,
     /// Whether it has asked the voters for their shares in this round.
     pub stands_in: bool,
 }
@@ -58,6 +65,7 @@ impl Cutter {
         }
         self.own.iter().for_each(|(_, filled)| stock.batches.hold(filled));
         self.advance_probe(base, stock, ripening, &state);
+        self.meet_objections(base, stock, &state);
 
         let RoundState { cuts, voter, is_wanted, .. } = state;
         let step = base.pace.step();
@@ -99,6 +107,18 @@ impl Cutter {
         let is_under_way = voter.is_waiting(base) || cuts.first.is_some();
         self.stands_in |= is_under_way;
         is_under_way
+    }
+
+    /// Cuts once more if voters have sent a plea that its cut lacks. The next stand-in would lack it too.
+    fn meet_objections(&mut self, base: &mut Base, stock: &mut Stock, state: &RoundState) {
+        let Some((proposal, filled)) = &self.own else { return };
+        let is_refused = proposal.cut.round == self.round
+            && state.voter.first_vote_at.is_none()
+            && state.pleas.required(base).is_some_and(|plea| is_left_out(plea, filled));
+        if is_refused && self.objected_at.is_some_and(|at| base.cx.is_due(at)) {
+            self.cut(base, stock, state, filled.items().to_vec());
+            self.objected_at = None;
+        }
     }
 
     fn begin_cut(&mut self, base: &mut Base, stock: &mut Stock, state: &RoundState) {
@@ -168,8 +188,10 @@ impl Cutter {
         }
         let filled = Arc::new(Filled::new(entries).expect("they are in slot order"));
         let bytes = filled.value_bytes();
-        let root =
-            (bytes >= base.cx.tuning.code_from_bytes).then(|| base.kernel.code(&filled)).flatten();
+        let is_stuck = (state.cuts.first)
+            .is_some_and(|(at, _)| base.cx.now > at + base.pace.step() * CODED_FOR_STEPS);
+        let is_coded = bytes >= base.cx.tuning.code_from_bytes && !is_stuck;
+        let root = is_coded.then(|| base.kernel.code(&filled)).flatten();
         let wave_in = stock.wave.next_in(base, filled.items().len(), bytes);
         let proposal = Proposal {
             cut: Cut { round: self.round, batch: filled.batch().id(), root, renewed: false },
@@ -183,5 +205,6 @@ impl Cutter {
         base.cx.send_all(to, Message::Cut(Box::new(proposal.clone())));
         stock.batches.hold(&filled);
         self.own = Some((proposal, filled));
+        self.objected_at = Some(base.cx.now + base.pace.quorum());
     }
 }

@@ -11,7 +11,7 @@ use stillframe_kernel::{Filled, Held};
 
 use super::Stock;
 use crate::base::Base;
-use crate::lattice::{Cut, Entry, LIVE_ROUNDS, Published, Round, may_cut};
+use crate::lattice::{Cut, LIVE_ROUNDS, Published, Round, may_cut};
 use crate::spread::may_spread;
 use crate::{Message, NodeId};
 
@@ -19,10 +19,22 @@ use crate::{Message, NodeId};
 /// with only some voters seldom costs a cut.
 const RUN_EVERY_ROUNDS: Round = 32;
 
+struct Plea {
+    /// What this node insists on, and since which round.
+    first: Arc<Held>,
+    since: Round,
+    /// What it cuts. A liar may have pleaded with another entry at each voter.
+    highest: Arc<Held>,
+}
+
 #[derive(Default)]
 pub(crate) struct Pleas {
-    /// Each slot's last plea that the snapshot does not cover, and the round of its first.
-    pleaded: BTreeMap<NodeId, (Arc<Held>, Round)>,
+    /// Those that the snapshot does not cover.
+    pleaded: BTreeMap<NodeId, Plea>,
+}
+
+pub(super) fn is_left_out(plea: &Held, filled: &Filled) -> bool {
+    filled.batch().entry(plea.entry().slot).is_none_or(|it| it.seq < plea.entry().seq)
 }
 
 impl Pleas {
@@ -46,7 +58,12 @@ impl Pleas {
             base.ban(from);
             return false;
         }
-        self.pleaded.entry(slot).or_insert((held.clone(), round));
+        let new = Plea { first: held.clone(), since: round, highest: held.clone() };
+        let plea = self.pleaded.entry(slot).or_insert(new);
+        let highest = plea.highest.entry().seq;
+        if may_cut(seq, round) && (seq > highest || !may_cut(highest, round)) {
+            plea.highest = held.clone();
+        }
         if may_spread(base, &stock.wave, slot, seq, held.value().len()) {
             stock.pool.insert(base, held, None);
         }
@@ -56,38 +73,34 @@ impl Pleas {
     /// The snapshot has risen.
     pub fn forget_covered(&mut self, base: &Base) {
         let (view, round) = (&base.kernel.snapshot().view, base.round());
-        self.pleaded.retain(|slot, (held, _)| {
-            held.entry().seq > view.seq(*slot) && may_cut(held.entry().seq, round)
+        self.pleaded.retain(|slot, Plea { first, .. }| {
+            first.entry().seq > view.seq(*slot) && may_cut(first.entry().seq, round)
         });
     }
 
-    /// The plea of the slot whose run `round` is in, and since when this node has had it.
-    fn due(&self, base: &Base, round: Round) -> Option<&(Arc<Held>, Round)> {
+    /// The plea of the slot whose run `round` is in.
+    fn due(&self, base: &Base, round: Round) -> Option<&Plea> {
         let voters = base.cx.roster.voters();
         let turn = (round / RUN_EVERY_ROUNDS % voters.len() as u64) as usize;
         // The run's last ballot can rest on no seal from before the run.
         let slot = voters.iter().nth(turn).filter(|_| round % RUN_EVERY_ROUNDS < LIVE_ROUNDS)?;
-        let is_sound = |(held, _): &&(Arc<Held>, Round)| {
-            may_cut(held.entry().seq, round) && !base.peers.is_equivocator(slot)
-        };
-        self.pleaded.get(&slot).filter(is_sound)
+        self.pleaded.get(&slot).filter(|_| !base.peers.is_equivocator(slot))
     }
 
     /// The entry that a cut of this round must have, or a newer one.
     pub fn required(&self, base: &Base) -> Option<&Arc<Held>> {
-        self.due(base, base.round()).map(|(held, _)| held)
+        let highest = self.due(base, base.round()).map(|plea| &plea.highest);
+        highest.filter(|held| may_cut(held.entry().seq, base.round()))
     }
 
     /// If so, the cutter is sent the plea.
     pub fn objects_to(&self, base: &mut Base, cutter: NodeId, cut: &Cut, filled: &Filled) -> bool {
         let due = self
             .due(base, cut.round)
-            .filter(|(_, since)| since + RUN_EVERY_ROUNDS / 2 <= cut.round);
-        let is_left_out = |Entry { slot, seq, .. }: Entry| {
-            filled.batch().entry(slot).is_none_or(|it| it.seq < seq)
-        };
-        let plea =
-            due.filter(|(held, _)| is_left_out(*held.entry())).map(|(held, _)| held.published());
+            .filter(|plea| plea.since + RUN_EVERY_ROUNDS / 2 <= cut.round)
+            .map(|plea| &plea.first)
+            .filter(|held| may_cut(held.entry().seq, cut.round));
+        let plea = due.filter(|held| is_left_out(held, filled)).map(|held| held.published());
         plea.map(|plea| base.cx.send(cutter, Message::Plea(Box::new(plea)))).is_some()
     }
 }

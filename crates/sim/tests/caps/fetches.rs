@@ -36,7 +36,8 @@ fn catch_up_among_cuts(batch: impl Fn(u128) -> Digest) {
         fleet.wait(ms(1));
     }
     fleet.lose(|_, _| false);
-    fleet.judge(VICTIM, lie);
+    let scan = fleet.scan(VICTIM.into());
+    fleet.finish(&[scan], lie);
 }
 
 #[test]
