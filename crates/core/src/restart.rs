@@ -6,8 +6,8 @@ use stillframe_kernel::{Code, Standing};
 
 use crate::base::Base;
 use crate::context::doubled;
-use crate::crypto::{Digest, hash_of};
-use crate::fetch::{Fetcher, Route};
+use crate::crypto::hash_of;
+use crate::fetch::{Fetcher, Key, Route};
 use crate::members::Members;
 use crate::message::Want;
 use crate::{Message, NodeId, Time};
@@ -107,9 +107,9 @@ impl Restart {
         holders.retain(|index, _| !held.contains(&(*index as u16)));
         // A blackout is no time for a storm of handshakes, so peers that are connected come first.
         let neighbours: Members = neighbours(base).into_iter().collect();
-        let mut jobs: Vec<(Digest, Members)> = Vec::new();
+        let mut jobs: Vec<(Key, Members)> = Vec::new();
         for (index, all) in holders {
-            let job = hash_of("shard", &(coding, index as u64));
+            let job = Key::Other(hash_of("shard", &(coding, index as u64)));
             let near: Members = all.iter().filter(|id| neighbours.contains(*id)).collect();
             jobs.push((job, if near.is_empty() || fetcher.tries(job) > 0 { all } else { near }));
         }

@@ -16,11 +16,13 @@ use crate::context::doubled;
 use crate::fetch::Need;
 use crate::lattice::{Cut, Places, Round};
 use crate::members::Members;
-use crate::message::{Proposal, Subject};
-use crate::{NodeId, Time};
+use crate::message::Proposal;
+use crate::{Message, NodeId, Time};
 
 /// The values of this many cuts are gathered at a time.
 const ADMITTED_MAX: usize = 3;
+/// The time that a cut may hold its place doubles after this many have failed.
+const EVICTIONS_PER_DOUBLING: u32 = 4;
 
 struct Offer {
     proposal: Proposal,
@@ -42,16 +44,22 @@ pub(crate) struct Cuts {
     vouches: u32,
     vouched_at: Time,
     evictions: u32,
+    /// The cutter that is served without a place, and until when. How often each has been in this round.
+    guest: Option<(NodeId, Time)>,
+    visits: BTreeMap<NodeId, u32>,
     /// When this round's first cut was admitted, and its cutter's rank.
     pub first: Option<(Time, u32)>,
 }
 
 impl Cuts {
     pub fn handle_cut(&mut self, base: &mut Base, voter: &Voter, from: NodeId, proposal: Proposal) {
-        let fits =
-            proposal.places.common.len() + proposal.places.rare.len() <= base.cx.roster.slots();
-        if voter.has_vouched(&Subject::Cut(proposal.cut)) {
-            voter.send_again(base, from);
+        let (cut, slots) = (&proposal.cut, base.cx.roster.slots());
+        let fits = (cut.round > base.round() || cut.is_live_in(base.round()))
+            && proposal.places.common.len() <= slots
+            && proposal.places.list(slots).is_some();
+        if let Some(share) = voter.vouch_for(proposal.cut) {
+            // Liars' cuts may have pushed it out of the few that are sent again unasked.
+            base.cx.send(from, Message::Share(Box::new(share.clone())));
         } else if fits
             && self.offers.get(&from).is_none_or(|offer| offer.proposal.cut != proposal.cut)
         {
@@ -106,14 +114,33 @@ impl Cuts {
             ));
         }
         queue.sort_unstable();
+        let mut waiting = Vec::new();
         for (turns, rank, cutter) in queue {
-            if self.offers[&cutter].admitted_at.is_some()
-                || (Self::is_open_to(base, rank) && self.admit(base, stock, voter, cutter, rank))
-            {
+            let is_admitted = self.offers[&cutter].admitted_at.is_some();
+            if !is_admitted && !Self::is_open_to(base, rank) {
+                continue;
+            }
+            if is_admitted || self.admit(base, stock, voter, cutter, rank) {
                 let is_first = turns == 0 && rank == 0 && voter.first_vote_at.is_none();
                 self.serve(base, stock, pleas, voter, cutter, is_first);
+            } else {
+                waiting.push(cutter);
             }
         }
+        if let Some(guest) = self.pick_guest(base, &waiting) {
+            self.serve(base, stock, pleas, voter, guest, false);
+        }
+    }
+
+    /// After a long outage liars can hold every place for long, so those that wait get a step each in turn.
+    fn pick_guest(&mut self, base: &mut Base, waiting: &[NodeId]) -> Option<NodeId> {
+        self.guest.take_if(|(id, until)| !waiting.contains(id) || base.cx.is_due(*until));
+        if self.guest.is_none() && self.evictions >= EVICTIONS_PER_DOUBLING {
+            let id = *waiting.iter().min_by_key(|id| self.visits.get(id))?;
+            *self.visits.entry(id).or_default() += 1;
+            self.guest = Some((id, base.cx.after(base.pace.step())));
+        }
+        self.guest.map(|(id, _)| id)
     }
 
     fn forget(&mut self, base: &mut Base) {
@@ -138,7 +165,7 @@ impl Cuts {
                 .collect();
             // A cut that is still open keeps its head start, so that liars cannot hurry it out of its rounds.
             self.vouches = self.vouched.iter().any(|(cut, ..)| cut.round + 1 == round).into();
-            (self.evictions, self.first) = (0, None);
+            (self.evictions, self.visits, self.first) = Default::default();
         }
     }
 
@@ -154,16 +181,23 @@ impl Cuts {
             || self.offers.iter().flat_map(|(id, offer)| Some((offer.admitted_at?, *id)));
         if admitted().count() >= base.cx.cap(ADMITTED_MAX, 1) {
             let (at, oldest) = admitted().min().expect("there is at least one");
-            let is_stale = self.offers[&oldest].proposal.cut.round < self.round && rank == 0;
-            if !is_stale
-                && !base
-                    .cx
-                    .is_due(at + doubled(base.pace.step(), self.evictions / 4, Duration::MAX))
+            let is_old = |id| self.offers[&id].proposal.cut.round < self.round;
+            let was_old = is_old(oldest);
+            let gives_way = was_old && !is_old(cutter) && rank == 0;
+            if !gives_way
+                && !base.cx.is_due(
+                    at + doubled(
+                        base.pace.step(),
+                        self.evictions / EVICTIONS_PER_DOUBLING,
+                        Duration::MAX,
+                    ),
+                )
             {
                 return false;
             }
             self.offers.entry(oldest).and_modify(|offer| offer.admitted_at = None);
-            self.evictions += 1;
+            // Old cuts open no round, so liars could go on with them for as long as the fleet is idle.
+            self.evictions += u32::from(!was_old);
         }
         let offer = self.offers.get_mut(&cutter).expect("it is in the queue");
         offer.admitted_at = Some(base.cx.now);

@@ -35,6 +35,8 @@ pub(crate) struct Recaps {
     ahead: Members,
     ask_at: Time,
     answered: BTreeMap<NodeId, Budget>,
+    /// Proofs are bulky, and no round waits for them.
+    shown_proofs: BTreeMap<NodeId, Budget>,
 }
 
 fn recap(base: &Base, wanted_round: Round, collects: bool, is_reply: bool) -> Message {
@@ -102,7 +104,11 @@ impl Recaps {
             base.cx.send(from, Message::Seal(Box::new(seal)));
         }
         let proofs = Evidence::proofs_beyond(base, &theirs.convicted);
-        if !proofs.is_empty() && !theirs.collects {
+        let shown = self.shown_proofs.entry(from).or_default();
+        if !proofs.is_empty()
+            && !theirs.collects
+            && shown.try_spend(base.cx.now, IDLE_EVERY, Duration::ZERO)
+        {
             base.cx.send(from, Message::Proofs(proofs));
         }
         if theirs.collects && their_round == round {

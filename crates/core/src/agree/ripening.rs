@@ -8,7 +8,7 @@ use stillframe_kernel::Held;
 use super::Stock;
 use crate::base::Base;
 use crate::crypto::Digest;
-use crate::fetch::Route;
+use crate::fetch::{Key, Route};
 use crate::lattice::{Round, Seq, View, seq_of};
 use crate::members::Members;
 use crate::message::{Goods, Wanted};
@@ -16,7 +16,7 @@ use crate::spread::Pool;
 use crate::{NodeId, Time};
 
 /// The job that asks row mates for the awaited entries.
-const GLEANING: Digest = Digest([1; 32]);
+const GLEANING: Key = Key::Other(Digest([1; 32]));
 
 #[derive(Default)]
 pub(crate) struct Ripening {
@@ -129,7 +129,7 @@ impl Ripening {
         base.cx.is_due(ends_at)
     }
 
-    pub fn has_job(job: Digest) -> bool {
+    pub fn has_job(job: Key) -> bool {
         job == GLEANING
     }
 

@@ -10,6 +10,7 @@ use stillframe_kernel::{Held, NoVouch, Quorate};
 use super::voter::matters;
 use super::{Cuts, Stock, Voter};
 use crate::base::Base;
+use crate::context::Budget;
 use crate::crypto::Digest;
 use crate::fetch::Need;
 use crate::lattice::Seal;
@@ -32,6 +33,8 @@ struct Offer {
 pub(crate) struct Seals {
     /// By the warrant's id, and then by who showed it. Peers may differ in the signers.
     offers: BTreeMap<Digest, BTreeMap<NodeId, Offer>>,
+    /// A seal that never lapses can be shown for ever, and costs a pairing and a fetch each time.
+    lasting: BTreeMap<NodeId, Budget>,
     /// Seals that this node has sent to all, and those that it has vouched for the renewal of.
     announced: BTreeSet<Digest>,
     renewed: BTreeSet<Digest>,
@@ -54,21 +57,26 @@ impl Seals {
         {
             return;
         }
+        if let Some(offer) = self.offers.get_mut(&id).and_then(|offers| offers.get_mut(&from)) {
+            // It still has the values, so its other seals must wait for this one.
+            return offer.at = base.cx.now;
+        }
+        let lasting = self.lasting.entry(from).or_default();
+        if seal.warrant.cut().is_none() && !lasting.try_spend(base.cx.now, OFFER_FOR, OFFER_FOR * 2)
+        {
+            return;
+        }
         let own = || self.offers.iter().flat_map(|(id, offers)| Some((offers.get(&from)?.at, *id)));
         // What this node has added up itself, no one else may have.
         let is_full = quorate.is_none() && own().count() >= base.cx.cap(SEALS_SHOWN_MAX, 1);
-        if is_full && own().all(|(_, other)| other != id) {
+        if is_full {
             let Some((_, oldest)) = own().min().filter(|(at, _)| base.cx.now > *at + OFFER_FOR)
             else {
                 return;
             };
             self.offers.entry(oldest).and_modify(|offers| _ = offers.remove(&from));
         }
-        self.offers.entry(id).or_default().entry(from).or_insert(Offer {
-            seal,
-            at: base.cx.now,
-            quorate,
-        });
+        self.offers.entry(id).or_default().insert(from, Offer { seal, at: base.cx.now, quorate });
     }
 
     /// Sends a seal to every voter, once.

@@ -72,8 +72,8 @@ impl Voter {
         self.shares.push(share);
     }
 
-    pub fn has_vouched(&self, subject: &Subject) -> bool {
-        self.shares.iter().any(|share| share.subject == *subject)
+    pub fn vouch_for(&self, cut: Cut) -> Option<&Share> {
+        self.shares.iter().find(|share| share.subject == Subject::Cut(cut))
     }
 
     pub fn add_stand_in(&mut self, id: NodeId) {

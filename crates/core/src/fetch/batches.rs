@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use stillframe_kernel::{Filled, Held};
 
-use super::{Fetcher, Route};
+use super::{Fetcher, Key, Route};
 use crate::base::Base;
 use crate::crypto::Digest;
-use crate::lattice::{Batch, Places, View};
+use crate::lattice::{Batch, Entry, Places, View};
 use crate::members::Members;
 use crate::message::{Goods, Want, Wanted};
 use crate::spread::Pool;
@@ -116,7 +116,7 @@ impl Batches {
     ) {
         let Some(filled) = self.filled(base, id) else { return };
         let wanted = slots.iter().flat_map(|slot| filled.batch().entry(*slot)).map(Wanted::from);
-        fetcher.want_entries(base, id, Route::Holders(holders), wanted);
+        fetcher.want_entries(base, Key::Batch(id), Route::Holders(holders), wanted);
     }
 
     /// Takes an answer to the job for batch `id`, and says how many of its things were of use.
@@ -128,10 +128,9 @@ impl Batches {
         goods: Goods,
     ) -> usize {
         let Some(gathering) = self.open.get_mut(&id) else { return 0 };
+        let has_slot = |entry: &Entry| usize::from(entry.slot) < base.cx.roster.slots();
         match goods {
-            Goods::Batch(entries)
-                if gathering.batch.is_none() && entries.len() <= base.cx.roster.slots() =>
-            {
+            Goods::Batch(entries) if gathering.batch.is_none() && entries.iter().all(has_slot) => {
                 gathering.batch =
                     Batch::new(entries).filter(|batch| batch.id() == id).map(Arc::new);
                 gathering.is_listed &= gathering.batch.is_none();
@@ -167,6 +166,10 @@ impl Gathering {
         if !self.is_listed {
             self.list(base, need);
         }
+        // A value that the snapshot has passed since may be nowhere any more.
+        if let (Some(view), Some(batch)) = (need.beyond, &self.batch) {
+            self.lacking.retain(|it| batch.entry(it.slot).is_some_and(|it| view.is_raised_by(it)));
+        }
         if self.pool_changes.replace(pool.changes) != Some(pool.changes) {
             let before = self.lacking.len();
             self.lacking.retain(|&Wanted { slot, seq, digest }| {
@@ -194,20 +197,18 @@ impl Gathering {
                 return self.filled = Some(Arc::new(filled));
             }
         }
-        let tries = fetcher.tries(need.batch);
+        // A hand-over's signers have not signed its batch's id, so only its showers' word says that there is one.
+        let route = if need.beyond.is_some() { Route::Only } else { Route::Near }(need.holders);
+        let key = Key::Batch(need.batch);
+        let tries = fetcher.tries(key);
         let is_name_doubted =
             self.lacking.is_empty() || (tries >= TRIES_BY_NAME && tries.is_multiple_of(2));
         if self.batch.is_none() && is_name_doubted {
-            fetcher.want(base, need.batch, Route::Near(need.holders), Want::Batch);
+            fetcher.want(base, key, route, Want::Batch);
         } else if self.batch.is_some() || base.cx.is_due(self.gained_at + base.pace.linger()) {
-            fetcher.want_entries(
-                base,
-                need.batch,
-                Route::Near(need.holders),
-                self.lacking.iter().copied(),
-            );
+            fetcher.want_entries(base, key, route, self.lacking.iter().copied());
         } else {
-            fetcher.keep(need.batch);
+            fetcher.keep(key);
         }
     }
 

@@ -1,17 +1,17 @@
 //! Whom to ask for what a job lacks, and when to ask someone else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::CHUNK_BYTES;
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
-use crate::context::{Budget, doubled};
+use crate::context::{Budget, Context, doubled};
 use crate::crypto::Digest;
 use crate::members::Members;
 use crate::message::{Goods, Want, Wanted};
 use crate::{Message, NodeId, Time};
 
-/// All of a node's requests share one budget, so that lateness cannot make much work.
+/// A node's requests share a budget, so that lateness cannot make much work.
 const REQUEST_EVERY: Duration = Duration::from_millis(4);
 const REQUESTS_SAVED: Duration = Duration::from_secs(1);
 const CHUNK_BYTES_MIN: usize = 8 << 10;
@@ -22,6 +22,16 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// A job asks this many peers one after another before it begins to pause between them.
 const EAGER_TRIES: u32 = 6;
 
+/// Liars that dawdle can stretch a job's waits by no more than this.
+const STRETCH_MAX: f64 = 4.0;
+
+/// Names a job. A liar can give a batch any id, even that of another job.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Key {
+    Batch(Digest),
+    Other(Digest),
+}
+
 /// Who is likely to have what a job lacks.
 #[derive(Clone, Copy)]
 pub(crate) enum Route<'a> {
@@ -29,13 +39,40 @@ pub(crate) enum Route<'a> {
     Near(&'a Members),
     /// These, and at every third try a row mate.
     Holders(&'a Members),
+    /// These alone. Such jobs have a line of their own, since every peer can cause some.
     Only(&'a Members),
+}
+
+/// Jobs take turns at a budget, so that those which liars cause cannot use it up.
+#[derive(Default)]
+struct Line {
+    budget: Budget,
+    waiting: VecDeque<Key>,
+}
+
+impl Line {
+    fn take_turn(&mut self, cx: &mut Context, key: Key) -> bool {
+        if !self.waiting.contains(&key) {
+            self.waiting.push_back(key);
+        }
+        if !cx.is_due(self.budget.ready_at(REQUESTS_SAVED)) {
+            return false;
+        }
+        let is_first = self.waiting.pop_front_if(|first| *first == key).is_some();
+        if is_first {
+            self.budget.spend(cx.now, REQUEST_EVERY)
+        } else {
+            cx.go_on_soon()
+        }
+        is_first
+    }
 }
 
 #[derive(Default)]
 struct Job {
-    /// Every peer that it has asked, and those that it has asked in vain since it last began afresh.
-    asked: Members,
+    /// How many answers each peer owes it.
+    owed: BTreeMap<NodeId, u32>,
+    /// Those that it has asked in vain since it last began afresh.
     tried: Members,
     /// The peer that it waits for, since when, and how many entries it asked for.
     awaited: Option<(NodeId, Time, usize)>,
@@ -45,12 +82,16 @@ struct Job {
     timeouts: u32,
     /// When to give up on the awaited peer, or else when to ask.
     due_at: Time,
+    /// What a byte took when it began, in seconds.
+    byte_time: Option<f64>,
     is_wanted: bool,
+    /// The line that it has stood in since the last sweep.
+    line: Option<usize>,
 }
 
 pub(crate) struct Fetcher {
-    jobs: BTreeMap<Digest, Job>,
-    budget: Budget,
+    jobs: BTreeMap<Key, Job>,
+    lines: [Line; 2],
     chunk_bytes: usize,
     /// What the last few full answers took for each byte, in seconds. The least counts, since liars can dawdle.
     byte_times: [f64; 4],
@@ -61,24 +102,29 @@ impl Fetcher {
         let byte_times = [base.cx.time_for(1 << 20).as_secs_f64() / f64::from(1 << 20); 4];
         Self {
             jobs: BTreeMap::new(),
-            budget: Budget::default(),
+            lines: Default::default(),
             chunk_bytes: 4 * CHUNK_BYTES_MIN,
             byte_times,
         }
     }
 
     /// How many peers the job has asked in vain.
-    pub fn tries(&self, job: Digest) -> u32 {
+    pub fn tries(&self, job: Key) -> u32 {
         self.jobs.get(&job).map_or(0, |job| job.tries)
     }
 
     /// Keeps a job that is waiting for something else.
-    pub fn keep(&mut self, job: Digest) {
+    pub fn keep(&mut self, job: Key) {
         self.jobs.entry(job).and_modify(|job| job.is_wanted = true);
     }
 
+    /// The next job of that name begins afresh.
+    pub fn end(&mut self, job: Key) {
+        self.jobs.remove(&job);
+    }
+
     /// Call this in every turn for as long as the job lacks something. It asks when that is due.
-    pub fn want(&mut self, base: &mut Base, key: Digest, route: Route, want: Want) {
+    pub fn want(&mut self, base: &mut Base, key: Key, route: Route, want: Want) {
         self.want_with(base, key, route, |_, _| (want, 1));
     }
 
@@ -86,7 +132,7 @@ impl Fetcher {
     pub fn want_entries(
         &mut self,
         base: &mut Base,
-        key: Digest,
+        key: Key,
         route: Route,
         lacking: impl Iterator<Item = Wanted>,
     ) {
@@ -104,13 +150,22 @@ impl Fetcher {
     fn want_with(
         &mut self,
         base: &mut Base,
-        key: Digest,
+        key: Key,
         route: Route,
         want: impl FnOnce(usize, u32) -> (Want, usize),
     ) {
+        let (Key::Batch(id) | Key::Other(id)) = key;
+        // The two jobs' answers could not be told apart, and no real batch has such an id.
+        if key == Key::Batch(id) && self.jobs.contains_key(&Key::Other(id)) {
+            return;
+        }
         let job = self.jobs.entry(key).or_default();
         job.is_wanted = true;
-        if !base.cx.is_due(job.due_at) || !base.cx.is_due(self.budget.ready_at(REQUESTS_SAVED)) {
+        if !base.cx.is_due(job.due_at) {
+            return;
+        }
+        let line = job.line.get_or_insert(matches!(route, Route::Only(_)).into());
+        if !self.lines[*line].take_turn(&mut base.cx, key) {
             return;
         }
         if let Some((peer, ..)) = job.awaited.take() {
@@ -128,6 +183,7 @@ impl Fetcher {
             _ => base.cx.roster.slots() * 48,
         };
         let byte_time = self.byte_times.into_iter().fold(f64::MAX, f64::min);
+        let byte_time = byte_time.min(*job.byte_time.get_or_insert(byte_time) * STRETCH_MAX);
         let is_near = base.cx.grid.region_of(peer) == base.cx.grid.region_of(base.cx.me);
         let round_trip = if is_near { base.pace.trips.near } else { base.pace.trips.far };
         let wait = round_trip * 3 / 2
@@ -136,23 +192,25 @@ impl Fetcher {
         // A third of the peers may be dead, so one timeout says little about this node's link.
         job.due_at = base.cx.after(doubled(wait, job.timeouts / 2, WAIT_MAX));
         job.awaited = Some((peer, base.cx.now, count));
-        job.asked.insert(peer);
-        self.budget.spend(base.cx.now, REQUEST_EVERY);
-        base.cx.send(peer, Message::Want { job: key, want });
+        *job.owed.entry(peer).or_default() += 1;
+        base.cx.send(peer, Message::Want { job: id, want });
     }
 
-    /// Whether the job has asked `from`. An answer that comes late is still good.
-    pub fn has_asked(&self, job: Digest, from: NodeId) -> bool {
-        self.jobs.get(&job).is_some_and(|job| job.asked.contains(from))
+    /// The job that an answer is for, if `from` owes it one. An answer that comes late is still good.
+    pub fn receive(&mut self, id: Digest, from: NodeId) -> Option<Key> {
+        [Key::Other(id), Key::Batch(id)].into_iter().find(|key| {
+            let owed = self.jobs.get_mut(key).and_then(|job| job.owed.get_mut(&from));
+            owed.filter(|owed| **owed > 0).map(|owed| *owed -= 1).is_some()
+        })
     }
 
-    /// `from` has answered the job with `size` bytes, and `gained` of the things in it were of use.
+    /// `from` has answered the job with things of these `sizes`, and `gained` of them were of use.
     pub fn note_answer(
         &mut self,
         base: &mut Base,
-        key: Digest,
+        key: Key,
         from: NodeId,
-        size: usize,
+        mut sizes: Vec<usize>,
         gained: usize,
     ) {
         let Some(job) = self.jobs.get_mut(&key) else { return };
@@ -160,6 +218,9 @@ impl Fetcher {
             return;
         };
         let took = base.cx.now.saturating_sub(asked_at);
+        // Padding must not pass for a full answer.
+        sizes.sort_unstable();
+        let size: usize = sizes.iter().take(gained).sum();
         let is_chunk = gained > 0 && 2 * size >= self.chunk_bytes;
         if is_chunk {
             self.byte_times.rotate_right(1);
@@ -184,15 +245,19 @@ impl Fetcher {
     /// Ends the jobs that no one has wanted since the last call.
     pub fn sweep(&mut self) {
         self.jobs.retain(|_, job| std::mem::take(&mut job.is_wanted));
+        for (at, line) in self.lines.iter_mut().enumerate() {
+            line.waiting.retain(|key| self.jobs.get(key).is_some_and(|job| job.line == Some(at)));
+        }
+        self.jobs.values_mut().for_each(|job| job.line = None);
     }
 
-    /// The bytes of an answer's values.
-    pub fn size_of(goods: &Goods) -> usize {
+    /// The bytes of each of an answer's values.
+    pub fn sizes_of(goods: &Goods) -> Vec<usize> {
         match goods {
             Goods::Entries(entries) => {
-                entries.iter().map(|it| it.value.len() + ENTRY_OVERHEAD_BYTES).sum()
+                entries.iter().map(|it| it.value.len() + ENTRY_OVERHEAD_BYTES).collect()
             }
-            _ => 0,
+            _ => Vec::new(),
         }
     }
 }

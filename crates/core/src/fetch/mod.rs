@@ -11,7 +11,7 @@ mod supply;
 mod views;
 
 pub(crate) use batches::{Batches, Need};
-pub(crate) use fetcher::{Fetcher, Route};
+pub(crate) use fetcher::{Fetcher, Key, Route};
 pub(crate) use packing::unpack;
 pub(crate) use supply::Supply;
 pub(crate) use views::Views;

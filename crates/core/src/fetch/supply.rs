@@ -102,10 +102,10 @@ impl Supply {
             Want::View { above, keep } => {
                 let newest =
                     Some(base.kernel.snapshot().clone()).filter(|it| it.height() > above)?;
-                let snapshot = if keep { self.pins.pin(base, peer) } else { newest };
-                let view =
-                    || Goods::View(Box::new(snapshot.certificate.clone()), snapshot.view.clone());
-                (snapshot.height() > above).then(view)
+                // Liars can take every pin, and the values of an unpinned view are still a gain.
+                let pinned = keep.then(|| self.pins.pin(base, peer));
+                let snapshot = pinned.filter(|it| it.height() > above).unwrap_or(newest);
+                Some(Goods::View(Box::new(snapshot.certificate.clone()), snapshot.view.clone()))
             }
             Want::Shard(coding) => {
                 let shard = base.kernel.shard(&coding).cloned();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::{Certified, Contents, Held};
 
-use super::{Fetcher, Route};
+use super::{Fetcher, Key, Route};
 use crate::base::Base;
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Entry, Height, Round, View};
@@ -15,7 +15,7 @@ use crate::spread::Pool;
 use crate::{NodeId, Time};
 
 /// The job that asks for a peer's newest view.
-const NEWEST: Digest = Digest([0; 32]);
+const NEWEST: Key = Key::Other(Digest([0; 32]));
 /// The best certificate is kept, and the lowest few others, whose views may be made from seals.
 const AHEAD_MAX: usize = 16;
 /// A view whose values this many peers have failed to supply is given up for a newer one.
@@ -28,6 +28,12 @@ struct Partial {
     lacking: Vec<Entry>,
     /// The best round known when it was begun.
     begun_in: Round,
+}
+
+impl Partial {
+    fn job(&self) -> Key {
+        Key::Other(self.certified.ballot.view)
+    }
 }
 
 #[derive(Default)]
@@ -44,6 +50,9 @@ pub(crate) struct Views {
     /// Values found or fetched so far, one a slot. They outlive a peer that fails half way.
     values: BTreeMap<NodeId, Arc<Held>>,
     has_failed: bool,
+    /// The best height when peers were first asked for a view. Until the snapshot is as high, each is
+    /// asked in turn, whatever the others have shown.
+    goal: Option<Height>,
     /// How many rounds the fleet went on by while the last view was fetched.
     pub rounds_per_fetch: Round,
 }
@@ -126,12 +135,16 @@ impl Views {
     ) {
         let held = base.kernel.snapshot().height();
         self.partial.take_if(|partial| partial.certified.height() <= held);
+        if self.goal.take_if(|goal| *goal <= held).is_some() {
+            fetcher.end(NEWEST);
+        }
+        fetcher.keep(NEWEST);
         if self.best(base).height() <= held {
             (self.stuck_since, self.has_failed) = (None, false);
             return self.values.clear();
         }
         if let Some(partial) = self.partial.take() {
-            if fetcher.tries(partial.certified.ballot.view) < TRIES_MAX {
+            if fetcher.tries(partial.job()) < TRIES_MAX {
                 return self.fetch_values(base, pool, fetcher, partial);
             }
             self.has_failed = true;
@@ -141,6 +154,7 @@ impl Views {
             if awaits_seals && self.lag(base) <= 3 { base.pace.step() } else { base.pace.linger() };
         if is_slow || base.cx.is_due(since + grace) {
             let want = Want::View { above: held, keep: is_slow || self.has_failed };
+            self.goal = self.goal.or(Some(self.best(base).height()));
             fetcher.want(base, NEWEST, Route::Near(&self.holders), want);
         }
     }
@@ -160,8 +174,7 @@ impl Views {
             held.map(|held| self.values.insert(slot, held)).is_none()
         });
         if !partial.lacking.is_empty() {
-            let (job, lacking) =
-                (partial.certified.ballot.view, partial.lacking.iter().map(Wanted::from));
+            let (job, lacking) = (partial.job(), partial.lacking.iter().map(Wanted::from));
             fetcher.want_entries(base, job, Route::Holders(&partial.holder), lacking);
             return self.partial = Some(partial);
         }
@@ -175,16 +188,10 @@ impl Views {
     }
 
     /// Takes an answer to one of its jobs, and says how many of its things were of use.
-    pub fn handle_goods(
-        &mut self,
-        base: &mut Base,
-        job: Digest,
-        from: NodeId,
-        goods: Goods,
-    ) -> usize {
+    pub fn handle_goods(&mut self, base: &mut Base, job: Key, from: NodeId, goods: Goods) -> usize {
         match (goods, &self.partial) {
             (Goods::View(certificate, view), None)
-                if certificate.height() > base.kernel.snapshot().height() =>
+                if job == NEWEST && certificate.height() > base.kernel.snapshot().height() =>
             {
                 let known = self
                     .ahead
@@ -201,9 +208,10 @@ impl Views {
                 let (holder, begun_in) =
                     ([from].into_iter().collect(), self.best(base).ballot.round);
                 self.partial = Some(Partial { certified, view, holder, lacking, begun_in });
-                1
+                // Only its values will show whether it was of use.
+                0
             }
-            (Goods::Entries(entries), Some(partial)) if job == partial.certified.ballot.view => {
+            (Goods::Entries(entries), Some(partial)) if job == partial.job() => {
                 let fetched = entries.into_iter().take(base.cx.roster.slots()).flat_map(Held::new);
                 let needed = fetched.filter(|held| partial.view.holds(held.entry()));
                 let is_new = |held: &Arc<Held>| {
@@ -215,10 +223,5 @@ impl Views {
             }
             _ => 0,
         }
-    }
-
-    pub fn has_job(&self, job: Digest) -> bool {
-        job == NEWEST
-            || self.partial.as_ref().is_some_and(|partial| partial.certified.ballot.view == job)
     }
 }

@@ -17,7 +17,7 @@ use crate::agree::{
 use crate::base::Base;
 use crate::context::Context;
 use crate::crypto::Digest;
-use crate::fetch::{Batches, Fetcher, Supply, Views, unpack};
+use crate::fetch::{Batches, Fetcher, Key, Supply, Views, unpack};
 use crate::lattice::{Certificate, Cut};
 use crate::message::Goods;
 use crate::publisher::Publisher;
@@ -157,10 +157,7 @@ impl Node {
             Message::Recap(recap) => self.recaps.handle_recap(base, &mut self.voter, from, *recap),
             Message::Proofs(proofs) => self.evidence.handle_proofs(base, from, proofs),
             Message::Want { job, want } => self.supply.handle_want(base, from, job, want),
-            Message::Supply { job, goods } if stock.fetcher.has_asked(job, from) => {
-                self.take_goods(from, job, goods)
-            }
-            Message::Supply { .. } => {}
+            Message::Supply { job, goods } => self.take_goods(from, job, goods),
             Message::Inquiry(nonce) => {
                 let answer = base.kernel.answer(nonce);
                 answer
@@ -182,17 +179,18 @@ impl Node {
 
     fn take_goods(&mut self, from: NodeId, job: Digest, goods: Goods) {
         let Self { base, stock, .. } = self;
+        let Some(job) = stock.fetcher.receive(job, from) else { return };
         let goods = unpack(goods);
-        let size = Fetcher::size_of(&goods);
-        let gained = match goods {
-            Goods::Shard(shard) => base.kernel.handle_shard(*shard).into(),
-            goods if Ripening::has_job(job) => {
+        let sizes = Fetcher::sizes_of(&goods);
+        let gained = match (job, goods) {
+            (Key::Batch(id), goods) => stock.batches.handle_goods(base, id, from, goods),
+            (_, Goods::Shard(shard)) => base.kernel.handle_shard(*shard).into(),
+            (_, goods) if Ripening::has_job(job) => {
                 self.ripening.handle_goods(base, &mut stock.pool, goods)
             }
-            goods if self.views.has_job(job) => self.views.handle_goods(base, job, from, goods),
-            goods => stock.batches.handle_goods(base, job, from, goods),
+            (_, goods) => self.views.handle_goods(base, job, from, goods),
         };
-        stock.fetcher.note_answer(base, job, from, size, gained);
+        stock.fetcher.note_answer(base, job, from, sizes, gained);
     }
 
     /// The round's collectors send each certificate to all, whoever made it. Among a few, all make their own.

@@ -101,3 +101,18 @@ fn a_voter_that_is_full_of_shards_still_ends_the_round() {
     fleet.lose(|_, _| false);
     fleet.judge(writer, |_| {});
 }
+
+/// A cut may hold its place for ever longer, in case the voter is only slow.
+#[test]
+fn a_round_ends_soon_after_a_long_outage_in_which_liars_held_the_places() {
+    let (mut fleet, liars) = (Fleet::new(16), [1, 2, 3, 4, 5]);
+    fleet.take_over(&liars);
+    fleet.lose(move |parcel, _| !liars.contains(&parcel.from));
+    let (round, correct) = (fleet.round(), fleet.correct());
+    for liar in liars {
+        fleet.offer(liar, &correct, round, Digest::of(&[liar as u8]));
+    }
+    fleet.wait(ms(300_000));
+    fleet.lose(|_, _| false);
+    fleet.judge(15, |_| {});
+}
