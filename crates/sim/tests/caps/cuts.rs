@@ -109,6 +109,9 @@ fn a_round_ends_soon_after_a_long_outage_in_which_liars_held_the_places() {
     fleet.take_over(&liars);
     fleet.lose(move |parcel, _| !liars.contains(&parcel.from));
     let (round, correct) = (fleet.round(), fleet.correct());
+    // So that no two cut the same batch.
+    correct.iter().for_each(|id| _ = fleet.update((*id).into()));
+    fleet.wait(ms(100));
     for liar in liars {
         fleet.offer(liar, &correct, round, Digest::of(&[liar as u8]));
     }
