@@ -1,0 +1,100 @@
+# Every cap, and what happens when liars fill it
+
+The old core could be stalled through its caps, so someone who had not written the new one read each cap, queue, cache,
+budget and message size in it. The questions were: who can fill it, what is lost then, and does progress rest on that?
+The tests are in `crates/sim/tests/caps/`. In them a script speaks for the liars, and an operation has 5 simulated seconds.
+
+Every place that a peer has to itself held. The faults were in what peers still *share*: one budget, one space of job
+names, one count of evictions, one store of shards and one set of pins.
+
+## Found, with a test that failed first
+
+| Liars | What they did | What followed | The fix |
+|---|---|---|---|
+| 1 of 4 | Supplied a batch that names slot 60,000 | Every correct node panicked | A fetched batch must fit the roster |
+| 5 of 16 | Offered cuts of old rounds, in which each was first | Each pushed another out at once, which doubled the time that a cut may hold its place to 2²⁰ steps. Three cuts then stopped the fleet | Lapsed cuts are dropped. Only the current round's first cut pushes an old one out, and old ones do not count |
+| 1 of 16 | Offered a new cut each millisecond | Cuts asked before views in each turn, and had the whole budget. The node never caught up | Jobs take turns at the budget |
+| 1 of 16 | Gave a batch the id of the job that asks for views | The batch took each of that job's turns | Jobs' names have two kinds, and a batch yields |
+| A row of 3 | Showed a true view, and kept its values | The search began again with the row each time | The search lasts until the snapshot is as high as the best certificate was. A peer has one answer for each request |
+| 5 of 16 | Took the pins | A node that asked for a pin got no view at all until the next was due, which is 50 s for 2.4 MB | It gets the newest view, unpinned |
+| 1 of 4 | Had a voter store 24 MiB of shards during an outage | The voter took only uncoded cuts, and no correct cutter made one. Then its vouch was not among the four that it sends again | Cuts are uncoded after 8 steps. Renewals need no room. A repeated cut is answered with its own vouch |
+| 13 of 40 | Pleaded with one voter, then did not vouch | Each stand-in was refused in turn: 3.4 s, and more with n | A cutter cuts once more, with the highest plea that it was sent |
+OUTAGE
+
+## Found by reading, and fixed with no test of their own
+
+- A peer could pad an answer that had one useful entry, stay the job's helper, and stretch its own timeout fourfold with each
+  four answers. Now padding does not count, and a job's waits stretch at most fourfold.
+- A hand-over's signers do not sign its batch's id, and it never lapses. So after any roster change each liar could show eight made-up
+  ones, each with a fetch, or replay the true one for a pairing a message. Now a peer may show one each 5 s, and their
+  fetches go only to their showers, on a budget of their own.
+- A hand-over's gathering went on asking for values that the snapshot had passed since.
+- A correct peer's seal could lose its place to that peer's next, on a link that needs over 5 s for it. Showing it again now renews it.
+- A recap of 100 bytes drew 64 proofs, 50 times a second. Now it does so once a second.
+- An offered cut could hold a megabyte of bitmaps.
+
+## Not fixed
+
+None of these stops anything for good.
+
+- **Liars can stretch `step` to about 4 s in an idle fleet.** `to_seal` is measured from a cut's arrival, and its cutter can
+  supply the values late. Samples are capped at 2 s, and four honest rounds undo it.
+- **A row that is mostly liars can stretch its member's round trips to 2 s,** since `far` is at least `near`.
+- **A hub's word on who abstains, and on being crowded, is not checked.** It can make its scanners pass over correct cutters, and
+  poll only 6000/n times a second, until they leave it.
+- **Fetching a hand-over's values uses no `Fetcher`.** A liar that is picked can renew its time with each chunk of rubbish, once for
+  each few slots. It delays only a node that did not vote for that hand-over, and only until the new roster has a certificate.
+- **`Note::InForce` holds every change since the recipient's roster.** Beyond `Message::bytes_max`, which is some thousands of edits,
+  it is not sent, and that member needs a new roster file. Any member can draw the whole history 50 times a second.
+- **Linear work is not rationed:** a probe costs a hash an entry, a plea a signature check, a difference up to 64 KiB of unpacking, a
+  question a tag a scanner. Peers are read in turn, so a flood slows a node and does not stop it.
+- **Any member can keep an idle fleet making empty rounds,** at the pace of waves.
+
+## The caps
+
+| Where | Cap | When liars fill it |
+|---|---|---|
+| `agree/cuts` | One offer a cutter | They replace their own |
+| | 3 cuts gathered, for a time that doubles | Those admitted least go first. Once it has doubled, a fourth is served for a step in turn |
+| | Vouches, ever slower in a round | Each cutter's first goes before any one's second. This bounds the kernel's seals, the voter's shares and a recap's ids |
+| `agree/seals` | 8 offers a peer; 2 pairings a turn | Only their own wait. A false one is a ban |
+| | One lasting seal a peer each 5 s | Recaps show the rest again |
+| `agree/collector` | 8 shares a voter, up to 3 rounds ahead | They push out their own. A bad share costs one search, and convicts |
+| `agree/voter` | 4 shares sent again | The vote goes first, then renewals. A cutter gets its own by asking |
+| `agree/pleas` | Two entries a slot | Only signed ones count |
+| `agree/recaps` | A peer is answered each 20 ms, with 8 seals | Only their own go unanswered |
+| `agree/probe` | 48 witnesses, one round trip | They cannot hold it open, and a plea passes it by |
+| `fetch/fetcher` | Two budgets of a request each 4 ms | A request waits 4 ms for each other job in its line |
+| `fetch/batches` | 4 finished batches | A cache. Jobs, vouches and seals hold their own |
+| `fetch/views` | 16 certificates; one view, for 4 tries; one value a slot | The best is always kept, and values outlive a try |
+| `fetch/supply` | 8 requests a peer; the waves' byte rate | Whoever has had least goes first |
+| `fetch/pins` | 8 pins, 3 recent snapshots | A slow node gets an older pin, or none |
+| `spread/pool` | 4 entries and one parked difference a slot | A cache. Cuts fetch, and owners plead |
+| `spread/relay` | One entry a row mate, relayed twice a round; 6 sources a row | They hold up their own |
+| `spread/evidence` | 256 proofs a peer, one checked each linger | Peers take turns, and a false one is a ban |
+| `read/hub` | One request a scanner; 256 questions for 4 s | Questions are paced by the hub |
+| `read/reader` | A budget for each hub | Only their own go unanswered |
+| `read/scanner`, `pings` | 16 unserved polls, 64 kept; 32 pings | Only this node adds to them |
+| `handover` | One offer and one request a peer; a favour each 20 ms | Their own |
+| | 64 early messages, shared | What is lost is sent again |
+| Kernel: shards | 24 MiB | Uncoded cuts and renewals go on |
+| Kernel: writes | 4 unsynced | Nothing is signed until the disk catches up |
+| Kernel: views | 4 voted for, 4 seals guessed from | The view is fetched |
+| Kernel: answers | One a member, of at most 2n ids | Their own |
+| Node: between threads | 128 KiB a peer, taken in turn | Their own |
+| Node: datagrams | For each peer 4 split messages, 16 held, 3 sessions, 2 handshakes in 4 s | Their own |
+| Node: TCP | A queue a link; 32 MiB for all queues, and for all inboxes | The longest queue is halved, and the slowest sender cut off |
+
+## Message sizes
+
+`Message::bytes_max` is 1 MiB and 1,536 bytes a slot.
+
+| Message | At most |
+|---|---|
+| Shard | 64 KiB × slots ÷ the shards needed, and up to a quarter more: about 240 KiB for each 160 voters, which is what the cap allows for |
+| Entries, hand-over values | One chunk of 768 KiB and one value |
+| Bundle | 256 KiB and one value |
+| View, batch, request, cut, probe, question, answer | Under 70 bytes a slot |
+| Proofs | 64 of under 400 bytes |
+| Recap | 32 bytes for each seal of five rounds |
+| `Note::InForce` | Not bounded: see above |
