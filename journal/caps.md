@@ -19,7 +19,7 @@ names, one count of evictions, one store of shards and one set of pins.
 | 5 of 16 | Took the pins | A node that asked for a pin got no view at all until the next was due, which is 50 s for 2.4 MB | It gets the newest view, unpinned |
 | 1 of 4 | Had a voter store 24 MiB of shards during an outage | The voter took only uncoded cuts, and no correct cutter made one. Then its vouch was not among the four that it sends again | Cuts are uncoded after 8 steps. Renewals need no room. A repeated cut is answered with its own vouch |
 | 13 of 40 | Pleaded with one voter, then did not vouch | Each stand-in was refused in turn: 3.4 s, and more with n | A cutter cuts once more, with the highest plea that it was sent |
-OUTAGE
+| 5 of 16 | Held the places for cuts through an outage of 5 minutes | A place's time had doubled all along, and correct cuts waited for it afterwards | Cuts that wait get a step each, in turn |
 
 ## Found by reading, and fixed with no test of their own
 
