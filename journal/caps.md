@@ -20,6 +20,7 @@ names, one count of evictions, one store of shards and one set of pins.
 | 1 of 4 | Had a voter store 24 MiB of shards during an outage | The voter took only uncoded cuts, and no correct cutter made one. Then its vouch was not among the four that it sends again | Cuts are uncoded after 8 steps. Renewals need no room. A repeated cut is answered with its own vouch |
 | 13 of 40 | Pleaded with one voter, then did not vouch | Each stand-in was refused in turn: 3.4 s, and more with n | A cutter cuts once more, with the highest plea that it was sent |
 | 5 of 16 | Held the places for cuts through an outage of 5 minutes | A place's time had doubled all along, and correct cuts waited for it afterwards | Cuts that wait get a step each, in turn |
+| 1 of 4 | Won each round with a cut that had waited for its turn | That wait was timed as part of `to_seal`, which sets the wait: rounds grew from 30 ms to 1.1 s | Only the first cutter's cut is timed. `a_cutter_that_wins_every_round_…` in the traces shows it |
 
 ## Found by reading, and fixed with no test of their own
 
@@ -37,9 +38,6 @@ names, one count of evictions, one store of shards and one set of pins.
 
 None of these stops anything for good.
 
-- **Liars can stretch `step` to about 4 s in an idle fleet.** `to_seal` is measured from a cut's arrival, and its cutter can
-  supply the values late. Samples are capped at 2 s, and four honest rounds undo it.
-- **A row that is mostly liars can stretch its member's round trips to 2 s,** since `far` is at least `near`.
 - **A hub's word on who abstains, and on being crowded, is not checked.** It can make its scanners pass over correct cutters, and
   poll only 6000/n times a second, until they leave it.
 - **Fetching a hand-over's values uses no `Fetcher`.** A liar that is picked can renew its time with each chunk of rubbish, once for

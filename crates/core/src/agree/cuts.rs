@@ -35,9 +35,10 @@ struct Offer {
 #[derive(Default)]
 pub(crate) struct Cuts {
     offers: BTreeMap<NodeId, Offer>,
-    /// Those that were vouched for, and when each arrived. Their seals will need the values, which may
-    /// be nowhere else.
-    vouched: Vec<(Cut, Time, Arc<Filled>)>,
+    /// Those that were vouched for. Their seals will need the values, which may be nowhere else.
+    vouched: Vec<(Cut, Arc<Filled>)>,
+    /// The first cutter's cut, and when it arrived. Any other waits for steps, so its time would feed on itself.
+    timed: Option<(Cut, Time)>,
     round: Round,
     /// How often each cutter has been admitted in this round.
     turns: BTreeMap<NodeId, u32>,
@@ -52,15 +53,23 @@ pub(crate) struct Cuts {
 }
 
 impl Cuts {
-    pub fn handle_cut(&mut self, base: &mut Base, voter: &Voter, from: NodeId, proposal: Proposal) {
-        let (cut, slots) = (&proposal.cut, base.cx.roster.slots());
-        let fits = (cut.round > base.round() || cut.is_live_in(base.round()))
-            && proposal.places.common.len() <= slots
-            && proposal.places.list(slots).is_some();
+    pub fn handle_cut(
+        &mut self,
+        base: &mut Base,
+        voter: &Voter,
+        from: NodeId,
+        mut proposal: Proposal,
+    ) {
+        let (cut, slots) = (proposal.cut, base.cx.roster.slots());
+        let is_of_use = cut.round > base.round() || cut.is_live_in(base.round());
+        if proposal.places.common.len() > slots || proposal.places.list(slots).is_none() {
+            // It could be as long as a message, and the batch can be asked for.
+            proposal.places = Places::default();
+        }
         if let Some(share) = voter.vouch_for(proposal.cut) {
             // Liars' cuts may have pushed it out of the few that are sent again unasked.
             base.cx.send(from, Message::Share(Box::new(share.clone())));
-        } else if fits
+        } else if is_of_use
             && self.offers.get(&from).is_none_or(|offer| offer.proposal.cut != proposal.cut)
         {
             self.offers.insert(
@@ -147,10 +156,9 @@ impl Cuts {
         let (round, now) = (base.round(), base.cx.now);
         let seals = base.kernel.seals();
         let is_sealed = |cut: &Cut| seals.iter().any(|sealed| sealed.warrant().cut() == Some(cut));
-        let offered = self.offers.extract_if(.., |_, offer| is_sealed(&offer.proposal.cut));
-        let offered = offered.map(|(_, offer)| offer.arrived_at);
-        let vouched = self.vouched.extract_if(.., |(cut, ..)| is_sealed(cut)).map(|(_, at, _)| at);
-        if let Some(at) = vouched.chain(offered).min() {
+        self.offers.retain(|_, offer| !is_sealed(&offer.proposal.cut));
+        self.vouched.retain(|(cut, _)| !is_sealed(cut));
+        if let Some((_, at)) = self.timed.take_if(|(cut, _)| is_sealed(cut)) {
             base.pace.to_seal.add(now.saturating_sub(at));
         }
         if std::mem::replace(&mut self.round, round) != round {
@@ -165,7 +173,7 @@ impl Cuts {
                 .collect();
             // A cut that is still open keeps its head start, so that liars cannot hurry it out of its rounds.
             self.vouches = self.vouched.iter().any(|(cut, ..)| cut.round + 1 == round).into();
-            (self.evictions, self.visits, self.first) = Default::default();
+            (self.evictions, self.visits, self.first, self.timed) = Default::default();
         }
     }
 
@@ -203,6 +211,9 @@ impl Cuts {
         offer.admitted_at = Some(base.cx.now);
         *self.turns.entry(cutter).or_default() += 1;
         if offer.proposal.cut.round == self.round {
+            if rank == 0 && self.first.is_none() {
+                self.timed = Some((offer.proposal.cut, offer.arrived_at));
+            }
             stock.wave.note_cut(
                 offer.arrived_at,
                 Duration::from_micros(offer.proposal.wave_in_micros.into()),
@@ -223,9 +234,8 @@ impl Cuts {
         cutter: NodeId,
         is_first: bool,
     ) {
-        let Offer { proposal: Proposal { cut, places, .. }, arrived_at, .. } =
-            &self.offers[&cutter];
-        let (cut, arrived_at, holders) = (*cut, *arrived_at, Members::from_iter([cutter]));
+        let Offer { proposal: Proposal { cut, places, .. }, .. } = &self.offers[&cutter];
+        let (cut, holders) = (*cut, Members::from_iter([cutter]));
         let need = Need { batch: cut.batch, places: Some(places), holders: &holders, beyond: None };
         let Some(filled) = stock.batches.need(base, &mut stock.pool, &mut stock.fetcher, need)
         else {
@@ -252,7 +262,7 @@ impl Cuts {
             Err(NoVouch::Miscoded) => base.ban(cutter),
             Ok(()) => {
                 (self.vouches, self.vouched_at) = (self.vouches + 1, base.cx.now);
-                self.vouched.push((cut, arrived_at, filled));
+                self.vouched.push((cut, filled));
             }
         }
         self.offers.remove(&cutter);
