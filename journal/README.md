@@ -69,3 +69,4 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [recording-a-history](recording-a-history.md) | A fleet's history in little space |
 | [load-generator-cost](load-generator-cost.md) | What the load generator costs |
 | [tuning-the-alternatives](tuning-the-alternatives.md) | How etcd and simplex were set up |
+| [caps](caps.md) | Every cap and message size, and what happens when liars fill it |
