@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use stillframe_core::message::Subject;
 use stillframe_core::{Message, NodeId, Tuning, VALUE_BYTES_MAX};
-use stillframe_sim::ms;
+use stillframe_sim::{World, ms};
 
 use crate::script::{Mode, cluster, cluster_with, entries_of, has_signed, sent_by};
 
@@ -32,18 +32,21 @@ fn a_cutter_that_wins_every_round_cannot_leave_an_owner_out_for_ever() {
     script.take_over(b);
     script.update(x);
     let first = script.round();
-    loop {
+    let refused = loop {
         assert!(script.round() < first + 400, "X is still left out");
         let cut = script.cut_of(&[]);
+        script.forget();
         script.propose(b, &[y, z], cut);
-        let vouch = |world: &_| has_signed(world, &[y, z], Subject::Cut(cut));
-        if !script.run_until(ms(2000), vouch).unwrap() {
-            break;
+        let objects = |world: &World| sent_by(world, y).any(|it| matches!(it, Message::Plea(_)));
+        script.until("Y answers", |it| objects(it) || has_signed(it, &[y], Subject::Cut(cut)));
+        if objects(&script) {
+            break Subject::Cut(cut);
         }
         script.end_round(b, &[y, z], &[x]);
-    }
+    };
+    script.wait(ms(10_000));
+    assert!(!has_signed(&script, &[y], refused) && !has_signed(&script, &[z], refused));
     assert!(script.round() > first + 16 && script.snapshot().view.seq(x as NodeId) == 0);
-    assert!(sent_by(&script, y).any(|it| matches!(it, Message::Plea(_))));
     let entry = entries_of(&script, x).pop().unwrap();
     script.seal(b, &[y, z], &[entry]);
     script.finish(&[x, y, z]);

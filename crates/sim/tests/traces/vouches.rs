@@ -1,9 +1,9 @@
 //! What a correct voter will not vouch for, whoever asks (R3, R9, R15).
 
-use stillframe_core::NodeId;
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{Batch, Cut, Entry, Published, seq_of};
-use stillframe_core::message::Subject;
+use stillframe_core::lattice::{Batch, Cut, Entry, Places, Published, seq_of};
+use stillframe_core::message::{Proposal, Subject};
+use stillframe_core::{Message, NodeId};
 use stillframe_sim::ms;
 use stillframe_sim::process::Pid;
 
@@ -69,7 +69,12 @@ fn a_void_entry() {
 fn a_slot_that_is_no_voters() {
     let (mut script, [b, x, ..]) = taken_over();
     let own = script.entry(b, script.seq(), "value");
-    assert!(!vouches_for(&mut script, x, Published { slot: 4, ..own.clone() }));
+    // The cut names no places, so only the batch's list shows the slot.
+    let cut = script.cut_of(&[Published { slot: 4, ..own.clone() }]);
+    let proposal = Proposal { cut, places: Places::default(), wave_in_micros: 0 };
+    script.send(b, &[x as NodeId], Message::Cut(Box::new(proposal)));
+    script.wait(ms(2000));
+    assert!(script.was_asked_by(x) && !has_signed(&script, &[x], Subject::Cut(cut)));
     assert!(vouches_for(&mut script, x, own));
 }
 

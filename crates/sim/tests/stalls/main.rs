@@ -1,0 +1,13 @@
+//! Attacks on caches, queues and message sizes, by at most f liars that never stop.
+//!
+//! Each test runs an attack and its control, which lacks only the trigger. `--nocapture` prints their
+//! simulated times. Liars have the network on their side while they set up, and then it heals.
+
+mod churn;
+mod climb;
+mod judge;
+mod pool;
+#[path = "../script/mod.rs"]
+mod script;
+mod seals;
+mod views;
