@@ -13,3 +13,7 @@ A member is held only against those of its own block and region, at one hub and 
 
 The hard case is the slow site's own status. It loses the hub's last report, which holds the same slowest tenth each time, and would name those.
 So the bar rises with the share of reports that a node loses altogether.
+
+Two things failed among 100 simulated members. A deadline from the node's own round trips was so lax in a far region that 25 nodes missed a link
+that adds 300 ms, so it now follows the block's first report. And with one count for misses and lags, a healthy far member reached 6 at one node, all by
+lags. It never passed 7 where the slow disk had 45, so lags now need 16.

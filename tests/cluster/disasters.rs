@@ -70,9 +70,11 @@ async fn a_fleet_that_lost_too_many_disks_restarts_from_the_newest_view() {
 
     let proof = cluster.folder(3).join("roster.proof");
     until("the restart is noted in the folder", async || proof.exists()).await;
-    assert_says(cluster.begin(3, " new.json").unwrap_err(), "already");
+    assert_says(cluster.begin(3, " new.json").unwrap(), "was not changed");
     cluster.lose_data(3);
-    assert_says(cluster.begin(3, " new.json").unwrap_err(), "already");
+    assert_says(cluster.begin(3, " new.json").unwrap(), "was not changed");
+    cluster.start(3);
+    cluster.process(3).logs("its data is empty").await;
     cluster.start_all().await;
     assert_eq!(cluster.scan(3).await, ["again", "", "two", "three"]);
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use crate::common::until;
+use crate::common::PATIENCE;
 use crate::disks::with_faulty_disk;
 
 #[tokio::test]
@@ -30,9 +30,16 @@ async fn a_member_on_a_slow_disk_is_named() {
             && metrics.contains("\nstillframe_member_slow{slot=\"2\"} 1\n")
             && metrics.contains("\nstillframe_members_slow 1\n")
     };
+    let named = async {
+        while !is_named().await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    // It takes 16 polls that find the node behind, which come about a second apart.
+    let named = tokio::time::timeout(PATIENCE + Duration::from_secs(20), named);
     tokio::select! {
         () = load => {}
         () = slow_disk => {}
-        () = until("node 2 is named", is_named) => {}
+        named = named => named.expect("node 2 is never named"),
     }
 }

@@ -8,15 +8,20 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::lattice::Round;
+use crate::members::Members;
 use crate::message::{Nonce, Report};
 use crate::{NodeId, Time};
 
 /// Under load, more polls than the one a second want every answer.
 const GAP_MIN: Duration = Duration::from_millis(900);
+/// An answer is late once it has taken this much longer than twice its block's first ones.
+const LATE: Duration = Duration::from_millis(100);
 /// A healthy voter is caught between two rounds now and then, but not this far behind.
 const ROUNDS_BEHIND: Round = 2;
-/// A slow member has this many marks in the last 64 censuses, besides three times what is usual.
-const MARKS_MIN: u32 = 6;
+/// A slow member has missed this many of the last 64 censuses, besides three times what is usual.
+const MISSES_MIN: u32 = 6;
+/// A healthy voter also lags for a while if it hears from a slow one, so that takes more.
+const LAGS_MIN: u32 = 16;
 
 /// The last 64 verdicts, a bit each.
 #[derive(Clone, Copy, Default)]
@@ -37,9 +42,9 @@ struct Count {
     nonce: Nonce,
     sent_at: Time,
     until: Time,
-    /// The hub that counts for each block, and whether it has reported on any poll. Another hub would
+    /// The hub that counts for each block, and when it first reported, on any poll. Another hub would
     /// have asked at another moment.
-    hubs: BTreeMap<usize, (NodeId, bool)>,
+    hubs: BTreeMap<usize, (NodeId, Option<Time>)>,
     /// The round of each voter's last vote.
     rounds: BTreeMap<NodeId, Round>,
 }
@@ -47,7 +52,8 @@ struct Count {
 #[derive(Default)]
 pub(crate) struct Census {
     open: Option<Count>,
-    members: BTreeMap<NodeId, Marks>,
+    misses: BTreeMap<NodeId, Marks>,
+    lags: BTreeMap<NodeId, Marks>,
     /// The reports that never came. They show how much is lost between this node and each hub.
     blocks: BTreeMap<usize, Marks>,
 }
@@ -70,7 +76,7 @@ impl Census {
         let (none, rounds) = Default::default();
         let count = self.open.get_or_insert(Count { nonce, sent_at, until, hubs: none, rounds });
         for hub in hubs.iter().filter(|_| (count.nonce, count.sent_at) == (nonce, sent_at)) {
-            count.hubs.entry(cx.grid.block_of(*hub)).or_insert((*hub, false));
+            count.hubs.entry(cx.grid.block_of(*hub)).or_insert((*hub, None));
         }
     }
 
@@ -78,12 +84,13 @@ impl Census {
     pub fn note_report(&mut self, cx: &Context, from: NodeId, report: &Report) {
         let block = usize::from(report.block);
         let Some(count) = self.open.as_mut().filter(|it| cx.now <= it.until) else { return };
-        let Some((_, has_reported)) = count.hubs.get_mut(&block).filter(|it| it.0 == from) else {
+        let Some((_, first_at)) = count.hubs.get_mut(&block).filter(|it| it.0 == from) else {
             return;
         };
-        *has_reported = true;
+        let took = first_at.get_or_insert(cx.now).saturating_sub(count.sent_at);
+        let is_timely = report.nonce == count.nonce && cx.now <= count.sent_at + took * 2 + LATE;
         let members = cx.grid.block_members(block);
-        for part in report.parts.iter().filter(|_| report.nonce == count.nonce) {
+        for part in report.parts.iter().filter(|_| is_timely) {
             for id in part.voters.iter().flat_map(|place| members.get(usize::from(place))) {
                 count.rounds.entry(*id).or_insert(part.voted.round);
             }
@@ -92,27 +99,30 @@ impl Census {
 
     fn judge(&mut self, cx: &Context, count: &Count, expected: impl Fn(NodeId) -> bool) {
         let round = |id: &NodeId| count.rounds.get(id).copied();
-        for (block, (_, has_reported)) in &count.hubs {
-            self.blocks.entry(*block).or_default().add(!has_reported);
+        for (block, (_, first_at)) in &count.hubs {
+            self.blocks.entry(*block).or_default().add(first_at.is_none());
             for group in groups(cx, *block) {
                 let group = Vec::from_iter(group.iter().copied().filter(|id| expected(*id)));
                 let Some(Some(usual)) = median(group.iter().map(round)) else { continue };
                 for id in &group {
-                    let is_bad =
-                        round(id).is_none_or(|it| usual.saturating_sub(it) >= ROUNDS_BEHIND);
-                    self.members.entry(*id).or_default().add(is_bad);
+                    let behind = round(id).map(|it| usual.saturating_sub(it));
+                    self.misses.entry(*id).or_default().add(behind.is_none());
+                    self.lags.entry(*id).or_default().add(behind >= Some(ROUNDS_BEHIND));
                 }
             }
         }
     }
 
-    pub fn slow(&self, cx: &Context) -> Vec<NodeId> {
-        let marks = |id: &NodeId| self.members.get(id).map_or(0, |it| it.count());
-        let mut slow = Vec::new();
+    pub fn slow(&self, cx: &Context) -> Members {
+        let mut slow = Members::default();
         for (block, lost) in &self.blocks {
-            for group in groups(cx, *block) {
-                let usual = median(group.iter().map(marks)).unwrap_or_default().max(lost.count());
-                slow.extend(group.iter().filter(|id| marks(id) >= MARKS_MIN + 3 * usual));
+            let kinds = [(&self.misses, MISSES_MIN, lost.count()), (&self.lags, LAGS_MIN, 0)];
+            for (all, least, own) in kinds {
+                let marks = |id: &NodeId| all.get(id).map_or(0, |it| it.count());
+                for group in groups(cx, *block) {
+                    let usual = median(group.iter().map(marks)).unwrap_or_default().max(own);
+                    slow.extend(group.iter().copied().filter(|id| marks(id) >= least + 3 * usual));
+                }
             }
         }
         slow

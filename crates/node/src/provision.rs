@@ -6,7 +6,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use stillframe_config::hosts::Place;
 use stillframe_config::keys::{create_secret, random};
 use stillframe_config::{Config, Folder, OPERATOR_KEY_FILE, ROSTER_FILE, read_proof, write_roster};
@@ -31,8 +31,9 @@ fn create_in(cluster: [u8; 16], folder: &Folder, api_listen: SocketAddr) -> Resu
     Ok(keys)
 }
 
-/// H8: replaces a stopped node's data with the view that its roster restarts from.
-pub fn begin_restart(config: &Config, from: Option<&Snapshot>) -> Result<()> {
+/// H8: replaces a stopped node's data with the view that its roster restarts from. False if the
+/// node has been under that roster already, and keeps its data.
+pub fn begin_restart(config: &Config, from: Option<&Snapshot>) -> Result<bool> {
     let (folder, roster) = (&config.folder, &config.roster);
     let member = config.keys.public().signing;
     let identity = Identity { cluster: roster.listing().cluster, member };
@@ -41,24 +42,24 @@ pub fn begin_restart(config: &Config, from: Option<&Snapshot>) -> Result<()> {
         Found::Records(records) => records,
         Found::Damage => Vec::new(),
     };
-    let record = restart_record(roster, from, records, read_proof(folder)).map_err(|fault| {
-        let cause = match fault {
-            RestartError::NoRestart => {
-                "its roster.toml does not end in a restart: copy in the one that `roster restart` wrote"
-            }
-            RestartError::OtherView => {
-                "the restart begins from another view: give the file that `roster restart` named"
-            }
-            RestartError::Begun => "it has been under that roster already: start it as it is",
-            RestartError::Rival => {
-                "it has been under a roster that its roster.toml lacks: sign the restart on the \
-                 newest file that any site has"
-            }
-        };
-        anyhow!("{} was not changed, for {cause}", folder.0.display())
-    })?;
-    log.copy_to("log.before-restart")?;
-    log.commit(true, &[&record]).map(drop)
+    let cause = match restart_record(roster, from, records, read_proof(folder)) {
+        Ok(record) => {
+            log.copy_to("log.before-restart")?;
+            return log.commit(true, &[&record]).map(|_| true);
+        }
+        Err(RestartError::Begun) => return Ok(false),
+        Err(RestartError::NoRestart) => {
+            "its roster.toml does not end in a restart: copy in the one that `roster restart` wrote"
+        }
+        Err(RestartError::OtherView) => {
+            "the restart begins from another view: give the file that `roster restart` named"
+        }
+        Err(RestartError::Rival) => {
+            "it has been under a roster that its roster.toml lacks: sign the restart on the newest \
+             file that any site has"
+        }
+    };
+    bail!("{} was not changed, for {cause}", folder.0.display())
 }
 
 /// A new cluster's roster, which only `operator` can change.

@@ -75,12 +75,15 @@ fn read(path: &Path, roster: &Roster) -> Result<Snapshot> {
 pub fn begin(Begin { dir, view }: &Begin) -> Result<()> {
     let config = Folder(dir.clone()).load(&[])?;
     let snapshot = view.as_deref().map(|path| read(path, &config.roster)).transpose()?;
-    begin_restart(&config, snapshot.as_ref())?;
-    println!(
-        "{} is under roster {}. Start the node. The cluster serves once {} have done the same.",
-        dir.display(),
-        config.roster.number(),
-        config.roster.correct()
-    );
+    let (dir, number, needed) = (dir.display(), config.roster.number(), config.roster.correct());
+    if begin_restart(&config, snapshot.as_ref())? {
+        println!(
+            "{dir} is under roster {number}, which serves once {needed} sites are. Start the node."
+        );
+    } else {
+        println!(
+            "{dir} has been under roster {number} already, and was not changed. Start the node."
+        );
+    }
     Ok(())
 }

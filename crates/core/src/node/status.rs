@@ -45,17 +45,22 @@ impl Node {
         self.base.kernel.saved_standing() == Standing::Voting && !self.disk_hangs(now)
     }
 
+    fn certified_at(&self) -> Option<Time> {
+        (self.views.best_at > self.restart.started_at).then_some(self.views.best_at)
+    }
+
     fn is_heard(&self, notices: &Notices, id: NodeId, now: Time) -> bool {
-        let heard_at = notices.heard_at[usize::from(id)].max(self.base.peers.heard_at(id));
+        // Just after a change of roster, its first certificate is all that there is to go by.
+        let has_signed = self.views.best(&self.base).votes.signers.contains(id);
+        let heard_at = (notices.heard_at[usize::from(id)].max(self.base.peers.heard_at(id)))
+            .max(self.certified_at().filter(|_| has_signed));
         heard_at.is_some_and(|at| now < at + self.silence_max())
     }
 
     pub(crate) fn status(&self, now: Time) -> Status {
         let (cx, peers, notices) = (&self.base.cx, &self.base.peers, self.board.notices());
-        let certified_at =
-            (self.views.best_at > self.restart.started_at).then_some(self.views.best_at);
         let quorum_heard_ago =
-            notices.quorum_heard_at.max(certified_at).map(|at| now.saturating_sub(at));
+            notices.quorum_heard_at.max(self.certified_at()).map(|at| now.saturating_sub(at));
         let abstains = |id: &NodeId| match *id == cx.me {
             true => !self.can_vote(now),
             false => self.is_heard(&notices, *id, now) && notices.abstaining.contains(*id),
@@ -75,7 +80,7 @@ impl Node {
             disk_hangs: self.disk_hangs(now),
             unheard: cx.others().filter(|id| !self.is_heard(&notices, *id, now)).collect(),
             not_voting: cx.roster.voters().iter().filter(abstains).collect(),
-            slow: notices.census.slow(cx).into_iter().filter(takes_part).collect(),
+            slow: notices.census.slow(cx).iter().filter(takes_part).collect(),
             equivocations: peers.equivocations.values().copied().collect(),
             shunned: cx.others().filter(is_shunned).collect(),
             unread: cx.others().filter(|id| peers.is_banned(*id, now)).collect(),
