@@ -75,3 +75,32 @@ fn values_that_are_vouched_for_and_never_sealed_do_not_fill_the_disk() {
     assert_eq!(script.watch.height().weight, weight);
     script.finish(&[x, y, z]);
 }
+
+/// The liar is Z here. It has X, and only X, vouch for one entry after another. Then it hands everyone
+/// seqs that no voter would vouch for, and signs nothing, so that every seal needs X.
+#[test]
+fn an_owner_that_offers_forbidden_seqs_delays_no_one_else() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.urge(x, script.round() + 100);
+    script.take_over(z);
+    let (top, floor) = (script.seq(), script.round() + 5);
+    for seq in (top - 40..=top).step_by(2) {
+        let entry = script.entry(z, seq, "high");
+        script.seal(z, &[x], &[entry]);
+    }
+    script.hoard();
+    script.unblock();
+    script.urge(x, script.round() + 4);
+
+    for below in 1..30 {
+        let round = script.round();
+        for seq in [floor - below, script.seq() - 1] {
+            let entry = script.entry(z, seq, "forbidden");
+            script.push(z, &[b, x, y], &[entry]);
+        }
+        let update = script.update(y);
+        let answer = script.answer(update);
+        assert_eq!((answer.round, answer.view.seq(z as NodeId)), (round + 1, 0));
+    }
+    script.finish(&[b, x, y]);
+}
