@@ -91,9 +91,7 @@ impl Testbed {
             }
         };
         match message {
-            Message::Share(share) => {
-                **share = Share::forge(roster, keys, from, share.subject.clone())
-            }
+            Message::Share(share) => **share = Share::forge(roster, keys, from, share.subject),
             Message::Bundle(entries) => {
                 // A difference would have to be undone before it could be signed.
                 for pushed in entries.iter_mut().filter(|it| it.slot == from && it.base == 0) {
