@@ -73,6 +73,9 @@ pub enum Message {
     /// From a node that has just started, to every voter (R11, R12).
     Inquiry(Nonce),
     Answer(Box<Answer>),
+
+    /// The sender's link is slow, so its turn comes last and no one should wait for it.
+    Slow,
 }
 
 /// The messages of polls (R13).
@@ -272,6 +275,7 @@ impl Message {
             Self::Bundle(_) => "bundle",
             Self::Subscribe { .. } => "subscribe",
             Self::Skipping => SKIPPING,
+            Self::Slow => "slow",
             Self::Plea(_) => "plea",
             Self::Probe { .. } | Self::Lacking { .. } => "probe",
             Self::Cut(_) => "cut",

@@ -205,7 +205,7 @@ impl Gathering {
             self.lacking.is_empty() || (tries >= TRIES_BY_NAME && tries.is_multiple_of(2));
         if self.batch.is_none() && is_name_doubted {
             fetcher.want(base, key, route, Want::Batch);
-        } else if self.batch.is_some() || base.cx.is_due(self.gained_at + base.pace.linger()) {
+        } else if self.batch.is_some() || base.cx.is_due(self.gained_at + fetcher.linger(base)) {
             fetcher.want_entries(base, key, route, self.lacking.iter().copied());
         } else {
             fetcher.keep(key);

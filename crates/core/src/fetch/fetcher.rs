@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::CHUNK_BYTES;
+use super::backlog::Backlog;
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::context::{Budget, Context, doubled};
 use crate::crypto::Digest;
@@ -92,6 +93,7 @@ struct Job {
 pub(crate) struct Fetcher {
     jobs: BTreeMap<Key, Job>,
     lines: [Line; 2],
+    backlog: Backlog,
     chunk_bytes: usize,
     /// What the last few full answers took for each byte, in seconds. The least counts, since liars can dawdle.
     byte_times: [f64; 4],
@@ -103,9 +105,15 @@ impl Fetcher {
         Self {
             jobs: BTreeMap::new(),
             lines: Default::default(),
+            backlog: Backlog::default(),
             chunk_bytes: 4 * CHUNK_BYTES_MIN,
             byte_times,
         }
+    }
+
+    /// How long to wait for a push that set out with what has come. It queues as answers do.
+    pub fn linger(&self, base: &Base) -> Duration {
+        base.pace.linger().max(self.backlog.delay().saturating_sub(base.pace.trips.far))
     }
 
     /// How many peers the job has asked in vain.
@@ -190,14 +198,18 @@ impl Fetcher {
             + base.pace.linger() * 2
             + Duration::from_secs_f64(byte_time * 2.0 * bytes as f64);
         // A third of the peers may be dead, so one timeout says little about this node's link.
-        job.due_at = base.cx.after(doubled(wait, job.timeouts / 2, WAIT_MAX));
+        let most = if matches!(want, Want::View { .. }) { PAUSE_MAX } else { WAIT_MAX };
+        let wait = wait.max(self.backlog.delay() * 2);
+        job.due_at = base.cx.after(doubled(wait, job.timeouts / 2, most));
+        self.backlog.note_asked(base.cx.now, peer);
         job.awaited = Some((peer, base.cx.now, count));
         *job.owed.entry(peer).or_default() += 1;
         base.cx.send(peer, Message::Want { job: id, want });
     }
 
     /// The job that an answer is for, if `from` owes it one. An answer that comes late is still good.
-    pub fn receive(&mut self, id: Digest, from: NodeId) -> Option<Key> {
+    pub fn receive(&mut self, cx: &Context, id: Digest, from: NodeId) -> Option<Key> {
+        self.backlog.note_answered(cx, from);
         [Key::Other(id), Key::Batch(id)].into_iter().find(|key| {
             let owed = self.jobs.get_mut(key).and_then(|job| job.owed.get_mut(&from));
             owed.filter(|owed| **owed > 0).map(|owed| *owed -= 1).is_some()

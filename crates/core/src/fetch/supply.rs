@@ -18,6 +18,9 @@ use crate::{Message, NodeId, Snapshot, Time};
 const REQUESTS_PER_PEER_MAX: usize = 8;
 /// Answers may take as many bytes as the waves do, and this long can be saved up.
 const SAVED: Duration = Duration::from_millis(400);
+/// A correct peer asks no more often than this, with a second saved up.
+const ASKS_EVERY: Duration = Duration::from_millis(2);
+const ASKS_SAVED: Duration = Duration::from_secs(1);
 /// What looking for nothing costs.
 const REQUEST_BYTES: usize = 1024;
 
@@ -27,11 +30,15 @@ pub(crate) struct Supply {
     budget: Budget,
     /// What each peer has had, charged as if it were one of many.
     had: BTreeMap<NodeId, Budget>,
+    asked: BTreeMap<NodeId, Budget>,
     pins: Pins,
 }
 
 impl Supply {
     pub fn handle_want(&mut self, base: &Base, from: NodeId, job: Digest, mut want: Want) {
+        if !self.asked.entry(from).or_default().try_spend(base.cx.now, ASKS_EVERY, ASKS_SAVED) {
+            return;
+        }
         if let Want::Entries { wanted, .. } = &mut want {
             wanted.truncate(base.cx.roster.slots());
             wanted.shrink_to_fit();

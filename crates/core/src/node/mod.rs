@@ -1,6 +1,7 @@
 //! Routes events to the components, and runs them in order.
 
 mod skipping;
+mod slowness;
 mod status;
 
 use std::collections::VecDeque;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use stillframe_kernel::{Effect, Kernel};
 
 use self::skipping::Skipping;
+use self::slowness::Slowness;
 use crate::agree::{
     Collector, Cuts, Cutter, Outcome, Pleas, Recaps, Ripening, RoundState, Seals, Stock, Voter,
     answer_probe,
@@ -18,7 +20,7 @@ use crate::base::Base;
 use crate::context::Context;
 use crate::crypto::Digest;
 use crate::fetch::{Batches, Fetcher, Key, Supply, Views, unpack};
-use crate::lattice::{Certificate, Cut};
+use crate::lattice::{Certificate, Cut, round_of};
 use crate::message::Goods;
 use crate::publisher::Publisher;
 use crate::read::Board;
@@ -37,6 +39,7 @@ pub struct Node {
     relay: Relay,
     sources: Sources,
     skipping: Skipping,
+    slowness: Slowness,
     evidence: Evidence,
     pub(crate) views: Views,
     supply: Supply,
@@ -83,6 +86,7 @@ impl Node {
             relay: Relay::new(&base),
             sources: Sources::new(&base),
             skipping: Skipping::default(),
+            slowness: Slowness::default(),
             evidence: Evidence::default(),
             views,
             supply: Supply::default(),
@@ -109,7 +113,11 @@ impl Node {
     pub(crate) fn handle_message(&mut self, from: NodeId, message: Message) {
         let (peers, now) = (&mut self.base.peers, self.base.cx.now);
         peers.note_heard(from, now);
-        if message.is_read_from_shunned() || !peers.is_banned(from, now) {
+        // Its own slot is still its own, and row mates check what they pass on.
+        let grid = &self.base.cx.grid;
+        let is_own_entry =
+            matches!(message, Message::Bundle(_)) && grid.row_of(from) == self.base.cx.row();
+        if message.is_read_from_shunned() || is_own_entry || !peers.is_banned(from, now) {
             self.dispatch(from, message);
         }
     }
@@ -119,12 +127,17 @@ impl Node {
         match message {
             Message::Under(..) | Message::Handover(_) | Message::Read(_) => {}
             Message::Bundle(bundle) if self.sources.admits(base, from) => {
-                self.skipping.note_bundle(from, &bundle, self.views.best(base).ballot.round);
+                let certified = self.views.best(base).ballot.round;
+                self.skipping.note_bundle(from, &bundle, certified);
+                if bundle.iter().any(|pushed| round_of(pushed.seq) > certified + 1) {
+                    self.recaps.note_ahead(base, from);
+                }
                 self.relay.handle_bundle(base, &mut stock.pool, &mut stock.wave, from, bundle);
             }
             Message::Bundle(_) => {}
             Message::Subscribe { on } => self.relay.handle_subscribe(base, from, on),
             Message::Skipping => self.relay.handle_subscribe(base, from, false),
+            Message::Slow => self.slowness.handle_slow(base, from),
             Message::Plea(entry) => {
                 let slot = entry.slot;
                 self.pleas
@@ -179,7 +192,7 @@ impl Node {
 
     fn take_goods(&mut self, from: NodeId, job: Digest, goods: Goods) {
         let Self { base, stock, .. } = self;
-        let Some(job) = stock.fetcher.receive(job, from) else { return };
+        let Some(job) = stock.fetcher.receive(&base.cx, job, from) else { return };
         let goods = unpack(goods);
         let sizes = Fetcher::sizes_of(&goods);
         let gained = match (job, goods) {
@@ -361,6 +374,7 @@ impl Node {
         }
         if self.snapshot.round() > old.round() {
             base.pace.round_at = base.cx.now;
+            self.slowness.note_round(base);
         }
         stock.wave.note_snapshot(base, &old);
         stock.pool.forget_covered(base);
