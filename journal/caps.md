@@ -36,7 +36,7 @@ names, one count of evictions, one store of shards and one set of pins.
 
 ## Not fixed
 
-None of these stops anything for good.
+These are from reading, and none was reproduced.
 
 - **A hub's word on who abstains, and on being crowded, is not checked.** It can make its scanners pass over correct cutters, and
   poll only 6000/n times a second, until they leave it.
