@@ -6,6 +6,7 @@
 mod churn;
 mod climb;
 mod judge;
+mod pins;
 mod pool;
 #[path = "../script/mod.rs"]
 mod script;
