@@ -18,3 +18,7 @@ The view comes from running nodes and not from their disks. A disk holds the new
 
 The restart goes on top of the file's last change, even one that was never submitted. Taking that change's number would be neater, but if it had
 been in force after all, its seqs would be used again.
+
+Two drills ran on 16 nodes under load, with 6 disks lost. With the other 10 left running, the whole history passed. With those killed too, the restart
+lost one round that a scan had shown: a disk has the last vote's seals, but not the certificate that they became. Salvaging the survivors' locks
+would recover it, and is not built.
