@@ -34,6 +34,12 @@ names, one count of evictions, one store of shards and one set of pins.
 - A recap of 100 bytes drew 64 proofs, 50 times a second. Now it does so once a second.
 - An offered cut could hold a megabyte of bitmaps.
 
+## What the reading got wrong
+
+It saw that a certificate which `fetch/views` has no room for is news each time that it comes, and took that for brief. With the
+least caps, collectors passed one back and forth without end, in one of 400 seeds with roster changes. The cure is to pass on
+only what is kept. Checking such a certificate still costs a pairing each time.
+
 ## Not fixed
 
 These are from reading, and none was reproduced.
