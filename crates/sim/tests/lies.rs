@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stillframe_core::Tuning;
 use stillframe_liars::{Liar, Plot};
+use stillframe_sim::chaos::Plan;
 use stillframe_sim::load::Load;
 use stillframe_sim::{Setup, World, ms};
 
@@ -53,4 +54,17 @@ fn a_flood_of_polls_pushes_out_none_of_a_hubs_own() {
     setup.tuning.least_caps = true;
     let [_, scan] = longest_waits(setup, "flood-more");
     assert!(scan < ms(1000), "{scan:?}");
+}
+
+/// In seed 365 two collectors learn of certificates that they have no room for. In the others one order
+/// stands for ever, and liars in its first places end every round.
+#[test]
+fn seeds_that_liars_once_stalled_pass() {
+    for (seed, lies) in
+        [(365, "dole+stifle+half-spread"), (129, "clog"), (269, "churn"), (395, "climb")]
+    {
+        let mut plan = Plan::new(seed, None);
+        plan.lies = Some(lies.parse().unwrap());
+        plan.run(None).map(drop).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
 }

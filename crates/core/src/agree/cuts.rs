@@ -113,8 +113,9 @@ impl Cuts {
         for (&cutter, offer) in
             self.offers.iter_mut().filter(|(_, it)| it.proposal.cut.round <= self.round)
         {
-            let rank =
-                *offer.rank.get_or_insert_with(|| base.rank(offer.proposal.cut.round, cutter));
+            // A cutter whose round has ended is a stand-in like any other.
+            let (round, late) = (offer.proposal.cut.round, self.round - offer.proposal.cut.round);
+            let rank = *offer.rank.get_or_insert_with(|| base.rank(round, cutter) + late as u32);
             queue.push((
                 self.turns.get(&cutter).copied().unwrap_or(0)
                     - u32::from(offer.admitted_at.is_some()),
@@ -126,10 +127,15 @@ impl Cuts {
         let mut waiting = Vec::new();
         for (turns, rank, cutter) in queue {
             let is_admitted = self.offers[&cutter].admitted_at.is_some();
-            if !is_admitted && !Self::is_open_to(base, rank) {
+            // Before the wave is overdue, a stand-in could only end the round without it.
+            let is_early = rank > 0
+                && !base.cx.tuning.leaderless
+                && !base.cx.is_due(stock.wave.starts_at + base.pace.cut_step());
+            if !is_admitted && (is_early || !Self::is_open_to(base, rank)) {
                 continue;
             }
-            if is_admitted || self.admit(base, stock, voter, cutter, rank) {
+            // A place that has just come free is not for those further back, or liars could hand it round.
+            if is_admitted || (waiting.is_empty() && self.admit(base, stock, voter, cutter, rank)) {
                 let is_first = turns == 0 && rank == 0 && voter.first_vote_at.is_none();
                 self.serve(base, stock, pleas, voter, cutter, is_first);
             } else {

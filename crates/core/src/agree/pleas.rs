@@ -15,9 +15,8 @@ use crate::lattice::{Cut, LIVE_ROUNDS, Published, Round, may_cut};
 use crate::spread::may_spread;
 use crate::{Message, NodeId};
 
-/// A slot's run begins this often, and a plea counts only once it is half as old. So a liar that pleads
-/// with only some voters seldom costs a cut.
-const RUN_EVERY_ROUNDS: Round = 32;
+/// A plea counts only once it is this old, so a liar that pleads with only some voters seldom costs a cut.
+const PLEA_ROUNDS_MIN: Round = 16;
 
 struct Plea {
     /// What this node insists on, and since which round.
@@ -81,9 +80,9 @@ impl Pleas {
     /// The plea of the slot whose run `round` is in.
     fn due(&self, base: &Base, round: Round) -> Option<&Plea> {
         let voters = base.cx.roster.voters();
-        let turn = (round / RUN_EVERY_ROUNDS % voters.len() as u64) as usize;
+        let turn = (round / LIVE_ROUNDS % voters.len() as u64) as usize;
         // The run's last ballot can rest on no seal from before the run.
-        let slot = voters.iter().nth(turn).filter(|_| round % RUN_EVERY_ROUNDS < LIVE_ROUNDS)?;
+        let slot = voters.iter().nth(turn)?;
         self.pleaded.get(&slot).filter(|_| !base.peers.is_equivocator(slot))
     }
 
@@ -97,7 +96,7 @@ impl Pleas {
     pub fn objects_to(&self, base: &mut Base, cutter: NodeId, cut: &Cut, filled: &Filled) -> bool {
         let due = self
             .due(base, cut.round)
-            .filter(|plea| plea.since + RUN_EVERY_ROUNDS / 2 <= cut.round)
+            .filter(|plea| plea.since + PLEA_ROUNDS_MIN <= cut.round)
             .map(|plea| &plea.first)
             .filter(|held| may_cut(held.entry().seq, cut.round));
         let plea = due.filter(|held| is_left_out(held, filled)).map(|held| held.published());

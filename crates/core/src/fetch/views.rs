@@ -90,7 +90,8 @@ impl Views {
             return false;
         };
         self.learn(base, from, certified);
-        true
+        // One that is not kept would be news every time, and collectors would pass it round for ever.
+        self.ahead.contains_key(&height)
     }
 
     pub fn learn(&mut self, base: &mut Base, from: NodeId, certified: Certified) {
