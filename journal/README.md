@@ -65,6 +65,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | **Checking and measuring** | |
 | [checking-the-protocol](checking-the-protocol.md) | Seeds, scripted traces and models |
 | [simulating-large-fleets](simulating-large-fleets.md) | The simulator charges for work, predicts the fleet, and holds 10,000 members |
+| [liars](liars.md) | Liars seal in secret and pick their seats, and what they found |
 | [stall-among-19-liars](stall-among-19-liars.md) | One lead that splits the votes stops every scan, on idle machines |
 | [recording-a-history](recording-a-history.md) | A fleet's history in little space |
 | [load-generator-cost](load-generator-cost.md) | What the load generator costs |
