@@ -38,6 +38,7 @@ One file for each design decision: the problem, what was tried, the figures at t
 | [differences](differences.md) | Values travel as differences |
 | [slow-links](slow-links.md) | A poll takes two routes only on a slow link |
 | [slow-region](slow-region.md) | A lead on a slow link stands aside |
+| [giving-up-a-turn](giving-up-a-turn.md) | A member on a slow link gives up its turn, and catches up on the waves |
 | [slow-quorum](slow-quorum.md) | A small cluster times its quorum, and saves hops when that is slow |
 | [far-waves](far-waves.md) | Where every hop is slow, a wave spreads during the last one's votes |
 | [pacing-and-levels](pacing-and-levels.md) | Waves are spaced out, and take three hops in a large fleet |

@@ -183,6 +183,10 @@ impl<const KEPT: usize> Samples<KEPT> {
         self.1
     }
 
+    pub fn least(&self) -> Duration {
+        self.0.iter().copied().min().unwrap_or_default()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -123,7 +123,20 @@ impl Cutter {
 
     fn begin_cut(&mut self, base: &mut Base, stock: &mut Stock, state: &RoundState) {
         let view = base.kernel.joined_view();
-        let entries: Vec<_> = news(base, &stock.pool, &view).cloned().collect();
+        let all = Vec::from_iter(news(base, &stock.pool, &view));
+        // A slow owner's entry reaches the voters at very different times, and the rest should not wait.
+        let spread_by = base.cx.now.saturating_sub(base.pace.quorum());
+        let spread = all.iter().flat_map(|held| match held.entry().slot {
+            slot if base.peers.slow.contains(slot) => {
+                stock.pool.newest_by(slot, self.round, spread_by)
+            }
+            _ => Some(*held),
+        });
+        let mut entries =
+            Vec::from_iter(spread.filter(|it| view.is_raised_by(it.entry())).cloned());
+        if entries.is_empty() {
+            entries.extend(all.into_iter().cloned());
+        }
         // Among a few, each holds every entry from its owner, but that may have signed it falsely.
         if base.cx.grid.is_flat() && !base.pace.is_troubled(base.cx.now) {
             Held::check_all(&base.cx.roster, &entries, &mut base.cx.rng);

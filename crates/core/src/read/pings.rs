@@ -29,8 +29,8 @@ impl Pings {
     pub fn trips(&self) -> RoundTrips {
         let (far, near) = (self.far.usual(), self.near.usual());
         let far = if self.far.is_empty() { near } else { far };
-        // A few slow row mates must not make the quorum seem slow.
-        RoundTrips { far, near: near.min(far * 2) }
+        // A few slow row mates must not make this node wait as if it were slow itself.
+        RoundTrips { far, near: if near > far * 2 { self.near.least().min(far) } else { near } }
     }
 
     pub fn advance(&mut self, cx: &mut Context) {

@@ -19,6 +19,7 @@ const BYTES_PER_SLOT_MAX: usize = 4 * VALUE_BYTES_MAX;
 
 struct Item {
     held: Arc<Held>,
+    arrived_at: Time,
     /// Who is to blame if it is forged. No one is for a difference, which may have met another base.
     sender: Option<NodeId>,
 }
@@ -59,7 +60,13 @@ impl Pool {
 
     /// The slot's highest entry that a batch of `round` may hold.
     pub fn newest(&self, slot: NodeId, round: Round) -> Option<&Arc<Held>> {
-        let held = self.slots[usize::from(slot)].iter().map(|item| &item.held);
+        self.newest_by(slot, round, Time::MAX)
+    }
+
+    /// The same, among those that had arrived by `at`.
+    pub fn newest_by(&self, slot: NodeId, round: Round, at: Time) -> Option<&Arc<Held>> {
+        let items = self.slots[usize::from(slot)].iter().filter(|item| item.arrived_at <= at);
+        let held = items.map(|item| &item.held);
         held.filter(|held| may_cut(held.entry().seq, round) && held.verdict() != Some(false))
             .max_by_key(|held| held.entry().seq)
     }
@@ -131,7 +138,7 @@ impl Pool {
             return None;
         }
         let items = &mut self.slots[usize::from(slot)];
-        items.push(Item { held: held.clone(), sender });
+        items.push(Item { held: held.clone(), arrived_at: base.cx.now, sender });
         trim(base, items, |item| item.held.value().len());
         (self.changes, self.arrived_at) = (self.changes + 1, base.cx.now);
         Some(held)

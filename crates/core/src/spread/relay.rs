@@ -138,6 +138,7 @@ impl Relay {
         let (since, linger) = (*self.pending_since.get_or_insert(base.cx.now), base.pace.linger());
         let is_in = |id: &NodeId| {
             !wave.awaited().contains(*id)
+                || base.peers.slow.contains(*id)
                 || ready.contains(*id)
                 || self.relayed.get(id).is_some_and(|(seq, ..)| *seq >= seq_of(round))
         };
