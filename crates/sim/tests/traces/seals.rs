@@ -1,14 +1,14 @@
 //! The seals and certificates that a correct node believes, and how rival seals join (R4, R5, R14).
 
-use stillframe_core::NodeId;
 use stillframe_core::crypto::{Digest, Statement};
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Ballot, Certificate, Cut, Published, Seal, Warrant};
 use stillframe_core::message::{Goods, Subject};
-use stillframe_sim::ms;
+use stillframe_core::{NodeId, Tuning};
 use stillframe_sim::process::Pid;
+use stillframe_sim::{ms, wire};
 
-use crate::script::{Script, cluster, entries_of, is, votes_of};
+use crate::script::{Script, cluster, cluster_with, entries_of, is, sent_by, votes_of};
 
 /// Whether X votes for anything new once the liar has shown it the seal.
 fn believes(script: &mut Script, x: Pid, seal: &Seal) -> bool {
@@ -198,4 +198,27 @@ fn a_view_or_a_value_that_is_not_the_certificates() {
         assert_eq!((status.round, status.shunned.len()), (round, usize::from(is_view_false)));
         script.finish(&[x, y, z]);
     }
+}
+
+/// X lacks both views, and has room for only the higher certificate. If it passed the lower on each time,
+/// two such nodes would send it back and forth, to everyone.
+#[test]
+fn a_certificate_that_a_node_has_no_room_for_is_not_passed_on_again_and_again() {
+    let (mut script, [b, x, y, z]) = cluster_with(Tuning { least_caps: true, ..Tuning::default() });
+    script.take_over(b);
+    let seals = [2, 0].map(|below| {
+        let entry = script.entry(b, script.seq() - below, "value");
+        script.seal(b, &[y, z], &[entry])
+    });
+    let [low, high] = seals.map(|seal| script.lock(b, &[y, z], &[seal]));
+    script.hoard();
+    script.announce(b, &[x], &high);
+    for _ in 0..10 {
+        script.wait(ms(5));
+        script.announce(b, &[x], &low);
+    }
+    let shown = |it| sent_by(&script, x).filter(|sent| wire::certificate(sent) == Some(it)).count();
+    assert_eq!(shown(&high), 1);
+    assert!(shown(&low) <= 1);
+    script.finish(&[x, y, z]);
 }
