@@ -54,3 +54,25 @@ the checks that only a forgery reaches.
 Adding three lies changed what each seed picks, and seed 15357 then stalled. A liar had shown its certificate of term 1 to one member only, and the chain had gone on in term 0. That member proposed for itself in
 term 1, and no voter signs a ballot of a term that it has not seen. The cluster needed that member's muster, and had no lead to ask for one. The fault was old, and earlier runs of 100,000 seeds had missed it. A node that
 proposes alone now uses the term of the certificate in its call.
+
+## A model check of the real kernel
+
+Once the rules were in a kernel with no clock and no messages, it could be copied and hashed, and the abstract models of votes, seals and
+hand-overs went. A copy of the rules shows nothing about the code, and the one stall below was in a line that no abstract model had.
+
+Running a kernel for every step would be too slow. So each state of one member is numbered, and each (state, input) is run once:
+11,349,751 states of a cluster needed only 42,331 of a member, and the search takes about 60,000 states a second. It lives in the kernel's crate
+so that a weakening rebuilds only that. Three things made it fit CI: showing certificates and seals only just before they are used, treating members as
+interchangeable, and keeping a muster's answers from also counting under R11. With one crash in two rounds, 1,120,915 states with blackouts mixed in
+became 15,579 for a crash and 313,743 for a blackout.
+
+| Fault | Found by |
+|---|---|
+| A member that had mustered stated the highest vote that it had heard of, beside its own lapsed seal. The next member took that for a lie and never mustered, and the renewal needed it. With f silent the cluster stalled for good | the search with shards, in 9 steps and a blackout |
+| In a roster's first round, a cut of the round before the roster was live, and allowed 2^35 seqs | reading |
+| A voter of disk format 2 whose snapshot was behind its last vote would vouch for a rival of a seq that was already sealed | reading |
+| The kernel trusted its caller for the roster that a signature, seal, certificate, shard or record belonged to, for an answer's sender, for new nonces, for storing a closure, and for a roster's being in force | reading |
+
+Nine of the first weakenings were missed or caught for a weak reason, and three of those were faults of the model. It kept every lost disk that looked sound from mustering,
+which hid trusting an empty one. It cut nothing in the new roster, so a closed member's answers could not be stale. And a mustered member's stated vote matters only
+to a scan whose answers come at different times.

@@ -90,7 +90,7 @@ pub(crate) struct Acceptor {
     pub lock: Vec<Sealed>,
     /// The same of other members' votes, each with its height (R12).
     pub inherited: Vec<(Height, Sealed)>,
-    last_ballot: Option<Ballot>,
+    pub last_ballot: Option<Ballot>,
     earlier: VecDeque<Arc<Contents>>,
     pub closed_for: Option<Digest>,
 }
@@ -177,17 +177,24 @@ impl Kernel {
             raising.all(|entry| filled.item(entry.slot).is_some())
         };
         let is_new = has_values
+            && sealed.is_under(&self.roster)
             && !sealed.warrant().is_dead_in(self.round())
             && self.seals().iter().all(|held| held.id() != sealed.id());
         self.acceptor.seals.extend(is_new.then_some(sealed));
         is_new
     }
 
+    /// Disk format 2 let a member vote in a round that its snapshot had not reached. Until it has, the
+    /// member cannot tell which cuts are live, or which seqs have been sealed already (R3).
+    pub(crate) fn may_share(&self) -> bool {
+        self.may_vote() && !self.log.is_backlogged() && self.acceptor.voted.round <= self.round()
+    }
+
     /// R6, R7: votes in the current round for the snapshot joined with every live seal. The share
     /// comes as an [`Effect`].
     pub fn vote(&mut self) -> Result<Ballot, NoVote> {
         let (round, acceptor) = (self.round(), &self.acceptor);
-        if !self.may_vote() || self.log.is_backlogged() || acceptor.voted.round > round {
+        if !self.may_share() {
             return Err(NoVote::NotYet);
         }
         let contents = Contents::join(&acceptor.snapshot, acceptor.live());
@@ -223,7 +230,7 @@ impl Kernel {
         let is_valid = certificate.is_valid(&self.roster);
         is_valid.then(|| {
             self.check_disk_against(certificate);
-            Certified(certificate.clone())
+            Certified { certificate: certificate.clone(), roster: self.roster.digest() }
         })
     }
 
@@ -254,11 +261,12 @@ impl Kernel {
     /// Makes the certified view the snapshot. False if it is no higher, or `contents` are another's.
     pub fn adopt(&mut self, certified: &Certified, contents: &Contents) -> bool {
         let is_higher = certified.height() > self.snapshot().height();
-        if !is_higher || contents.hash != certified.ballot.view {
+        let is_ours = certified.roster == self.roster.digest();
+        if !is_higher || !is_ours || contents.hash != certified.ballot.view {
             return false;
         }
         let (view, values) = (contents.view.clone(), contents.values.clone());
-        self.advance_to(Snapshot { certificate: certified.0.clone(), view, values });
+        self.advance_to(Snapshot { certificate: certified.certificate.clone(), view, values });
         self.advance_recovery();
         true
     }

@@ -1,16 +1,17 @@
 //! Shows that a certified view is no older than a scan (R10, R13).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand_chacha::rand_core::CryptoRng;
 
-use crate::crypto::SecretKeys;
+use crate::crypto::{SecretKeys, encode};
 use crate::lattice::Height;
 use crate::members::Members;
 use crate::waiting::Waiting;
-use crate::{NodeId, RequestId, Roster, Snapshot};
+use crate::{Answer, NodeId, RequestId, Roster, Snapshot};
 
 /// 96 bits, so that a relay that has stored answers for years still has none for the next scan.
 #[derive(
@@ -32,6 +33,8 @@ pub struct Witness {
     me: NodeId,
     /// The key shared with each member.
     keys: Arc<[[u8; 32]]>,
+    /// The nonce of this start, and the number of polls since.
+    polls: (Nonce, AtomicU64),
     /// The last synced vote, if the member may answer, and the snapshot.
     state: Mutex<(Option<Height>, Arc<Snapshot>)>,
 }
@@ -41,16 +44,18 @@ impl Witness {
         roster: Arc<Roster>,
         me: NodeId,
         keys: &SecretKeys,
+        nonce: Nonce,
         snapshot: Arc<Snapshot>,
     ) -> Self {
         let keys = roster.listing().members.iter().map(|it| keys.shared_with(&it.keys)).collect();
-        Self { roster, me, keys, state: Mutex::new((None, snapshot)) }
+        Self { roster, me, keys, polls: (nonce, 0.into()), state: Mutex::new((None, snapshot)) }
     }
 
     #[cfg(feature = "lies")]
     pub(crate) fn fork(&self) -> Self {
         let (roster, keys) = (self.roster.clone(), self.keys.clone());
-        Self { roster, me: self.me, keys, state: Mutex::new((None, self.snapshot())) }
+        let polls = (self.polls.0, self.polls.1.load(Ordering::Relaxed).into());
+        Self { roster, me: self.me, keys, polls, state: Mutex::new(self.state().clone()) }
     }
 
     fn state(&self) -> std::sync::MutexGuard<'_, (Option<Height>, Arc<Snapshot>)> {
@@ -70,6 +75,11 @@ impl Witness {
         self.state().1.clone()
     }
 
+    /// The last synced vote, if the member may answer.
+    pub(crate) fn stated(&self) -> Option<Height> {
+        self.state().0
+    }
+
     pub fn height(&self) -> Height {
         self.state().1.height()
     }
@@ -77,7 +87,7 @@ impl Witness {
     /// R13: the last vote and a tag for each scanner. `None` if the member may not answer, or a
     /// scanner is no voter.
     pub fn answer(&self, scanners: &[(NodeId, Nonce)]) -> Option<(Height, Vec<u64>)> {
-        let voted = self.state().0?;
+        let voted = self.stated()?;
         let tag = |&(scanner, nonce): &(NodeId, Nonce)| {
             self.roster.voters().contains(scanner).then(|| self.tag(scanner, self.me, nonce, voted))
         };
@@ -90,6 +100,30 @@ impl Witness {
         self.tag(scanner, self.me, nonce, voted)
     }
 
+    /// The answer to `to`'s inquiry, with a tag that no rule has allowed.
+    #[cfg(feature = "lies")]
+    pub fn forge_answer(&self, to: NodeId, answer: Answer) -> Answer {
+        Answer { tag: self.answer_tag(to, self.me, &answer), ..answer }
+    }
+
+    /// `voter`'s tag on its answer to an inquiry, under the key that this member shares with `peer`.
+    pub(crate) fn answer_tag(&self, peer: NodeId, voter: NodeId, answer: &Answer) -> u64 {
+        let Answer { nonce, voted, counts, base, seals, tag: _ } = answer;
+        let said = (nonce, voted, counts, base, seals);
+        u64::from_le_bytes(self.mac(peer, &encode(&("answer", self.roster.digest(), voter, said))))
+    }
+
+    /// R10: one that no poll has had, and that no other member can foresee, whatever was drawn.
+    fn next_nonce(&self, drawn: Nonce) -> Nonce {
+        let number = self.polls.1.fetch_add(1, Ordering::Relaxed);
+        Nonce(self.mac(self.me, &encode(&("poll", self.polls.0, number, drawn))))
+    }
+
+    fn mac<const N: usize>(&self, peer: NodeId, message: &[u8]) -> [u8; N] {
+        let mac = blake3::keyed_hash(&self.keys[usize::from(peer)], message);
+        *mac.as_bytes().first_chunk().expect("a hash is longer than a tag or a nonce")
+    }
+
     /// `voter`'s tag, under the key that this member shares with `peer`. Naming the voter keeps a
     /// member's own tag from being handed back to it as the peer's.
     fn tag(&self, peer: NodeId, voter: NodeId, nonce: Nonce, voted: Height) -> u64 {
@@ -99,8 +133,7 @@ impl Witness {
         message[44..52].copy_from_slice(&voted.round.to_le_bytes());
         message[52..60].copy_from_slice(&voted.weight.to_le_bytes());
         message[60..].copy_from_slice(&voter.to_le_bytes());
-        let mac = blake3::keyed_hash(&self.keys[usize::from(peer)], &message);
-        u64::from_le_bytes(*mac.as_bytes().first_chunk().expect("a hash is longer than a tag"))
+        u64::from_le_bytes(self.mac(peer, &message))
     }
 }
 
@@ -186,7 +219,7 @@ impl Freshness {
 
     /// Begins a poll, which serves every scan that waits now.
     pub fn begin_poll(&mut self, rng: &mut impl CryptoRng) -> Nonce {
-        let nonce = Nonce::draw(rng);
+        let nonce = self.witness.next_nonce(Nonce::draw(rng));
         self.polled = self.waiting.last();
         self.polls.push_back(Poll { nonce, scans: self.polled, answers: Answers::default() });
         nonce

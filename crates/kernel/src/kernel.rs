@@ -6,11 +6,11 @@ use std::sync::Arc;
 use crate::acceptor::Acceptor;
 use crate::crypto::{Digest, MultiSignature, Rank, SecretKeys, Statement};
 use crate::lattice::{Certificate, Height, Round, Seq};
-use crate::log::{self, Log};
+use crate::log::{self, Log, Stored};
 use crate::owner::Owner;
 use crate::recovery::Recovery;
 use crate::voucher::Shards;
-use crate::{HandOver, NodeId, Nonce, Roster, Share, Snapshot, Witness, Write};
+use crate::{Entrance, NodeId, Nonce, Roster, Share, Snapshot, Witness, Write};
 
 /// The driver's name for a client's request. It must not be used twice in a node's life.
 pub type RequestId = u64;
@@ -46,7 +46,8 @@ pub enum Halt {
 pub struct Storage {
     /// The store's last checkpoint and all that follows. None if it is empty or damaged.
     pub records: Vec<Vec<u8>>,
-    /// The digest of the roster that the member has closed for (H1).
+    /// The digest of the roster that the member has closed for (H1). Disk format 2 kept it outside
+    /// the records.
     pub closed_for: Option<Digest>,
     /// The store is rewritten once it has grown by this much.
     pub checkpoint_after_bytes: u64,
@@ -79,16 +80,28 @@ impl Kernel {
         storage: Storage,
         nonce: Nonce,
     ) -> Self {
-        let stored = log::recover(&roster, storage.records);
+        let mut stored = log::recover(&roster, me, storage.records);
+        stored.closed_for = stored.closed_for.or(storage.closed_for);
+        Self::resume(roster, me, keys, stored, storage.checkpoint_after_bytes, nonce)
+    }
+
+    fn resume(
+        roster: Arc<Roster>,
+        me: NodeId,
+        keys: SecretKeys,
+        stored: Stored,
+        checkpoint_after_bytes: u64,
+        nonce: Nonce,
+    ) -> Self {
         let snapshot = Arc::new(stored.snapshot);
         crate::coding::prepare_coding(&roster);
         Self {
-            witness: Arc::new(Witness::new(roster.clone(), me, &keys, snapshot.clone())),
+            witness: Arc::new(Witness::new(roster.clone(), me, &keys, nonce, snapshot.clone())),
             owner: Owner::default(),
             shards: Shards::new(stored.shards),
-            acceptor: Acceptor::new(snapshot, stored.voted, storage.closed_for),
+            acceptor: Acceptor::new(snapshot, stored.voted, stored.closed_for),
             recovery: Recovery::new(stored.sound, stored.rebuild, stored.best, nonce),
-            log: Log::new(storage.checkpoint_after_bytes, me),
+            log: Log::new(checkpoint_after_bytes, me),
             effects: VecDeque::new(),
             roster,
             me,
@@ -97,33 +110,36 @@ impl Kernel {
     }
 
     /// The kernel that this process goes on with under `roster`, a later one that lists its key (H3).
-    /// It takes on the updates that wait. Its first write is a checkpoint, and is number 1.
-    pub fn succeed(
-        &mut self,
-        roster: Arc<Roster>,
-        hand_over: Option<&HandOver>,
-        nonce: Nonce,
-    ) -> Self {
+    /// It takes on the updates that wait, and the store. Its first write is a checkpoint, and is number 1.
+    ///
+    /// # Panics
+    /// If `entrance` is not to `roster`, or this kernel has retired.
+    pub fn succeed(&mut self, roster: Arc<Roster>, entrance: &Entrance, nonce: Nonce) -> Self {
         assert!(roster.number() > self.roster.number(), "rosters only go forward");
-        self.retire();
-        // A sound disk would have been under `roster` already, had the member ever voted there.
-        let storage = Storage {
-            records: Vec::from_iter(self.is_sound().then(Self::first_record)),
-            closed_for: None,
-            checkpoint_after_bytes: self.log.checkpoint_after_bytes,
+        assert!(!self.recovery.is_retired, "a member has one kernel under each roster");
+        let hand_over = match entrance {
+            Entrance::HandOver(hand_over) => Some(hand_over.sealed(&roster)),
+            Entrance::Certificate(certificate) => {
+                assert!(
+                    certificate.is_made_under(&roster),
+                    "the roster is not shown to be in force"
+                );
+                None
+            }
         };
-        let mut next = Self::new(roster, self.me, self.keys.clone(), storage, nonce);
+        self.retire();
+        self.give_up_store();
+        // A sound disk would have been under `roster` already, had the member ever voted there.
+        let stored = Stored::genesis(&roster, self.is_sound());
+        let (keys, after_bytes) = (self.keys.clone(), self.log.checkpoint_after_bytes);
+        let mut next = Self::resume(roster, self.me, keys, stored, after_bytes, nonce);
         next.owner = self.owner.take_updates();
-        let hand_over =
-            hand_over.filter(|it| it.certificate().ballot.successor == Some(next.roster.digest()));
-        if let Some(hand_over) = hand_over {
-            next.acceptor.begin_with(hand_over.sealed());
-        }
         // A process that has seen a roster answer began before any later one did, so no earlier
         // process can have signed anything under those.
         if self.floor().is_some() {
             next.recovery.begin_in_service(next.roster.first_round(), hand_over.is_some());
         }
+        hand_over.into_iter().for_each(|sealed| next.acceptor.begin_with(sealed));
         next.save_checkpoint();
         next.publish();
         next
@@ -136,7 +152,7 @@ impl Kernel {
     }
 
     /// H1: from now on it answers no scan, and votes only to hand over to that roster. It must not be
-    /// rebuilding. The caller stores `successor` with the write that this makes.
+    /// rebuilding.
     pub fn close(&mut self, successor: Digest) {
         self.acceptor.closed_for.get_or_insert(successor);
         self.publish();
@@ -186,24 +202,5 @@ impl Kernel {
     pub(crate) fn publish(&self) {
         let stated = self.may_answer().then_some(self.acceptor.stated);
         self.witness.publish(stated, self.snapshot().clone());
-    }
-
-    /// A copy that shares nothing with the original, for a model check to branch on.
-    #[cfg(feature = "lies")]
-    pub fn fork(&self) -> Self {
-        let copy = Self {
-            roster: self.roster.clone(),
-            me: self.me,
-            keys: self.keys.clone(),
-            owner: self.owner.clone(),
-            shards: self.shards.clone(),
-            acceptor: self.acceptor.clone(),
-            recovery: self.recovery.clone(),
-            log: self.log.clone(),
-            witness: Arc::new(self.witness.fork()),
-            effects: self.effects.clone(),
-        };
-        copy.publish();
-        copy
     }
 }

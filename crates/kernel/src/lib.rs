@@ -2,7 +2,9 @@
 //! this crate, and on no other part of the protocol.
 //!
 //! [`Kernel`] is one member under one roster. It has no clock and sends nothing: its caller decides
-//! what to try and when, and may be wrong in any way without harm to an answer.
+//! what to try and when, and may be wrong in any way without harm to an answer. The caller is trusted
+//! for three things only: it gives a kernel the records that were stored, and a nonce that is fresh,
+//! and it calls a write synced only when it is.
 //!
 //! | Module | Holds | Gives |
 //! |---|---|---|
@@ -17,6 +19,8 @@
 #![cfg_attr(not(test), deny(clippy::unwrap_used))]
 
 mod acceptor;
+#[cfg(feature = "lies")]
+mod branch;
 mod coding;
 pub mod crypto;
 mod freshness;
@@ -42,5 +46,5 @@ pub use log::Write;
 pub use recovery::{Answer, Standing};
 pub use roster::{NodeId, Roster};
 pub use share::{Share, Subject};
-pub use verified::{Certified, Filled, HandOver, Held, Quorate, Sealed};
+pub use verified::{Certified, Entrance, Filled, HandOver, Held, Quorate, Sealed};
 pub use voucher::NoVouch;

@@ -76,7 +76,7 @@ impl Kernel {
         let signature = self.keys.sign(Statement::Entry(&entry).topic(&self.roster));
         self.owner.uncovered.push((entry, update));
         (self.owner.signed_seq, self.owner.signed_update) = (entry.seq, update);
-        Some(Held::trusted(SignedEntry { entry, signature }, value, Some(true)))
+        Some(Held::own(&self.roster, SignedEntry { entry, signature }, value))
     }
 
     /// R2, for a new snapshot.

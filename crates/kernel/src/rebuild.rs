@@ -126,7 +126,11 @@ impl Rebuild {
 
     /// The snapshot that the member had, if that is above `held`, and its lock. `None` if the records
     /// turn out to be damaged.
-    pub fn finish(self, held: &Snapshot) -> Option<(Option<Snapshot>, Vec<Sealed>)> {
+    pub fn finish(
+        self,
+        roster: &Roster,
+        held: &Snapshot,
+    ) -> Option<(Option<Snapshot>, Vec<Sealed>)> {
         let Self { target, mut view, lock, values, .. } = self;
         let find = |entry: &Entry| {
             let value = values.get(entry).or_else(|| held.view.value(&held.values, entry));
@@ -147,13 +151,13 @@ impl Rebuild {
             let signatures = BTreeMap::from_iter(signatures);
             let item = |entry: &Entry| {
                 let signature = signatures.get(&entry.slot).copied().unwrap_or([0; 64]);
-                Some(Held::trusted(SignedEntry { entry: *entry, signature }, find(entry)?, None))
+                Some(Held::unchecked(SignedEntry { entry: *entry, signature }, find(entry)?))
             };
             let items: Vec<_> = entries.iter().flat_map(item).collect();
             items.iter().for_each(|held| _ = joined.join(held.entry()));
             entries.iter().for_each(|entry| _ = claimed.join(entry));
             let filled = Filled::part_of(Arc::new(Batch::new(entries)?), items)?;
-            seals.push(Sealed::trusted(seal, Arc::new(filled)));
+            seals.push(Sealed::trusted(roster.digest(), seal, Arc::new(filled)));
         }
         (joined == claimed).then_some((snapshot, seals))
     }

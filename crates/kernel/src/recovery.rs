@@ -34,6 +34,8 @@ pub struct Answer {
     /// Its lock is its snapshot, of this height, joined with the seals that have these ids.
     pub base: Height,
     pub seals: Vec<Digest>,
+    /// On all of the above and the roster, under the key that the two members share.
+    pub tag: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -72,6 +74,13 @@ impl Recovery {
             locks: BTreeMap::new(),
             is_retired: false,
         }
+    }
+
+    #[cfg(feature = "lies")]
+    pub fn fingerprint(&self) -> String {
+        let Self { standing, rebuild, horizon, nonce, answers, locks, is_retired, .. } = self;
+        let answers = horizon.is_none().then_some((nonce, answers));
+        format!("{standing:?} {rebuild:?} {horizon:?} {answers:?} {locks:?} {is_retired}")
     }
 
     /// H3: this process is older than the roster.
@@ -148,23 +157,24 @@ impl Kernel {
         awaited.fresh_from(self.roster.quorum())
     }
 
-    /// This member's answer to another's inquiry. One with no sound disk has none.
-    pub fn answer(&self, nonce: Nonce) -> Option<Answer> {
+    /// This member's answer to a voter's inquiry. One with no sound disk has none.
+    pub fn answer(&self, to: NodeId, nonce: Nonce) -> Option<Answer> {
         let (base, seals) = match &self.recovery.rebuild {
             Some(rebuild) => rebuild.lock(),
             None => (self.snapshot().height(), self.acceptor.lock.iter().map(Sealed::id).collect()),
         };
-        let answer =
-            Answer { nonce, voted: self.acceptor.stated, counts: self.may_answer(), base, seals };
-        (self.is_sound() && !self.recovery.is_retired).then_some(answer)
+        let (voted, counts) = (self.acceptor.stated, self.may_answer());
+        let answer = Answer { nonce, voted, counts, base, seals, tag: 0 };
+        (self.is_sound() && !self.recovery.is_retired && self.roster.voters().contains(to))
+            .then(|| Answer { tag: self.witness.answer_tag(to, self.me, &answer), ..answer })
     }
 
-    /// `from` must be authenticated.
     pub fn handle_answer(&mut self, from: NodeId, answer: Answer) {
         let (roster, recovery) = (&self.roster, &mut self.recovery);
         if answer.nonce != recovery.nonce
             || !roster.voters().contains(from)
             || answer.seals.len() > 2 * roster.slots()
+            || answer.tag != self.witness.answer_tag(from, from, &answer)
         {
             return;
         }
@@ -177,8 +187,9 @@ impl Kernel {
         self.advance_recovery();
     }
 
-    /// The seals that this member must cover to cover that lock. `None` unless it holds them all.
-    fn owed(&self, lock: &Answer) -> Option<Vec<&Sealed>> {
+    /// The seals that this member must cover to cover that lock, each with the height of the vote
+    /// that it can be in. `None` unless it holds them all.
+    fn owed(&self, lock: &Answer) -> Option<Vec<(Height, &Sealed)>> {
         let height = self.snapshot().height();
         if lock.voted <= height {
             return Some(Vec::new());
@@ -186,11 +197,14 @@ impl Kernel {
         if lock.base > height || lock.voted.round > self.round() {
             return None;
         }
-        // The lock may be that of a later vote than the one stated, which is not synced yet.
-        let may_be_in = |sealed: &&Sealed| {
-            (lock.voted.round..=self.round()).any(|round| sealed.warrant().is_live_in(round))
+        // A member that has mustered states the highest vote that it heard of, which may be in a round
+        // in which its own seals had lapsed. So may a liar, to bind this member for good.
+        let held = |id: &Digest| {
+            let sealed = self.seals().iter().find(|it| it.id() == *id)?;
+            let Some(cut) = sealed.warrant().cut() else { return Some((lock.voted, sealed)) };
+            let last = Height { round: cut.round + LIVE_ROUNDS - 1, weight: u64::MAX };
+            (cut.round <= self.round()).then_some((lock.voted.min(last), sealed))
         };
-        let held = |id: &Digest| self.seals().iter().find(|it| it.id() == *id).filter(may_be_in);
         lock.seals.iter().map(held).collect()
     }
 
@@ -207,8 +221,7 @@ impl Kernel {
         }
         // Each seal is owed for as long as the highest vote that has it is above the snapshot.
         let mut owed = BTreeMap::new();
-        for (voted, sealed) in covered.iter().flat_map(|(at, all)| all.iter().map(|it| (*at, *it)))
-        {
+        for &(voted, sealed) in covered.iter().flat_map(|(_, owed)| owed) {
             let (until, _) = owed.entry(sealed.id()).or_insert((voted, sealed.clone()));
             *until = voted.max(*until);
         }
@@ -260,7 +273,9 @@ impl Kernel {
         self.recovery.rebuild.take_if(is_passed);
         let is_ready = |rebuild: &mut Rebuild| rebuild.wanted(&snapshot.view).is_none();
         let Some(rebuild) = self.recovery.rebuild.take_if(is_ready) else { return };
-        let Some((target, lock)) = rebuild.finish(&snapshot) else { return self.distrust_disk() };
+        let Some((target, lock)) = rebuild.finish(&self.roster, &snapshot) else {
+            return self.distrust_disk();
+        };
         target.into_iter().for_each(|target| self.advance_to(target));
         self.acceptor.restore(lock);
     }

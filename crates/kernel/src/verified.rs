@@ -1,5 +1,5 @@
-//! Values that only a check can construct. Any thread may make them, under the roster that they are
-//! then used with.
+//! Values that only a check can construct. Any thread may make them. Each names the roster that it
+//! was checked under, and counts under no other.
 
 use std::sync::{Arc, OnceLock};
 
@@ -15,14 +15,15 @@ use crate::{Contents, NodeId, Roster, Shard, VALUE_BYTES_MAX};
 pub struct Held {
     signed: SignedEntry,
     value: Bytes,
-    is_signed: OnceLock<bool>,
+    /// The digest of the roster under which the signature was found good, or `None` if it was not.
+    signed_under: OnceLock<Option<Digest>>,
 }
 
 impl Held {
     /// Hashes the value. `None` if it is too long.
     pub fn new(published: Published) -> Option<Arc<Self>> {
         let fits = published.value.len() <= VALUE_BYTES_MAX;
-        fits.then(|| Self::trusted(published.signed_entry(), published.value, None))
+        fits.then(|| Self::unchecked(published.signed_entry(), published.value))
     }
 
     pub fn void(slot: NodeId, seq: Seq) -> Arc<Self> {
@@ -31,15 +32,18 @@ impl Held {
 
     /// `value` must have the entry's digest.
     pub(crate) fn unsigned(entry: Entry, value: Bytes) -> Arc<Self> {
-        Self::trusted(SignedEntry { entry, signature: [0; 64] }, value, Some(false))
+        let signed = SignedEntry { entry, signature: [0; 64] };
+        Arc::new(Self { signed, value, signed_under: None.into() })
     }
 
-    pub(crate) fn trusted(signed: SignedEntry, value: Bytes, is_signed: Option<bool>) -> Arc<Self> {
-        Arc::new(Self {
-            signed,
-            value,
-            is_signed: is_signed.map_or_else(OnceLock::new, Into::into),
-        })
+    /// `value` must have the entry's digest.
+    pub(crate) fn unchecked(signed: SignedEntry, value: Bytes) -> Arc<Self> {
+        Arc::new(Self { signed, value, signed_under: OnceLock::new() })
+    }
+
+    /// An entry that the kernel has just signed.
+    pub(crate) fn own(roster: &Roster, signed: SignedEntry, value: Bytes) -> Arc<Self> {
+        Arc::new(Self { signed, value, signed_under: Some(roster.digest()).into() })
     }
 
     pub fn entry(&self) -> &Entry {
@@ -60,12 +64,13 @@ impl Held {
     }
 
     pub fn is_signed(&self, roster: &Roster) -> bool {
-        *self.is_signed.get_or_init(|| self.signed.is_valid(roster))
+        let check = || self.signed.is_valid(roster).then(|| roster.digest());
+        *self.signed_under.get_or_init(check) == Some(roster.digest())
     }
 
     /// What [`Held::is_signed`] has found, if it has been asked.
     pub fn verdict(&self) -> Option<bool> {
-        self.is_signed.get().copied()
+        self.signed_under.get().map(Option::is_some)
     }
 
     /// Gives each of `all` its verdict, more cheaply than one by one.
@@ -83,7 +88,9 @@ impl Held {
             };
             let are_signed = roster.are_signed(&Vec::from_iter(group.iter().map(item)), &mut *rng);
             for held in group {
-                held.is_signed.get_or_init(|| are_signed || held.signed.is_valid(roster));
+                let check =
+                    || (are_signed || held.signed.is_valid(roster)).then(|| roster.digest());
+                held.signed_under.get_or_init(check);
             }
         }
     }
@@ -94,8 +101,8 @@ impl Held {
 pub struct Filled {
     batch: Arc<Batch>,
     items: Vec<Arc<Held>>,
-    /// The kernel's own shard, so that it codes the values once.
-    pub(crate) shard: OnceLock<Shard>,
+    /// The shard of the first member, and roster, to code the values, so that it does that once.
+    pub(crate) shard: OnceLock<((Digest, NodeId), Shard)>,
 }
 
 impl Filled {
@@ -140,7 +147,10 @@ impl Filled {
 
 /// A seal whose quorum has been checked.
 #[derive(Clone, Debug)]
-pub struct Quorate(Seal);
+pub struct Quorate {
+    seal: Seal,
+    roster: Digest,
+}
 
 impl Quorate {
     /// It takes a pairing.
@@ -155,11 +165,11 @@ impl Quorate {
                 Certificate { ballot, votes: seal.vouchers.clone() }.is_hand_over_to(roster)
             }
         };
-        is_valid.then(|| Self(seal.clone()))
+        is_valid.then(|| Self { seal: seal.clone(), roster: roster.digest() })
     }
 
     pub fn seal(&self) -> &Seal {
-        &self.0
+        &self.seal
     }
 
     /// Whether `batch` is what the quorum signed.
@@ -168,8 +178,8 @@ impl Quorate {
             let mut view = View::empty(roster.previous().map_or(0, Roster::slots));
             batch.entries().iter().all(|entry| view.join(entry)) && view.hash() == hash
         };
-        batch.id() == self.0.warrant.batch()
-            && match self.0.warrant {
+        batch.id() == self.seal.warrant.batch()
+            && match self.seal.warrant {
                 Warrant::HandOver { ballot, .. } => is_its_view(ballot.view),
                 Warrant::Cut(_) | Warrant::Format2 { .. } => true,
             }
@@ -177,17 +187,18 @@ impl Quorate {
 
     /// R4: whether the slot's entry needs its owner's signature, since the owner did not vouch.
     pub fn needs_signature(&self, slot: NodeId) -> bool {
-        needs_signature(&self.0, slot)
+        needs_signature(&self.seal, slot)
     }
 
     /// R4. `None` if `filled` is not its batch, or lacks a value or a signature that it needs.
     pub fn fill(&self, roster: &Roster, filled: Arc<Filled>) -> Option<Sealed> {
         let is_owned =
             |held: &Arc<Held>| !self.needs_signature(held.entry().slot) || held.is_signed(roster);
-        let is_valid = self.is_for(roster, &filled.batch)
-            && (filled.is_whole() || self.0.warrant.cut().is_none())
+        let is_valid = self.roster == roster.digest()
+            && self.is_for(roster, &filled.batch)
+            && (filled.is_whole() || self.seal.warrant.cut().is_none())
             && filled.items.iter().all(is_owned);
-        is_valid.then(|| Sealed::trusted(self.0.clone(), filled))
+        is_valid.then(|| Sealed::trusted(self.roster, self.seal.clone(), filled))
     }
 }
 
@@ -201,11 +212,16 @@ pub struct Sealed {
     id: Digest,
     seal: Seal,
     filled: Arc<Filled>,
+    roster: Digest,
 }
 
 impl Sealed {
-    pub(crate) fn trusted(seal: Seal, filled: Arc<Filled>) -> Self {
-        Self { id: seal.warrant.id(), seal, filled }
+    pub(crate) fn trusted(roster: Digest, seal: Seal, filled: Arc<Filled>) -> Self {
+        Self { id: seal.warrant.id(), seal, filled, roster }
+    }
+
+    pub(crate) fn is_under(&self, roster: &Roster) -> bool {
+        self.roster == roster.digest()
     }
 
     /// [`Warrant::id`].
@@ -235,14 +251,25 @@ impl Sealed {
 
 /// A valid certificate, from [`Kernel::check_certificate`](crate::Kernel::check_certificate).
 #[derive(Clone, Debug)]
-pub struct Certified(pub(crate) Certificate);
+pub struct Certified {
+    pub(crate) certificate: Certificate,
+    pub(crate) roster: Digest,
+}
 
 impl std::ops::Deref for Certified {
     type Target = Certificate;
 
     fn deref(&self) -> &Certificate {
-        &self.0
+        &self.certificate
     }
+}
+
+/// What shows that a later roster is in force (H3).
+#[derive(Clone, Debug)]
+pub enum Entrance {
+    HandOver(HandOver),
+    /// One that a quorum of that roster has made.
+    Certificate(Certificate),
 }
 
 /// A valid hand-over with its values (H2).
@@ -271,12 +298,14 @@ impl HandOver {
         &self.contents
     }
 
-    /// H3: in the next roster it is a seal on the entries of its view.
-    pub(crate) fn sealed(&self) -> Sealed {
+    /// H3: in the roster that it leads to, it is a seal on the entries of its view.
+    pub(crate) fn sealed(&self, roster: &Roster) -> Sealed {
+        assert_eq!(self.certificate.ballot.successor, Some(roster.digest()), "it leads elsewhere");
         let filled = Filled::new(self.contents.items().collect()).expect("a view is in slot order");
         let warrant =
             Warrant::HandOver { ballot: self.certificate.ballot, batch: filled.batch.id() };
         Sealed::trusted(
+            roster.digest(),
             Seal { warrant, vouchers: self.certificate.votes.clone() },
             Arc::new(filled),
         )

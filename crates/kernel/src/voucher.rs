@@ -42,15 +42,17 @@ impl Shards {
 impl Kernel {
     /// The root of the batch's shards, unless the roster is too small to gain by them.
     pub fn code(&self, filled: &Filled) -> Option<Digest> {
-        self.own_shard(filled).map(Shard::claimed_root)
+        self.own_shard(filled).map(|shard| shard.claimed_root())
     }
 
-    fn own_shard<'a>(&self, filled: &'a Filled) -> Option<&'a Shard> {
-        let code = Code::new(&self.roster)?;
-        Some(filled.shard.get_or_init(|| {
+    fn own_shard(&self, filled: &Filled) -> Option<Shard> {
+        let (code, me) = (Code::new(&self.roster)?, (self.roster.digest(), self.me));
+        let encode = || {
             let values = Vec::from_iter(filled.items().iter().map(|held| held.value().clone()));
             code.encode(&values, code.index(&self.roster, self.me))
-        }))
+        };
+        let (holder, shard) = filled.shard.get_or_init(|| (me, encode()));
+        Some(if *holder == me { shard.clone() } else { encode() })
     }
 
     pub fn shard(&self, coding: &Coding) -> Option<&Shard> {
@@ -65,7 +67,9 @@ impl Kernel {
         let is_own = |held: &std::sync::Arc<crate::Held>| {
             self.owner.has_signed(held.entry()) || held.is_signed(&self.roster)
         };
-        if cut.renewed
+        // A round below the roster's first would allow all the seqs that this roster has.
+        if cut.round < self.roster.first_round()
+            || cut.renewed
             || !filled
                 .batch()
                 .entries()
@@ -81,14 +85,14 @@ impl Kernel {
     /// R9: vouches again for a seal that has just lapsed.
     pub fn renew(&mut self, sealed: &Sealed) -> Result<(), NoVouch> {
         let renewal = sealed.warrant().cut().ok_or(NoVouch::Never)?.renewal();
-        if renewal.round < self.round() {
+        if renewal.round < self.round() || !sealed.is_under(&self.roster) {
             return Err(NoVouch::Never);
         }
         self.sign_cut(&renewal, sealed.filled())
     }
 
     fn sign_cut(&mut self, cut: &Cut, filled: &Filled) -> Result<(), NoVouch> {
-        if !self.may_vote() || cut.round > self.round() || self.log.is_backlogged() {
+        if !self.may_share() || cut.round > self.round() {
             return Err(NoVouch::NotYet);
         }
         if !cut.is_live_in(self.round()) || cut.batch != filled.batch().id() || !filled.is_whole() {
@@ -101,7 +105,7 @@ impl Kernel {
                 return Err(NoVouch::NotYet);
             }
             let shard = self.own_shard(filled).filter(|it| it.claimed_root() == coding.root);
-            let shard = shard.ok_or(NoVouch::Miscoded)?.clone();
+            let shard = shard.ok_or(NoVouch::Miscoded)?;
             write = self.save_shard(coding, shard.clone());
             self.shards.0.insert(coding, shard);
         }

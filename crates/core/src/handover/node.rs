@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stillframe_kernel::{Contents, HandOver, Nonce};
+use stillframe_kernel::{Contents, Entrance, Nonce};
 
 use crate::context::Context;
 use crate::lattice::{Certificate, View, Warrant};
@@ -53,12 +53,9 @@ impl Node {
 
     /// The node that this process goes on with under `roster` (H3). It takes on the clients of this
     /// one, and what that has learnt of the network.
-    pub(super) fn succeed(&mut self, roster: Arc<Roster>, hand_over: Option<&Whole>) -> Self {
+    pub(super) fn succeed(&mut self, roster: Arc<Roster>, entrance: &Entrance) -> Self {
         let cx = &mut self.base.cx;
-        let hand_over = hand_over
-            .and_then(|it| HandOver::check(&roster, it.certificate.clone(), it.contents.clone()));
-        let kernel =
-            self.base.kernel.succeed(roster.clone(), hand_over.as_ref(), Nonce::draw(&mut cx.rng));
+        let kernel = self.base.kernel.succeed(roster.clone(), entrance, Nonce::draw(&mut cx.rng));
         let mut next =
             Self::new(Context::new(roster, cx.me, cx.tuning.clone(), cx.entropy(), cx.now), kernel);
         next.base.pace = self.base.pace.clone();

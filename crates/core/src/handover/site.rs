@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stillframe_kernel::{Kernel, Nonce, Storage};
+use stillframe_kernel::{Entrance, HandOver, Kernel, Nonce, Storage};
 
 use super::choice::{Choice, Choosing};
 use super::doubt::Doubt;
@@ -179,11 +179,14 @@ impl Site {
         }
 
         let (mut node, proof) = match ground {
-            Ground::HandOver(whole) => {
-                (self.node.succeed(roster.clone(), Some(&whole)), whole.certificate)
+            Ground::HandOver(Whole { certificate, contents }) => {
+                let hand_over = HandOver::check(&roster, certificate.clone(), contents);
+                let entrance = Entrance::HandOver(hand_over.expect("it was checked when it came"));
+                (self.node.succeed(roster.clone(), &entrance), certificate)
             }
             Ground::Certificate(from, certificate) => {
-                let mut node = self.node.succeed(roster.clone(), None);
+                let entrance = Entrance::Certificate(certificate.clone());
+                let mut node = self.node.succeed(roster.clone(), &entrance);
                 // A retired member can show it, and cannot be asked for its view.
                 let holder = if roster.voters().contains(from) { from } else { me };
                 node.views.handle_certificate(&mut node.base, holder, &certificate);

@@ -172,7 +172,7 @@ impl Node {
             Message::Want { job, want } => self.supply.handle_want(base, from, job, want),
             Message::Supply { job, goods } => self.take_goods(from, job, goods),
             Message::Inquiry(nonce) => {
-                let answer = base.kernel.answer(nonce);
+                let answer = base.kernel.answer(from, nonce);
                 answer
                     .into_iter()
                     .for_each(|answer| base.cx.send(from, Message::Answer(Box::new(answer))));

@@ -51,6 +51,15 @@ impl State {
             StoredSeal { seal, places, entries, signatures: Vec::new() }
         });
         let (coded, lock) = (coded.collect::<Option<_>>()?, lock.collect());
-        Some(record::State { values, sound, voted, snapshot, entries, coded, lock })
+        Some(record::State {
+            values,
+            sound,
+            voted,
+            snapshot,
+            entries,
+            coded,
+            lock,
+            closed_for: None,
+        })
     }
 }

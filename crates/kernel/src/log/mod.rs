@@ -8,7 +8,7 @@ mod reader;
 mod record;
 mod writer;
 
-pub(crate) use reader::recover;
+pub(crate) use reader::{Stored, recover};
 pub(crate) use record::{CodedBatch, StoredSeal, first_record};
 pub(crate) use writer::Log;
 pub use writer::Write;

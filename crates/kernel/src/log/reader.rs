@@ -6,7 +6,8 @@ use super::record::{Record, State};
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Coding, Entry, Height, View};
 use crate::rebuild::Rebuild;
-use crate::{Roster, Shard, Snapshot};
+use crate::roster::number_at;
+use crate::{NodeId, Roster, Shard, Snapshot};
 
 /// A member's state as its store gives it.
 pub(crate) struct Stored {
@@ -19,11 +20,26 @@ pub(crate) struct Stored {
     pub shards: Vec<(Coding, Shard)>,
     /// The rest of the snapshot, and the lock.
     pub rebuild: Option<Rebuild>,
+    pub closed_for: Option<Digest>,
 }
 
-/// Records that do not add up to a whole state count as an empty disk.
-pub(crate) fn recover(roster: &Roster, records: Vec<Vec<u8>>) -> Stored {
-    read(roster, records).unwrap_or_else(|| genesis(roster, false))
+impl Stored {
+    pub fn genesis(roster: &Roster, sound: bool) -> Self {
+        Self {
+            sound,
+            voted: Height::default(),
+            best: None,
+            snapshot: Snapshot::genesis(roster),
+            shards: Vec::new(),
+            rebuild: None,
+            closed_for: None,
+        }
+    }
+}
+
+/// Records that do not add up to a whole state under this roster count as an empty disk.
+pub(crate) fn recover(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Stored {
+    read(roster, me, records).unwrap_or_else(|| Stored::genesis(roster, false))
 }
 
 #[cfg(feature = "lies")]
@@ -39,23 +55,15 @@ impl crate::Kernel {
     }
 }
 
-fn genesis(roster: &Roster, sound: bool) -> Stored {
-    let snapshot = Snapshot::genesis(roster);
-    Stored {
-        sound,
-        voted: Height::default(),
-        best: None,
-        snapshot,
-        shards: Vec::new(),
-        rebuild: None,
-    }
-}
-
-fn read(roster: &Roster, records: Vec<Vec<u8>>) -> Option<Stored> {
+fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
     let (mut states, mut values, mut shards, mut best) = (Vec::new(), Vec::new(), Vec::new(), None);
     for (at, record) in records.iter().enumerate() {
         match (at, borsh::from_slice(record).ok()?) {
-            (0, Record::Born) if records.len() == 1 => return Some(genesis(roster, true)),
+            (0, Record::Born) if records.len() == 1 => {
+                // H4: a member that was in an earlier roster enters this one with what that left.
+                let is_new = roster.arrival_of(roster.keys(me)?) == Some(roster.number());
+                return is_new.then(|| Stored::genesis(roster, true));
+            }
             (0, Record::Checkpoint(state, held)) => (states, shards) = (vec![*state], held),
             (1.., Record::State(state)) => states.push(*state),
             (1.., Record::Shard(coding, shard) | Record::Format2Shard(coding, _, shard)) => {
@@ -81,14 +89,16 @@ fn read(roster: &Roster, records: Vec<Vec<u8>>) -> Option<Stored> {
     let mut view = View::empty(roster.slots());
     states.first()?.entries.iter().for_each(|entry| _ = view.join(entry));
     let certificate = states[0].snapshot.clone();
-    if view.hash() != certificate.ballot.view {
+    if view.hash() != certificate.ballot.view
+        || number_at(certificate.ballot.round) != roster.number()
+    {
         return None;
     }
     let snapshot = Snapshot { certificate, values: view.values(find).ok()?, view: view.clone() };
     states.iter().flat_map(|state| &state.entries).for_each(|entry| _ = view.join(entry));
     let coded = states.iter_mut().flat_map(|state| std::mem::take(&mut state.coded)).collect();
-    let State { sound, voted, snapshot: target, lock, .. } = states.pop()?;
+    let State { sound, voted, snapshot: target, lock, closed_for, .. } = states.pop()?;
     let best = best.or(Some(target.clone()));
     let rebuild = Some(Rebuild::new(roster, target, view, coded, lock, find)?);
-    Some(Stored { sound, voted, best, snapshot, shards, rebuild })
+    Some(Stored { sound, voted, best, snapshot, shards, rebuild, closed_for })
 }

@@ -35,6 +35,8 @@ pub(super) struct State {
     pub entries: Vec<Entry>,
     pub coded: Vec<CodedBatch>,
     pub lock: Vec<StoredSeal>,
+    /// The digest of the roster that the member has closed for (H1).
+    pub closed_for: Option<Digest>,
 }
 
 /// A certified batch whose values are in the vouchers' shards.
@@ -68,7 +70,8 @@ impl Kernel {
             Certificate::restart(roster).filter(|it| it.ballot.view == contents.hash())?;
         let (values, entries) = (contents.values().to_vec(), contents.view().entries().collect());
         let (voted, coded, lock) = (snapshot.height(), Vec::new(), Vec::new());
-        let state = State { values, sound: true, voted, snapshot, entries, coded, lock };
+        let state =
+            State { values, sound: true, voted, snapshot, entries, coded, lock, closed_for: None };
         Some(encode(&Record::Checkpoint(Box::new(state), Vec::new())))
     }
 }

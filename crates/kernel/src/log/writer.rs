@@ -40,6 +40,8 @@ pub(crate) struct Log {
     /// It differs from member to member, so that a quorum never rewrites its stores at once.
     sixty_fourths_more: u64,
     written: u64,
+    /// The store belongs to the kernel of a later roster.
+    is_given_up: bool,
     /// The number of each write that is not known to be synced, and the last vote then.
     unsynced: VecDeque<(u64, Height)>,
     /// Shares that wait for the write with this number.
@@ -76,6 +78,16 @@ impl Log {
         };
         self.certified.extend(before.seals.iter().flat_map(coded));
         self.certified.drain(..self.certified.len().saturating_sub(SETTLE_AFTER_ROUNDS as usize));
+    }
+
+    /// What decides the shares that are still to come, and what decides the records.
+    #[cfg(feature = "lies")]
+    pub fn fingerprint(&self) -> [String; 2] {
+        let pending = |write: u64| self.written - write;
+        let unsynced = Vec::from_iter(self.unsynced.iter().map(|(_, voted)| voted));
+        let held = Vec::from_iter(self.held.iter().map(|(write, share)| (pending(*write), share)));
+        let stored = (self.written == 0, &self.kept, &self.values, &self.certified);
+        [format!("{unsynced:?} {held:?}"), format!("{stored:?}")]
     }
 
     fn unwritten<'a>(&mut self, values: impl Iterator<Item = (Digest, &'a Bytes)>) -> Vec<Bytes> {
@@ -148,6 +160,13 @@ impl Kernel {
         }
     }
 
+    /// A record of this roster would now put the store back to it. The shares that wait go with them.
+    pub(crate) fn give_up_store(&mut self) {
+        self.log.is_given_up = true;
+        self.log.held.clear();
+        self.effects.retain(|effect| !matches!(effect, Effect::Write(_) | Effect::Share(_)));
+    }
+
     /// The one place where a vote or a vouch is signed.
     pub(crate) fn sign_after(&mut self, write: u64, subject: Subject) {
         let share = Share::sign(&self.roster, &self.keys, self.me, subject);
@@ -178,7 +197,8 @@ impl Kernel {
     pub fn save_state(&mut self) -> u64 {
         assert!(!self.is_rebuilding(), "the store holds more of the lock than memory does");
         let (sound, is_checkpoint) = (self.is_sound(), self.log.is_checkpoint_due());
-        let (log, Acceptor { snapshot, voted, lock, .. }) = (&mut self.log, &self.acceptor);
+        let (log, Acceptor { snapshot, voted, lock, closed_for, .. }) =
+            (&mut self.log, &self.acceptor);
         if is_checkpoint {
             (log.kept, log.values, log.certified) = Default::default();
         }
@@ -186,8 +206,9 @@ impl Kernel {
         let value = |entry: &Entry| (entry.digest, &snapshot.values[usize::from(entry.slot)]);
         let mut values = log.unwritten(entries.iter().map(value));
         let lock = lock.iter().map(|sealed| log.store_seal(sealed, &mut values)).collect();
-        let (voted, snapshot) = (*voted, snapshot.certificate.clone());
-        let state = Box::new(State { values, sound, voted, snapshot, entries, coded, lock });
+        let (voted, snapshot, closed_for) = (*voted, snapshot.certificate.clone(), *closed_for);
+        let state =
+            Box::new(State { values, sound, voted, snapshot, entries, coded, lock, closed_for });
         let record = match is_checkpoint {
             true => Record::Checkpoint(state, self.shards.all()),
             false => Record::State(state),
@@ -204,7 +225,8 @@ impl Kernel {
         }
         log.written += 1;
         log.unsynced.push_back((log.written, self.acceptor.voted));
-        self.effects.push_back(Effect::Write(Write { number: log.written, checkpoint, record }));
+        let write = Effect::Write(Write { number: log.written, checkpoint, record });
+        self.effects.extend((!log.is_given_up).then_some(write));
         log.written
     }
 }

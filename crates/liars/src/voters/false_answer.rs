@@ -23,6 +23,11 @@ impl Lie for FalseAnswer {
                 let round = if cx.rng.bool() { 0 } else { u64::MAX };
                 (answer.voted, answer.counts) = (Height { round, weight: round }, true);
                 answer.seals.push(cx.digest());
+                for asker in to {
+                    let answer = cx.kernel().witness().forge_answer(asker, (**answer).clone());
+                    cx.tell(vec![asker], Message::Answer(Box::new(answer)));
+                }
+                return;
             }
             Message::Recap(recap) => recap.height.round += cx.rng.u64(..1000),
             Message::Supply { goods, .. } => match goods {

@@ -197,8 +197,8 @@ fn a_voter_that_is_named_twice_in_a_sum_of_tags() {
     let (mut freshness, never) = (Freshness::new(witness(&world, 1)), Height::default());
     freshness.handle_scan(7);
     let nonce = freshness.begin_poll(&mut ChaCha20Rng::from_seed([0; 32]));
-    assert_eq!(freshness.take_tags(nonce, never, &[0, 0, 2, 2, 3, 3], &[0]), []);
-    assert_eq!(freshness.take_tags(nonce, never, &[0, 2, 3], &[]), []);
+    assert!(freshness.take_tags(nonce, never, &[0, 0, 2, 2, 3, 3], &[0]).is_empty());
+    assert!(freshness.take_tags(nonce, never, &[0, 2, 3], &[]).is_empty());
     assert!(freshness.release().is_none());
     let sum = true_tags(&world, &[0, 2, 3], nonce, never, false);
     assert_eq!(freshness.take_tags(nonce, never, &[0, 2, 3], &sum), [0, 2, 3]);
