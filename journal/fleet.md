@@ -2,7 +2,7 @@
 
 Until this point the fleet had only been simulated, with no computing time: scan p99 55 ms, acknowledgment 298. These runs used two-core virtual
 machines in four regions, whose traffic passes through tunnels that take about a third of the busy time. Each figure is one run of 9 to 20 s at the
-full rates, in ms. Today's figures are in [docs/fleet.md](../docs/fleet.md).
+full rates, in ms. The release's figures are in [figures-of-0.1](figures-of-0.1.md#the-fleet).
 
 ## Scans: the detours were the tail
 

@@ -33,7 +33,7 @@ One change did not help, and was dropped: ignoring a cut's beat unless half of t
 
 ## What is open
 
-[docs/faults.md](../docs/faults.md#what-liars-can-cost) has the figures.
+[figures-of-early-0.2](figures-of-early-0.2.md#what-liars-cost) has the figures.
 
 **Liars in the first hubs' places.** With f of them, a scanner must pass over a third of each block. It tries two hubs and then four at a time, within a budget, and
 those beyond the eighth ask only once in 16 gaps, however many scanners have turned to them. Liars can sit in the front of any public order. Either

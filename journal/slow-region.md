@@ -66,5 +66,5 @@ A fetch now keeps what it finds at hand. The slow sites' p99, simulated:
 
 ## What remains
 
-Simulated at 600, the others' scan p99 is 21 to 28% up, where 25 is allowed, and their acknowledgments 11 to 13%. [docs/fleet.md](../docs/fleet.md#slow-links) has the real figures. We did not look into the scans.
+Simulated at 600, the others' scan p99 is 21 to 28% up, where 25 is allowed, and their acknowledgments 11 to 13%. [figures-of-0.1](figures-of-0.1.md#slow-links) has the real figures. We did not look into the scans.
 The lead also keeps replacing the heads of slow rows, to no purpose.

@@ -163,7 +163,7 @@ impl StatusMetrics {
             quorum: add(r, "quorum", "Members that make a quorum"),
             ready: add(r, "ready", "1 if able to vote and in touch with a quorum"),
             round: add(r, "round", "The round of the newest certified view"),
-            lead: add(r, "lead", "The member that this node follows"),
+            lead: add(r, "lead", "The member that cuts first in this round"),
             margin: add(r, "margin", "How many more members can fail"),
             not_voting: add(r, "members_not_voting", "Members that run but cannot vote"),
             slow: add(r, "members_slow", "Members that keep missing polls or lagging in votes"),

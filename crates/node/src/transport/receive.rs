@@ -30,7 +30,7 @@ pub enum Line {
 const BULK_BYTES_MAX: usize = 1 << 20;
 const OPENINGS_MAX: usize = 16;
 const BACKLOGS_MAX: usize = 4;
-/// A lead that hundreds turn to at once must still get to its own timers between them.
+/// A node that hundreds turn to at once must still get to its own timers between them.
 const CONTROLS_MAX: usize = 64;
 
 impl Connection {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use humantime::parse_duration;
 use stillframe_liars::Choice;
 
-/// The machines and network of `docs/fleet.md`, as defaults for other options.
+/// The machines and network of the fleet in `docs/performance.md`, as defaults for other options.
 const FLEET: &[(&str, &str)] = &[
     ("n", "600"),
     ("work", "1.6"),
