@@ -176,6 +176,11 @@ impl World {
         (0..self.processes.len()).for_each(|pid| self.start(pid));
     }
 
+    /// By all members, so far.
+    pub fn bytes_sent(&self) -> u64 {
+        self.meter.traffic.values().flatten().map(|traffic| traffic.bytes_out).sum()
+    }
+
     pub fn status(&self, pid: Pid) -> Option<Status> {
         self.processes[pid].status(self.now)
     }

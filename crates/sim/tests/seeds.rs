@@ -46,13 +46,22 @@ fn larger_clusters_pass_with_the_least_caps() {
 
 /// A run reaches a cap if it goes another way when only that cap has its usual size.
 #[test]
-fn the_quick_set_reaches_every_cap() {
+fn the_seeds_reach_every_cap() {
     let course = |plan: &Plan| {
         let world = passes(plan).world;
-        Vec::from_iter(world.clients.operations.iter().map(|op| op.answer.as_ref().map(|it| it.at)))
+        let ends = world.clients.operations.iter().map(|op| op.answer.as_ref().map(|it| it.at));
+        (Vec::from_iter(ends), world.bytes_sent())
     };
     let (mut reached, mut asked) = (BTreeSet::new(), BTreeSet::new());
-    let plans = (0..600).map(|seed| Plan::new(seed, None));
+    // It takes many liars of one kind to fill the pins, or a peer's place for proofs.
+    let aimed = ["unpin", "flood-fetches", "equivocate", "slander", "bad-share"].map(|lie| {
+        (0..6).map(move |at| {
+            let mut plan = Plan::new(4 * at + 1, Some(16));
+            plan.lies = Some(lie.parse().unwrap());
+            plan
+        })
+    });
+    let plans = (0..600).map(|seed| Plan::new(seed, None)).chain(aimed.into_iter().flatten());
     for plan in plans.filter(|it| it.setup.tuning.least_caps && it.setup.members <= 16) {
         let (least, caps) = Tuning::sparing(None, || course(&plan));
         let open = Vec::from_iter(caps.difference(&reached).copied()).into_par_iter();
