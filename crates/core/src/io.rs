@@ -78,6 +78,8 @@ pub enum Output {
     Roster(Arc<Roster>),
     /// What the driver is to say from now on to whomever it meets (H7).
     Tidings(Box<Tidings>),
+    /// The node has come by this proof. It does not store it, so the driver should.
+    Equivocation(Box<Equivocation>),
     /// The node must stop. Updates in flight have an unknown outcome.
     Halt(Halt),
 }

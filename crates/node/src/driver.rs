@@ -89,7 +89,7 @@ impl<P: Machine> Driver<P> {
 
             if self.reporter.deadline() <= now {
                 let status = self.core.status(now);
-                self.exchange_evidence(now, &status.equivocations);
+                self.remind_of_evidence(now, &status.equivocations);
                 self.allowances.set_shunned(&status.unread);
                 let proofs = status.equivocations.iter();
                 self.allowances.set_convicted(proofs.map(|proof| proof.0.entry.slot).collect());
@@ -104,10 +104,7 @@ impl<P: Machine> Driver<P> {
         }
     }
 
-    fn exchange_evidence(&mut self, now: Time, known: &[Equivocation]) {
-        if self.evidence.learn(known) {
-            self.requests.inbox.set_evidence(self.evidence.proofs());
-        }
+    fn remind_of_evidence(&mut self, now: Time, known: &[Equivocation]) {
         if let Some(reminder) = self.evidence.reminder(known, &self.config.roster) {
             self.core.handle_message(now, self.config.me, reminder);
         }
@@ -175,6 +172,11 @@ impl<P: Machine> Driver<P> {
                 Output::Advanced(snapshot) => self.requests.inbox.advanced(snapshot),
                 Output::Roster(roster) => self.change_roster(roster)?,
                 Output::Tidings(tidings) => self.set_tidings(*tidings),
+                Output::Equivocation(proof) => {
+                    if self.evidence.learn(&[*proof]) {
+                        self.requests.inbox.set_evidence(self.evidence.proofs());
+                    }
+                }
                 Output::Halt(cause) => return Err(cause.into()),
             }
         }

@@ -385,6 +385,10 @@ impl World {
                 }
                 process.tidings = *tidings;
             }
+            Output::Equivocation(proof) => {
+                let slot = proof.0.entry.slot;
+                self.note(&[id], "fault", format_args!("has proof that {slot} equivocated"));
+            }
             Output::Halt(halt) => {
                 self.note(&[id], "fault", format_args!("HALTS: {halt}"));
                 self.watch.halted(id, halt);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use stillframe_kernel::{Filled, Held};
 
 use super::Stock;
-use crate::base::Base;
+use crate::base::{Base, Chore};
 use crate::lattice::{Cut, LIVE_ROUNDS, Published, Round, may_cut};
 use crate::spread::may_spread;
 use crate::{Message, NodeId};
@@ -48,7 +48,8 @@ impl Pleas {
         let (slot, seq, round) = (entry.slot, entry.seq, base.round());
         let is_news = base.cx.roster.voters().contains(slot)
             && seq > base.kernel.snapshot().view.seq(slot)
-            && (may_cut(seq, round) || may_cut(seq, round + 1));
+            && (may_cut(seq, round) || may_cut(seq, round + 1))
+            && base.allows(from, Chore::Plea);
         let Some(held) = is_news.then(|| Held::new(entry)).flatten() else { return false };
         let known =
             stock.pool.find(slot, seq, None).filter(|known| known.signed() == held.signed());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rand_chacha::rand_core::Rng;
 use stillframe_kernel::Held;
 
-use crate::base::Base;
+use crate::base::{Base, Chore};
 use crate::context::shuffle;
 use crate::crypto::Digest;
 use crate::lattice::Places;
@@ -44,6 +44,9 @@ pub(crate) fn answer_probe(
     places: &Places,
     prints: &[u16],
 ) {
+    if !base.allows(from, Chore::Probe) {
+        return;
+    }
     let Some(places) = places.list(base.cx.roster.slots()) else { return };
     let is_lacking = |&((slot, seq), own): &((NodeId, u64), &u16)| {
         let held =

@@ -3,6 +3,7 @@
 mod order;
 mod pace;
 mod peers;
+mod rations;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +11,8 @@ use std::sync::Arc;
 pub use order::Order;
 pub(crate) use pace::{Pace, stagger};
 pub(crate) use peers::Peers;
+pub(crate) use rations::Chore;
+use rations::Rations;
 use stillframe_kernel::Kernel;
 
 use crate::NodeId;
@@ -24,13 +27,14 @@ pub(crate) struct Base {
     pub kernel: Kernel,
     pub pace: Pace,
     pub peers: Peers,
+    rations: Rations,
     orders: BTreeMap<Round, Arc<Order>>,
 }
 
 impl Base {
     pub fn new(cx: Context, kernel: Kernel) -> Self {
         let (pace, peers) = (Pace::new(&cx), Peers::new(&cx));
-        Self { cx, kernel, pace, peers, orders: BTreeMap::new() }
+        Self { cx, kernel, pace, peers, rations: Rations::default(), orders: BTreeMap::new() }
     }
 
     pub fn round(&self) -> Round {
@@ -67,6 +71,11 @@ impl Base {
         let least = best.iter().map(|(demerits, _)| *demerits).min()?;
         best.retain(|(demerits, _)| *demerits == least);
         Some(best[self.cx.below(best.len())].1)
+    }
+
+    /// Whether this node will do that for `peer` now.
+    pub fn allows(&mut self, peer: NodeId, chore: Chore) -> bool {
+        self.rations.allows(&self.cx, peer, chore)
     }
 
     /// `peer` sent what no correct member sends.

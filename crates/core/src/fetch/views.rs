@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stillframe_kernel::{Certified, Contents, Held};
 
 use super::{Fetcher, Key, Route};
-use crate::base::Base;
+use crate::base::{Base, Chore};
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Entry, Height, Round, View};
 use crate::members::Members;
@@ -82,7 +82,9 @@ impl Views {
             self.holders.insert(from);
         }
         let is_near = height.round <= base.round() + 1 && height > base.kernel.snapshot().height();
-        if self.ahead.contains_key(&height) || !(height > best || is_near) {
+        if self.ahead.contains_key(&height)
+            || !(height > best || (is_near && base.allows(from, Chore::LowerCertificate)))
+        {
             return false;
         }
         let Some(certified) = base.kernel.check_certificate(certificate) else {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stillframe_kernel::{Contents, Held};
 
-use super::news::Favour;
+use super::news::{Favour, NOTE_GAP};
 use super::node::Whole;
 use super::site::Ground;
 use super::{Note, Site};
@@ -15,7 +15,7 @@ use crate::base::ENTRY_OVERHEAD_BYTES;
 use crate::context::doubled;
 use crate::crypto::Digest;
 use crate::fetch::CHUNK_BYTES;
-use crate::lattice::{Certificate, Entry, Published, Seq, Version, View};
+use crate::lattice::{Certificate, Entry, Published, Seq, View};
 use crate::{NodeId, Roster, Time};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
@@ -27,16 +27,11 @@ struct Offer {
     certificate: Certificate,
 }
 
-/// This node's snapshot, as far as one peer has turned it into the hand-over.
-struct Attempt {
+/// One request for one chunk.
+struct Request {
     peer: NodeId,
     offer: Offer,
-    view: View,
-    values: BTreeMap<NodeId, Arc<Held>>,
-    /// Slots must come in order, so that a peer cannot go on for ever.
-    next_slot: usize,
-    /// When to ask for more, if that has not been done, and when to give up.
-    ask_at: Option<Time>,
+    seqs: Vec<Seq>,
     until: Time,
 }
 
@@ -44,7 +39,11 @@ struct Attempt {
 pub(super) struct Fetch {
     /// The newest from each peer.
     offers: BTreeMap<NodeId, Offer>,
-    attempt: Option<Attempt>,
+    /// The views of valid hand-overs, and values that are in them. They outlive whoever supplied them.
+    views: BTreeMap<Digest, View>,
+    values: BTreeMap<(NodeId, Digest, Seq), Arc<Held>>,
+    request: Option<Request>,
+    ask_at: Time,
     timeouts: u32,
 }
 
@@ -73,33 +72,38 @@ impl Site {
         if let Some((Offer { roster, certificate }, contents)) = held {
             return self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
         }
-        if self.fetch.attempt.take_if(|attempt| self.node.base.cx.is_due(attempt.until)).is_some() {
+        let base = &mut self.node.base;
+        if let Some(late) = self.fetch.request.take_if(|request| base.cx.is_due(request.until)) {
+            base.peers.strike(late.peer, base.cx.now);
             self.fetch.timeouts += 1;
         }
-        if self.fetch.attempt.is_none() {
-            self.fetch.attempt = self.begin_attempt();
-        }
-        if let Some(attempt) = &mut self.fetch.attempt
-            && attempt.ask_at.take_if(|at| self.node.base.cx.is_due(*at)).is_some()
-        {
-            let seqs = attempt.view.0.iter().map(|version| version.seq).collect();
-            let (peer, view) = (attempt.peer, attempt.offer.certificate.ballot.view);
-            self.send(vec![peer], Note::WantValues { view, seqs });
+        if self.fetch.request.is_none() && base.cx.is_due(self.fetch.ask_at) {
+            self.ask_for_chunk();
         }
     }
 
-    fn begin_attempt(&mut self) -> Option<Attempt> {
-        let peer = self.node.base.cx.pick(&Vec::from_iter(self.fetch.offers.keys().copied()))?;
+    /// Each chunk's peer is picked afresh, so one that dawdles has only its share of them.
+    fn ask_for_chunk(&mut self) {
+        let Some(peer) = self.node.base.pick_peer(self.fetch.offers.keys().copied()) else {
+            return;
+        };
         let offer = self.fetch.offers[&peer].clone();
-        let slots = offer.roster.previous()?.slots();
-        let kernel = &self.node.base.kernel;
-        let mut view = kernel.snapshot().view.clone();
-        let held =
-            |Entry { slot, seq, digest }| Some((slot, kernel.find(slot, seq, Some(digest))?));
-        let values = view.entries().flat_map(held).collect();
-        view.0.resize(slots, Version::default());
-        let (ask_at, until) = (Some(self.node.base.cx.now), self.fetch_deadline());
-        Some(Attempt { peer, offer, view, values, next_slot: 0, ask_at, until })
+        let view = offer.certificate.ballot.view;
+        let known = self.fetch.views.get(&view);
+        let held = known.unwrap_or(&self.node.base.kernel.snapshot().view);
+        let mut seqs = Vec::from_iter(held.0.iter().map(|version| version.seq));
+        seqs.resize(offer.roster.previous().map_or(0, |roster| roster.slots()), 0);
+        let lacking = known.and_then(|view| self.gather(view).err()).unwrap_or_default();
+        lacking.iter().for_each(|entry| seqs[usize::from(entry.slot)] = 0);
+        self.send(vec![peer], Note::WantValues { view, seqs: seqs.clone() });
+        self.fetch.request = Some(Request { peer, offer, seqs, until: self.fetch_deadline() });
+    }
+
+    fn gather(&self, view: &View) -> Result<Arc<Contents>, Vec<Entry>> {
+        Contents::gather(view.clone(), |&Entry { slot, seq, digest }| {
+            let fetched = self.fetch.values.get(&(slot, digest, seq)).cloned();
+            fetched.or_else(|| self.node.base.kernel.find(slot, seq, Some(digest)))
+        })
     }
 
     fn fetch_deadline(&mut self) -> Time {
@@ -107,45 +111,38 @@ impl Site {
         self.node.base.cx.after(doubled(wait, self.fetch.timeouts / 2, WAIT_MAX))
     }
 
-    pub(super) fn on_values(
-        &mut self,
-        from: NodeId,
-        of: Digest,
-        slots: Vec<(NodeId, Seq, Option<Bytes>)>,
-    ) {
-        let is_asked = |it: &mut Attempt| (it.peer, it.offer.certificate.ballot.view) == (from, of);
-        let Some(mut attempt) = self.fetch.attempt.take_if(is_asked) else { return };
+    pub(super) fn on_values(&mut self, from: NodeId, view: View, slots: Vec<(NodeId, Bytes)>) {
+        let Some(request) = self.fetch.request.take_if(|it| it.peer == from) else { return };
+        let Request { offer: Offer { roster, certificate }, mut seqs, .. } = request;
+        // No sooner than a peer allows.
+        self.fetch.ask_at = self.node.base.cx.now + NOTE_GAP;
+        if view.hash() != certificate.ballot.view {
+            return self.drop_offer(from);
+        }
         let mut bytes = 0;
-        for (slot, seq, value) in slots {
-            let at = usize::from(slot);
-            let held = match value {
-                Some(value) => Held::new(Published { slot, seq, signature: [0; 64], value }),
-                None => Some(Held::void(slot, seq)),
-            };
-            let Some(held) =
-                held.filter(|_| (attempt.next_slot..attempt.view.0.len()).contains(&at))
-            else {
-                break;
-            };
-            bytes += held.value().len() + ENTRY_OVERHEAD_BYTES;
-            let digest = if seq == 0 { Digest::default() } else { held.entry().digest };
-            (attempt.view.0[at], attempt.next_slot) = (Version { seq, digest }, at + 1);
-            attempt.values.insert(slot, held);
+        for (slot, value) in slots {
+            let (at, signature) = (usize::from(slot), [0; 64]);
+            let asked = view.0.get(at).filter(|version| version.seq != seqs[at]);
+            let held =
+                asked.and_then(|it| Held::new(Published { slot, seq: it.seq, signature, value }));
+            let Some(held) = held.filter(|held| view.holds(held.entry())) else { break };
+            let Entry { seq, digest, .. } = *held.entry();
+            (seqs[at], bytes) = (seq, bytes + held.value().len() + ENTRY_OVERHEAD_BYTES);
+            self.fetch.values.insert((slot, digest, seq), held);
         }
-        let find = |entry: &Entry| attempt.values.get(&entry.slot).cloned();
-        if let Some(contents) =
-            Contents::gather(attempt.view.clone(), find).ok().filter(|it| it.hash() == of)
-        {
-            let Attempt { offer: Offer { roster, certificate }, .. } = attempt;
-            self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
-        } else if bytes >= CHUNK_BYTES {
-            // No sooner than the peer allows.
-            attempt.ask_at = Some(self.node.base.cx.now + super::news::NOTE_GAP);
-            attempt.until = self.fetch_deadline();
-            self.fetch.attempt = Some(attempt);
-        } else {
-            self.fetch.offers.remove(&from);
+        if let Ok(contents) = self.gather(&view) {
+            return self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
         }
+        // Until the view was known, a request could not name all that is lacking.
+        let was_known = self.fetch.views.insert(certificate.ballot.view, view).is_some();
+        if was_known && bytes < CHUNK_BYTES {
+            self.drop_offer(from);
+        }
+    }
+
+    fn drop_offer(&mut self, peer: NodeId) {
+        self.fetch.offers.remove(&peer);
+        self.node.base.peers.strike(peer, self.node.base.cx.now);
     }
 
     pub(super) fn on_want_values(&mut self, from: NodeId, view: Digest, seqs: &[Seq]) {
@@ -159,15 +156,12 @@ impl Site {
         for ((slot, held), (version, value)) in
             (0..).zip(seqs).zip(contents.view().0.iter().zip(contents.values()))
         {
-            if version.seq != *held && bytes < CHUNK_BYTES {
+            let has_value = version.seq > 0 && version.digest != Digest::VOID;
+            if has_value && version.seq != *held && bytes < CHUNK_BYTES {
                 bytes += value.len() + ENTRY_OVERHEAD_BYTES;
-                slots.push((
-                    slot,
-                    version.seq,
-                    (version.digest != Digest::VOID).then(|| value.clone()),
-                ));
+                slots.push((slot, value.clone()));
             }
         }
-        self.send(vec![from], Note::Values { view, slots });
+        self.send(vec![from], Note::Values { view: contents.view().clone(), slots });
     }
 }

@@ -8,12 +8,16 @@ use super::choice::{Bid, Decision};
 use super::node::Whole;
 use super::site::Ground;
 use super::{Note, Site};
+use crate::crypto::Digest;
+use crate::fetch::CHUNK_BYTES;
 use crate::lattice::Certificate;
 use crate::roster::SignedChange;
 use crate::{Message, NodeId, Roster, Time};
 
 /// A peer is sent, and has checked, at most one note of a kind in this time.
 pub(super) const NOTE_GAP: Duration = Duration::from_millis(20);
+/// The most of the roster's history that a peer is sent, or has checked.
+const HISTORY_BYTES_PER_SECOND: u32 = 128 << 10;
 const EARLY_MAX: usize = 64;
 const EARLY_BYTES_MAX: usize = 128 << 10;
 
@@ -22,6 +26,7 @@ pub(super) enum Favour {
     Tell,
     Ask,
     CheckProof,
+    CheckChanges,
     Supply,
 }
 
@@ -31,6 +36,10 @@ pub(super) struct News {
     built: Option<Arc<Roster>>,
     /// Messages of the next roster, from peers that reached it a moment sooner.
     early: VecDeque<(NodeId, Message)>,
+    /// Checked changes of later rosters, by digest. Only the operator can add to them.
+    later: BTreeMap<Digest, SignedChange>,
+    /// How far each peer has been sent a history that takes several notes.
+    told_up_to: BTreeMap<NodeId, u32>,
     allowed_at: BTreeMap<(NodeId, Favour), Time>,
     pub gossip_at: Time,
 }
@@ -40,6 +49,10 @@ impl News {
     pub fn begin_again(&mut self) -> VecDeque<(NodeId, Message)> {
         std::mem::take(self).early
     }
+}
+
+fn bytes_of(change: &SignedChange) -> usize {
+    borsh::object_length(change).expect("a change can be encoded")
 }
 
 impl Site {
@@ -52,6 +65,13 @@ impl Site {
             *at = now + NOTE_GAP;
         }
         is_allowed
+    }
+
+    /// Puts the next such favour off for as long as `changes` take.
+    fn charge(&mut self, peer: NodeId, favour: Favour, changes: &[SignedChange]) {
+        let bytes: usize = changes.iter().map(bytes_of).sum();
+        let cost = Duration::from_secs(bytes as u64) / HISTORY_BYTES_PER_SECOND;
+        self.news.allowed_at.insert((peer, favour), self.node.base.cx.now + cost.max(NOTE_GAP));
     }
 
     pub(super) fn on_note(&mut self, from: NodeId, note: Note) {
@@ -83,6 +103,7 @@ impl Site {
             Note::Chosen(next, decision) => self.on_chosen(from, next, decision),
             Note::InForce { changes, proof } => self.on_in_force(from, &changes, proof),
             Note::Values { view, slots } => self.on_values(from, view, slots),
+            Note::Changes(changes) => self.on_changes(from, &changes),
         }
     }
 
@@ -143,8 +164,21 @@ impl Site {
         }
         let proof = self.in_force().map(|(_, certificate)| certificate.clone());
         if let Some(proof) = proof.or_else(|| Some(self.hand_over()?.certificate)) {
-            let changes = roster.changes()[theirs as usize..].to_vec();
-            self.send(vec![peer], Note::InForce { changes, proof });
+            // After the last note it begins again, so one that is lost comes round.
+            let first = self.news.told_up_to.remove(&peer).unwrap_or(0).max(theirs);
+            let (rest, mut bytes) = (&roster.changes()[first as usize..], 0);
+            let fitting = rest.iter().take_while(|change| {
+                bytes += bytes_of(change);
+                bytes <= CHUNK_BYTES
+            });
+            let changes = rest[..fitting.count().max(1)].to_vec();
+            self.charge(peer, Favour::Tell, &changes);
+            if changes.len() < rest.len() {
+                self.news.told_up_to.insert(peer, first + changes.len() as u32);
+                self.send(vec![peer], Note::Changes(changes));
+            } else {
+                self.send(vec![peer], Note::InForce { changes, proof });
+            }
         }
     }
 
@@ -166,9 +200,38 @@ impl Site {
         self.is_header_new = true;
     }
 
-    fn on_in_force(&mut self, from: NodeId, changes: &[SignedChange], proof: Certificate) {
+    /// Those of `changes` that are past the current roster, after the known ones that lead to them.
+    fn lead_up_to(&self, changes: &[SignedChange]) -> Vec<SignedChange> {
         let number = self.roster().number();
         let changes = &changes[changes.partition_point(|it| it.change.number <= number)..];
+        let before = |it: &&SignedChange| self.news.later.get(&it.change.previous);
+        let mut all = Vec::from_iter(std::iter::successors(changes.first(), before).cloned());
+        all.reverse();
+        all.extend(changes.iter().skip(1).cloned());
+        all
+    }
+
+    fn on_changes(&mut self, from: NodeId, changes: &[SignedChange]) {
+        let is_new = |it: &SignedChange| !self.news.later.contains_key(&it.change.digest());
+        if !changes.last().is_some_and(is_new) || !self.allows(from, Favour::CheckChanges) {
+            return;
+        }
+        let changes = self.lead_up_to(changes);
+        if changes.first().is_none_or(|it| it.change.number != self.roster().number() + 1) {
+            return;
+        }
+        self.charge(from, Favour::CheckChanges, &changes);
+        match self.build(&changes) {
+            Some(_) => {
+                self.news.later.extend(changes.into_iter().map(|it| (it.change.digest(), it)))
+            }
+            None => self.node.base.ban(from),
+        }
+    }
+
+    fn on_in_force(&mut self, from: NodeId, changes: &[SignedChange], proof: Certificate) {
+        let number = self.roster().number();
+        let changes = &self.lead_up_to(changes)[..];
         let Some(first) = changes.first() else { return };
         if first.change.number > number + 1 {
             return self.ask(from);

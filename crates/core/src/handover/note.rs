@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::choice::{Bid, Decision, Pledge};
 use super::tidings::Progress;
 use crate::crypto::{Digest, Rank};
-use crate::lattice::{Certificate, Seq};
+use crate::lattice::{Certificate, Seq, View};
 use crate::message::Lane;
 use crate::roster::{SignedChange, SigningKey};
 use crate::{Message, NodeId};
@@ -32,10 +32,10 @@ pub enum Note {
         view: Digest,
         seqs: Vec<Seq>,
     },
-    /// The first of those slots, as many as fit. A void one has no value.
+    /// The hand-over's view, and the values of the first of those slots, as many as fit.
     Values {
-        view: Digest,
-        slots: Vec<(NodeId, Seq, Option<Bytes>)>,
+        view: View,
+        slots: Vec<(NodeId, Bytes)>,
     },
     /// The sender's best bid (H5).
     Bid(Bid),
@@ -47,6 +47,8 @@ pub enum Note {
     /// The holder of this key has stated its progress, on a connection made since this process
     /// began. Only a driver submits one, as a note from its own node.
     Met(SigningKey, Progress),
+    /// Earlier changes, for which a [`Note::InForce`] that is still to come has no room.
+    Changes(Vec<SignedChange>),
 }
 
 impl Note {
@@ -60,7 +62,7 @@ impl Note {
 
     pub(crate) fn lane(&self) -> Lane {
         match self {
-            Self::WantValues { .. } | Self::Values { .. } => Lane::Bulk,
+            Self::WantValues { .. } | Self::Values { .. } | Self::Changes(_) => Lane::Bulk,
             _ => Lane::Control,
         }
     }

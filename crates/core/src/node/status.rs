@@ -57,13 +57,20 @@ impl Node {
         heard_at.is_some_and(|at| now < at + self.silence_max())
     }
 
+    /// A vote that came after the last poll's word outweighs it.
+    fn abstains(&self, notices: &Notices, id: NodeId) -> bool {
+        let has_voted = self.views.best(&self.base).votes.signers.contains(id)
+            && self.certified_at() >= notices.heard_at[usize::from(id)];
+        notices.abstaining.contains(id) && !has_voted
+    }
+
     pub(crate) fn status(&self, now: Time) -> Status {
         let (cx, peers, notices) = (&self.base.cx, &self.base.peers, self.board.notices());
         let quorum_heard_ago =
             notices.quorum_heard_at.max(self.certified_at()).map(|at| now.saturating_sub(at));
         let abstains = |id: &NodeId| match *id == cx.me {
             true => !self.can_vote(now),
-            false => self.is_heard(&notices, *id, now) && notices.abstaining.contains(*id),
+            false => self.is_heard(&notices, *id, now) && self.abstains(&notices, *id),
         };
         let takes_part =
             |id: &NodeId| !abstains(id) && (*id == cx.me || self.is_heard(&notices, *id, now));

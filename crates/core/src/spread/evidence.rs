@@ -6,7 +6,7 @@ use super::Relay;
 use crate::base::Base;
 use crate::members::Members;
 use crate::message::Proof;
-use crate::{Message, NodeId, Time};
+use crate::{Message, NodeId, Output, Time};
 
 const PROOFS_PER_MESSAGE_MAX: usize = 64;
 
@@ -14,6 +14,8 @@ const PROOFS_PER_MESSAGE_MAX: usize = 64;
 pub(crate) struct Evidence {
     /// What each peer has shown. Its first false one loses it the rest.
     unchecked: BTreeMap<NodeId, VecDeque<Proof>>,
+    /// The equivocators whose proofs the driver has been given.
+    given: Members,
     checked_for: NodeId,
     check_at: Time,
     tell_at: Time,
@@ -51,6 +53,14 @@ impl Evidence {
             self.check_next(base);
             // Each may take a pairing, and the round goes first.
             self.check_at = base.cx.after(base.pace.linger());
+        }
+        for proof in &base.peers.untold {
+            if let Proof::Equivocation(pair) = proof
+                && !self.given.contains(pair.0.entry.slot)
+            {
+                self.given.insert(pair.0.entry.slot);
+                base.cx.outputs.push_back(Output::Equivocation(Box::new(*pair)));
+            }
         }
         if base.peers.untold.is_empty() || !base.cx.is_due(self.tell_at) {
             return;

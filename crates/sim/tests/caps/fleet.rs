@@ -39,7 +39,11 @@ impl DerefMut for Fleet {
 
 impl Fleet {
     pub fn new(members: usize) -> Self {
-        let mut world = World::new(Setup::new(members));
+        Self::with(Setup::new(members))
+    }
+
+    pub fn with(setup: Setup) -> Self {
+        let (members, mut world) = (setup.members, World::new(setup));
         world.transport.hints = Hints::Absent;
         world.start_all();
         let votes = |it: &World, pid| it.status(pid).unwrap().standing == Standing::Voting;

@@ -4,3 +4,5 @@
 mod cuts;
 mod fetches;
 mod fleet;
+mod rations;
+mod rosters;

@@ -1,0 +1,152 @@
+//! One member asks for the same work a thousand times a second, or gives a word that nobody can check.
+
+use std::sync::Arc;
+
+use stillframe_core::crypto::Work;
+use stillframe_core::lattice::{Equivocation, Places, Published, seq_of};
+use stillframe_core::message::{Proof, Read, Recap};
+use stillframe_core::{Message, NodeId, Output};
+use stillframe_sim::process::Parcel;
+use stillframe_sim::{Setup, World, ms};
+
+use crate::fleet::Fleet;
+
+const VICTIM: NodeId = 0;
+const LIAR: NodeId = 1;
+const WRITER: NodeId = 2;
+
+/// The fleet's work over a second in which the victim is handed each of `messages`.
+fn flood(fleet: &mut Fleet, messages: [Message; 1000]) -> Work {
+    fleet.take_over(&[LIAR]);
+    fleet.transport.log = Some(Vec::new());
+    Work::of(|| {
+        for message in messages {
+            let (kind, lane) = (String::new(), message.lane());
+            let parcel = Parcel { from: LIAR, kind, lane, bytes: 0, message };
+            fleet.deliver(VICTIM.into(), &Arc::new(parcel));
+            fleet.wait(ms(1));
+        }
+    })
+}
+
+fn copies(message: impl Into<Message>) -> [Message; 1000] {
+    let message = message.into();
+    std::array::from_fn(|_| message.clone())
+}
+
+fn replies(fleet: &Fleet, picks: impl Fn(&Message) -> bool) -> usize {
+    let log = fleet.transport.log.iter().flatten();
+    log.filter(|parcel| parcel.from == VICTIM && picks(&parcel.message)).count()
+}
+
+#[test]
+fn probes_are_rationed() {
+    let mut fleet = Fleet::new(40);
+    let probe = Message::Probe { salt: 0, places: Places::default(), prints: Vec::new() };
+    flood(&mut fleet, copies(probe));
+    let answers = replies(&fleet, |it| matches!(it, Message::Lacking { .. }));
+    assert!((1..400).contains(&answers), "{answers} answers");
+}
+
+#[test]
+fn pleas_are_rationed() {
+    let mut fleet = Fleet::new(4);
+    fleet.lose(|_, _| true);
+    let (keys, seq) = (&fleet.keys[usize::from(LIAR)], seq_of(fleet.round()));
+    let sign = |at: usize| Published::sign(&fleet.roster, keys, LIAR, seq, at.to_string().into());
+    let pleas = std::array::from_fn(|at| Message::Plea(Box::new(sign(at))));
+    let checks = flood(&mut fleet, pleas).signatures;
+    assert!((1..300).contains(&checks), "{checks} signatures checked");
+}
+
+#[test]
+fn questions_are_rationed() {
+    let mut fleet = Fleet::new(100);
+    let scanners = (0..100).map(|id| (id, Default::default())).collect();
+    flood(&mut fleet, copies(Read::Question { number: 7, scanners }));
+    let answers = replies(&fleet, |it| matches!(it, Message::Read(Read::Stated { number: 7, .. })));
+    // A correct hub of this fleet may ask 400 times a second.
+    assert!((400..900).contains(&answers), "{answers} answers");
+}
+
+#[test]
+fn a_certificate_that_is_not_kept_is_seldom_checked_again() {
+    let mut setup = Setup::new(4);
+    setup.tuning.least_caps = true;
+    let mut fleet = Fleet::with(setup);
+    fleet.lose(|_, to| to == VICTIM);
+    let [lower, higher] = [(); 2].map(|()| {
+        let round = fleet.round();
+        fleet.write_until(WRITER, round + 1);
+        Message::Certificate(Box::new(fleet.watch.snapshot(WRITER).unwrap().certificate.clone()))
+    });
+    let mut replays = copies(lower);
+    replays[0] = higher;
+    fleet.lose(|parcel, to| to == VICTIM && parcel.from != LIAR);
+    let pairings = flood(&mut fleet, replays).pairings;
+    assert!((2..50).contains(&pairings), "{pairings} pairings");
+}
+
+#[test]
+fn a_proof_is_given_out_to_be_stored_in_the_turn_that_checks_it() {
+    let mut fleet = Fleet::new(4);
+    let keys = &fleet.keys[usize::from(LIAR)];
+    let sign = |value: &'static str| Published::sign(&fleet.roster, keys, LIAR, 6, value.into());
+    let proof = Equivocation(sign("a").signed_entry(), sign("b").signed_entry());
+    let now = fleet.processes[usize::from(VICTIM)].clock.read(fleet.now());
+    fleet.turn_liar(VICTIM.into(), |mut node| {
+        node.handle_message(now, WRITER, Message::Proofs(vec![Proof::Equivocation(proof)]));
+        node.advance(now);
+        let given = std::iter::from_fn(|| node.poll_output())
+            .filter(|output| matches!(output, Output::Equivocation(it) if **it == proof));
+        assert_eq!(given.count(), 1);
+        node
+    });
+}
+
+#[test]
+fn asking_for_empty_rounds_makes_no_more_than_writing_does() {
+    let rounds_in_a_second = |act: &mut dyn FnMut(&mut Fleet)| {
+        let mut fleet = Fleet::new(16);
+        let first = fleet.round();
+        for _ in 0..1000 {
+            act(&mut fleet);
+            fleet.wait(ms(1));
+        }
+        let rounds = fleet.round() - first;
+        fleet.judge(VICTIM, act);
+        rounds
+    };
+    let written = rounds_in_a_second(&mut |fleet| _ = fleet.update(LIAR.into()));
+    let mut urged = 0;
+    let empty = rounds_in_a_second(&mut |fleet| {
+        let (height, wanted_round) = (fleet.watch.height(), fleet.round());
+        let (seals, convicted) = Default::default();
+        let recap =
+            Recap { height, seals, convicted, wanted_round, collects: false, is_reply: true };
+        if std::mem::replace(&mut urged, wanted_round) < wanted_round {
+            let others = Vec::from_iter((0..16).filter(|id| *id != LIAR));
+            fleet.send(LIAR.into(), &others, Message::Recap(Box::new(recap)));
+        }
+    });
+    println!("{empty} empty rounds, {written} written");
+    assert!((1..=written * 5 / 4).contains(&empty), "{empty} empty rounds, {written} written");
+}
+
+#[test]
+fn a_fleet_that_has_just_started_never_seems_to_have_lost_its_quorum() {
+    for members in [4, 7, 40] {
+        let mut world = World::new(Setup::new(members));
+        world.start_all();
+        for _ in 0..400 {
+            world.run_for(ms(5)).unwrap();
+            for status in (0..members).flat_map(|pid| world.status(pid)).filter(|it| it.ready) {
+                let (unheard, not_voting) = (&status.unheard, &status.not_voting);
+                let has_quorum =
+                    members - unheard.len() - not_voting.len() >= world.roster.quorum();
+                assert!(has_quorum, "at {:?}: {unheard:?} and {not_voting:?}", world.now());
+            }
+        }
+        assert!(world.status(0).unwrap().ready);
+    }
+}
