@@ -149,10 +149,16 @@ mod tests {
     fn every_member_has_sources_in_every_row_and_may_be_a_hub() {
         for (members, regions) in [(1, 1), (4, 4), (13, 2), (37, 5), (100, 30), (601, 4)] {
             let grid = grid(members, regions);
-            for (id, row) in (0..members as NodeId).zip((0..grid.rows()).cycle()) {
-                let sources = std::collections::BTreeSet::from_iter(grid.sources(id, row));
-                assert_eq!(sources.len(), grid.row_members(row).len().min(SOURCES_MAX));
-                assert!(sources.iter().all(|source| grid.row_of(*source) == row));
+            for id in 0..members as NodeId {
+                let mut heard = Vec::<NodeId>::new();
+                for row in 0..grid.rows() {
+                    let sources = std::collections::BTreeSet::from_iter(grid.sources(id, row));
+                    assert_eq!(sources.len(), grid.row_members(row).len().min(SOURCES_MAX));
+                    assert!(sources.iter().all(|source| grid.row_of(*source) == row));
+                    heard.extend(grid.row_members(row));
+                }
+                heard.sort_unstable();
+                assert!(heard.into_iter().eq(0..members as NodeId), "member {id} of {members}");
                 assert_eq!(grid.hubs(grid.block_of(id)).filter(|hub| *hub == id).count(), 1);
                 assert_eq!(grid.outward_from(id).count(), members - 1);
             }
@@ -168,6 +174,12 @@ mod tests {
             }
         }
         assert!(subscribers.into_iter().max().unwrap() <= grid.rows() * 5 / 4);
+    }
+
+    #[test]
+    fn no_hub_of_a_large_fleet_serves_too_many() {
+        let largest = grid(10_000, 4).blocks.iter().map(Group::len).max().unwrap();
+        assert_eq!(largest, 76, "a region of 2,500 has 33 blocks");
     }
 
     #[test]

@@ -112,6 +112,7 @@ fn with_a_slow_third(seed: u64) -> (World, Vec<usize>) {
     let values = ValueKind::Random(2048);
     let load = Load { updates_per_second: 5.0, scans_per_second: 2.0, values, impatience: 0.0 };
     world.clients.loads.fill(load);
+    world.transport.log = Some(Vec::new());
     world.start_all();
     world.run_for(ms(5000)).unwrap();
     let mut pids = Vec::from_iter(0..16);
@@ -162,4 +163,13 @@ fn a_node_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members
     let grid = Grid::new(&world.roster, &world.setup.tuning);
     let in_row = |id: &NodeId| grid.row_of(*id) == grid.row_of(caller);
     assert_eq!(supplied.borrow().iter().filter(in_row).count(), 3, "the rest of its row");
+    let log = world.transport.log.take().unwrap();
+    let has_subscribed = |id: &NodeId| {
+        grid.sources(*id, grid.row_of(caller)).next() == Some(caller)
+            || log
+                .iter()
+                .any(|it| it.from == *id && matches!(it.message, Message::Subscribe { on: true }))
+    };
+    assert!(supplied.borrow().iter().all(|id| in_row(&id) || has_subscribed(&id)));
+    assert!(supplied.borrow().len() < 15, "it sends its entries to all");
 }

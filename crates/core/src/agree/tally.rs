@@ -105,3 +105,52 @@ impl Tally {
         }
     }
 }
+
+#[cfg(all(test, feature = "stand-in", feature = "lies"))]
+mod tests {
+    use std::sync::Arc;
+
+    use stillframe_kernel::{Kernel, Nonce, Storage};
+
+    use super::*;
+    use crate::context::Context;
+    use crate::crypto::Digest;
+    use crate::lattice::Certificate;
+    use crate::{Roster, Tuning};
+
+    #[test]
+    fn every_set_of_bad_shares_is_found_and_no_good_one_is_blamed() {
+        let (roster, keys) = Roster::stand_in(7, 1);
+        let (roster, now) = (Arc::new(roster), Time::ZERO);
+        let subject = Subject::Ballot(Certificate::genesis(&roster).ballot);
+        // Member 0 collects. Those in `nameless` do not put their names to their bad shares.
+        for (liars, nameless) in (0..1 << 7).flat_map(|liars| [(liars, 0), (liars, 0b101_0110)]) {
+            let lies = |id: &NodeId| liars >> id & 1 == 1;
+            let share = |id: NodeId| {
+                let keys = &keys[usize::from(id)];
+                let mut share = Share::forge(&roster, keys, id, subject);
+                if lies(&id) {
+                    share.point = keys.share(id, Digest::of(b"other")).sum;
+                }
+                if nameless >> id & 1 == 0 {
+                    share.signature = keys.sign(share.signed_topic(&roster));
+                }
+                share
+            };
+            let mut cx = Context::new(roster.clone(), 0, Tuning::default(), [liars; 32], now);
+            let storage =
+                Storage { records: Vec::new(), closed_for: None, checkpoint_after_bytes: 0 };
+            let nonce = Nonce::draw(&mut cx.rng);
+            let kernel = Kernel::new(roster.clone(), 0, keys[0].clone(), storage, nonce);
+            let (mut base, mut tally) = (Base::new(cx, kernel), Tally::new(subject));
+            tally.begin_search(&mut base, (0..7).map(share).collect());
+            while tally.is_searching() {
+                tally.search(&mut base);
+            }
+            let bad = Vec::from_iter((0..7).filter(|id| base.peers.is_caught(*id, now)));
+            let mut good = Vec::from_iter(tally.good.iter().map(|share| share.voter));
+            good.sort_unstable();
+            assert_eq!((bad, good), (0..7).partition(lies));
+        }
+    }
+}

@@ -83,7 +83,7 @@ fn cutters_that_stay_just_inside_the_timeout_cannot_stretch_it() {
     let first = fleet.median_update(2000);
     fleet.watch(3000);
     let later = fleet.median_update(2000);
-    assert!(later < first * 5 / 4 && later < calm * 2, "{calm:?}, {first:?}, {later:?}");
+    assert!(later < first * 5 / 4 && later < calm * 3 / 2, "{calm:?}, {first:?}, {later:?}");
     fleet.finish();
 }
 
@@ -146,5 +146,17 @@ fn no_one_stands_in_when_polls_are_as_slow_as_ballots() {
     let log = fleet.watch(2000);
     let rounds = BTreeSet::from_iter(cuts(&log).map(|(_, it)| it.cut.round));
     assert!(cuts(&log).count() <= rounds.len() * 5 / 4, "{} in {rounds:?}", cuts(&log).count());
+    fleet.finish();
+}
+
+#[test]
+fn a_third_that_cut_no_wave_are_stood_in_for_before_any_update_is_overdue() {
+    let mut fleet = Fleet::busy();
+    let plot = fleet.corrupt("stall");
+    for _ in 0..20 {
+        let (round, log) = (fleet.round(), fleet.watch(250));
+        assert!(fleet.round() > round);
+        assert!(plot.dupes().into_iter().all(|id| count(&log, Some(id), "Plea") == 0));
+    }
     fleet.finish();
 }

@@ -11,7 +11,7 @@ use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Certificate, Published, Round, Seq};
 use stillframe_core::message::{Proposal, Want};
 use stillframe_core::{Message, NodeId, Order, Tuning};
-use stillframe_liars::{Liar, Plot, Told};
+use stillframe_liars::{Liar, Plot};
 use stillframe_sim::clients::Operation;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
@@ -27,9 +27,14 @@ type Forgeries = BTreeMap<(NodeId, NodeId), BTreeSet<Seq>>;
 pub struct Fleet {
     pub world: World,
     pub grid: Grid,
+    has_liars: bool,
 }
 
 impl Fleet {
+    pub fn of(world: World) -> Self {
+        Self { grid: Grid::new(&world.roster, &world.setup.tuning), world, has_liars: false }
+    }
+
     pub fn idle() -> Self {
         let geography = Geography { regions: 1, ..Geography::default() };
         Self::settled(Setup { geography, ..Setup::new(MEMBERS) }, 5000)
@@ -43,7 +48,7 @@ impl Fleet {
             |world: &World, pid| world.status(pid).unwrap().standing == Standing::Voting;
         let all_vote = |world: &World| (0..MEMBERS).all(|pid| is_voting(world, pid));
         assert!(world.run_until(ms(30_000), all_vote).unwrap());
-        let mut fleet = Self { grid: Grid::new(&world.roster, &world.setup.tuning), world };
+        let mut fleet = Self::of(world);
         fleet.watch(millis);
         fleet
     }
@@ -104,9 +109,11 @@ impl Fleet {
     }
 
     fn enact(&mut self, plot: &Plot) {
+        self.has_liars = true;
         for &id in plot.cast.keys() {
             let keys = self.world.keys[usize::from(id)].clone();
-            let wrap = |node| Box::new(Liar::new(node, id, keys, plot, Told::default())) as _;
+            let told = self.world.told.clone();
+            let wrap = |node| Box::new(Liar::new(node, id, keys, plot, told)) as _;
             self.world.turn_liar(id.into(), wrap);
         }
     }
@@ -198,9 +205,10 @@ impl Fleet {
         self.world.run_until(ms(millis), is_served).unwrap()
     }
 
-    /// No operation has waited for a second, and the history keeps the promises.
+    /// No operation has waited for a second, any liars have lied, and the history keeps the promises.
     pub fn finish(self) {
         let world = &self.world;
+        assert!(!self.has_liars || world.told.count() > 0, "no lie was told");
         let is_stuck = |(_, op): (_, &Operation)| {
             op.start + ms(1000) < world.now() && !world.watch.dishonest.contains(op.node)
         };

@@ -97,6 +97,7 @@ fn spoilt_sums_soon_slow_no_scan() {
         |it: &Arc<Parcel>| matches!(it.message, Message::Read(Read::Poll { singly: true, .. }));
     assert!(log.iter().any(is_single));
     assert_eq!(fleet.slow_scans(calm, 2000), 0);
+    fleet.finish();
 }
 
 #[test]
@@ -119,7 +120,7 @@ fn cutters_that_fork_do_not_double_the_slower_scans() {
     let liars = fleet.corrupt("fork").liars();
     assert!(cuts(&fleet.watch(8000)).filter(|(from, _)| liars.contains(*from)).count() >= 3);
     let waits = fleet.scans(2000);
-    assert!(waits[waits.len() * 9 / 10] < calm * 2);
+    assert!(waits[waits.len() * 99 / 100] < calm * 2);
     fleet.finish();
 }
 
@@ -170,10 +171,13 @@ fn a_correct_cutters_cuts_prove_nothing_when_another_repeats_them() {
 }
 
 #[test]
-fn cutters_that_stifle_their_rounds_hold_up_no_update_for_a_second() {
+fn cutters_that_stifle_their_rounds_make_no_update_overdue() {
     let (mut fleet, _) = scanning(1);
+    let calm = fleet.median_update(1000);
     fleet.corrupt("stifle");
-    assert!(*fleet.waits(true, 6000).last().unwrap() < ms(1000));
+    let (longest, later) = (*fleet.waits(true, 6000).last().unwrap(), fleet.median_update(2000));
+    assert!(longest < ms(250) && later < calm * 3 / 2, "{longest:?}, {later:?} against {calm:?}");
+    fleet.finish();
 }
 
 #[test]

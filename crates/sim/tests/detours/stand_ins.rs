@@ -1,6 +1,5 @@
 //! Some correct member ends each round, though those before it hang, liars push in and voters disagree.
 
-use stillframe_core::grid::Grid;
 use stillframe_core::io::Standing;
 use stillframe_core::message::Subject;
 use stillframe_core::{Message, NodeId};
@@ -94,7 +93,9 @@ fn a_certificate_that_is_shown_to_one_voter_becomes_known_to_all() {
     fleet.world.send(collector.into(), &rest[20..21], Message::Certificate(Box::new(won.unwrap())));
     fleet.watch(2000);
     assert!(rest.iter().all(|id| fleet.round_at(*id) > round));
-    fleet.world.check_history().unwrap();
+    fleet.drop_if(|_, _, _| false);
+    assert!(fleet.serves(&rest, 1000));
+    fleet.finish();
 }
 
 #[test]
@@ -124,7 +125,7 @@ fn a_censored_owner_gets_in_though_that_takes_a_far_voter() {
     let mut world = World::new(Setup::new(4));
     world.clients.loads.fill(Load { updates_per_second: 5.0, ..Load::default() });
     world.start_all();
-    let mut fleet = Fleet { grid: Grid::new(&world.roster, &world.setup.tuning), world };
+    let mut fleet = Fleet::of(world);
     fleet.watch(5000);
     let plot = fleet.corrupt("censor-slot");
     let (liar, victim) = (plot.liars().iter().next().unwrap(), plot.dupes()[0]);
@@ -135,12 +136,15 @@ fn a_censored_owner_gets_in_though_that_takes_a_far_voter() {
         let mut waiting = fleet.world.clients.pending().filter(|(_, op)| op.node != liar);
         assert!(waiting.all(|(_, op)| fleet.world.now() < op.start + ms(10_000)));
     }
+    assert!(fleet.world.told.count() > 0);
     fleet.world.check_history().unwrap();
 }
 
 #[test]
 fn a_stand_in_is_given_time_for_the_wave_that_it_cut() {
     let mut fleet = Fleet::busy();
+    fleet.world.clients.loads.iter_mut().for_each(|load| load.updates_per_second = 200.0);
+    fleet.watch(1000);
     let (line, round) = (fleet.line(), fleet.round());
     fleet.corrupt_one(line[0], "stall");
     fleet.world.filter(|it, _| if it.kind == "Share" { Verdict::Hold } else { Verdict::Pass });

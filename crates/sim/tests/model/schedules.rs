@@ -7,8 +7,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use rayon::prelude::*;
-use stillframe_core::NodeId;
 use stillframe_core::io::Standing;
+use stillframe_core::{NodeId, Tuning};
 use stillframe_sim::network::Cut;
 use stillframe_sim::{Setup, Verdict, Violation, World, ms};
 
@@ -55,8 +55,9 @@ fn disturb(world: &mut World, disturbance: Disturbance) {
 }
 
 /// Returns how many messages were sent before the story's requests had all ended.
-fn play(schedule: &Schedule) -> Result<usize, Violation> {
-    let mut world = World::new(Setup::new(MEMBERS));
+fn play(schedule: &Schedule, leaderless: bool) -> Result<usize, Violation> {
+    let tuning = Tuning { leaderless, ..Tuning::default() };
+    let mut world = World::new(Setup { tuning, ..Setup::new(MEMBERS) });
     world.start_all();
     let votes = |world: &World, pid| world.status(pid).unwrap().standing == Standing::Voting;
     assert!(world.run_until(ms(10_000), |world| (0..MEMBERS).all(|pid| votes(world, pid)))?);
@@ -89,8 +90,8 @@ fn play(schedule: &Schedule) -> Result<usize, Violation> {
 }
 
 /// Plays `schedule` and all that add up to `more` later disturbances, and counts them.
-fn explore(schedule: &Schedule, more: usize) -> usize {
-    let steps = play(schedule).unwrap_or_else(|error| panic!("{schedule:?}: {error}"));
+fn explore(schedule: &Schedule, more: usize, leaderless: bool) -> usize {
+    let steps = play(schedule, leaderless).unwrap_or_else(|error| panic!("{schedule:?}: {error}"));
     if more == 0 {
         return 1;
     }
@@ -99,22 +100,27 @@ fn explore(schedule: &Schedule, more: usize) -> usize {
         .into_par_iter()
         .flat_map_iter(|at| disturbances().into_iter().map(move |it| (at, it)));
     let longer = choices.map(|choice| [schedule.as_slice(), &[choice]].concat());
-    1 + longer.map(|schedule| explore(&schedule, more - 1)).sum::<usize>()
+    1 + longer.map(|schedule| explore(&schedule, more - 1, leaderless)).sum::<usize>()
 }
 
-fn explore_up_to(disturbances: usize) {
-    let schedules = explore(&Schedule::new(), disturbances);
+fn explore_up_to(disturbances: usize, leaderless: bool) {
+    let schedules = explore(&Schedule::new(), disturbances, leaderless);
     println!("{schedules} schedules");
     assert!(schedules > 100);
 }
 
 #[test]
 fn no_single_disturbance_breaks_a_promise() {
-    explore_up_to(1);
+    explore_up_to(1, false);
+}
+
+#[test]
+fn no_single_disturbance_breaks_a_promise_when_all_cut_at_once() {
+    explore_up_to(1, true);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn no_pair_of_disturbances_breaks_a_promise() {
-    explore_up_to(2);
+    explore_up_to(2, false);
 }
