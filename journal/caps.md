@@ -38,26 +38,38 @@ names, one count of evictions, one store of shards and one set of pins.
 
 It saw that a certificate which `fetch/views` has no room for is news each time that it comes, and took that for brief. With the
 least caps, collectors passed one back and forth without end, in one of 400 seeds with roster changes. The cure is to pass on
-only what is kept. Checking such a certificate still costs a pairing each time.
+only what is kept. A peer may now have ten such certificates checked a second.
+
+## Left open by the reading, then reproduced and fixed
+
+The tests are in `rations.rs`, `rosters.rs` and `hubs.rs`.
+
+| What one member could do | Before | The fix |
+|---|---|---|
+| Miss thousands of roster edits | It was sent a note of 1.7 MB, which no link carries | The history goes in notes of 768 KiB, round and round, so nobody has to ask for a lost one. Checked changes are kept by digest, so only the operator can add to that store |
+| Keep asking for the history | 120 MB in 10 s | 128 KiB a second for each peer |
+| Answer for a hand-over with chunks of rubbish | It held the fetch for all 1.2 s that it went on, at 100 members | Each answer has the view, so each value is checked as it comes, and kept. Each chunk's peer is picked afresh, by strikes |
+| Send 1,000 probes, pleas or lower certificates a second | 1,000 answers, signature checks or pairings | `base/rations` |
+| (No liar) Start a fleet | Status counted three of four as not voting, until the next census | A vote in a newer certificate outweighs a poll's word |
+| (No liar) Lose power just after a proof of equivocation | It was stored on the driver's next 1 s tick | The core gives it out in the turn that finds it. This was read, not reproduced |
+
+Two findings needed no change, and now have tests:
+
+- **Hubs' questions** were rationed already, by rate and by size, in `read/reader`.
+- **Any member can keep an idle fleet making empty rounds.** At 16 members it gets 34 a second, and 33 by writing. Others' operations finish meanwhile.
 
 ## Not fixed
 
-These are from reading, and none was reproduced.
-
+- **A visit (H7) carries one note.** A member that has missed over 1 MiB of changes, and has no link left to any member, needs a new roster file.
+- **Unpacking a difference is not rationed.** It costs up to 64 KiB. Peers are read in turn, so a flood slows a node and does not stop it. This is from reading.
 - **A hub's word on who abstains, and on being crowded, is not checked.** It can make its scanners pass over correct cutters, and
   poll only 6000/n times a second, until they leave it.
-- **Fetching a hand-over's values uses no `Fetcher`.** A liar that is picked can renew its time with each chunk of rubbish, once for
-  each few slots. It delays only a node that did not vote for that hand-over, and only until the new roster has a certificate.
-- **`Note::InForce` holds every change since the recipient's roster.** Beyond `Message::bytes_max`, which is some thousands of edits,
-  it is not sent, and that member needs a new roster file. Any member can draw the whole history 50 times a second.
-- **Linear work is not rationed:** a probe costs a hash an entry, a plea a signature check, a difference up to 64 KiB of unpacking, a
-  question a tag a scanner. Peers are read in turn, so a flood slows a node and does not stop it.
-- **Any member can keep an idle fleet making empty rounds,** at the pace of waves.
 
 ## The caps
 
 | Where | Cap | When liars fill it |
 |---|---|---|
+| `base/rations` | For each peer: a probe each 0.1 ms × slots, a plea each 10 ms, a lower certificate each 100 ms; 8 saved up | Only their own go unanswered |
 | `agree/cuts` | One offer a cutter | They replace their own |
 | | 3 cuts gathered, for a time that doubles | Those admitted least go first. Once it has doubled, a fourth is served for a step in turn |
 | | Vouches, ever slower in a round | Each cutter's first goes before any one's second. This bounds the kernel's seals, the voter's shares and a recap's ids |
@@ -79,7 +91,7 @@ These are from reading, and none was reproduced.
 | `read/hub` | One request a scanner; 256 questions for 4 s | Questions are paced by the hub |
 | `read/reader` | A budget for each hub | Only their own go unanswered |
 | `read/scanner`, `pings` | 16 unserved polls, 64 kept; 32 pings | Only this node adds to them |
-| `handover` | One offer and one request a peer; a favour each 20 ms | Their own |
+| `handover` | One offer and one request a peer; a favour each 20 ms; 128 KiB of history a second | Their own |
 | | 64 early messages, shared | What is lost is sent again |
 | Kernel: shards | 24 MiB | Uncoded cuts and renewals go on |
 | Kernel: writes | 4 unsynced | Nothing is signed until the disk catches up |
@@ -96,9 +108,9 @@ These are from reading, and none was reproduced.
 | Message | At most |
 |---|---|
 | Shard | 64 KiB × slots ÷ the shards needed, and up to a quarter more: about 240 KiB for each 160 voters, which is what the cap allows for |
-| Entries, hand-over values | One chunk of 768 KiB and one value |
+| Entries, hand-over values | One chunk of 768 KiB and one value. The second also has a view |
 | Bundle | 256 KiB and one value |
 | View, batch, request, cut, probe, question, answer | Under 70 bytes a slot |
 | Proofs | 64 of under 400 bytes |
 | Recap | 32 bytes for each seal of five rounds |
-| `Note::InForce` | Not bounded: see above |
+| `Note::InForce`, `Note::Changes` | 768 KiB of changes, or one change |
