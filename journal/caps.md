@@ -42,7 +42,7 @@ only what is kept. A peer may now have ten such certificates checked a second.
 
 ## Left open by the reading, then reproduced and fixed
 
-The tests are in `rations.rs`, `rosters.rs` and `hubs.rs`.
+The tests are in `rations.rs` and `rosters.rs`.
 
 | What one member could do | Before | The fix |
 |---|---|---|
