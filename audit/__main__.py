@@ -37,11 +37,11 @@ FULL = [
     Scenario(7, 40, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=2),
     Scenario(34, 25),
     Scenario(13, 120),
-    Scenario(25, 90, fleet_paths=True, three_hops=True),
-    Scenario(25, 60, fleet_paths=True, lie="mixed", liars=8, three_hops=True),
+    Scenario(25, 90, fleet_paths=True, one_order=True),
+    Scenario(25, 60, fleet_paths=True, lie="mixed", liars=8, one_order=True),
     Scenario(16, 60, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=5),
     Scenario(16, 40, lie="censor-scanner+dawdle+hide+swallow", liars=5),
-    Scenario(12, 90, fleet_paths=True, changes=True),  # Heads come and go with the thirteenth member.
+    Scenario(12, 90, fleet_paths=True, changes=True),  # Hubs come and go with the thirteenth member.
     Scenario(4, 120, changes=True),
     Scenario(7, 120, fleet_paths=True, changes=True),
     Scenario(16, 90, fleet_paths=True, lie="mixed", liars=3, changes=True),
@@ -49,7 +49,7 @@ FULL = [
         7, 60, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=2, changes=True
     ),
     Scenario(16, 150, round_trip_ms=80),
-    Scenario(25, 120, fleet_paths=True, three_hops=True, round_trip_ms=80),
+    Scenario(25, 120, fleet_paths=True, one_order=True, round_trip_ms=80),
     Scenario(7, 120, fleet_paths=True, round_trip_ms=80),
     Scenario(13, 120, fleet_paths=True, changes=True, round_trip_ms=80),
     Scenario(16, 90, fleet_paths=True, lie="mixed", liars=4, round_trip_ms=80),
@@ -66,22 +66,23 @@ FULL = [
     Scenario(7, 90, fleet_paths=True, round_trip_ms=0, only=("slow_quorum",)),
     Scenario(16, 90, lie="slow-pong+silent+equivocate", liars=3, round_trip_ms=80, only=("slow_quorum",)),
     Scenario(13, 30, lie="equivocate", liars=3, only=("succession",)),
+    Scenario(13, 30, lie="equivocate@cutters", liars=3, one_order=True, only=("succession",)),
     Scenario(16, 30, fleet_paths=True, lie="twins+forge+bad-share+garble", liars=4, only=("succession",)),
     Scenario(4, 60, only=("rivals",)),
     Scenario(16, 60, fleet_paths=True, only=("rivals",)),
     Scenario(7, 60, round_trip_ms=80, only=("rivals",)),
     Scenario(16, 60, lie="equivocate+fork+sign-anything+silent", liars=5, round_trip_ms=80, only=("rivals",)),
-    Scenario(25, 0, lie="usurp", liars=1, only=("usurpers",)),
-    Scenario(34, 0, lie="usurp", liars=1, only=("usurpers",)),
-    Scenario(28, 0, fleet_paths=True, lie="usurp", liars=2, only=("usurpers",)),
-    Scenario(25, 0, lie="usurp", liars=1, round_trip_ms=80, only=("usurpers",)),
+    Scenario(25, 0, lie="usurp@cutters", liars=1, one_order=True, only=("usurpers",)),
+    Scenario(34, 0, lie="usurp@cutters", liars=1, one_order=True, only=("usurpers",)),
+    Scenario(28, 0, fleet_paths=True, lie="usurp@cutters", liars=2, one_order=True, only=("usurpers",)),
+    Scenario(25, 0, lie="usurp@cutters", liars=1, round_trip_ms=80, one_order=True, only=("usurpers",)),
     *QUICK,
 ]
 AT_ONCE = 8
 
 
 def each_lie(program: Path, seed: int) -> list[Scenario]:
-    """Two short runs for each lie, told by f nodes: one with heads and one without. The seed picks sizes."""
+    """Two short runs for each lie, told by f nodes: one with hubs and one without. The seed picks sizes."""
     return [
         Scenario(size, 12, (i + seed) % 3 > 0, lie, (size - 1) // 3)
         for i, lie in enumerate(scenario.lies(program))
@@ -153,7 +154,8 @@ def arguments() -> argparse.Namespace:
     one = commands.add_parser("one", parents=[local], help="one scenario of your own; needs root")
     one.add_argument("--nodes", type=int, default=4)
     one.add_argument("--seconds", type=float, default=60)
-    one.add_argument("--fleet-paths", action="store_true", help="use claims, shards and frequent checkpoints")
+    one.add_argument("--fleet-paths", action="store_true", help="use shards and frequent checkpoints")
+    one.add_argument("--one-order", action="store_true", help="keep one cutter and one set of collectors")
     one.add_argument("--changes", action="store_true", help="also change the roster")
     one.add_argument("--round-trip-ms", type=int, help="slow every link, and at times some of them further")
     one.add_argument("--lie", default="mixed")
@@ -195,7 +197,7 @@ def main() -> bool:
         case "one":
             plan = Scenario(options.nodes, options.seconds, options.fleet_paths, options.lie, options.liars)
             plan = replace(plan, changes=options.changes, round_trip_ms=options.round_trip_ms)
-            return run_all([replace(plan, only=tuple(options.only))], options)
+            return run_all([replace(plan, one_order=options.one_order, only=tuple(options.only))], options)
         case "quick":
             return run_all(QUICK, options)
         case _:

@@ -119,7 +119,7 @@ class Changes(Faults):
             self.bring_up(node)
 
     async def retire(self) -> None:
-        """More often than not, the lead. A liar too may be retired, and lies on."""
+        """More often than not, the cutter. A liar too may be retired, and lies on."""
         if len(self.all) == self.fleet.size:
             await self.add()
             await self.served()

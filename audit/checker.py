@@ -6,7 +6,7 @@ from collections.abc import Iterator, Set
 from itertools import pairwise
 from operator import attrgetter, ge
 
-from .record import ROSTER_SPAN, History, Roster, Update, View
+from .record import ROSTER_SPAN, VOID, History, Roster, Update, View
 
 Violation = tuple[str, str]  # The rule, and the evidence.
 
@@ -108,7 +108,9 @@ class Checker:
                 continue
             sent = self.sent.get((slot, value), [])
             taken = [u for u in sent if not (400 <= u.status < 500 or u.status == 503)]
-            if not sent:
+            if value == VOID:
+                yield "void", f"{where}, though its owner is correct"
+            elif not sent:
                 yield "forged", f"{where}, which nobody sent there"
             elif not taken:
                 yield "refused", f"{where}, from the refused {show(sent[0])}"
@@ -279,13 +281,14 @@ class Checker:
         views = Counter(view.kind for view in self.views)
         gap = max((b.end - a.end for a, b in pairwise(self.scans)), default=0)
         named = sorted({accused for node, accused, _ in self.history.accusations if node not in self.liars})
-        heads, muters = self.doers("certify"), self.doers("mute")
+        collectors, muters = self.doers("collect"), self.doers("mute")
         return (
             f"{len(self.updates)} updates {dict(updates)}, {len(self.views)} views {dict(views)}, "
             f"longest time with no scan {gap / 1e6:.1f} s"
             + f", {len(self.history.rosters)} rosters" * (len(self.history.rosters) > 1)
             + f", caught lying {named}" * bool(named)
-            + f", {len(heads)} made certificates as heads" * bool(heads)
+            + f", {len(collectors)} sent seals" * bool(collectors)
+            + ", some slots void" * any(value == VOID for _, _, value in self.first_seen)
             + f", {len(muters)} muted a peer" * bool(muters)
         )
 

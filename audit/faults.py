@@ -15,7 +15,7 @@ from .fleet import Fleet, SlowNetwork
 from .record import NO_ANSWER, now
 from .recorder import STALL_SECONDS, Recorder
 
-DEPOSED_WITHIN = 10_000_000
+PASSED_OVER_WITHIN = 10_000_000
 USURPS_AFTER = 15  # Seconds, so that the cluster is serving by then.
 
 
@@ -35,17 +35,13 @@ def used_bytes(log: bytes) -> int:
     return len((log[: max(stamped, default=0) + 512] if is_stamped else log).rstrip(b"\0"))
 
 
-def is_misled(status: Any) -> bool:
-    return status["lead"] in status["equivocators"]
-
-
 class Faults:
     def __init__(self, fleet: Fleet, recorder: Recorder, liars: set[int], rng: random.Random) -> None:
         self.fleet, self.recorder, self.out, self.rng = fleet, recorder, recorder.out, rng
         self.all = list(range(fleet.size))
         self.liars = liars
         self.doing = "the start"
-        self.hung: list[int] = []  # The successors that `usurpers` finds paused.
+        self.hung: list[int] = []  # The stand-ins that `usurpers` finds paused.
         self.began = 0  # When the nodes were first started.
         self.notes = Counter[str]()  # For the report.
 
@@ -69,9 +65,9 @@ class Faults:
         await asyncio.sleep(self.rng.uniform(least, most))
 
     async def pick(self, count: int) -> list[int]:
-        """Correct nodes, which more often than not include the lead, and the heads or the portals."""
+        """Correct nodes, which more often than not include the cutter, and the collectors or the hubs."""
         nodes = self.rng.sample(self.correct, len(self.correct))
-        kind = self.rng.choice(["won", "poll", "none"])  # Only heads send the first, and portals most polls.
+        kind = self.rng.choice(["seal", "poll", "none"])  # Collectors and hubs send most of these.
         nodes.sort(key=lambda node: -self.recorder.clients[node].sent_lately[kind])
         status = await self.recorder.clients[nodes[0]].status()
         if self.rng.random() < 0.6 and status:
@@ -299,44 +295,48 @@ class Faults:
             self.fleet.start([node])
             await self.served()
 
+    async def statuses(self, nodes: Sequence[int]) -> list[dict[str, Any]]:
+        """Each node's status. Silence is a failure, so that no check passes on no data."""
+        found, deadline = dict[int, dict[str, Any]](), now() + PASSED_OVER_WITHIN
+        while silent := [node for node in nodes if node not in found]:
+            if now() > deadline:
+                self.out.event("complaint", silent[0], "stall", f"it gives no status, in {self.doing}")
+                raise StallError(silent)
+            answers = await asyncio.gather(*(self.recorder.clients[node].status() for node in silent))
+            found |= {node: status for node, status in zip(silent, answers, strict=True) if status}
+            await asyncio.sleep(0.05)
+        return [found[node] for node in nodes]
+
+    async def proofs_spread(self) -> None:
+        """What one correct node knows of an equivocator, all must soon know, so that none waits for it."""
+        proven = {slot for status in await self.statuses(self.correct) for slot in status["equivocators"]}
+        deadline = now() + PASSED_OVER_WITHIN
+        while late := [it for it in await self.statuses(self.correct) if proven - set(it["equivocators"])]:
+            if now() > deadline:
+                text = f"it names {late[0]['equivocators']} of {sorted(proven)}, in {self.doing}"
+                return self.out.event("complaint", late[0]["slot"], "unproven", text)
+
     async def succession(self) -> None:
-        """Pauses one lead after another. No node may long follow one that it knows to have equivocated."""
+        """Pauses one cutter after another, as many times as there are nodes."""
         for _ in self.all:
-            client, deadline = self.recorder.clients[self.rng.choice(self.correct)], now() + DEPOSED_WITHIN
-            while not (status := await client.status()) or is_misled(status):
-                if now() > deadline:
-                    self.out.event("complaint", client.slot, "lying-lead", f"{status}, in {self.doing}")
-                    return
-                await asyncio.sleep(0.05)
-            self.fleet.send(lead := [status["lead"]], signal.SIGSTOP)
-            await self.served(without=lead)
-            self.fleet.send(lead, signal.SIGCONT)
+            await self.proofs_spread()
+            [status] = await self.statuses([self.rng.choice(self.correct)])
+            self.fleet.send(cutter := [status["lead"]], signal.SIGSTOP)
+            await self.served(without=cutter)
+            self.fleet.send(cutter, signal.SIGCONT)
             await self.served()
 
-    async def leads(self, nodes: Sequence[int]) -> set[int | None]:
-        statuses = await asyncio.gather(*(self.recorder.clients[node].status() for node in nodes))
-        return {status and status["lead"] for status in statuses}
-
     async def usurpers(self) -> None:
-        """The first leads lie, and their successors hang. All must come to follow one correct lead."""
-        paused, terms = self.hung, set[int]()
+        """In every round the first cutters lie, and the next hang. All the rest must go on being served."""
+        paused = self.hung
         running = [node for node in self.correct if node not in paused]
-        leads, lying_at = await self.leads(running), self.began + USURPS_AFTER * 1_000_000
-        assert leads <= self.liars and now() < lying_at, f"too late to stage this: the leads are {leads}"
-        deadline, settled = lying_at + DEPOSED_WITHIN + len(paused) * 1_000_000, None
-        while now() < deadline + DEPOSED_WITHIN:  # It must not come back, either.
-            if (leads := await self.leads(running)) & self.liars:
-                settled = None
-            elif len(leads) == 1 and leads <= set(running):
-                settled = settled or now()
-            terms.add(await self.recorder.clients[running[0]].term())
-            await asyncio.sleep(0.2)
-        if any(term >= len(self.all) and term % len(self.all) < len(self.liars) for term in terms):
-            self.out.event("complaint", running[0], "lying-lead", f"a liar led again: {sorted(terms)}")
-        if settled and settled <= deadline:
-            self.notes[f"{len(paused)} hung, {(settled - lying_at) / 1e6:.1f} s, terms {sorted(terms)}"] += 1
-        else:
-            self.out.event("complaint", running[0], "lying-lead", f"no lasting correct lead, in {self.doing}")
+        cutters = {status["lead"] for status in await self.statuses(running)}
+        lying_at = self.began + USURPS_AFTER * 1_000_000
+        assert cutters <= self.liars and now() < lying_at, f"cannot stage this: the cutters are {cutters}"
+        deadline = lying_at + PASSED_OVER_WITHIN + len(paused) * 1_000_000
+        for start, end in (lying_at, deadline), (deadline, deadline + PASSED_OVER_WITHIN):
+            await asyncio.sleep((end - now()) / 1e6)
+            self.out.event("window", "served", running, start, end, self.doing)
         await self.served(without=paused)
         self.fleet.send(paused, signal.SIGCONT)
 
@@ -359,7 +359,7 @@ class Faults:
         self.recorder.resting = False
 
     async def slow_few(self) -> None:
-        """Links slow down, most often the lead's, so that it stands aside. Then another fault strikes."""
+        """Links slow down, most often those of the cutter and the hubs. Then another fault strikes."""
         network = self.fleet.network
         assert isinstance(network, SlowNetwork)
         hosts = [self.fleet.sites[node].host for node in await self.pick(self.rng.randint(1, self.f))]

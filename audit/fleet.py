@@ -192,24 +192,6 @@ class Fleet:
         shutil.copy(self.folder / "operator.key", folder)
         return Path(shutil.copy(self.roster, folder))
 
-    def succession(self, count: int) -> list[int]:
-        """The first leads. The liar's program names a roster's first, so they retire from a copy in turn."""
-        roster, line = self.copy_operator("succession"), list[int]()
-        command = [
-            str(self.program.with_name("stillframe-liar")),
-            "--lie=usurp",
-            "--liars=1",
-            "--print-liars",
-        ]
-        while len(line) < count:
-            member = next(node for node in self.sites if node not in line)
-            folder = roster.with_name(f"site-{len(line)}")
-            shutil.copytree(self.site(member), folder, ignore=shutil.ignore_patterns("data"))
-            shutil.copy(roster, folder)
-            line.append(int(subprocess.check_output([*command, "--dir", folder])))
-            self.run("roster", "retire", line[-1], "--roster", roster)
-        return line
-
     def new_port(self) -> int:
         return next(self.ports)
 

@@ -6,7 +6,7 @@ from dataclasses import replace
 from itertools import pairwise
 
 from .checker import Checker
-from .record import ROSTER_SPAN, History, Roster, Update, View, Window, digest
+from .record import ROSTER_SPAN, VOID, History, Roster, Update, View, Window, digest
 
 Plants = list[tuple[str, Callable[[Checker], None]]]
 PLANTS: Plants = []
@@ -68,6 +68,12 @@ def ack_for_another_value(c: Checker) -> None:
 @plant("forged")
 def value_that_nobody_sent(c: Checker) -> None:
     c.history.updates.remove(shown_ack(c)[0])
+
+
+@plant("void")
+def correct_slot_made_void(c: Checker) -> None:
+    view = c.chain[-1]
+    c.history.views.append(replace(view, seqs=changed(view.seqs, 0, 1), values=(VOID, *view.values[1:])))
 
 
 @plant("refused")

@@ -20,6 +20,7 @@ ROSTER_SPAN = 2**36  # The rounds and seqs of roster k start at k times this.
 SYNC_TAIL = b"\0\0\xff\xff"  # Ends every flushed block, so it need not be stored.
 
 Entry = tuple[int, str]  # A seq and its value's digest, which is empty for no value.
+VOID = "void"  # In place of the digest, where two values for one seq were both taken in.
 
 
 def now() -> int:
@@ -131,7 +132,7 @@ class History:
     errors: list[tuple[int, int, str]] = field(default_factory=list)  # node, status, code
     accusations: list[tuple[int, int, str]] = field(default_factory=list)  # accuser, accused, of what
     complaints: list[tuple[int, str, str]] = field(default_factory=list)  # node, rule, what was seen
-    deeds: set[tuple[int, str]] = field(default_factory=set)  # node, and "certify" as a head or "mute" a peer
+    deeds: set[tuple[int, str]] = field(default_factory=set)  # node, and "collect", "poll" or "mute"
     last_seen: dict[int, int] = field(default_factory=dict)  # When each node's recorder last ran.
 
 

@@ -6,14 +6,13 @@ import contextlib
 import json
 import random
 import re
-import struct
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from .record import NO_ANSWER, Entry, Writer, digest, now
+from .record import NO_ANSWER, VOID, Entry, Writer, digest, now
 from .values import LIMIT, Values
 from .wire import LOST, Address, Http1, Http2, Pool, cbor
 
@@ -23,6 +22,7 @@ MAX_WAIT = STALL_SECONDS + 5
 REFUSALS = {"too-large": 413, "from-a-page": 403, "foreign-host": 403, "misspelt": 400, "behind-a-fence": 409}
 PROOFS_KEPT = 3  # For each node.
 SENT = re.compile(r'^stillframe_kind_messages_sent_total\{kind="(\w+)"\} (\d+)', re.MULTILINE)
+DEEDS = {"seal": "collect", "poll": "poll"}  # By the kind of message. Only hubs and their users send polls.
 MUTED = re.compile(r"^stillframe_peer_connections_muted_total [1-9]", re.MULTILINE)
 
 
@@ -85,13 +85,18 @@ class Client:
         listed: dict[int, Entry] = {}
         for item in answer["slots"]:
             seq, value = item["seq"], item["value"]
-            if (seq == 0) != (value is None):
-                raise ValueError("seq 0 and a null value must go together")
+            if (seq == 0 or item.get("void", False)) != (value is None):
+                raise ValueError("a null value must go with seq 0 or a void slot")
+            if seq % 2 != item.get("void", False):
+                raise ValueError("an odd seq must go with a void slot")
             if value is not None and kind != "cbor":
                 value = base64.b64decode(value, validate=True)
-            listed[item["slot"]] = (seq, "" if value is None else digest(value))
+            listed[item["slot"]] = (seq, VOID * (seq > 0) if value is None else digest(value))
+            if item.get("equivocated"):
+                self.accuse(item["slot"], "equivocated")
         if "since" in answer:
-            if not held or answer["since"] != held[0] or listed.items() & enumerate(held[1]):
+            unchanged = {slot for slot, _ in listed.items() & enumerate(held[1] if held else [])}
+            if not held or answer["since"] != held[0] or unchanged - self.recorder.equivocators:
                 raise ValueError("changed slots that were not asked for, or did not change")
             merged = dict(enumerate(held[1])) | listed
             entries = [merged[slot] for slot in range(len(merged))]
@@ -235,26 +240,18 @@ class Client:
             return json.loads(body) if status == 200 else None
         return None
 
-    async def term(self) -> int:
-        """That of a fresh certificate, or 0. The docs leave its encoding out, so this checks its round."""
-        with contextlib.suppress(*LOST):
-            async with self.pool.connection(2) as connection:
-                status, body = await connection.request("GET", "/v1/scan?proof=true")
-            if status == 200:
-                scan = json.loads(body)
-                round_, term = struct.unpack_from("<Q72xQ", base64.b64decode(scan["proof"]["certificate"]))
-                assert round_ == scan["round"], "certificates have a new encoding"
-                return int(term)
-        return 0
+    def accuse(self, slot: int, what: str) -> None:
+        if what != "shunned":
+            self.recorder.equivocators.add(slot)
+        if (slot, what) not in self.accused:
+            self.accused.add((slot, what))
+            self.out.event("accusation", self.slot, slot, what)
 
     async def note_accusations(self) -> None:
         status = await self.status()
         for what in ("equivocators", "shunned") if status else ():
-            for accused in status[what]:
-                slot = accused["slot"] if isinstance(accused, dict) else accused
-                if (slot, what) not in self.accused:
-                    self.accused.add((slot, what))
-                    self.out.event("accusation", self.slot, slot, what)
+            for slot in status[what]:
+                self.accuse(slot, what)
 
     async def note_metrics(self) -> None:
         with contextlib.suppress(*LOST):
@@ -262,8 +259,9 @@ class Client:
                 _, body = await connection.request("GET", "/metrics")
             text = body.decode()
             sent = Counter({kind: int(count) for kind, count in SENT.findall(text)})
-            if sent["won"] and not self.sent["won"]:
-                self.out.event("did", self.slot, "certify")
+            for kind, deed in DEEDS.items():
+                if sent[kind] and not self.sent[kind]:
+                    self.out.event("did", self.slot, deed)
             self.sent, self.sent_lately = sent, sent - self.sent
             if MUTED.search(text):
                 self.out.event("did", self.slot, "mute")
@@ -273,6 +271,7 @@ class Recorder:
     def __init__(self, out: Writer, addresses: dict[int, Address], load: Load, rng: random.Random) -> None:
         self.out, self.load, self.rng = out, load, rng
         self.resting = False  # No load is sent, and an operation made by hand waits as long as it takes.
+        self.equivocators: set[int] = set()  # As any node has named or marked them.
         self.clients: dict[int, Client] = {}
         self.loads: dict[Client, list[asyncio.Task[None]]] = {}
         self.group: asyncio.TaskGroup | None = None

@@ -18,8 +18,9 @@ from .fleet import Fleet, Network, SlowNetwork
 from .recorder import Load, Recorder
 
 # Turns on, at small sizes, the paths that large fleets use.
-FLEET_PATHS = ["tuning.claims_from=1", "tuning.code_from_bytes=0", "tuning.checkpoint_after_bytes=200000"]
-RELAYS_FROM = 13  # Smaller clusters have no heads or relays, which some lies need.
+FLEET_PATHS = ["tuning.code_from_bytes=0", "tuning.checkpoint_after_bytes=200000"]
+ONE_ORDER = "tuning.cutter_rounds=1000000000"
+RELAYS_FROM = 13  # Smaller clusters have no hubs or relays, which some lies need.
 
 
 @dataclass(frozen=True)
@@ -33,7 +34,7 @@ class Scenario:
     changes: bool = False  # Change the roster between the other faults.
     plant: bool = False  # Also test the checker, on this run's record.
     only: tuple[str, ...] = ()  # Faults to use, in place of all that fit.
-    three_hops: bool = False  # Values travel as they do among more than 400 members.
+    one_order: bool = False  # The cutter and collectors never change, so a fault that is aimed at them lasts.
     round_trip_ms: int | None = None  # Of every link. If it is given, even as 0, some slow down further.
     previous: Path | None = None  # An earlier release, which makes the cluster and runs it at first.
     mixed: bool = False  # Half of the sites keep that release through the faults.
@@ -42,7 +43,7 @@ class Scenario:
     def __str__(self) -> str:
         lies = f"-{self.liars}-{self.lie}" * bool(self.liars)
         flags = "-fleet-paths" * self.fleet_paths + "-changes" * self.changes
-        flags += "-three-hops" * self.three_hops + "-upgraded" * bool(self.previous) + "-half" * self.mixed
+        flags += "-one-order" * self.one_order + "-upgraded" * bool(self.previous) + "-half" * self.mixed
         flags += f"-{self.round_trip_ms}ms" * (self.round_trip_ms is not None)
         flags += "".join(f"-{name}" for name in self.only)
         return f"n{self.nodes}{flags}{lies}-seed{self.seed}"
@@ -55,14 +56,19 @@ def lies(program: Path) -> list[str]:
     return refusal[refusal.index("[") + 1 : refusal.index("]")].split(", ")
 
 
+def seated(fleet: Fleet, lie: str, count: int, seed: int) -> tuple[list[str], set[int]]:
+    """The liar's command, and the nodes that it casts."""
+    command = [str(fleet.program.with_name("stillframe-liar")), f"--lie={lie}", f"--liars={count}"]
+    command += [f"--seed={seed}"]
+    listed = subprocess.check_output([*command, *fleet.settings, "--dir", fleet.site(0), "--print-liars"])
+    return command, {int(node) for node in listed.split(b",")}
+
+
 def cast_liars(scenario: Scenario, fleet: Fleet) -> set[int]:
     if not scenario.liars:
         return set()
-    command = [str(fleet.program.with_name("stillframe-liar")), "--lie", scenario.lie]
-    command += ["--liars", str(scenario.liars), "--seed", str(scenario.seed)]
+    command, liars = seated(fleet, scenario.lie, scenario.liars, scenario.seed)
     command += [f"--honest-for={USURPS_AFTER * 1000}"] * ("usurpers" in scenario.only)
-    listed = subprocess.check_output([*command, "--dir", fleet.site(0), "--print-liars"], text=True)
-    liars = {int(node) for node in listed.split(",")}
     for node in liars:
         fleet.sites[node].command = command
     return liars
@@ -84,7 +90,7 @@ async def drive(scenario: Scenario, faults: Changes, program: Path) -> str:
         recording = group.create_task(faults.recorder.run())
         try:
             faults.fleet.start(faults.all)
-            faults.fleet.send(faults.hung, signal.SIGSTOP)  # Or a slow start may cost a liar its lead.
+            faults.fleet.send(faults.hung, signal.SIGSTOP)
             faults.began = record.now()
             await faults.served(without=faults.hung)
             if scenario.previous:
@@ -95,7 +101,7 @@ async def drive(scenario: Scenario, faults: Changes, program: Path) -> str:
                 else:
                     await faults.new_release(program)
             if scenario.liars:
-                await asyncio.sleep(3)  # The first fault may cost a lying lead its place.
+                await asyncio.sleep(3)  # Lets the liars work before the first fault.
                 deadline += 3
             while len(done) < max(1, len(scenario.only)) or time.monotonic() < deadline:
                 if len(done) % len(kinds) == 0:
@@ -143,9 +149,9 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     if isinstance(fleet.network, SlowNetwork):
         fleet.network.usual = (scenario.round_trip_ms or 0) / 1000
         fleet.network.slow_down({})
-    liars = cast_liars(scenario, fleet)
     fleet.settings = [f"--set={setting}" for setting in FLEET_PATHS if scenario.fleet_paths]
-    fleet.settings += ["--set=tuning.grid_levels=3"] * scenario.three_hops
+    fleet.settings += [f"--set={ONE_ORDER}"] * scenario.one_order
+    liars = cast_liars(scenario, fleet)
     (proofs := folder / "proofs").mkdir()
     out = record.Writer(folder / "record")
     share = min(1, 16 / scenario.nodes)  # One Python process must keep up with all the answers.
@@ -154,7 +160,8 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     recorder = Recorder(out, addresses, load, random.Random(f"load {scenario}"))
     faults = Changes(fleet, recorder, liars, random.Random(f"faults {scenario}"))
     if "usurpers" in scenario.only:
-        faults.hung = [node for node in fleet.succession(faults.f) if node not in liars]
+        faults.hung = sorted(seated(fleet, scenario.lie, faults.f, scenario.seed)[1] - liars)
+        assert len(faults.hung) == faults.spare, "the liars are not among the first cutters"
     done = asyncio.run(drive(scenario, faults, program))
     done += f" {dict(faults.notes)}" * bool(faults.notes)
     verified = verify_proofs(fleet, proofs, out)
@@ -167,8 +174,8 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     if passed and scenario.nodes >= RELAYS_FROM:
         if liars and not told:
             return False, f"{report}\nbut no lie was told"
-        if not liars and not any(what == "certify" for _, what in history.deeds):
-            return False, f"{report}\nbut no head made a certificate"
+        if not liars and not {"collect", "poll"} <= {what for _, what in history.deeds}:
+            return False, f"{report}\nbut no collector sent a seal, or no hub was polled"
     if passed and scenario.plant:
         passed, planting = planted.verdict(history)
         report += f"\n{planting}"
