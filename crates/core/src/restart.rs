@@ -16,7 +16,7 @@ use crate::{Message, NodeId, Time};
 const MUSTER_AFTER: Duration = Duration::from_millis(200);
 const INQUIRE_EVERY_MAX: Duration = Duration::from_millis(500);
 /// What an inquiry and its answer cost for each voter, so that a blackout does not end in a storm.
-const INQUIRY_TAKES: Duration = Duration::from_micros(400);
+const INQUIRY_TAKES: Duration = Duration::from_micros(1200);
 
 pub(crate) struct Restart {
     pub started_at: Time,

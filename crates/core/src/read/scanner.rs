@@ -8,7 +8,7 @@ use stillframe_kernel::Freshness;
 use super::choice::Choice;
 use super::hub::{IDLE_GAP, POLLS_PER_SECOND_MAX, Request};
 use super::{Board, RoundTrips, gap};
-use crate::context::{Budget, Context, doubled};
+use crate::context::{Budget, Context, Samples, doubled};
 use crate::io::ScanStages;
 use crate::members::Members;
 use crate::message::{Read, Report};
@@ -18,11 +18,11 @@ use crate::{NodeId, Output, RequestId, Time};
 const CENSUS_EVERY: Duration = Duration::from_secs(1);
 /// Whoever meets a spoilt sum asks for single tags for this long.
 const SINGLY_FOR: Duration = Duration::from_secs(60);
-const THOROUGH_FOR: Duration = Duration::from_secs(10);
+const THOROUGH_FOR: Duration = Duration::from_secs(3);
 const HEDGE_AFTER_MAX: Duration = Duration::from_millis(500);
-/// Hedges may cost, over time, half as many messages as five polls a second do.
-const HEDGES_PER_BLOCK_EVERY: Duration = Duration::from_millis(400);
-const HEDGES_SAVED: Duration = Duration::from_secs(6);
+/// Hedges may cost, over time, a fifth as many messages as five polls a second do.
+const HEDGES_PER_BLOCK_EVERY: Duration = Duration::from_secs(1);
+const HEDGES_SAVED: Duration = Duration::from_secs(8);
 const UNSERVED_MAX: usize = 16;
 const KEPT_MAX: usize = 64;
 
@@ -55,6 +55,8 @@ pub(super) struct Scanner {
     polls: VecDeque<Poll>,
     choice: Choice,
     hedging: Budget,
+    /// How long polls take to get a quorum's answers.
+    took: Samples<9>,
     /// Up by one for each report from a crowded hub, and down for each other.
     crowding: usize,
     polled_at: Time,
@@ -73,6 +75,7 @@ impl Scanner {
             polls: VecDeque::new(),
             choice: Choice::new(cx),
             hedging: Budget::default(),
+            took: Samples::default(),
             crowding: 0,
             polled_at: Time::ZERO,
             census_at: Time::ZERO,
@@ -138,6 +141,9 @@ impl Scanner {
         let poll = &mut self.polls[at];
         if poll.quorum_at.is_none() && self.freshness.fresh_from(*nonce).is_some() {
             poll.quorum_at = Some(cx.now);
+            if !poll.request.idle {
+                self.took.add(cx.now.saturating_sub(poll.sent_at));
+            }
             notices.quorum_heard_at = notices.quorum_heard_at.max(Some(poll.sent_at));
         }
         drop(notices);
@@ -171,14 +177,16 @@ impl Scanner {
         for at in ends.into_iter().flatten() {
             let poll = &self.polls[at];
             let late = poll.late(cx, trips);
-            // An open ballot's certificate is usually just behind the answers.
-            let since = poll.hedged_at.max(poll.quorum_at.unwrap_or_default());
-            if cx.is_due(since + doubled(late, poll.hedges / 3, HEDGE_AFTER_MAX)) {
+            // A fleet that is busy throughout needs no more work. Liars can stretch the wait only so far.
+            let wait = (self.took.usual() * 7 / 4).clamp(late, late * 2);
+            // Answers above the snapshot usually wait for an open ballot, whichever way they travel.
+            let since = poll.hedged_at.max(poll.quorum_at.map_or(Time::ZERO, |at| at + wait * 2));
+            if cx.is_due(since + doubled(wait, poll.hedges / 3, HEDGE_AFTER_MAX)) {
                 self.hedge(cx, at);
             }
             let poll = &self.polls[at];
             awaits_view |=
-                !poll.request.idle && poll.quorum_at.is_some_and(|at| cx.is_due(at + late));
+                !poll.request.idle && poll.quorum_at.is_some_and(|at| cx.is_due(at + wait));
         }
         if std::mem::replace(&mut board.notices().awaits_view, awaits_view) != awaits_view {
             cx.outputs.push_back(Output::Wake);
@@ -256,8 +264,9 @@ impl Scanner {
     fn hedge(&mut self, cx: &mut Context, at: usize) {
         let poll = &mut self.polls[at];
         let (step, blocks) = (poll.hedges, cx.grid.blocks());
-        (poll.hedges, poll.hedged_at, poll.request.thorough) = (step + 1, cx.now, true);
-        if !poll.request.idle {
+        (poll.hedges, poll.hedged_at) = (step + 1, cx.now);
+        poll.request.thorough |= step > 0;
+        if step > 0 && !poll.request.idle {
             self.thorough_until = cx.now + THOROUGH_FOR;
         }
         let may_spend = self.hedging.ready_at(HEDGES_SAVED) <= cx.now && !cx.grid.is_flat();
@@ -280,7 +289,7 @@ impl Scanner {
                 }
             }
             // A voter that stated too high a vote may have been the one that a quorum was waiting for.
-            if answers < size || step > 0 {
+            if answers == 0 || step > 0 || cx.grid.is_flat() {
                 poll.ask_again(cx, block, &mut self.own_asks);
             }
         }

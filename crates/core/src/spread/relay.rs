@@ -30,6 +30,8 @@ pub(crate) struct Relay {
     pending: BTreeMap<NodeId, (Pushed, Arc<Held>)>,
     pending_since: Option<Time>,
     sent_at: Time,
+    /// How many times it has sent in which round.
+    bundles: (Round, u32),
     /// Each row mate's last entry that was, and how many were in which round.
     relayed: BTreeMap<NodeId, (Seq, Round, u32)>,
 }
@@ -145,7 +147,8 @@ impl Relay {
         let send_at = match base.cx.grid.row_members(base.cx.row()).iter().all(is_in) {
             true if wave.awaited().is_empty() => self.sent_at + linger,
             true => self.sent_at + linger / 2,
-            false => since + linger,
+            // Each bundle costs a message to every row, so stragglers gather for longer and longer.
+            false => since + linger * (2 + self.bundles.1 * u32::from(self.bundles.0 == round)),
         };
         if base.cx.is_due(send_at) {
             let entries = self.pending.extract_if(.., |slot, _| ready.contains(*slot));
@@ -163,6 +166,7 @@ impl Relay {
         (self.pending_since, self.sent_at) = (None, base.cx.now);
         Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng);
         let (to, round) = (self.subscribers(base), base.round());
+        self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });
         let (mut bundle, mut bytes) = (Vec::new(), 0);
         for (pushed, held) in entries {
             if held.verdict() != Some(true) {
