@@ -41,8 +41,8 @@ struct Question {
     reported: usize,
     /// The wait after which there is a report in any case. It doubles each time.
     wait: Duration,
-    /// How many answered within the first wait, once that is over.
-    prompt: Option<usize>,
+    /// When half of those that usually answer had.
+    half_at: Option<Time>,
     is_crowded: bool,
 }
 
@@ -56,8 +56,7 @@ pub(super) struct Hub {
     /// The scanners of the last question.
     crowd: usize,
     open: VecDeque<Question>,
-    /// How many answered the last few questions promptly, and at all.
-    prompt: [usize; 4],
+    /// How many answered the last few questions.
     total: [usize; 4],
 }
 
@@ -74,7 +73,6 @@ impl Hub {
             asked_at: Time::ZERO,
             crowd: 0,
             open,
-            prompt: size,
             total: size,
         }
     }
@@ -119,7 +117,7 @@ impl Hub {
         let gap = gap(cx, trips);
         let is_popular = self.crowd * 40 >= cx.roster.voters().len();
         // While its block is slow to answer, more questions would only make that slower.
-        let is_owed = |it: &Question| it.answered.len() * 2 < self.prompt[0].max(self.total[0]);
+        let is_owed = |it: &Question| it.answered.len() * 2 < self.total[0];
         let is_backed_up = self.open.iter().rev().take(2).filter(|it| is_owed(it)).count() == 2;
         match self.rank {
             _ if !cx.grid.is_flat() && self.waiting.values().all(|request| request.idle) => {
@@ -158,7 +156,7 @@ impl Hub {
             seen: 0,
             reported: 0,
             wait: trips.near * 2 + Duration::from_millis(4),
-            prompt: None,
+            half_at: None,
             is_crowded,
         });
     }
@@ -166,20 +164,21 @@ impl Hub {
     /// Reports if that is due, and says whether the question stays open.
     fn look_at(&mut self, cx: &mut Context, question: &mut Question, held: Height) -> bool {
         let (count, size) = (question.answered.len(), cx.grid.block_members(self.block).len());
-        let is_late = cx.is_due(question.asked_at + question.wait);
         let is_news = std::mem::replace(&mut question.seen, count) < count;
-        if !is_late && !is_news {
+        if !is_news && !cx.is_due(question.asked_at + question.wait) {
             return true;
         }
         // With nine tenths of each block, a scanner can do without a quarter of the hubs.
         let enough = size - size / 10;
-        let marks = [
-            enough,
-            self.prompt.into_iter().fold(0, usize::max),
-            self.total.into_iter().fold(0, usize::max),
-        ];
+        let marks = [enough, self.total.into_iter().fold(0, usize::max)];
+        // The rest are worth waiting for about as long again as the first half took.
+        if question.half_at.is_none() && count * 2 >= marks[1] {
+            question.half_at = Some(cx.now);
+            question.wait = question.wait.max(cx.now.saturating_sub(question.asked_at) * 2);
+        }
+        let is_late = cx.is_due(question.asked_at + question.wait);
         let is_due = count > question.reported
-            && (is_late || marks.iter().any(|mark| (question.reported + 1..=count).contains(mark)));
+            && ((is_late && (question.half_at.is_some() || question.wait > OPEN_FOR / 32)) || marks.iter().any(|mark| (question.reported + 1..=count).contains(mark)));
         let usable: usize = question.stated.range(..=held).map(|(_, voters)| voters.len()).sum();
         for index in 0..question.scanners.len() {
             let (scanner, Some(request)) = question.scanners[index] else { continue };
@@ -197,16 +196,12 @@ impl Hub {
         if is_due {
             question.reported = count;
         }
-        if (is_late || count == size) && question.prompt.replace(count).is_none() {
-            self.prompt.rotate_right(1);
-            self.prompt[0] = count;
-        }
         if is_late {
             question.wait = cx.now.saturating_sub(question.asked_at) * 2;
         }
         let is_served = question.scanners.iter().all(|(_, request)| request.is_none());
         let is_over = (count == size && question.reported == size)
-            || (is_served && question.prompt.is_some())
+            || (is_served && is_late)
             || !cx.now.checked_sub(question.asked_at).is_none_or(|age| age < OPEN_FOR);
         if is_over {
             self.total.rotate_right(1);

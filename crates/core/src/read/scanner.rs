@@ -148,7 +148,7 @@ impl Scanner {
         }
         drop(notices);
 
-        let late = poll.late(cx, trips);
+        let late = poll.wait(cx, trips, self.took.usual());
         let ask = poll.asks.iter_mut().find(|ask| is_its(ask)).expect("it was asked");
         ask.right.extend(usable.iter());
         if cx.now <= ask.at + late {
@@ -176,9 +176,7 @@ impl Scanner {
         let mut awaits_view = false;
         for at in ends.into_iter().flatten() {
             let poll = &self.polls[at];
-            let late = poll.late(cx, trips);
-            // A fleet that is busy throughout needs no more work. Liars can stretch the wait only so far.
-            let wait = (self.took.usual() * 7 / 4).clamp(late, late * 2);
+            let wait = poll.wait(cx, trips, self.took.usual());
             // Answers above the snapshot usually wait for an open ballot, whichever way they travel.
             let since = poll.hedged_at.max(poll.quorum_at.map_or(Time::ZERO, |at| at + wait * 2));
             if cx.is_due(since + doubled(wait, poll.hedges / 3, HEDGE_AFTER_MAX)) {
@@ -300,7 +298,7 @@ impl Scanner {
     /// Ends the polls that are served or needless, once their hubs have had their time.
     fn retire(&mut self, cx: &mut Context, trips: RoundTrips) {
         while let Some(poll) = self.polls.front() {
-            let (asked_at, late) = (poll.asks.iter().map(|ask| ask.at).max(), poll.late(cx, trips));
+            let (asked_at, late) = (poll.asks.iter().map(|ask| ask.at).max(), poll.wait(cx, trips, self.took.usual()));
             let (asked_at, is_race) =
                 (asked_at.unwrap_or_default(), poll.asks.len() > cx.grid.blocks());
             let ends_at = match poll.is_served {
@@ -353,7 +351,14 @@ impl Scanner {
 }
 
 impl Poll {
-    /// How long a hub may take over it.
+    /// How long a hub may take over it, where polls have lately taken `usual`. A fleet that is busy
+    /// throughout needs no more work, and liars can stretch this only so far.
+    fn wait(&self, cx: &Context, trips: RoundTrips, usual: Duration) -> Duration {
+        let late = self.late(cx, trips);
+        (usual * 7 / 4).clamp(late, late * 2)
+    }
+
+    /// How long it would be late after on idle machines.
     fn late(&self, cx: &Context, trips: RoundTrips) -> Duration {
         let gap = if self.request.idle { IDLE_GAP } else { gap(cx, trips) };
         (trips.far + trips.near * 2 + gap) * 5 / 4 + Duration::from_millis(12)
