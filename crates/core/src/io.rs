@@ -150,9 +150,6 @@ pub struct Tuning {
     pub wave_bytes_per_second: u64,
     /// Waves begin at least this far apart, and up to three times as far if they have many entries.
     pub wave_gap_min: Duration,
-    /// The rows of a heavy wave sign one after another, over this much of its period. At 0 all sign
-    /// together once the last wave is certified.
-    pub stream_percent: u8,
     /// In a large cluster, a hub gathers scans for this long. Longer means fewer messages and slower
     /// scans.
     pub poll_gap: Duration,
@@ -184,7 +181,6 @@ impl Default for Tuning {
         Self {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
-            stream_percent: 70,
             poll_gap: Duration::from_millis(10),
             poll_block: 75,
             flat_voters_max: 12,

@@ -96,11 +96,6 @@ impl Publisher {
         // Rounds that are hurried must not make more bytes.
         let spaced_at =
             self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + wave.period() * 2 / 3);
-        // The row's entries go in one bundle, so a turn that has only just passed will still do.
-        let from = ready_at.saturating_sub(base.pace.linger()).max(spaced_at);
-        if let Some(turn) = wave.row_turn(base, from.max(base.cx.now.saturating_sub(wave.period() / 3))) {
-            return base.cx.is_due(turn.min(ready_at.max(spaced_at) + wave.period()));
-        }
         // Alone it would cost a message to every node, and be too late for the cut.
         let is_late =
             |at: Time| ready_at.max(spaced_at) > at.max(wave.starts_at) + base.pace.linger();

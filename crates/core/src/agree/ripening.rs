@@ -9,7 +9,7 @@ use super::Stock;
 use crate::base::Base;
 use crate::crypto::Digest;
 use crate::fetch::{Key, Route};
-use crate::lattice::{Round, Seq, View, may_cut, seq_of};
+use crate::lattice::{Round, Seq, View, seq_of};
 use crate::members::Members;
 use crate::message::{Goods, Wanted};
 use crate::spread::Pool;
@@ -85,7 +85,7 @@ impl Ripening {
         // If the last wave was never cut, it need not wait for the next.
         let is_overdue =
             any.iter().filter(|slot| !new.contains(*slot)).count() * 3 >= awaited.len() * 2;
-        let here = if is_overdue || stock.wave.streams_until(base).is_some() { any } else { new };
+        let here = if is_overdue { any } else { new };
         self.missing = awaited
             .iter()
             .filter(|slot| !here.contains(*slot) && !base.peers.is_passed_over(*slot, base.cx.now))
@@ -100,8 +100,7 @@ impl Ripening {
     fn is_here(&mut self, base: &mut Base, stock: &mut Stock, is_next: bool) -> bool {
         let (pace, first_at) = (&base.pace, *self.first_at.get_or_insert(base.cx.now));
         let (linger, started_at) = (pace.linger(), stock.wave.starts_at);
-        let streams_until = stock.wave.streams_until(base);
-        if self.missing.is_empty() && streams_until.is_none() {
+        if self.missing.is_empty() {
             // Empty rounds are paced like waves.
             return self.has_news || base.cx.is_due(started_at);
         }
@@ -112,17 +111,17 @@ impl Ripening {
             .map(|at| at.max(reached_at))
             .map(|at| at + at.saturating_sub(started_at).min(pace.step()) / 2 + linger);
         let latest = by_most.unwrap_or(reached_at + pace.step() * 2 + stock.wave.period());
-        let ends_at = streams_until.unwrap_or(quiet_at.min(latest) + linger);
+        let ends_at = (quiet_at + linger).min(latest + linger);
         if is_next
             && self.has_news
-            && !self.missing.is_empty()
-            && base.cx.is_due(ends_at.saturating_sub(linger))
+            && base.cx.is_due(quiet_at.min(latest))
             && stock.fetcher.tries(GLEANING) < 2
         {
-            let places = self.missing.iter().flat_map(|slot| [0, 1].map(|back| (slot, self.round - back)));
-            let view = base.kernel.joined_view();
-            let wanted = places.map(|(slot, round)| Wanted { slot, seq: seq_of(round), digest: None });
-            let wanted = wanted.filter(|wanted| wanted.seq > view.seq(wanted.slot));
+            let wanted = self.missing.iter().map(|slot| Wanted {
+                slot,
+                seq: seq_of(self.round),
+                digest: None,
+            });
             stock.fetcher.want_entries(base, GLEANING, Route::Near(&Members::default()), wanted);
         } else {
             stock.fetcher.keep(GLEANING);
@@ -139,7 +138,7 @@ impl Ripening {
         let Goods::Entries(entries) = goods else { return 0 };
         let wanted = entries
             .into_iter()
-            .filter(|it| self.missing.contains(it.slot) && may_cut(it.seq, self.round));
+            .filter(|it| self.missing.contains(it.slot) && it.seq == seq_of(self.round));
         let gleaned: Vec<_> = wanted.take(self.missing.len()).flat_map(Held::new).collect();
         Held::check_all(&base.cx.roster, &gleaned, &mut base.cx.rng);
         gleaned

@@ -2,10 +2,6 @@
 //!
 //! Owners sign together, so that relays send few bundles and one cut takes them all. The beat comes
 //! from the cuts, and no clock is shared.
-//!
-//! A heavy wave would fill every link and processor at once, and scans would wait behind it. So it is
-//! **streamed**: the rows sign one after another, also while the last wave is voted on, and the cut
-//! comes by the beat.
 
 use std::time::Duration;
 
@@ -17,8 +13,6 @@ use crate::{Snapshot, Time};
 
 /// An owner is awaited until it has sat out this many rounds.
 const AWAITED_FOR_ROUNDS: Round = 3;
-/// A wave is streamed if its period is this many of the least gaps.
-const STREAMED_FROM_GAPS: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Wave {
@@ -27,8 +21,6 @@ pub(crate) struct Wave {
     /// When the first entry of this round arrived, and the first cut.
     pub first_entry_at: Option<Time>,
     pub cut_at: Option<Time>,
-    /// When the last round's or this round's first cut arrived.
-    beat_at: Time,
     /// When that cut said that the next wave should start.
     next_at: Option<Time>,
     /// The periods of the last few waves, newest first.
@@ -54,27 +46,6 @@ impl Wave {
         self.periods.into_iter().max().unwrap_or_default()
     }
 
-    /// When the cut of a streamed wave is due. `None` if the wave is light, or the rounds have paused.
-    pub fn streams_until(&self, base: &Base) -> Option<Time> {
-        let (cx, period) = (&base.cx, self.period());
-        let is_heavy = !cx.grid.is_flat() && period > cx.tuning.wave_gap_min * STREAMED_FROM_GAPS;
-        let is_beating = self.beat_at + base.pace.patience() * 2 + period > base.pace.round_at;
-        let due_at = (self.beat_at + period).saturating_sub(base.pace.trips.far / 2);
-        (is_heavy && is_beating && cx.tuning.stream_percent > 0).then_some(due_at)
-    }
-
-    /// The first time from `at` on at which this node's row signs, if the wave is streamed.
-    pub fn row_turn(&self, base: &Base, at: Time) -> Option<Time> {
-        let (cx, pace, period) = (&base.cx, &base.pace, self.period());
-        // Neighbouring rows share a region, so a stride takes the regions in turn.
-        let place = (cx.row() as f64 * 0.618).fract();
-        let window = period.mul_f64(place * f64::from(cx.tuning.stream_percent.min(100)) / 100.0);
-        let spreading = pace.trips.far / 2 + pace.trips.near + pace.linger() * 2;
-        let phase = (self.streams_until(base)? + period * 8).saturating_sub(spreading + window);
-        let since = (at.as_nanos() as i128 - phase.as_nanos() as i128).rem_euclid(period.as_nanos() as i128);
-        Some(at + (period - Duration::from_nanos(since as u64)))
-    }
-
     pub fn note_entry(&mut self, base: &Base, seq: Seq) {
         if seq == seq_of(base.round()) {
             self.first_entry_at.get_or_insert(base.cx.now);
@@ -82,7 +53,7 @@ impl Wave {
     }
 
     pub fn note_cut(&mut self, now: Time, wave_in: Duration) {
-        self.beat_at = *self.cut_at.get_or_insert(now);
+        self.cut_at.get_or_insert(now);
         self.next_at.get_or_insert(now + wave_in);
     }
 
@@ -97,8 +68,7 @@ impl Wave {
     pub fn note_snapshot(&mut self, base: &Base, old: &Snapshot) {
         let (new, now) = (base.kernel.snapshot(), base.cx.now);
         let changed = || new.slots().filter(|(slot, seq, _)| *seq > old.view.seq(*slot));
-        let slack = Round::from(self.streams_until(base).is_some());
-        let is_in_time = |seq: Seq| round_of(seq) + slack >= new.round();
+        let is_in_time = |seq: Seq| round_of(seq) >= new.round();
         // If most were late, it was the cut that was.
         let was_cut_late =
             changed().filter(|(_, seq, _)| is_in_time(*seq)).count() * 2 < changed().count();
