@@ -61,7 +61,7 @@ pub(crate) struct PeerSettings {
 
 impl Default for PeerSettings {
     fn default() -> Self {
-        Self { listen: None, datagrams: true, bulk_nice: 10 }
+        Self { listen: None, datagrams: true, bulk_nice: 5 }
     }
 }
 
