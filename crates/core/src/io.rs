@@ -150,6 +150,9 @@ pub struct Tuning {
     pub wave_bytes_per_second: u64,
     /// Waves begin at least this far apart, and up to three times as far if they have many entries.
     pub wave_gap_min: Duration,
+    /// A relay spreads its bundles over this much of the time that their bytes take at
+    /// `wave_bytes_per_second`. More means faster scans and slower updates.
+    pub relay_percent: u8,
     /// In a large cluster, a hub gathers scans for this long. Longer means fewer messages and slower
     /// scans.
     pub poll_gap: Duration,
@@ -181,6 +184,7 @@ impl Default for Tuning {
         Self {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
+            relay_percent: 50,
             poll_gap: Duration::from_millis(10),
             poll_block: 75,
             flat_voters_max: 12,

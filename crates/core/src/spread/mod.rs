@@ -6,6 +6,7 @@
 
 mod delta;
 mod evidence;
+mod outbox;
 mod pool;
 mod relay;
 mod sources;

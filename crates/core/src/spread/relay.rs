@@ -7,6 +7,7 @@ use std::time::Duration;
 use stillframe_kernel::Held;
 
 use super::delta::whole;
+use super::outbox::Outbox;
 use super::{Pool, Wave, may_spread};
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::lattice::{Round, Seq, seq_of};
@@ -29,6 +30,7 @@ pub(crate) struct Relay {
     /// Each row mate's newest entry that has yet to be passed on.
     pending: BTreeMap<NodeId, (Pushed, Arc<Held>)>,
     pending_since: Option<Time>,
+    outbox: Outbox,
     sent_at: Time,
     /// How many times it has sent in which round.
     bundles: (Round, u32),
@@ -118,6 +120,7 @@ impl Relay {
     }
 
     pub fn advance(&mut self, base: &mut Base, pool: &mut Pool, wave: &Wave) {
+        self.outbox.advance(&mut base.cx);
         let (round, view) = (base.round(), &base.kernel.snapshot().view);
         self.pending.retain(|slot, (pushed, _)| {
             let relayed = self.relayed.get(slot).map_or(0, |(seq, ..)| *seq);
@@ -153,7 +156,7 @@ impl Relay {
         if base.cx.is_due(send_at) {
             let entries = self.pending.extract_if(.., |slot, _| ready.contains(*slot));
             let entries = entries.map(|(_, entry)| entry).collect();
-            self.send_bundles(base, pool, entries);
+            self.send_bundles(base, pool, wave, entries);
         }
     }
 
@@ -161,12 +164,17 @@ impl Relay {
         &mut self,
         base: &mut Base,
         pool: &mut Pool,
+        wave: &Wave,
         entries: Vec<(Pushed, Arc<Held>)>,
     ) {
         (self.pending_since, self.sent_at) = (None, base.cx.now);
         Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng);
         let (to, round) = (self.subscribers(base), base.round());
         self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });
+        let all_bytes: usize = entries.iter().map(|(pushed, _)| pushed.bytes.len()).sum();
+        let window = base.cx.time_for(all_bytes * base.cx.grid.rows()).min(wave.period())
+            * u32::from(base.cx.tuning.relay_percent)
+            / 100;
         let (mut bundle, mut bytes) = (Vec::new(), 0);
         for (pushed, held) in entries {
             if held.verdict() != Some(true) {
@@ -178,12 +186,13 @@ impl Relay {
             bytes += pushed.bytes.len() + ENTRY_OVERHEAD_BYTES;
             bundle.push(pushed);
             if bytes >= BUNDLE_BYTES_MAX {
-                base.cx.send_all(to.clone(), Message::Bundle(std::mem::take(&mut bundle)));
+                let message = Message::Bundle(std::mem::take(&mut bundle));
+ self.outbox.push(&mut base.cx, to.clone(), message, window);
                 bytes = 0;
             }
         }
         if !bundle.is_empty() {
-            base.cx.send_all(to, Message::Bundle(bundle));
+            self.outbox.push(&mut base.cx, to, Message::Bundle(bundle), window);
         }
     }
 }
