@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::base::Base;
 use crate::{Message, NodeId, Time};
 
-/// A link is slow if even the nearer of its usual round trips takes this long.
+/// A link is slow if even its quickest round trip takes this long.
 const SLOW_FROM: Duration = Duration::from_millis(50);
 const SAID_FOR: Duration = Duration::from_secs(60);
 
@@ -28,7 +28,7 @@ impl Slowness {
     /// Call this when a round begins, so that an idle fleet says nothing.
     pub fn note_round(&mut self, base: &mut Base) {
         let (trips, now) = (base.pace.trips, base.cx.now);
-        if trips.near.min(trips.far) >= SLOW_FROM && now >= self.say_at {
+        if trips.least >= SLOW_FROM && now >= self.say_at {
             self.say_at = now + SAID_FOR / 3;
             base.cx.send_all(base.cx.roster.voters().iter().collect(), Message::Slow);
         }

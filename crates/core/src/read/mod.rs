@@ -25,6 +25,8 @@ use crate::context::Context;
 pub(crate) struct RoundTrips {
     pub far: Duration,
     pub near: Duration,
+    /// The quickest of late. A busy machine has some quick ones, and a slow link has none.
+    pub least: Duration,
 }
 
 /// How long a hub gathers scans. A small cluster can afford less, but gains little by it unless its

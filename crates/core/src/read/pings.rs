@@ -30,7 +30,9 @@ impl Pings {
         let (far, near) = (self.far.usual(), self.near.usual());
         let far = if self.far.is_empty() { near } else { far };
         // A few slow row mates must not make this node wait as if it were slow itself.
-        RoundTrips { far, near: if near > far * 2 { self.near.least().min(far) } else { near } }
+        let near = if near > far * 2 { self.near.least().min(far) } else { near };
+        let least = self.near.least().min(self.far.least());
+        RoundTrips { far, near, least: if self.far.is_full() { least } else { Duration::ZERO } }
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
