@@ -158,6 +158,8 @@ pub struct Tuning {
     pub poll_gap: Duration,
     /// A hub asks about this many voters at most. All members must agree on it.
     pub poll_block: usize,
+    /// The hubs that share a block's scanners. More means less work for each, and more for the voters.
+    pub hubs_per_block: std::num::NonZeroUsize,
     /// Up to this many voters, everyone talks to everyone. All members must agree on it.
     pub flat_voters_max: usize,
     /// A wave with at least this many bytes of values is stored as one shard a voter.
@@ -184,9 +186,10 @@ impl Default for Tuning {
         Self {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
-            relay_percent: 50,
+            relay_percent: 0,
             poll_gap: Duration::from_millis(10),
             poll_block: 75,
+            hubs_per_block: std::num::NonZeroUsize::MIN,
             flat_voters_max: 12,
             code_from_bytes: 24 << 10,
             patience_min: Duration::from_millis(150),

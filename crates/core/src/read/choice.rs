@@ -7,12 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::context::{Context, doubled};
+use crate::context::{Budget, Context, doubled};
 use crate::{NodeId, Time};
 
 /// Each further loss makes the rest four times as long.
 const REST: Duration = Duration::from_secs(1);
 const REST_MAX: Duration = Duration::from_secs(300);
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Default)]
 struct Record {
@@ -28,6 +29,10 @@ struct Block {
     silences: usize,
     /// The most answers that the block has lately given to one poll in time.
     usual: usize,
+    /// The best-ranked hub that no other beat in the last poll that brought anything.
+    winner: Option<NodeId>,
+    /// Sweeps of many hubs at once.
+    sweeping: Budget,
 }
 
 pub(super) struct Choice {
@@ -50,8 +55,10 @@ impl Choice {
         cx: &'a Context,
         block: usize,
     ) -> impl Iterator<Item = NodeId> + 'a {
-        let (hubs, rests) =
-            (cx.grid.hubs(block), |hub: &NodeId| self.record(*hub).rests_until > cx.now);
+        // Rows differ in where they begin, so that several hubs share the work.
+        let (all, first) = (cx.grid.hubs(block), cx.row() % cx.tuning.hubs_per_block);
+        let hubs = all.clone().skip(first).chain(all.take(first));
+        let rests = |hub: &NodeId| self.record(*hub).rests_until > cx.now;
         hubs.clone().filter(move |hub| !rests(hub)).chain(hubs.filter(rests))
     }
 
@@ -62,7 +69,9 @@ impl Choice {
         }
         let mut ranked = self.ranked(cx, block);
         let first = ranked.next().expect("a block has members");
+        let winner = self.blocks[block].winner.filter(|hub| *hub != first);
         let second = match self.blocks[block].silences {
+            _ if winner.is_some() => winner,
             0 | 1 if self.record(first).owed == 0 => None,
             0 | 1 => ranked.take(8).min_by_key(|hub| self.record(*hub).owed > 0),
             silences => ranked.nth((silences - 2) % 7),
@@ -81,9 +90,19 @@ impl Choice {
 
     /// `answers` is what the block's first hub brought in time.
     pub fn note_first(&mut self, block: usize, answers: usize) {
-        let Block { silences, usual } = &mut self.blocks[block];
+        let Block { silences, usual, .. } = &mut self.blocks[block];
         *silences = if answers == 0 { *silences + 1 } else { 0 };
         *usual = answers.max(*usual * 7 / 8);
+    }
+
+    pub fn note_winner(&mut self, block: usize, hub: Option<NodeId>) {
+        self.blocks[block].winner = hub;
+    }
+
+    /// Liars may hold all the first places, and trying them in turn would take seconds. But if the fleet is
+    /// only overloaded, a sweep makes it worse, so they are rare.
+    pub fn take_sweep(&mut self, now: Time, block: usize) -> bool {
+        self.blocks[block].sweeping.try_spend(now, SWEEP_EVERY, SWEEP_EVERY)
     }
 
     pub fn note_held(&mut self, hub: NodeId) {

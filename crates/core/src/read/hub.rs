@@ -123,10 +123,8 @@ impl Hub {
             _ if !cx.grid.is_flat() && self.waiting.values().all(|request| request.idle) => {
                 IDLE_GAP
             }
-            0..8 if is_backed_up => gap * 4,
-            0 => gap,
-            1..8 if is_popular => gap,
-            1..4 => gap * 3,
+            rank if rank < cx.tuning.hubs_per_block.get() || is_popular => gap * if is_backed_up { 4 } else { 1 },
+            ..4 => gap * 3,
             4..8 => gap * 5,
             _ => gap * 16,
         }
@@ -177,9 +175,12 @@ impl Hub {
             question.wait = question.wait.max(cx.now.saturating_sub(question.asked_at) * 2);
         }
         let is_late = cx.is_due(question.asked_at + question.wait);
-        let is_due = count > question.reported
-            && ((is_late && (question.half_at.is_some() || question.wait > OPEN_FOR / 32)) || marks.iter().any(|mark| (question.reported + 1..=count).contains(mark)));
-        let usable: usize = question.stated.range(..=held).map(|(_, voters)| voters.len()).sum();
+        let is_overdue = is_late && (question.half_at.is_some() || question.wait > OPEN_FOR / 32);
+        let is_at_mark = marks.iter().any(|mark| (question.reported + 1..=count).contains(mark));
+        let is_due = count > question.reported && (is_overdue || is_at_mark);
+        // Votes for the next round are no reason to report again: its certificate is about to come.
+        let near = question.stated.iter().filter(|(voted, _)| voted.round <= held.round + 2);
+        let usable: usize = near.map(|(_, voters)| voters.len()).sum();
         for index in 0..question.scanners.len() {
             let (scanner, Some(request)) = question.scanners[index] else { continue };
             let is_own = scanner == cx.me;

@@ -275,13 +275,19 @@ impl Scanner {
             let size = cx.grid.block_members(block).len();
             let is_short = answers == 0 || self.choice.is_short(block, answers);
             let is_needy = is_short || (step > 0 && answers < size && !poll.request.idle);
-            if is_needy && may_spend && (poll.quorum_at.is_none() || step > 0) {
+            // No answer has come from hubs that were asked long ago, nor from those asked since.
+            let is_blind = step > 0 && !poll.request.idle && answers * 3 < size && poll.quorum_at.is_none();
+            if is_blind && !cx.grid.is_flat() && self.choice.take_sweep(cx.now, block) {
+                let untried =
+                    self.choice.ranked(cx, block).filter(|hub| asks().all(|ask| ask.hub != *hub));
+                picks.extend(untried.take(size / 3 + 2).map(|hub| (block, hub)));
+            } else if is_needy && may_spend && (poll.quorum_at.is_none() || step > 0) {
                 let untried =
                     self.choice.ranked(cx, block).filter(|hub| asks().all(|ask| ask.hub != *hub));
                 let count = if step == 0 || poll.request.idle { 2 } else { 4 };
                 picks.extend(untried.take(count).map(|hub| (block, hub)));
                 cost += count;
-                if step >= 2 && !poll.request.idle {
+                if step >= 3 && !poll.request.idle {
                     picks.push((block, cx.me));
                     cost += size / 16;
                 }
@@ -335,6 +341,7 @@ impl Scanner {
             let margin = if poll.hedges > 1 { 0 } else { cx.grid.block_members(block).len() / 8 };
             // A hub is busier than its challengers, so in a fleet that is late throughout it is the latest.
             let is_slow = is_calm && self.choice.is_slow(block);
+            let mut winner = None;
             for ask in asks() {
                 let beats = |other: &Ask| {
                     other.right.iter().filter(|place| !ask.right.contains(*place)).count() > margin
@@ -342,9 +349,15 @@ impl Scanner {
                 };
                 if asks().any(beats) {
                     self.choice.note_loss(cx, block, ask.hub);
-                } else if !ask.timely.is_empty() {
-                    self.choice.note_held(ask.hub);
+                } else if !ask.right.is_empty() {
+                    winner.get_or_insert(ask.hub);
+                    if !ask.timely.is_empty() {
+                        self.choice.note_held(ask.hub);
+                    }
                 }
+            }
+            if asks().next().is_some() {
+                self.choice.note_winner(block, winner.filter(|hub| *hub != cx.me));
             }
         }
     }
