@@ -72,7 +72,6 @@ struct TuningSettings {
     wave_gap_min_ms: Option<u32>,
     code_from_bytes: Option<usize>,
     poll_gap_ms: Option<u32>,
-    hubs_per_block: Option<NonZeroUsize>,
     relay_percent: Option<u8>,
     poll_block: Option<NonZeroUsize>,
     cutter_rounds: Option<NonZeroU64>,
@@ -132,7 +131,6 @@ impl Settings {
         set(&mut tuning.patience_min, given.patience_min_ms.map(|given| ms(given.get())));
         set(&mut tuning.checkpoint_after_bytes, given.checkpoint_after_bytes);
         set(&mut tuning.leaderless, given.leaderless);
-        set(&mut tuning.hubs_per_block, given.hubs_per_block);
         set(&mut tuning.relay_percent, given.relay_percent);
         set(&mut tuning.code_from_bytes, given.code_from_bytes);
         set(&mut tuning.cutter_rounds, given.cutter_rounds);

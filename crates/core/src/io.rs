@@ -151,15 +151,14 @@ pub struct Tuning {
     /// Waves begin at least this far apart, and up to three times as far if they have many entries.
     pub wave_gap_min: Duration,
     /// A relay spreads its bundles over this much of the time that their bytes take at
-    /// `wave_bytes_per_second`. More means faster scans and slower updates.
+    /// `wave_bytes_per_second`. At 40, scan p99 on the fleet fell by a few percent and updates
+    /// took 30 ms longer, so it is off. Turn it on where links queue deeply (journal/pacing-waves.md).
     pub relay_percent: u8,
     /// In a large cluster, a hub gathers scans for this long. Longer means fewer messages and slower
     /// scans.
     pub poll_gap: Duration,
     /// A hub asks about this many voters at most. All members must agree on it.
     pub poll_block: usize,
-    /// The hubs that share a block's scanners. More means less work for each, and more for the voters.
-    pub hubs_per_block: std::num::NonZeroUsize,
     /// Up to this many voters, everyone talks to everyone. All members must agree on it.
     pub flat_voters_max: usize,
     /// A wave with at least this many bytes of values is stored as one shard a voter.
@@ -187,9 +186,8 @@ impl Default for Tuning {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
             relay_percent: 0,
-            poll_gap: Duration::from_millis(10),
+            poll_gap: Duration::from_millis(20),
             poll_block: 75,
-            hubs_per_block: std::num::NonZeroUsize::MIN,
             flat_voters_max: 12,
             code_from_bytes: 24 << 10,
             patience_min: Duration::from_millis(150),

@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::hubs_per_block;
 use crate::context::{Budget, Context, doubled};
 use crate::{NodeId, Time};
 
 /// Each further loss makes the rest four times as long.
 const REST: Duration = Duration::from_secs(1);
 const REST_MAX: Duration = Duration::from_secs(300);
-const SWEEP_EVERY: Duration = Duration::from_secs(5);
+const SWEEP_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default)]
 struct Record {
@@ -29,7 +30,7 @@ struct Block {
     silences: usize,
     /// The most answers that the block has lately given to one poll in time.
     usual: usize,
-    /// The best-ranked hub that no other beat in the last poll that brought anything.
+    /// The hub that last served well. It goes with any other that is tried first.
     winner: Option<NodeId>,
     /// Sweeps of many hubs at once.
     sweeping: Budget,
@@ -56,14 +57,14 @@ impl Choice {
         block: usize,
     ) -> impl Iterator<Item = NodeId> + 'a {
         // Rows differ in where they begin, so that several hubs share the work.
-        let (all, first) = (cx.grid.hubs(block), cx.row() % cx.tuning.hubs_per_block);
+        let (all, first) = (cx.grid.hubs(block), cx.row() % hubs_per_block(cx));
         let hubs = all.clone().skip(first).chain(all.take(first));
         let rests = |hub: &NodeId| self.record(*hub).rests_until > cx.now;
         hubs.clone().filter(move |hub| !rests(hub)).chain(hubs.filter(rests))
     }
 
     /// The hubs that a poll goes to from the start.
-    pub fn pick(&self, cx: &Context, block: usize) -> Vec<NodeId> {
+    pub fn pick(&self, cx: &Context, block: usize, is_trial: bool) -> Vec<NodeId> {
         if cx.grid.is_flat() {
             return vec![cx.me];
         }
@@ -71,12 +72,13 @@ impl Choice {
         let first = ranked.next().expect("a block has members");
         let winner = self.blocks[block].winner.filter(|hub| *hub != first);
         let second = match self.blocks[block].silences {
-            _ if winner.is_some() => winner,
+            0 | 1 if winner.is_some() => None,
+            0 | 1 if is_trial => ranked.next(),
             0 | 1 if self.record(first).owed == 0 => None,
             0 | 1 => ranked.take(8).min_by_key(|hub| self.record(*hub).owed > 0),
             silences => ranked.nth((silences - 2) % 7),
         };
-        [first].into_iter().chain(second).collect()
+        [first].into_iter().chain(winner).chain(second.filter(|hub| Some(*hub) != winner)).collect()
     }
 
     pub fn is_short(&self, block: usize, answers: usize) -> bool {
@@ -95,8 +97,12 @@ impl Choice {
         *usual = answers.max(*usual * 7 / 8);
     }
 
-    pub fn note_winner(&mut self, block: usize, hub: Option<NodeId>) {
-        self.blocks[block].winner = hub;
+    pub fn winner(&self, block: usize) -> Option<NodeId> {
+        self.blocks[block].winner
+    }
+
+    pub fn note_winner(&mut self, block: usize, hub: NodeId) {
+        self.blocks[block].winner = Some(hub);
     }
 
     /// Liars may hold all the first places, and trying them in turn would take seconds. But if the fleet is
@@ -107,6 +113,14 @@ impl Choice {
 
     pub fn note_held(&mut self, hub: NodeId) {
         self.records.entry(hub).and_modify(|record| record.owed = record.owed.saturating_sub(1));
+    }
+
+    /// A hub that brings everything, only slower than another, is not worth trying again soon.
+    pub fn note_sluggish(&mut self, cx: &Context, block: usize, hub: NodeId) {
+        let record = self.records.entry(hub).or_default();
+        record.losses = record.losses.max(2);
+        record.rests_until = record.rests_until.max(cx.now);
+        self.note_loss(cx, block, hub);
     }
 
     pub fn note_loss(&mut self, cx: &Context, block: usize, hub: NodeId) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
 
-use super::{RoundTrips, gap};
+use super::{RoundTrips, gap, hubs_per_block};
 use crate::context::Context;
 use crate::lattice::Height;
 use crate::members::Members;
@@ -53,7 +53,7 @@ pub(super) struct Hub {
     rank: usize,
     waiting: BTreeMap<NodeId, Request>,
     asked_at: Time,
-    /// The scanners of the last question.
+    /// The scanners of the fullest recent question.
     crowd: usize,
     open: VecDeque<Question>,
     /// How many answered the last few questions.
@@ -123,10 +123,10 @@ impl Hub {
             _ if !cx.grid.is_flat() && self.waiting.values().all(|request| request.idle) => {
                 IDLE_GAP
             }
-            rank if rank < cx.tuning.hubs_per_block.get() || is_popular => gap * if is_backed_up { 4 } else { 1 },
+            rank if rank < hubs_per_block(cx) || is_popular => gap * if is_backed_up { 4 } else { 1 },
             ..4 => gap * 3,
             4..8 => gap * 5,
-            _ => gap * 16,
+            _ => gap * 8,
         }
     }
 
@@ -135,7 +135,7 @@ impl Hub {
         let since = cx.now.saturating_sub(std::mem::replace(&mut self.asked_at, cx.now));
         let is_crowded = waiting.len() > 16
             && (since * POLLS_PER_SECOND_MAX).as_secs_f64() * 0.9 < waiting.len() as f64;
-        self.crowd = waiting.len();
+        self.crowd = waiting.len().max(self.crowd * 7 / 8);
         let (number, scanners) =
             (cx.rng.next_u64(), waiting.iter().map(|(id, it)| (*id, it.nonce)));
         let voters = cx.grid.block_members(self.block).to_vec();

@@ -29,11 +29,16 @@ pub(crate) struct RoundTrips {
     pub least: Duration,
 }
 
+/// How many hubs share a block's scanners. More means less work for each, and more for the voters.
+fn hubs_per_block(cx: &Context) -> usize {
+    cx.roster.voters().len().div_ceil(400)
+}
+
 /// How long a hub gathers scans. A small cluster can afford less, but gains little by it unless its
 /// round trips are short too. Slow links need more.
 fn gap(cx: &Context, trips: RoundTrips) -> Duration {
     let most = cx.tuning.poll_gap;
-    let by_size = (most * cx.roster.voters().len() as u32 / 400).min(most);
+    let by_size = (most * (cx.roster.voters().len() * hubs_per_block(cx)) as u32 / 800).min(most);
     if cx.grid.is_flat() {
         return by_size;
     }

@@ -34,6 +34,8 @@ struct Ask {
     /// The places of the voters whose tags were right, and of those that also came in time.
     right: Members,
     timely: Members,
+    /// When it had brought half of its block.
+    half_at: Option<Time>,
     /// The hub answered a later poll instead.
     is_excused: bool,
 }
@@ -43,6 +45,8 @@ struct Poll {
     sent_at: Time,
     /// Each block's first hub comes before its others.
     asks: Vec<Ask>,
+    /// It goes to two hubs of each block, to see whether the first is slower.
+    is_trial: bool,
     hedges: u32,
     hedged_at: Time,
     quorum_at: Option<Time>,
@@ -154,6 +158,15 @@ impl Scanner {
         if cx.now <= ask.at + late {
             ask.timely.extend(usable.iter());
         }
+        let is_good = ask.right.len() * 2 > members.len();
+        if is_good {
+            ask.half_at.get_or_insert(cx.now);
+            // The next polls must not have to find it again.
+            let has_brought = |hub| poll.asks.iter().any(|it| it.hub == hub && it.half_at.is_some());
+            if poll.hedges > 0 && from != cx.me && !self.choice.winner(block).is_some_and(has_brought) {
+                self.choice.note_winner(block, from);
+            }
+        }
         if heard.len() - abstainers < claimed {
             self.singly_until = cx.now + SINGLY_FOR;
             if !std::mem::replace(&mut poll.request.singly, true) && !poll.is_served {
@@ -161,7 +174,7 @@ impl Scanner {
             }
         }
         let earlier = self.polls.range_mut(..at).flat_map(|poll| &mut poll.asks);
-        earlier.filter(|ask| is_its(ask)).for_each(|ask| ask.is_excused |= ask.right.is_empty());
+        earlier.filter(|ask| is_good && is_its(ask)).for_each(|ask| ask.is_excused |= ask.right.is_empty());
         self.crowding =
             if *crowded { (self.crowding + 1).min(32) } else { self.crowding.saturating_sub(1) };
     }
@@ -184,7 +197,7 @@ impl Scanner {
             }
             let poll = &self.polls[at];
             awaits_view |=
-                !poll.request.idle && poll.quorum_at.is_some_and(|at| cx.is_due(at + wait));
+                !poll.request.idle && poll.quorum_at.is_some_and(|at| cx.is_due(at + poll.late(cx, trips)));
         }
         if std::mem::replace(&mut board.notices().awaits_view, awaits_view) != awaits_view {
             cx.outputs.push_back(Output::Wake);
@@ -226,7 +239,7 @@ impl Scanner {
             return;
         }
         if is_full {
-            self.end(cx, self.polls.len() - 1);
+            self.end(cx, trips, self.polls.len() - 1);
         }
         let is_census = cx.now >= self.census_at;
         if is_census {
@@ -238,18 +251,24 @@ impl Scanner {
             thorough: is_census || cx.now < self.thorough_until,
             idle,
         };
+        // Busy machines slow pings too, so what is left over is the hubs' doing.
+        let expected = trips.far + trips.near * 2 + gap(cx, trips) + Duration::from_millis(4);
+        let is_trial = !idle
+            && self.took.usual() > expected
+            && self.hedging.try_spend(cx.now, HEDGES_PER_BLOCK_EVERY, Duration::ZERO);
         let (sent_at, asks) = (cx.now, Vec::new());
         let mut poll = Poll {
             request,
             sent_at,
             asks,
+            is_trial,
             hedges: 0,
             hedged_at: sent_at,
             quorum_at: None,
             is_served: false,
         };
         let picks = (0..cx.grid.blocks())
-            .flat_map(|at| self.choice.pick(cx, at).into_iter().map(move |hub| (at, hub)));
+            .flat_map(|at| self.choice.pick(cx, at, is_trial).into_iter().map(move |hub| (at, hub)));
         poll.ask(cx, &Vec::from_iter(picks), &mut self.own_asks);
         self.polls.push_back(poll);
         if !idle {
@@ -287,10 +306,10 @@ impl Scanner {
                 let count = if step == 0 || poll.request.idle { 2 } else { 4 };
                 picks.extend(untried.take(count).map(|hub| (block, hub)));
                 cost += count;
-                if step >= 3 && !poll.request.idle {
-                    picks.push((block, cx.me));
-                    cost += size / 16;
-                }
+            }
+            if is_needy && may_spend && step >= 2 && !poll.request.idle {
+                picks.push((block, cx.me));
+                cost += size / 16;
             }
             // A voter that stated too high a vote may have been the one that a quorum was waiting for.
             if answers == 0 || step > 0 || cx.grid.is_flat() {
@@ -321,11 +340,11 @@ impl Scanner {
             if !cx.is_due(ends_at) {
                 return;
             }
-            self.end(cx, 0);
+            self.end(cx, trips, 0);
         }
     }
 
-    fn end(&mut self, cx: &Context, at: usize) {
+    fn end(&mut self, cx: &Context, trips: RoundTrips, at: usize) {
         let Some(poll) = self.polls.remove(at) else { return };
         self.freshness.end_poll(poll.request.nonce);
         let blocks = cx.grid.blocks();
@@ -347,8 +366,14 @@ impl Scanner {
                     other.right.iter().filter(|place| !ask.right.contains(*place)).count() > margin
                         || (is_slow && ask.timely.is_empty() && !other.timely.is_empty())
                 };
+                let outruns = |other: &Ask| {
+                    let times = other.half_at.zip(ask.half_at).filter(|_| other.at == ask.at);
+                    times.is_some_and(|(other, own)| other + gap(cx, trips) < own)
+                };
                 if asks().any(beats) {
                     self.choice.note_loss(cx, block, ask.hub);
+                } else if poll.is_trial && winner.is_none() && asks().any(outruns) {
+                    self.choice.note_sluggish(cx, block, ask.hub);
                 } else if !ask.right.is_empty() {
                     winner.get_or_insert(ask.hub);
                     if !ask.timely.is_empty() {
@@ -356,8 +381,8 @@ impl Scanner {
                     }
                 }
             }
-            if asks().next().is_some() {
-                self.choice.note_winner(block, winner.filter(|hub| *hub != cx.me));
+            if let Some(hub) = winner.filter(|hub| *hub != cx.me) {
+                self.choice.note_winner(block, hub);
             }
         }
     }
@@ -382,7 +407,7 @@ impl Poll {
         for &(block, hub) in hubs {
             if self.asks.iter().all(|ask| (ask.block, ask.hub) != (block, hub)) {
                 let (right, timely) = Default::default();
-                self.asks.push(Ask { block, hub, at: cx.now, right, timely, is_excused: false });
+                self.asks.push(Ask { block, hub, at: cx.now, right, timely, half_at: None, is_excused: false });
             }
             own.extend((hub == cx.me).then_some((block, self.request)));
         }

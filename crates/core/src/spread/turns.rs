@@ -47,7 +47,7 @@ fn is_turn(base: &Base, slot: NodeId, round: Round, bytes: usize) -> bool {
     let unforeseen = if is_known { 0 } else { bytes * cx.roster.faults() };
     let cost = cx.time_for(unforeseen.max(total(&large) * LARGE_SHARE_INVERSE));
     // A cycle must be short enough for its owners to stay busy.
-    let cycle = (cost.div_duration_f64(period).round() as u64).clamp(1, BUSY_WITHIN_ROUNDS * 3 / 4);
+    let cycle = (cost.div_duration_f64(period).ceil() as u64).clamp(1, BUSY_WITHIN_ROUNDS * 3 / 4);
     // A stride spreads evenly spaced slots over the cycle.
     let phase = (u64::from(slot).wrapping_mul(0x9e37_79b9) as u32 as u64 * cycle) >> u32::BITS;
     round % cycle == phase
