@@ -71,7 +71,11 @@ impl Cutter {
         let step = base.pace.step();
         // A cut that has no seal, and whose entries cannot be had in all that time, has some that did
         // not spread.
-        if voter.first_vote_at.is_none() && base.round() > 8 && stock.batches.is_gathering() && cuts.first.is_some_and(|(at, _)| base.cx.is_due(at + step)) {
+        if voter.first_vote_at.is_none()
+            && base.round() > 8
+            && stock.batches.is_gathering()
+            && cuts.first.is_some_and(|(at, _)| base.cx.is_due(at + step))
+        {
             base.pace.note_trouble(base.cx.now);
         }
         let due_at = match (voter.first_vote_at, cuts.first) {

@@ -66,15 +66,7 @@ impl Hub {
         let size = [cx.grid.block_members(block).len(); 4];
         let (waiting, open) = Default::default();
         let rank = if cx.grid.is_flat() { 0 } else { rank };
-        Self {
-            block,
-            rank,
-            waiting,
-            asked_at: Time::ZERO,
-            crowd: 0,
-            open,
-            total: size,
-        }
+        Self { block, rank, waiting, asked_at: Time::ZERO, crowd: 0, open, total: size }
     }
 
     /// A scanner's newer nonce serves its older scans too.
@@ -123,7 +115,9 @@ impl Hub {
             _ if !cx.grid.is_flat() && self.waiting.values().all(|request| request.idle) => {
                 IDLE_GAP
             }
-            rank if rank < hubs_per_block(cx) || is_popular => gap * if is_backed_up { 4 } else { 1 },
+            rank if rank < hubs_per_block(cx) || is_popular => {
+                gap * if is_backed_up { 4 } else { 1 }
+            }
             ..4 => gap * 3,
             4..8 => gap * 5,
             _ => gap * 8,

@@ -23,6 +23,7 @@ const HEDGE_AFTER_MAX: Duration = Duration::from_millis(500);
 /// Hedges may cost, over time, a fifth as many messages as five polls a second do.
 const HEDGES_PER_BLOCK_EVERY: Duration = Duration::from_secs(1);
 const HEDGES_SAVED: Duration = Duration::from_secs(8);
+const TRIAL_EVERY: Duration = Duration::from_secs(2);
 const UNSERVED_MAX: usize = 16;
 const KEPT_MAX: usize = 64;
 
@@ -59,6 +60,7 @@ pub(super) struct Scanner {
     polls: VecDeque<Poll>,
     choice: Choice,
     hedging: Budget,
+    trials: Budget,
     /// How long polls take to get a quorum's answers.
     took: Samples<9>,
     /// Up by one for each report from a crowded hub, and down for each other.
@@ -79,6 +81,7 @@ impl Scanner {
             polls: VecDeque::new(),
             choice: Choice::new(cx),
             hedging: Budget::default(),
+            trials: Budget::default(),
             took: Samples::default(),
             crowding: 0,
             polled_at: Time::ZERO,
@@ -162,8 +165,12 @@ impl Scanner {
         if is_good {
             ask.half_at.get_or_insert(cx.now);
             // The next polls must not have to find it again.
-            let has_brought = |hub| poll.asks.iter().any(|it| it.hub == hub && it.half_at.is_some());
-            if poll.hedges > 0 && from != cx.me && !self.choice.winner(block).is_some_and(has_brought) {
+            let has_brought =
+                |hub| poll.asks.iter().any(|it| it.hub == hub && it.half_at.is_some());
+            if poll.hedges > 0
+                && from != cx.me
+                && !self.choice.winner(block).is_some_and(has_brought)
+            {
                 self.choice.note_winner(block, from);
             }
         }
@@ -174,7 +181,9 @@ impl Scanner {
             }
         }
         let earlier = self.polls.range_mut(..at).flat_map(|poll| &mut poll.asks);
-        earlier.filter(|ask| is_good && is_its(ask)).for_each(|ask| ask.is_excused |= ask.right.is_empty());
+        earlier
+            .filter(|ask| is_good && is_its(ask))
+            .for_each(|ask| ask.is_excused |= ask.right.is_empty());
         self.crowding =
             if *crowded { (self.crowding + 1).min(32) } else { self.crowding.saturating_sub(1) };
     }
@@ -196,8 +205,8 @@ impl Scanner {
                 self.hedge(cx, at);
             }
             let poll = &self.polls[at];
-            awaits_view |=
-                !poll.request.idle && poll.quorum_at.is_some_and(|at| cx.is_due(at + poll.late(cx, trips)));
+            awaits_view |= !poll.request.idle
+                && poll.quorum_at.is_some_and(|at| cx.is_due(at + poll.late(cx, trips)));
         }
         if std::mem::replace(&mut board.notices().awaits_view, awaits_view) != awaits_view {
             cx.outputs.push_back(Output::Wake);
@@ -255,7 +264,7 @@ impl Scanner {
         let expected = trips.far + trips.near * 2 + gap(cx, trips) + Duration::from_millis(4);
         let is_trial = !idle
             && self.took.usual() > expected
-            && self.hedging.try_spend(cx.now, HEDGES_PER_BLOCK_EVERY, Duration::ZERO);
+            && self.trials.try_spend(cx.now, TRIAL_EVERY, TRIAL_EVERY * 2);
         let (sent_at, asks) = (cx.now, Vec::new());
         let mut poll = Poll {
             request,
@@ -267,8 +276,9 @@ impl Scanner {
             quorum_at: None,
             is_served: false,
         };
-        let picks = (0..cx.grid.blocks())
-            .flat_map(|at| self.choice.pick(cx, at, is_trial).into_iter().map(move |hub| (at, hub)));
+        let picks = (0..cx.grid.blocks()).flat_map(|at| {
+            self.choice.pick(cx, at, is_trial).into_iter().map(move |hub| (at, hub))
+        });
         poll.ask(cx, &Vec::from_iter(picks), &mut self.own_asks);
         self.polls.push_back(poll);
         if !idle {
@@ -295,7 +305,8 @@ impl Scanner {
             let is_short = answers == 0 || self.choice.is_short(block, answers);
             let is_needy = is_short || (step > 0 && answers < size && !poll.request.idle);
             // No answer has come from hubs that were asked long ago, nor from those asked since.
-            let is_blind = step > 0 && !poll.request.idle && answers * 3 < size && poll.quorum_at.is_none();
+            let is_blind =
+                step > 0 && !poll.request.idle && answers * 3 < size && poll.quorum_at.is_none();
             if is_blind && !cx.grid.is_flat() && self.choice.take_sweep(cx.now, block) {
                 let untried =
                     self.choice.ranked(cx, block).filter(|hub| asks().all(|ask| ask.hub != *hub));
@@ -323,7 +334,8 @@ impl Scanner {
     /// Ends the polls that are served or needless, once their hubs have had their time.
     fn retire(&mut self, cx: &mut Context, trips: RoundTrips) {
         while let Some(poll) = self.polls.front() {
-            let (asked_at, late) = (poll.asks.iter().map(|ask| ask.at).max(), poll.wait(cx, trips, self.took.usual()));
+            let (asked_at, late) =
+                (poll.asks.iter().map(|ask| ask.at).max(), poll.wait(cx, trips, self.took.usual()));
             let (asked_at, is_race) =
                 (asked_at.unwrap_or_default(), poll.asks.len() > cx.grid.blocks());
             let ends_at = match poll.is_served {
@@ -407,7 +419,15 @@ impl Poll {
         for &(block, hub) in hubs {
             if self.asks.iter().all(|ask| (ask.block, ask.hub) != (block, hub)) {
                 let (right, timely) = Default::default();
-                self.asks.push(Ask { block, hub, at: cx.now, right, timely, half_at: None, is_excused: false });
+                self.asks.push(Ask {
+                    block,
+                    hub,
+                    at: cx.now,
+                    right,
+                    timely,
+                    half_at: None,
+                    is_excused: false,
+                });
             }
             own.extend((hub == cx.me).then_some((block, self.request)));
         }

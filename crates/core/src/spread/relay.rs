@@ -187,7 +187,7 @@ impl Relay {
             bundle.push(pushed);
             if bytes >= BUNDLE_BYTES_MAX {
                 let message = Message::Bundle(std::mem::take(&mut bundle));
- self.outbox.push(&mut base.cx, to.clone(), message, window);
+                self.outbox.push(&mut base.cx, to.clone(), message, window);
                 bytes = 0;
             }
         }
