@@ -97,10 +97,8 @@ impl Publisher {
         let spaced_at =
             self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + wave.period() * 2 / 3);
         // Alone it would cost a message to every node, and be too late for the cut.
-        let is_late = |at: Time| {
-            ready_at.max(spaced_at)
-                > at.max(wave.starts_at) + base.pace.linger() + base.pace.quorum()
-        };
+        let is_late =
+            |at: Time| ready_at.max(spaced_at) > at.max(wave.starts_at) + base.pace.linger();
         let has_missed = wave.cut_at.is_some()
             || (!base.cx.grid.is_flat() && wave.first_entry_at.is_some_and(is_late));
         let latest = ready_at + base.pace.patience();

@@ -30,6 +30,8 @@ struct Block {
     silences: usize,
     /// The most answers that the block has lately given to one poll in time.
     usual: usize,
+    /// Polls on end that the first hub served, but more slowly than pings explain.
+    sluggish: usize,
     /// The hub that last served well. It goes with any other that is tried first.
     winner: Option<NodeId>,
     /// Sweeps of many hubs at once.
@@ -73,7 +75,7 @@ impl Choice {
         let winner = self.blocks[block].winner.filter(|hub| *hub != first);
         let second = match self.blocks[block].silences {
             0 | 1 if winner.is_some() => None,
-            0 | 1 if is_trial => ranked.next(),
+            0 | 1 if is_trial && self.is_sluggish(block) => ranked.next(),
             0 | 1 if self.record(first).owed == 0 => None,
             0 | 1 => ranked.take(8).min_by_key(|hub| self.record(*hub).owed > 0),
             silences => ranked.nth((silences - 2) % 7),
@@ -95,6 +97,19 @@ impl Choice {
         let Block { silences, usual, .. } = &mut self.blocks[block];
         *silences = if answers == 0 { *silences + 1 } else { 0 };
         *usual = answers.max(*usual * 7 / 8);
+    }
+
+    pub fn note_speed(&mut self, block: usize, was_sluggish: bool) {
+        let sluggish = &mut self.blocks[block].sluggish;
+        *sluggish = if was_sluggish { *sluggish + 1 } else { 0 };
+    }
+
+    pub fn is_sluggish(&self, block: usize) -> bool {
+        self.blocks[block].sluggish >= 4
+    }
+
+    pub fn has_sluggish(&self) -> bool {
+        (0..self.blocks.len()).any(|block| self.is_sluggish(block))
     }
 
     pub fn winner(&self, block: usize) -> Option<NodeId> {
@@ -131,6 +146,6 @@ impl Choice {
             record.losses += 1;
             record.owed = 1 << record.losses.min(6);
         }
-        self.blocks[block].silences = 0;
+        (self.blocks[block].silences, self.blocks[block].sluggish) = (0, 0);
     }
 }

@@ -23,7 +23,7 @@ const HEDGE_AFTER_MAX: Duration = Duration::from_millis(500);
 /// Hedges may cost, over time, a fifth as many messages as five polls a second do.
 const HEDGES_PER_BLOCK_EVERY: Duration = Duration::from_secs(1);
 const HEDGES_SAVED: Duration = Duration::from_secs(8);
-const TRIAL_EVERY: Duration = Duration::from_secs(2);
+const TRIAL_EVERY: Duration = Duration::from_secs(1);
 const UNSERVED_MAX: usize = 16;
 const KEPT_MAX: usize = 64;
 
@@ -260,10 +260,8 @@ impl Scanner {
             thorough: is_census || cx.now < self.thorough_until,
             idle,
         };
-        // Busy machines slow pings too, so what is left over is the hubs' doing.
-        let expected = trips.far + trips.near * 2 + gap(cx, trips) + Duration::from_millis(4);
         let is_trial = !idle
-            && self.took.usual() > expected
+            && self.choice.has_sluggish()
             && self.trials.try_spend(cx.now, TRIAL_EVERY, TRIAL_EVERY * 2);
         let (sent_at, asks) = (cx.now, Vec::new());
         let mut poll = Poll {
@@ -365,8 +363,18 @@ impl Scanner {
             (0..blocks).flat_map(first).filter(|ask| !ask.timely.is_empty()).count() * 2 >= blocks;
         for block in 0..blocks {
             let asks = || poll.asks.iter().filter(|ask| ask.block == block && !ask.is_excused);
+            // Busy machines slow pings too, so what is left over is the hub's doing.
+            let is_sluggish = |ask: &Ask| {
+                let is_near = cx.grid.region_of(ask.hub) == cx.grid.region_of(cx.me);
+                let way = if is_near { trips.near } else { trips.far } + trips.near * 2;
+                let due_at = ask.at + way + gap(cx, trips) + Duration::from_millis(12);
+                !poll.request.idle && ask.half_at.is_some_and(|at| at > due_at)
+            };
             if let Some(first) = asks().next() {
                 self.choice.note_first(block, first.timely.len());
+                if !poll.request.idle {
+                    self.choice.note_speed(block, is_sluggish(first));
+                }
             }
             // While the poll is served in time, a few answers more or less are chance.
             let margin = if poll.hedges > 1 { 0 } else { cx.grid.block_members(block).len() / 8 };
@@ -384,7 +392,11 @@ impl Scanner {
                 };
                 if asks().any(beats) {
                     self.choice.note_loss(cx, block, ask.hub);
-                } else if poll.is_trial && winner.is_none() && asks().any(outruns) {
+                } else if poll.is_trial
+                    && self.choice.is_sluggish(block)
+                    && winner.is_none()
+                    && asks().any(outruns)
+                {
                     self.choice.note_sluggish(cx, block, ask.hub);
                 } else if !ask.right.is_empty() {
                     winner.get_or_insert(ask.hub);

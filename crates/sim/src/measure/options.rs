@@ -147,7 +147,7 @@ pub struct Options {
     #[arg(long, default_value = "15ms", value_parser = parse_duration)]
     pub(super) pause_max: Duration,
     /// With --work: the driver thread yields to threads with a lower number. The others have 0
-    #[arg(long, default_value_t = 10, allow_negative_numbers = true)]
+    #[arg(long, default_value_t = 5, allow_negative_numbers = true)]
     pub(super) driver_nice: i8,
     /// A second, at each member
     #[arg(long, default_value_t = 20.0)]
