@@ -15,6 +15,7 @@ use crate::{NodeId, Time};
 /// Polls that no client waits for are gathered for this long.
 pub(super) const IDLE_GAP: Duration = Duration::from_millis(100);
 const OPEN_FOR: Duration = Duration::from_secs(4);
+const POPULAR_FOR: Duration = Duration::from_millis(500);
 const OPEN_MAX: usize = 256;
 /// A hub with more polls a second than this tells its scanners to hold back.
 pub(super) const POLLS_PER_SECOND_MAX: u32 = 6000;
@@ -53,8 +54,8 @@ pub(super) struct Hub {
     rank: usize,
     waiting: BTreeMap<NodeId, Request>,
     asked_at: Time,
-    /// The scanners of the fullest recent question.
-    crowd: usize,
+    /// Until when it counts as one that many scanners have turned to.
+    popular_until: Time,
     open: VecDeque<Question>,
     /// How many answered the last few questions.
     total: [usize; 4],
@@ -66,7 +67,15 @@ impl Hub {
         let size = [cx.grid.block_members(block).len(); 4];
         let (waiting, open) = Default::default();
         let rank = if cx.grid.is_flat() { 0 } else { rank };
-        Self { block, rank, waiting, asked_at: Time::ZERO, crowd: 0, open, total: size }
+        Self {
+            block,
+            rank,
+            waiting,
+            asked_at: Time::ZERO,
+            popular_until: Time::ZERO,
+            open,
+            total: size,
+        }
     }
 
     /// A scanner's newer nonce serves its older scans too.
@@ -107,7 +116,7 @@ impl Hub {
     /// cost the voters little more than those who agree.
     fn gap(&self, cx: &Context, trips: RoundTrips) -> Duration {
         let gap = gap(cx, trips);
-        let is_popular = self.crowd * 40 >= cx.roster.voters().len();
+        let is_popular = cx.now < self.popular_until;
         // While its block is slow to answer, more questions would only make that slower.
         let is_owed = |it: &Question| it.answered.len() * 2 < self.total[0];
         let is_backed_up = self.open.iter().rev().take(2).filter(|it| is_owed(it)).count() == 2;
@@ -129,7 +138,9 @@ impl Hub {
         let since = cx.now.saturating_sub(std::mem::replace(&mut self.asked_at, cx.now));
         let is_crowded = waiting.len() > 16
             && (since * POLLS_PER_SECOND_MAX).as_secs_f64() * 0.9 < waiting.len() as f64;
-        self.crowd = waiting.len().max(self.crowd * 7 / 8);
+        if waiting.len() * 40 >= cx.roster.voters().len() {
+            self.popular_until = cx.now + POPULAR_FOR;
+        }
         let (number, scanners) =
             (cx.rng.next_u64(), waiting.iter().map(|(id, it)| (*id, it.nonce)));
         let voters = cx.grid.block_members(self.block).to_vec();

@@ -405,7 +405,9 @@ impl Scanner {
                     }
                 }
             }
-            if let Some(hub) = winner.filter(|hub| *hub != cx.me) {
+            if let Some(hub) =
+                winner.filter(|hub| *hub != cx.me || first(block).is_some_and(|it| it.hub == cx.me))
+            {
                 self.choice.note_winner(block, hub);
             }
         }
