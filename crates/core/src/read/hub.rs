@@ -208,7 +208,7 @@ impl Hub {
         let is_served = question.scanners.iter().all(|(_, request)| request.is_none());
         let is_over = (count == size && question.reported == size)
             || (is_served && is_late)
-            || !cx.now.checked_sub(question.asked_at).is_none_or(|age| age < OPEN_FOR);
+            || cx.now >= question.asked_at + OPEN_FOR;
         if is_over {
             self.total.rotate_right(1);
             self.total[0] = count;
