@@ -61,7 +61,12 @@ impl Voter {
 
     /// The kernel has released `share`.
     pub fn send(&mut self, base: &mut Base, share: Share) {
-        let mut to = base.order(share.subject.round()).collectors().to_vec();
+        let order = base.order(share.subject.round());
+        let mut to = order.collectors().to_vec();
+        let is_quick = |id: &NodeId| !base.peers.is_passed_over(*id, base.cx.now);
+        if !to.iter().any(is_quick) {
+            to.extend(order.members().iter().copied().find(is_quick));
+        }
         to.extend(Vec::from_iter(self.stand_ins.iter().filter(|id| !to.contains(id))));
         // Other regions are further away.
         to.sort_by_key(|id| base.cx.grid.region_of(*id) == base.cx.grid.region_of(base.cx.me));

@@ -42,5 +42,5 @@ fn gap(cx: &Context, trips: RoundTrips) -> Duration {
     if cx.grid.is_flat() {
         return by_size;
     }
-    by_size.max((trips.far / 2).min(most)).max((trips.near / 4).min(most * 4))
+    by_size.max((trips.far / 2).min(most / 2)).max((trips.near / 4).min(most * 2))
 }
