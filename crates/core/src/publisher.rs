@@ -101,6 +101,8 @@ impl Publisher {
             |at: Time| ready_at.max(spaced_at) > at.max(wave.starts_at) + base.pace.linger();
         let has_missed = wave.cut_at.is_some()
             || (!base.cx.grid.is_flat() && wave.first_entry_at.is_some_and(is_late));
+        // A slow member is late for every wave.
+        let has_missed = has_missed && !base.peers.slow.contains(base.cx.me);
         let latest = ready_at + base.pace.patience();
         base.cx.is_due(
             if has_missed && ready_in == round { latest } else { wave.starts_at }.max(spaced_at),

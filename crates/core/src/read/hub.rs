@@ -44,6 +44,7 @@ struct Question {
     wait: Duration,
     /// When half of those that usually answer had.
     half_at: Option<Time>,
+    is_timed: bool,
     is_crowded: bool,
 }
 
@@ -57,7 +58,8 @@ pub(super) struct Hub {
     /// Until when it counts as one that many scanners have turned to.
     popular_until: Time,
     open: VecDeque<Question>,
-    /// How many answered the last few questions.
+    /// How many answered the last few questions promptly, and at all.
+    prompt: [usize; 4],
     total: [usize; 4],
 }
 
@@ -74,6 +76,7 @@ impl Hub {
             asked_at: Time::ZERO,
             popular_until: Time::ZERO,
             open,
+            prompt: size,
             total: size,
         }
     }
@@ -160,6 +163,7 @@ impl Hub {
             reported: 0,
             wait: trips.near * 2 + Duration::from_millis(4),
             half_at: None,
+            is_timed: false,
             is_crowded,
         });
     }
@@ -173,7 +177,8 @@ impl Hub {
         }
         // With nine tenths of each block, a scanner can do without a quarter of the hubs.
         let enough = size - size / 10;
-        let marks = [enough, self.total.into_iter().fold(0, usize::max)];
+        let most = |counts: [usize; 4]| counts.into_iter().fold(0, usize::max);
+        let marks = [enough, most(self.total), most(self.prompt)];
         // The rest are worth waiting for about as long again as the first half took.
         if question.half_at.is_none() && count * 2 >= marks[1] {
             question.half_at = Some(cx.now);
@@ -201,6 +206,10 @@ impl Hub {
         }
         if is_due {
             question.reported = count;
+        }
+        if (is_overdue || count == size) && !std::mem::replace(&mut question.is_timed, true) {
+            self.prompt.rotate_right(1);
+            self.prompt[0] = count;
         }
         if is_late {
             question.wait = cx.now.saturating_sub(question.asked_at) * 2;

@@ -96,11 +96,11 @@ impl Sources {
         cx.send(id, Message::Subscribe { on: true });
     }
 
-    /// Leaves sources that are slow or have lied, where there is a better one.
+    /// Leaves sources that are absent, slow or have lied, where there is a better one.
     fn leave_unfit(&mut self, base: &mut Base) {
         for row in 0..self.rows.len() {
             let (cx, peers, id) = (&base.cx, &base.peers, self.rows[row].id);
-            let is_unfit = |id| peers.slow.contains(id) || peers.is_caught(id, cx.now);
+            let is_unfit = |id| peers.is_passed_over(id, cx.now);
             let is_better = |other| peers.demerits(other, cx.now) < peers.demerits(id, cx.now);
             let has_better =
                 || cx.grid.sources(cx.me, row).any(|it| !is_unfit(it) && is_better(it));
