@@ -33,7 +33,7 @@ groups:
           runbook: A compromised site
 
       - alert: StillframeMemberSlow
-        expr: count by (slot) (stillframe_member_slow) > on () group_left () count(stillframe_ready) / 2
+        expr: sum by (slot) (stillframe_member_slow) > on () group_left () count(stillframe_ready) / 2
         for: 5m
         labels: { severity: warning }
         annotations:
