@@ -73,6 +73,6 @@ async fn scans_are_timed_on_threads_that_stand_ahead_of_the_rest() {
         let stat = stats.iter().flatten().find(|stat| stat.contains(name)).unwrap();
         stat.split(' ').nth(18).unwrap().parse().unwrap()
     };
-    let (own, lower) = (nice("(reads)"), (nice("(reads)") + 10).min(19));
+    let (own, lower) = (nice("(reads)"), (nice("(reads)") + 5).min(19));
     assert_eq!(["(clients)", "(stillframe)", "(disk)"].map(nice), [own, lower, lower]);
 }

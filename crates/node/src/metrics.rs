@@ -167,7 +167,7 @@ impl StatusMetrics {
             margin: add(r, "margin", "How many more members can fail"),
             not_voting: add(r, "members_not_voting", "Members that run but cannot vote"),
             slow: add(r, "members_slow", "Members that keep missing polls or lagging in votes"),
-            each_slow: add(r, "member_slow", "1 for each of those members, and 0 for this one otherwise"),
+            each_slow: add(r, "member_slow", "1 for each of those members, and 0 for slot 0 otherwise"),
             unheard: add(r, "members_unheard", "Members with no recent sign of life"),
             equivocators: add(r, "members_equivocating", "Members caught signing rival values"),
             shunned: add(r, "members_shunned", "Members ignored for sending something false"),
@@ -196,7 +196,7 @@ impl StatusMetrics {
         self.slow.set(status.slow.len() as i64);
         self.each_slow.clear();
         // So that the series exists, and a rule that names it can be tried.
-        self.each_slow.get_or_create(&[("slot", status.slot)]).set(0);
+        self.each_slow.get_or_create(&[("slot", 0)]).set(0);
         status
             .slow
             .iter()
