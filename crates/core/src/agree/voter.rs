@@ -21,21 +21,31 @@ pub(crate) struct Voter {
     pub first_vote_at: Option<Time>,
     pub last_vote_at: Option<Time>,
     round: Round,
-    /// What the kernel held when it last had nothing to add.
-    settled: Option<(Height, usize, bool)>,
+    /// Since when it has had a share out in this round.
+    waits_since: Option<Time>,
+    /// What the kernel held when it last had nothing to add, and whether the round was stuck.
+    settled: Option<(Height, usize, bool, bool)>,
 }
 
 impl Voter {
     /// R6. A round needs a seal of its own or one that adds something, so an idle fleet writes nothing.
     pub fn advance(&mut self, base: &mut Base) {
-        let (kernel, round) = (&base.kernel, base.round());
+        let round = base.round();
         if std::mem::replace(&mut self.round, round) != round {
             let took = self.last_vote_at.map(|at| base.cx.now.saturating_sub(at));
             took.into_iter().for_each(|took| base.pace.to_certify.add(took));
             (self.stand_ins, self.first_vote_at, self.last_vote_at) = Default::default();
+            self.waits_since = None;
         }
-        let state =
-            Some((kernel.snapshot().height(), kernel.seals().len(), kernel.closed_for().is_some()));
+        // Others may have voted on a seal that added to their snapshots but not to this one. They vouch
+        // for no further cut, so any live seal must then do.
+        let is_stuck = self.first_vote_at.is_none() && self.is_waiting(base) && {
+            let since = *self.waits_since.get_or_insert(base.cx.now);
+            base.cx.is_due(since + base.pace.patience() * 2)
+        };
+        let kernel = &base.kernel;
+        let is_closed = kernel.closed_for().is_some();
+        let state = Some((kernel.snapshot().height(), kernel.seals().len(), is_closed, is_stuck));
         if self.settled == state {
             return;
         }
@@ -46,8 +56,8 @@ impl Voter {
             Subject::Ballot(ballot) => ballot.round == round,
         });
         let calls_for_vote =
-            |sealed: &Sealed| sealed.warrant().is_live_in(round) && matters(base, sealed);
-        let is_due = kernel.closed_for().is_some() || kernel.seals().iter().any(calls_for_vote);
+            |sealed: &Sealed| sealed.warrant().is_live_in(round) && (is_stuck || matters(base, sealed));
+        let is_due = is_closed || kernel.seals().iter().any(calls_for_vote);
         match if is_due { base.kernel.vote() } else { Err(NoVote::Repeated) } {
             Err(NoVote::NotYet) => return,
             Err(NoVote::Repeated) => {}
