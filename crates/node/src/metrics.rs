@@ -167,7 +167,11 @@ impl StatusMetrics {
             margin: add(r, "margin", "How many more members can fail"),
             not_voting: add(r, "members_not_voting", "Members that run but cannot vote"),
             slow: add(r, "members_slow", "Members that keep missing polls or lagging in votes"),
-            each_slow: add(r, "member_slow", "1 for each of those members, and 0 for slot 0 otherwise"),
+            each_slow: add(
+                r,
+                "member_slow",
+                "1 for each of those members, and 0 for slot 0 otherwise",
+            ),
             unheard: add(r, "members_unheard", "Members with no recent sign of life"),
             equivocators: add(r, "members_equivocating", "Members caught signing rival values"),
             shunned: add(r, "members_shunned", "Members ignored for sending something false"),

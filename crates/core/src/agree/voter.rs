@@ -21,7 +21,7 @@ pub(crate) struct Voter {
     pub first_vote_at: Option<Time>,
     pub last_vote_at: Option<Time>,
     round: Round,
-    /// Since when it has had a share out in this round.
+    /// Since when it has known of another's vote in this round.
     waits_since: Option<Time>,
     /// What the kernel held when it last had nothing to add, and whether the round was stuck.
     settled: Option<(Height, usize, bool, bool)>,
@@ -39,10 +39,8 @@ impl Voter {
         }
         // Others may have voted on a seal that added to their snapshots but not to this one. They vouch
         // for no further cut, so any live seal must then do.
-        let is_stuck = self.first_vote_at.is_none() && self.is_waiting(base) && {
-            let since = *self.waits_since.get_or_insert(base.cx.now);
-            base.cx.is_due(since + base.pace.patience() * 2)
-        };
+        let is_stuck = self.first_vote_at.is_none()
+            && self.waits_since.is_some_and(|at| base.cx.is_due(at + base.pace.patience() * 2));
         let kernel = &base.kernel;
         let is_closed = kernel.closed_for().is_some();
         let state = Some((kernel.snapshot().height(), kernel.seals().len(), is_closed, is_stuck));
@@ -55,8 +53,9 @@ impl Voter {
             Subject::Cut(cut) => cut.is_live_in(round) && !is_sealed(cut),
             Subject::Ballot(ballot) => ballot.round == round,
         });
-        let calls_for_vote =
-            |sealed: &Sealed| sealed.warrant().is_live_in(round) && (is_stuck || matters(base, sealed));
+        let calls_for_vote = |sealed: &Sealed| {
+            sealed.warrant().is_live_in(round) && (is_stuck || matters(base, sealed))
+        };
         let is_due = is_closed || kernel.seals().iter().any(calls_for_vote);
         match if is_due { base.kernel.vote() } else { Err(NoVote::Repeated) } {
             Err(NoVote::NotYet) => return,
@@ -89,6 +88,12 @@ impl Voter {
 
     pub fn vouch_for(&self, cut: Cut) -> Option<&Share> {
         self.shares.iter().find(|share| share.subject == Subject::Cut(cut))
+    }
+
+    pub fn note_share(&mut self, base: &Base, share: &Share) {
+        if matches!(share.subject, Subject::Ballot(_)) && share.subject.round() == self.round {
+            self.waits_since.get_or_insert(base.cx.now);
+        }
     }
 
     pub fn add_stand_in(&mut self, id: NodeId) {

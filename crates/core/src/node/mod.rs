@@ -152,7 +152,10 @@ impl Node {
                 (proposal.cut.round > base.round()).then(|| self.recaps.note_ahead(base, from));
                 self.cuts.handle_cut(base, &self.voter, from, *proposal);
             }
-            Message::Share(share) => self.collector.handle_share(base, from, *share),
+            Message::Share(share) => {
+                self.voter.note_share(base, &share);
+                self.collector.handle_share(base, from, *share);
+            }
             Message::Seal(seal) => {
                 let is_ahead = seal.warrant.cut().is_some_and(|cut| cut.round > base.round());
                 is_ahead.then(|| self.recaps.note_ahead(base, from));
