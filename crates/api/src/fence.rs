@@ -50,7 +50,9 @@ impl Rank {
             return Ok(());
         }
         // A node that has just started may know less than its client.
-        self.within(&*handle.scan().await?, handle)
+        // So may one whose scan ran ahead of the certificate. It waits for that, or else the update
+        // could be saved in the fence's own round, and the client's next fence would be no higher.
+        self.within(&*handle.certified_scan().await?, handle)
     }
 
     fn within(self, snapshot: &Snapshot, handle: &Handle) -> Result<(), Failure> {

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use stillframe_core::crypto::PublicKeys;
 use stillframe_core::lattice::{Equivocation, Seq};
@@ -47,14 +48,19 @@ pub(crate) struct Saved {
 /// The node's newest certified view, which may not be fresh.
 pub(crate) struct Newest {
     pub snapshot: Arc<Snapshot>,
+    /// The highest view that a scan has returned ahead of its certificate (R16).
+    confirmed: ArcSwapOption<Snapshot>,
     pub ages: Ages,
     /// One proof for each slot whose present key has signed two values for one seq.
     pub evidence: Vec<Equivocation>,
 }
 
 impl Newest {
+    /// No scan has returned a higher view.
     pub fn shown(&self) -> Shown {
-        Shown::new(self.snapshot.clone(), &self.evidence)
+        let confirmed =
+            self.confirmed.load_full().filter(|it| it.height() > self.snapshot.height());
+        Shown::new(confirmed.unwrap_or_else(|| self.snapshot.clone()), &self.evidence)
     }
 
     /// Until then an empty view stands in, which would undo what a client saw before a restart.
@@ -106,6 +112,7 @@ pub fn channel(
     let (outbox, letters) = mpsc::unbounded_channel();
     let newest = watch::Sender::new(Newest {
         snapshot: Arc::new(Snapshot::genesis(&roster)),
+        confirmed: ArcSwapOption::empty(),
         ages: Ages::default(),
         evidence: Vec::new(),
     });

@@ -15,7 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::app::App;
 use crate::failure::Failure;
 use crate::request::Params;
-use crate::shown::Row;
+use crate::shown::{Row, Shown};
 use crate::status::diagnosis;
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -103,7 +103,8 @@ pub(crate) async fn overview(
     }
     let (roster, newest) = (app.handle.roster(), app.handle.newest());
     let newest = newest.borrow();
-    let shown = newest.shown();
+    // The ages are those of the certified view.
+    let shown = Shown::new(newest.snapshot.clone(), &newest.evidence);
     let members = shown.slots().zip(&roster.listing().members);
     let outlines = members.map(|(Row { slot, seq, value, void, .. }, member)| {
         let [least, most] = newest.ages.bounds(slot);

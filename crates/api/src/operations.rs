@@ -132,7 +132,9 @@ pub(crate) async fn scan(
     reader: Reader,
 ) -> Result<Response, Failure> {
     let (start, limit) = (Instant::now(), query.timeout_ms.0);
-    let scan = timeout(limit, app.handle.scan());
+    let scan = timeout(limit, async {
+        if query.proof { app.handle.certified_scan().await } else { app.handle.scan().await }
+    });
     let scanned = match query.since {
         None => app.prepared.during(&app.handle, reader.format, scan).await,
         Some(_) => scan.await,

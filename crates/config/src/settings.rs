@@ -73,6 +73,7 @@ struct TuningSettings {
     code_from_bytes: Option<usize>,
     poll_gap_ms: Option<u32>,
     poll_block: Option<NonZeroUsize>,
+    polls_certify: Option<bool>,
     cutter_rounds: Option<NonZeroU64>,
     patience_min_ms: Option<NonZeroU32>,
     checkpoint_after_bytes: Option<NonZeroU64>,
@@ -127,6 +128,7 @@ impl Settings {
         set(&mut tuning.wave_bytes_per_second, given.wave_bytes_per_second);
         set(&mut tuning.wave_gap_min, given.wave_gap_min_ms.map(ms));
         set(&mut tuning.poll_block, given.poll_block);
+        set(&mut tuning.polls_certify, given.polls_certify);
         set(&mut tuning.patience_min, given.patience_min_ms.map(|given| ms(given.get())));
         set(&mut tuning.checkpoint_after_bytes, given.checkpoint_after_bytes);
         set(&mut tuning.leaderless, given.leaderless);

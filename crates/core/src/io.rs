@@ -50,27 +50,16 @@ pub trait Machine {
 #[derive(Debug)]
 pub enum Output {
     /// Send if possible. The node copes with loss, duplicates and reordering.
-    Send {
-        to: Vec<NodeId>,
-        message: Message,
-    },
+    Send { to: Vec<NodeId>, message: Message },
     /// Store the record, sync it, then call [`Machine::handle_synced`].
     /// Writes must become durable in the order in which they were given out.
     Write(Write),
     /// The other half of a site whose [`Reader`](crate::Reader) was taken out has work to do.
     Wake,
     /// The update is saved (R2). `snapshot` shows it, and is a valid scan for the same request.
-    Updated {
-        request: RequestId,
-        seq: Seq,
-        superseded: bool,
-        snapshot: Arc<Snapshot>,
-    },
-    Scanned {
-        request: RequestId,
-        snapshot: Arc<Snapshot>,
-        stages: ScanStages,
-    },
+    Updated { request: RequestId, seq: Seq, superseded: bool, snapshot: Arc<Snapshot> },
+    /// The view may be [confirmed only](Snapshot::is_confirmed_only).
+    Scanned { request: RequestId, snapshot: Arc<Snapshot>, stages: ScanStages },
     /// The node holds a newer certified view. It covers all earlier ones, but may not be fresh.
     Advanced(Arc<Snapshot>),
     /// The outputs that follow belong to this roster. If it does not list the node's key, the node
@@ -155,6 +144,8 @@ pub struct Tuning {
     pub poll_gap: Duration,
     /// A hub asks about this many voters at most. All members must agree on it.
     pub poll_block: usize,
+    /// A scan returns a view that a quorum says it has voted for, ahead of its certificate (R16).
+    pub polls_certify: bool,
     /// Up to this many voters, everyone talks to everyone. All members must agree on it.
     pub flat_voters_max: usize,
     /// A wave with at least this many bytes of values is stored as one shard a voter.
@@ -183,6 +174,7 @@ impl Default for Tuning {
             wave_gap_min: Duration::from_millis(30),
             poll_gap: Duration::from_millis(10),
             poll_block: 75,
+            polls_certify: true,
             flat_voters_max: 12,
             code_from_bytes: 24 << 10,
             patience_min: Duration::from_millis(150),

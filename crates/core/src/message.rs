@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-pub use stillframe_kernel::{Answer, Nonce, Shard, Share, Subject};
+pub use stillframe_kernel::{Answer, LastVote, Nonce, Shard, Share, Subject};
 
 use crate::crypto::{Digest, Signature};
 use crate::lattice::{
@@ -101,7 +101,7 @@ pub enum Read {
     /// From a voter to a hub: its last vote and a tag for each scanner, if it may answer.
     Stated {
         number: u64,
-        voted: Height,
+        voted: LastVote,
         tags: Vec<u64>,
         /// It cannot vote. This is for operators' eyes only.
         abstains: bool,
@@ -124,7 +124,7 @@ pub struct Report {
 /// Says that `voters` all stated `voted`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tags {
-    pub voted: Height,
+    pub voted: LastVote,
     pub voters: Members,
     /// The XOR of the voters' tags, or each in turn.
     pub tags: Vec<u64>,

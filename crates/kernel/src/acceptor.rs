@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::confirmation::{Candidate, LastVote};
 use crate::crypto::Digest;
 use crate::lattice::{Ballot, Certificate, Entry, Height, Seq, View};
 use crate::{Certified, Effect, Held, Kernel, NodeId, Sealed, Snapshot, Subject};
@@ -86,6 +87,8 @@ pub(crate) struct Acceptor {
     pub voted: Height,
     /// What it tells scans of its last vote: a vote counts only once it is synced and can leave.
     pub stated: Height,
+    /// The last vote that this process has signed and synced.
+    pub cast: LastVote,
     /// The seals of the last vote that the snapshot does not cover, while that vote is above it.
     pub lock: Vec<Sealed>,
     /// The same of other members' votes, each with its height (R12).
@@ -102,6 +105,7 @@ impl Acceptor {
             seals: Vec::new(),
             voted,
             stated: voted,
+            cast: LastVote::default(),
             lock: Vec::new(),
             inherited: Vec::new(),
             last_ballot: None,
@@ -137,6 +141,19 @@ impl Acceptor {
             None => sealed.filled().raises(view),
         });
         self.earlier.retain(|contents| contents.view.weight() > height.weight);
+    }
+
+    /// R16: it names a view only if the stated height is that of a vote of its own.
+    pub fn last_vote(&self) -> LastVote {
+        if self.cast.height == self.stated { self.cast } else { self.stated.into() }
+    }
+
+    /// The last ballot, if it is an ordinary one above the snapshot.
+    pub fn candidate(&self) -> Option<Candidate> {
+        let is_open = |it: &Ballot| it.successor.is_none() && it.height() > self.snapshot.height();
+        let ballot = self.last_ballot.filter(is_open)?;
+        let contents = self.earlier.iter().find(|it| it.hash == ballot.view)?.clone();
+        Some(Candidate { ballot, contents })
     }
 
     fn live(&self) -> impl Iterator<Item = &Sealed> {
@@ -219,6 +236,7 @@ impl Kernel {
         acceptor.voted = acceptor.voted.max(ballot.height());
         acceptor.earlier.truncate(EARLIER_MAX - 1);
         acceptor.earlier.push_front(Arc::new(contents));
+        self.publish();
         // R8.
         let write = self.save_state();
         self.sign_after(write, Subject::Ballot(ballot));

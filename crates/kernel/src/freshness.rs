@@ -1,4 +1,4 @@
-//! Shows that a certified view is no older than a scan (R10, R13).
+//! Shows that a certified view is no older than a scan (R10, R13, R16).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand_chacha::rand_core::CryptoRng;
 
+use crate::confirmation::{Candidate, Confirmation, LastVote};
 use crate::crypto::{SecretKeys, encode};
 use crate::lattice::Height;
 use crate::members::Members;
@@ -35,9 +36,11 @@ pub struct Witness {
     keys: Arc<[[u8; 32]]>,
     /// The nonce of this start, and the number of polls since.
     polls: (Nonce, AtomicU64),
-    /// The last synced vote, if the member may answer, and the snapshot.
-    state: Mutex<(Option<Height>, Arc<Snapshot>)>,
+    state: Mutex<State>,
 }
+
+/// The last synced vote if the member may answer, the snapshot, and the last ballot if that is above it.
+type State = (Option<LastVote>, Arc<Snapshot>, Option<Candidate>);
 
 impl Witness {
     pub(crate) fn new(
@@ -48,7 +51,13 @@ impl Witness {
         snapshot: Arc<Snapshot>,
     ) -> Self {
         let keys = roster.listing().members.iter().map(|it| keys.shared_with(&it.keys)).collect();
-        Self { roster, me, keys, polls: (nonce, 0.into()), state: Mutex::new((None, snapshot)) }
+        Self {
+            roster,
+            me,
+            keys,
+            polls: (nonce, 0.into()),
+            state: Mutex::new((None, snapshot, None)),
+        }
     }
 
     #[cfg(feature = "lies")]
@@ -58,13 +67,13 @@ impl Witness {
         Self { roster, me: self.me, keys, polls, state: Mutex::new(self.state().clone()) }
     }
 
-    fn state(&self) -> std::sync::MutexGuard<'_, (Option<Height>, Arc<Snapshot>)> {
+    fn state(&self) -> std::sync::MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub(crate) fn publish(&self, stated: Option<Height>, snapshot: Arc<Snapshot>) {
+    pub(crate) fn publish(&self, state: State) {
         // The old snapshot is freed outside the lock.
-        let _old = std::mem::replace(&mut *self.state(), (stated, snapshot));
+        let _old = std::mem::replace(&mut *self.state(), state);
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -76,7 +85,7 @@ impl Witness {
     }
 
     /// The last synced vote, if the member may answer.
-    pub(crate) fn stated(&self) -> Option<Height> {
+    pub(crate) fn stated(&self) -> Option<LastVote> {
         self.state().0
     }
 
@@ -84,9 +93,14 @@ impl Witness {
         self.state().1.height()
     }
 
+    /// The member's last ballot, while that is above its snapshot.
+    pub fn open_ballot(&self) -> Option<Height> {
+        self.state().2.as_ref().map(|candidate| candidate.ballot.height())
+    }
+
     /// R13: the last vote and a tag for each scanner. `None` if the member may not answer, or a
     /// scanner is no voter.
-    pub fn answer(&self, scanners: &[(NodeId, Nonce)]) -> Option<(Height, Vec<u64>)> {
+    pub fn answer(&self, scanners: &[(NodeId, Nonce)]) -> Option<(LastVote, Vec<u64>)> {
         let voted = self.stated()?;
         let tag = |&(scanner, nonce): &(NodeId, Nonce)| {
             self.roster.voters().contains(scanner).then(|| self.tag(scanner, self.me, nonce, voted))
@@ -96,8 +110,8 @@ impl Witness {
 
     /// A tag that no rule has allowed.
     #[cfg(feature = "lies")]
-    pub fn forge_tag(&self, scanner: NodeId, nonce: Nonce, voted: Height) -> u64 {
-        self.tag(scanner, self.me, nonce, voted)
+    pub fn forge_tag(&self, scanner: NodeId, nonce: Nonce, voted: impl Into<LastVote>) -> u64 {
+        self.tag(scanner, self.me, nonce, voted.into())
     }
 
     /// The answer to `to`'s inquiry, with a tag that no rule has allowed.
@@ -126,13 +140,15 @@ impl Witness {
 
     /// `voter`'s tag, under the key that this member shares with `peer`. Naming the voter keeps a
     /// member's own tag from being handed back to it as the peer's.
-    fn tag(&self, peer: NodeId, voter: NodeId, nonce: Nonce, voted: Height) -> u64 {
-        let mut message = [0; 62];
+    fn tag(&self, peer: NodeId, voter: NodeId, nonce: Nonce, voted: LastVote) -> u64 {
+        let mut message = [0; 95];
         message[..32].copy_from_slice(&self.roster.digest().0);
         message[32..44].copy_from_slice(&nonce.0);
-        message[44..52].copy_from_slice(&voted.round.to_le_bytes());
-        message[52..60].copy_from_slice(&voted.weight.to_le_bytes());
-        message[60..].copy_from_slice(&voter.to_le_bytes());
+        message[44..52].copy_from_slice(&voted.height.round.to_le_bytes());
+        message[52..60].copy_from_slice(&voted.height.weight.to_le_bytes());
+        message[60..62].copy_from_slice(&voter.to_le_bytes());
+        message[62] = voted.view.is_some().into();
+        message[63..].copy_from_slice(&voted.view.unwrap_or_default().0);
         u64::from_le_bytes(self.mac(peer, &message))
     }
 }
@@ -186,11 +202,16 @@ pub struct Freshness {
     polls: VecDeque<Poll>,
     /// The last scan that has a poll.
     polled: u64,
+    confirmation: Confirmation,
+    /// Whether R16 is used. Either way is safe.
+    pub polls_certify: bool,
 }
 
 impl Freshness {
     pub fn new(witness: Arc<Witness>) -> Self {
-        Self { witness, waiting: Waiting::default(), polls: VecDeque::new(), polled: 0 }
+        let (confirmation, (waiting, polls)) =
+            (Confirmation::new(&witness.roster), Default::default());
+        Self { witness, waiting, polls, polled: 0, confirmation, polls_certify: true }
     }
 
     /// Goes on under another roster. The scans that wait need a new poll.
@@ -236,11 +257,11 @@ impl Freshness {
     pub fn take_tags(
         &mut self,
         nonce: Nonce,
-        voted: Height,
+        voted: impl Into<LastVote>,
         voters: &[NodeId],
         tags: &[u64],
     ) -> Vec<NodeId> {
-        let witness = &self.witness;
+        let (witness, voted) = (&self.witness, voted.into());
         let distinct: Members = voters.iter().copied().collect();
         let poll = self.polls.iter_mut().find(|poll| poll.nonce == nonce);
         // A voter that is named twice would cancel its own tag.
@@ -256,7 +277,10 @@ impl Freshness {
         } else {
             Vec::new()
         };
-        right.iter().for_each(|voter| poll.answers.insert(*voter, voted));
+        for voter in &right {
+            poll.answers.insert(*voter, voted.height);
+            self.confirmation.insert(*voter, voted);
+        }
         right
     }
 
@@ -266,10 +290,13 @@ impl Freshness {
         poll.answers.fresh_from(self.witness.roster.quorum())
     }
 
-    /// The newest poll that the snapshot is fresh for, with that snapshot and the scans that may now
-    /// return it.
+    /// The newest poll that the highest view is fresh for, with that view and the scans that may now
+    /// return it. The view is the snapshot, or a confirmed one (R16).
     pub fn release(&mut self) -> Option<(Nonce, Arc<Snapshot>, Vec<RequestId>)> {
-        let (snapshot, quorum) = (self.witness.snapshot(), self.witness.roster.quorum());
+        let (_, snapshot, candidate) = self.witness.state().clone();
+        let (quorum, candidate) =
+            (self.witness.roster.quorum(), candidate.filter(|_| self.polls_certify));
+        let snapshot = self.confirmation.highest(quorum, snapshot, candidate);
         let is_fresh = |poll: &&Poll| {
             poll.answers.fresh_from(quorum).is_some_and(|it| it <= snapshot.height())
         };

@@ -200,7 +200,7 @@ impl Kernel {
 
     /// Tells the witness. It must run before a vote leaves, and before a closed member's write.
     pub(crate) fn publish(&self) {
-        let stated = self.may_answer().then_some(self.acceptor.stated);
-        self.witness.publish(stated, self.snapshot().clone());
+        let stated = self.may_answer().then(|| self.acceptor.last_vote());
+        self.witness.publish((stated, self.snapshot().clone(), self.acceptor.candidate()));
     }
 }

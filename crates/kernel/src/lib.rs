@@ -13,6 +13,7 @@
 //! | `voucher` | its shards | vouches |
 //! | `acceptor` | the snapshot, the seals, the last vote | votes |
 //! | `freshness` | nonces and answers | which scans may return which view |
+//! | `confirmation` | the votes that voters have stated | views that need no certificate |
 //! | `recovery` | the steps of a restart | the floor, the right to vote |
 //! | `log` | write numbers | records. It alone releases a share, once that is synced |
 
@@ -22,6 +23,7 @@ mod acceptor;
 #[cfg(feature = "lies")]
 mod branch;
 mod coding;
+mod confirmation;
 pub mod crypto;
 mod freshness;
 mod kernel;
@@ -39,6 +41,7 @@ mod waiting;
 
 pub use acceptor::{Contents, NoVote};
 pub use coding::{Code, Shard};
+pub use confirmation::LastVote;
 pub use freshness::{Freshness, Nonce, Witness};
 pub use kernel::{Effect, Halt, Kernel, RequestId, Storage};
 pub use lattice::{Snapshot, VALUE_BYTES_MAX};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stillframe_core::Snapshot;
 use stillframe_core::roster::number_at;
 
-use super::{Command, Handle, Inbox, Reply, Stopped, channel};
+use super::{Command, Handle, Inbox, Newest, Reply, Stopped, channel};
 
 pub(super) struct Scans {
     /// It has a queue of its own, so no number of updates can hold up a scan.
@@ -41,6 +41,23 @@ impl Handle {
         // The first view under a roster can overtake the driver's word of that roster.
         let (mut roster, number) = (self.0.roster.clone(), number_at(snapshot.round()));
         roster.wait_for(|roster| roster.number() >= number).await.map_err(|_| self.0.stopped())?;
+        if snapshot.is_confirmed_only() {
+            self.0.newest.borrow().confirmed.rcu(|last| {
+                let higher = last.clone().filter(|last| last.height() >= snapshot.height());
+                higher.or_else(|| Some(snapshot.clone()))
+            });
+        }
         Ok(snapshot)
+    }
+
+    /// A scan whose view has a real certificate, and so is no higher than this node's snapshot.
+    pub(crate) async fn certified_scan(&self) -> Result<Arc<Snapshot>, Stopped> {
+        let (scanned, mut newest) = (self.scan().await?, self.newest());
+        if !scanned.is_confirmed_only() {
+            return Ok(scanned);
+        }
+        let covers =
+            |newest: &Newest| newest.is_known() && newest.snapshot.height() >= scanned.height();
+        Ok(newest.wait_for(covers).await.map_err(|_| self.0.stopped())?.snapshot.clone())
     }
 }

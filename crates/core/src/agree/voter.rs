@@ -6,7 +6,7 @@ use crate::base::Base;
 use crate::lattice::{Cut, Height, Round};
 use crate::members::Members;
 use crate::message::{Share, Subject};
-use crate::{Message, NodeId, Time};
+use crate::{Message, NodeId, Output, Time};
 
 /// A collector keeps twice as many of each voter's.
 pub(super) const SHARES_SENT_MAX: usize = 4;
@@ -51,7 +51,11 @@ impl Voter {
         match if is_due { base.kernel.vote() } else { Err(NoVote::Repeated) } {
             Err(NoVote::NotYet) => return,
             Err(NoVote::Repeated) => {}
-            Ok(_) | Err(NoVote::Bound) => {
+            outcome @ (Ok(_) | Err(NoVote::Bound)) => {
+                // R16: a scan may have had its answers, and lacked only this view.
+                if outcome.is_ok() && base.cx.tuning.polls_certify {
+                    base.cx.outputs.push_back(Output::Wake);
+                }
                 self.first_vote_at.get_or_insert(base.cx.now);
                 self.last_vote_at = Some(base.cx.now);
             }

@@ -9,12 +9,14 @@ use super::{RoundTrips, gap};
 use crate::context::Context;
 use crate::lattice::Height;
 use crate::members::Members;
-use crate::message::{Nonce, Read, Report, Tags};
+use crate::message::{LastVote, Nonce, Read, Report, Tags};
 use crate::{NodeId, Time};
 
 /// Polls that no client waits for are gathered for this long.
 pub(super) const IDLE_GAP: Duration = Duration::from_millis(100);
 const OPEN_FOR: Duration = Duration::from_secs(4);
+/// A nonce is put to the block again at most this often, while the block is in the midst of voting.
+const REPEATS_MAX: u8 = 2;
 const OPEN_MAX: usize = 256;
 /// A hub with more polls a second than this tells its scanners to hold back.
 pub(super) const POLLS_PER_SECOND_MAX: u32 = 6000;
@@ -25,6 +27,7 @@ pub(super) struct Request {
     pub singly: bool,
     pub thorough: bool,
     pub idle: bool,
+    pub repeats: u8,
 }
 
 struct Question {
@@ -33,7 +36,7 @@ struct Question {
     /// A request is taken out once it has had enough.
     scanners: Vec<(NodeId, Option<Request>)>,
     /// The voters' tags, by what they stated and their place in the block.
-    stated: BTreeMap<Height, BTreeMap<NodeId, Vec<u64>>>,
+    stated: BTreeMap<LastVote, BTreeMap<NodeId, Vec<u64>>>,
     answered: Members,
     abstaining: Members,
     /// How many had answered at the last look, and at the last report to other nodes.
@@ -89,7 +92,7 @@ impl Hub {
         &mut self,
         place: NodeId,
         number: u64,
-        (voted, tags): (Height, Vec<u64>),
+        (voted, tags): (LastVote, Vec<u64>),
         abstains: bool,
     ) {
         let Some(question) = self.open.iter_mut().rfind(|it| it.number == number) else { return };
@@ -103,13 +106,19 @@ impl Hub {
         }
     }
 
-    /// `held` is the height of this node's snapshot.
-    pub fn advance(&mut self, cx: &mut Context, trips: RoundTrips, held: Height) {
+    /// `held` is the height of this node's snapshot, and `ballot` that of its vote, if that is higher.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        trips: RoundTrips,
+        held: Height,
+        ballot: Option<Height>,
+    ) {
         if !self.waiting.is_empty() && cx.is_due(self.asked_at + self.gap(cx, trips)) {
             self.ask(cx, trips);
         }
         let mut open = std::mem::take(&mut self.open);
-        open.retain_mut(|question| self.look_at(cx, question, held));
+        open.retain_mut(|question| self.look_at(cx, question, held, ballot));
         self.open = open;
     }
 
@@ -163,8 +172,23 @@ impl Hub {
         });
     }
 
+    /// R16: those who had not voted yet may have by the next question. A newer nonce does as well.
+    fn repeat(&mut self, question: &Question) {
+        for (scanner, request) in &question.scanners {
+            if let Some(it) = request.filter(|it| !it.idle && it.repeats < REPEATS_MAX) {
+                self.waiting.entry(*scanner).or_insert(Request { repeats: it.repeats + 1, ..it });
+            }
+        }
+    }
+
     /// Reports if that is due, and says whether the question stays open.
-    fn look_at(&mut self, cx: &mut Context, question: &mut Question, held: Height) -> bool {
+    fn look_at(
+        &mut self,
+        cx: &mut Context,
+        question: &mut Question,
+        held: Height,
+        ballot: Option<Height>,
+    ) -> bool {
         let (count, size) = (question.answered.len(), cx.grid.block_members(self.block).len());
         let is_late = cx.is_due(question.asked_at + question.wait);
         let is_news = std::mem::replace(&mut question.seen, count) < count;
@@ -180,7 +204,11 @@ impl Hub {
         ];
         let is_due = count > question.reported
             && (is_late || marks.iter().any(|mark| (question.reported + 1..=count).contains(mark)));
-        let usable: usize = question.stated.range(..=held).map(|(_, voters)| voters.len()).sum();
+        let usable = question.count(|voted| voted <= held);
+        let is_mixed = |ballot| question.count(|voted| voted < ballot) > size / 10;
+        if is_due && question.reported == 0 && ballot.is_some_and(is_mixed) {
+            self.repeat(question);
+        }
         for index in 0..question.scanners.len() {
             let (scanner, Some(request)) = question.scanners[index] else { continue };
             let is_own = scanner == cx.me;
@@ -219,8 +247,16 @@ impl Hub {
 }
 
 impl Question {
+    fn count(&self, is_counted: impl Fn(Height) -> bool) -> usize {
+        self.stated
+            .iter()
+            .filter(|(voted, _)| is_counted(voted.height))
+            .map(|(_, it)| it.len())
+            .sum()
+    }
+
     fn report(&self, block: usize, index: usize, request: Request) -> Report {
-        let part = |(voted, voters): (&Height, &BTreeMap<NodeId, Vec<u64>>)| {
+        let part = |(voted, voters): (&LastVote, &BTreeMap<NodeId, Vec<u64>>)| {
             let own = voters.values().map(|tags| tags[index]);
             let tags = if request.singly { own.collect() } else { vec![own.fold(0, |a, b| a ^ b)] };
             Tags { voted: *voted, voters: voters.keys().copied().collect(), tags }

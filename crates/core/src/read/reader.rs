@@ -95,7 +95,8 @@ impl Reader {
             }
             Read::Poll { nonce, singly, thorough, idle } => {
                 let block = cx.grid.block_of(cx.me);
-                self.hub(block, false).handle_poll(from, Request { nonce, singly, thorough, idle });
+                self.hub(block, false)
+                    .handle_poll(from, Request { nonce, singly, thorough, idle, repeats: 0 });
             }
             Read::Question { number, scanners } => self.answer(from, number, &scanners),
             Read::Stated { number, voted, tags, abstains } => {
@@ -159,7 +160,8 @@ impl Reader {
                     self.note_census(request.nonce, request.idle, &[me]);
                 }
             }
-            self.hubs.values_mut().for_each(|hub| hub.advance(&mut self.cx, trips, held));
+            let open = self.board.witness.open_ballot().filter(|_| self.cx.tuning.polls_certify);
+            self.hubs.values_mut().for_each(|hub| hub.advance(&mut self.cx, trips, held, open));
             // A step that acted may have set a timer.
             if self.cx.loopback.is_empty() && self.cx.outputs.len() == outputs {
                 return;

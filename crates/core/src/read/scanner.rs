@@ -66,7 +66,12 @@ pub(super) struct Scanner {
 }
 
 impl Scanner {
-    pub fn new(cx: &Context, freshness: Freshness, begun_at: BTreeMap<RequestId, Time>) -> Self {
+    pub fn new(
+        cx: &Context,
+        mut freshness: Freshness,
+        begun_at: BTreeMap<RequestId, Time>,
+    ) -> Self {
+        freshness.polls_certify = cx.tuning.polls_certify;
         Self {
             freshness,
             begun_at,
@@ -127,7 +132,7 @@ impl Scanner {
             let right =
                 self.freshness.take_tags(*nonce, part.voted, &ids(&part.voters), &part.tags);
             // Votes of rounds that are far off will not be certified in time.
-            let near = right.iter().filter(|_| part.voted.round <= round + 2);
+            let near = right.iter().filter(|_| part.voted.height.round <= round + 2);
             usable.extend(near.map(|id| grid.place_in_block(*id) as NodeId));
             heard.extend(right);
         }
@@ -231,6 +236,7 @@ impl Scanner {
             singly: cx.now < self.singly_until,
             thorough: is_census || cx.now < self.thorough_until,
             idle,
+            repeats: 0,
         };
         let (sent_at, asks) = (cx.now, Vec::new());
         let mut poll = Poll {
@@ -351,7 +357,7 @@ impl Poll {
     }
 
     fn ask(&mut self, cx: &mut Context, hubs: &[(usize, NodeId)], own: &mut Vec<(usize, Request)>) {
-        let Request { nonce, singly, thorough, idle } = self.request;
+        let Request { nonce, singly, thorough, idle, .. } = self.request;
         for &(block, hub) in hubs {
             if self.asks.iter().all(|ask| (ask.block, ask.hub) != (block, hub)) {
                 let (right, timely) = Default::default();

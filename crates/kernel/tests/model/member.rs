@@ -3,7 +3,7 @@
 use stillframe_kernel::crypto::{Digest, hash_of};
 use stillframe_kernel::lattice::{Ballot, Height, View};
 use stillframe_kernel::{
-    Answer, Effect, Entrance, Kernel, NodeId, Nonce, Standing, Subject, Write,
+    Answer, Effect, Entrance, Kernel, LastVote, NodeId, Nonce, Standing, Subject, Write,
 };
 
 use crate::world::{self, LIAR, OWNER};
@@ -102,6 +102,12 @@ impl Member {
                 Effect::Halt(_) => return Err("P5: a correct member took itself for a twin"),
             }
         }
+        // So a confirmed ballot is one that the liar could certify, and those are all checked.
+        let named = self.kernel.witness().answer(&[]).filter(|(it, _)| it.view.is_some());
+        let cast = self.last_vote.filter(|it| it.successor.is_none());
+        let cast = cast.map(|it| LastVote { height: it.height(), view: Some(it.view) });
+        let is_cast = named.is_none_or(|(named, _)| Some(named) == cast);
+        ensure(is_cast, "R16: a scan is told of a vote that has not left")?;
         Ok(shares)
     }
 
@@ -118,7 +124,7 @@ impl Member {
 
     /// What it tells a scan.
     pub fn stated(&self) -> Option<Height> {
-        Some(self.kernel.witness().answer(&[])?.0)
+        Some(self.kernel.witness().answer(&[])?.0.height)
     }
 
     pub fn adopt(&mut self, ballot: Ballot, view: &View) {

@@ -108,6 +108,7 @@ impl Options {
         let mut tuning = Tuning::default();
         tuning.wave_bytes_per_second = self.wave_budget.unwrap_or(tuning.wave_bytes_per_second);
         tuning.poll_gap = self.poll_gap.unwrap_or(tuning.poll_gap);
+        tuning.polls_certify = self.polls_certify.unwrap_or(tuning.polls_certify);
         tuning.poll_block = self.poll_block.unwrap_or(tuning.poll_block);
         tuning.cutter_rounds = self.cutter_rounds.unwrap_or(tuning.cutter_rounds);
         let mut world = World::new(Setup {

@@ -170,6 +170,9 @@ pub struct Options {
     /// The most voters that a hub asks [default: the node's]
     #[arg(long)]
     pub(super) poll_block: Option<usize>,
+    /// Whether a scan may return a view ahead of its certificate [default: the node's]
+    #[arg(long)]
+    pub(super) polls_certify: Option<bool>,
     /// Rounds for which one order of cutters stands [default: the node's]
     #[arg(long)]
     pub(super) cutter_rounds: Option<u64>,
