@@ -5,7 +5,7 @@ A wave puts 4.8 MB through each machine of the fleet at once, and I guessed that
 | Option | Scans | Updates |
 |---|---|---|
 | All rows sign together | 68/133 | 392/661 |
-| Rows sign in turn over 60% of the period (6926a0a) | 80/164 | 533/816 |
+| Rows sign in turn over 60% of the period (c81c2a8) | 80/164 | 533/816 |
 | The same over 100% | 78/218 | 517/825 |
 | A later build, unpaced | 67/129 | 412/737 |
 | The same, each relay spreading its sends over 40% (`tuning.relay_percent`) | 64/121 | 440/693 |

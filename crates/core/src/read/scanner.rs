@@ -305,17 +305,18 @@ impl Scanner {
             // No answer has come from hubs that were asked long ago, nor from those asked since.
             let is_blind =
                 step > 0 && !poll.request.idle && answers * 3 < size && poll.quorum_at.is_none();
-            if is_blind && !cx.grid.is_flat() && self.choice.take_sweep(cx.now, block) {
-                let untried =
-                    self.choice.ranked(cx, block).filter(|hub| asks().all(|ask| ask.hub != *hub));
-                picks.extend(untried.take(size / 3 + 2).map(|hub| (block, hub)));
+            let count = if is_blind && !cx.grid.is_flat() && self.choice.take_sweep(cx.now, block) {
+                size / 3 + 2
             } else if is_needy && may_spend && (poll.quorum_at.is_none() || step > 0) {
-                let untried =
-                    self.choice.ranked(cx, block).filter(|hub| asks().all(|ask| ask.hub != *hub));
                 let count = if step == 0 || poll.request.idle { 2 } else { 4 };
-                picks.extend(untried.take(count).map(|hub| (block, hub)));
                 cost += count;
-            }
+                count
+            } else {
+                0
+            };
+            let untried =
+                self.choice.ranked(cx, block).filter(|hub| asks().all(|ask| ask.hub != *hub));
+            picks.extend(untried.take(count).map(|hub| (block, hub)));
             if is_needy && may_spend && step >= 2 && !poll.request.idle {
                 picks.push((block, cx.me));
                 cost += size / 16;
@@ -368,7 +369,7 @@ impl Scanner {
                 let is_near = cx.grid.region_of(ask.hub) == cx.grid.region_of(cx.me);
                 let way = if is_near { trips.near } else { trips.far } + trips.near * 2;
                 let due_at = ask.at + way + gap(cx, trips) + Duration::from_millis(12);
-                !poll.request.idle && ask.half_at.is_some_and(|at| at > due_at)
+                ask.half_at.is_some_and(|at| at > due_at)
             };
             if let Some(first) = asks().next() {
                 self.choice.note_first(block, first.timely.len());
