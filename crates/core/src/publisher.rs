@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillframe_kernel::Held;
+use stillframe_kernel::{Held, Standing};
 
 use crate::agree::{Recaps, Stock};
 use crate::base::Base;
@@ -51,7 +51,10 @@ impl Publisher {
                 (base.kernel.uncovered() > 0).then_some((base.cx.now, round + lag));
         }
         let Some(bytes) = base.kernel.waiting_bytes() else { return false };
-        if base.kernel.may_sign()
+        // An acknowledgment tells its client that the node no longer counts among the f.
+        let votes = matches!(base.kernel.saved_standing(), Standing::Mustered | Standing::Voting);
+        if votes
+            && base.kernel.may_sign()
             && self.has_reason(base)
             && is_own_turn(base, &stock.wave, bytes)
             && self.is_time(base, stock)

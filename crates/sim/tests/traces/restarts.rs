@@ -299,3 +299,24 @@ fn a_rebuilding_voter_drops_a_view_that_later_rounds_have_passed_over() {
     assert!(votes_of(&script, x).any(|it| it.weight == 0), "it votes without the entry");
     script.finish(&[b, x, y, z]);
 }
+
+/// Whoever sees a node acknowledge takes it to be out of the f, and may lose another.
+#[test]
+fn a_wiped_node_acknowledges_nothing_before_it_has_caught_up() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let r = script.round();
+    stop_at(&mut script, r + 3);
+    script.swap_disk(x, Vec::new());
+    script.start(x);
+    let update = script.update(x);
+    script.wait(ms(3000));
+    assert_eq!(script.round(), r + 3);
+    assert!(is(&script, x, Standing::Blank));
+    assert!(script.clients.answer(update).is_none());
+
+    script.unblock();
+    script.answer(update);
+    script.crash(b);
+    script.blackout(&[x, y, z]);
+    script.finish(&[x, y, z]);
+}
