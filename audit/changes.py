@@ -12,7 +12,7 @@ from .fleet import SPARE_HOSTS, Fleet
 from .record import now
 from .recorder import STALL_SECONDS, Client, Recorder
 
-MOST_ADDED = SPARE_HOSTS - 2
+MOST_ADDED = 3
 LOST_TO_RIVAL = ["came into force first", "was never in force"]
 
 
@@ -101,6 +101,9 @@ class Changes(Faults):
     async def add(self) -> None:
         if len(self.all) >= self.fleet.size + MOST_ADDED:
             return await self.retire()
+        await self.grow()
+
+    async def grow(self) -> None:
         node, self.slots = self.slots, self.slots + 1
         site = self.fleet.sites[node] = self.fleet.new_site(f"node-{node}", self.free_host())
         place = [
@@ -173,6 +176,61 @@ class Changes(Faults):
         if disk != "whole":
             self.erase(nodes, restore=disk == "old")
         self.fleet.start(nodes)
+
+    async def reshape(self, absent: Sequence[int] = ()) -> None:
+        """Two changes that every running node follows."""
+        for _ in range(2):
+            self.sign("move", self.rng.choice(self.all), "--region", f"r{self.number + 2}")
+            await self.submit([node for node in self.correct if node not in absent])
+            await self.served(without=absent)
+
+    async def stranded(self) -> None:
+        """A minority is cut off while the roster changes twice, and is restarted there."""
+        nodes = await self.pick(self.spare)
+        self.cut(between(nodes, self.others(nodes)))
+        start = now()
+        await self.reshape(absent=nodes)
+        self.stop(nodes)
+        self.fleet.start(nodes)
+        await self.wait(1, 2)
+        self.out.event("window", "cut", nodes, start, now(), self.doing)
+        self.cut(set())
+
+    async def throwback(self) -> None:
+        """After changes and a blackout, f nodes start first: on old or empty data, or a copied folder."""
+        self.stop(nodes := await self.pick(self.spare))
+        copies = {node: self.fleet.folder / f"copy-{node}-{now()}" for node in nodes}
+        for node, copy in copies.items():
+            shutil.copytree(self.fleet.site(node), copy)
+        self.fleet.start(nodes)
+        await self.served()
+        await self.reshape()
+        self.stop(self.all)
+        for node, copy in copies.items():
+            part = self.rng.choice(["data", ".", ""])
+            self.doing += f", restoring {part!r} at {node}"
+            shutil.rmtree(self.fleet.site(node) / (part or "data"))
+            if part:
+                shutil.copytree(copy / part, self.fleet.site(node) / part)
+        self.fleet.start(nodes)
+        await self.unserved(nodes, 1.5)
+        self.fleet.start(self.rng.sample(self.all, len(self.all)))
+
+    async def revival(self) -> None:
+        """Four sites grow to ten. After a blackout, three founders start first, on data from before."""
+        assert len(self.all) == self.fleet.size == 4 and not self.liars, "this needs a new cluster of four"
+        self.back_up(founders := await self.pick(3))
+        await self.served()
+        for _ in range(6):
+            await self.grow()
+            await self.served()
+        self.stop(self.all)
+        self.erase(founders, restore=True)
+        for node in founders if self.rng.random() < 0.5 else ():
+            (self.fleet.site(node) / "roster.proof").unlink()  # The current file alone must stop them.
+        self.fleet.start(founders)
+        await self.unserved(founders, 4)
+        self.fleet.start(self.all)
 
     async def withdrawn(self) -> None:
         """A change is signed and taken back, and another takes its number."""

@@ -23,7 +23,7 @@ from .wire import Address
 CLONE_NEWNET = 0x4000_0000
 PR_SET_PDEATHSIG = 1
 TUNSETIFF, IFF_TAP, IFF_NO_PI = 0x4004_54CA, 0x0002, 0x1000
-SPARE_HOSTS = 5  # For sites that are added or moved.
+SPARE_HOSTS = 6  # For sites that are added or moved.
 PORTS_A_RUN = 100  # On loopback: two a site, and more for each twin or new key.
 libc = ctypes.CDLL(None, use_errno=True)
 

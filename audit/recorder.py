@@ -87,8 +87,8 @@ class Client:
             seq, value = item["seq"], item["value"]
             if (seq == 0 or item.get("void", False)) != (value is None):
                 raise ValueError("a null value must go with seq 0 or a void slot")
-            if seq % 2 != item.get("void", False):
-                raise ValueError("an odd seq must go with a void slot")
+            if item.get("void") and seq % 2 == 0:  # Earlier releases gave values odd seqs too.
+                raise ValueError("a void slot must have an odd seq")
             if value is not None and kind != "cbor":
                 value = base64.b64decode(value, validate=True)
             listed[item["slot"]] = (seq, VOID * (seq > 0) if value is None else digest(value))

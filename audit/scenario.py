@@ -64,10 +64,19 @@ def seated(fleet: Fleet, lie: str, count: int, seed: int) -> tuple[list[str], se
     return command, {int(node) for node in listed.split(b",")}
 
 
+def plot_seed(scenario: Scenario, fleet: Fleet) -> int:
+    """The liars' victim is never cast, so `usurpers` needs one that is not among the first f cutters."""
+    if "usurpers" not in scenario.only:
+        return scenario.seed
+    seeds = range(scenario.seed, scenario.seed + 20)
+    firsts = {seed: seated(fleet, scenario.lie, (fleet.size - 1) // 3, seed)[1] for seed in seeds}
+    return max(seeds, key=lambda seed: list(firsts.values()).count(firsts[seed]))
+
+
 def cast_liars(scenario: Scenario, fleet: Fleet) -> set[int]:
     if not scenario.liars:
         return set()
-    command, liars = seated(fleet, scenario.lie, scenario.liars, scenario.seed)
+    command, liars = seated(fleet, scenario.lie, scenario.liars, plot_seed(scenario, fleet))
     command += [f"--honest-for={USURPS_AFTER * 1000}"] * ("usurpers" in scenario.only)
     for node in liars:
         fleet.sites[node].command = command
@@ -160,7 +169,7 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     recorder = Recorder(out, addresses, load, random.Random(f"load {scenario}"))
     faults = Changes(fleet, recorder, liars, random.Random(f"faults {scenario}"))
     if "usurpers" in scenario.only:
-        faults.hung = sorted(seated(fleet, scenario.lie, faults.f, scenario.seed)[1] - liars)
+        faults.hung = sorted(seated(fleet, scenario.lie, faults.f, plot_seed(scenario, fleet))[1] - liars)
         assert len(faults.hung) == faults.spare, "the liars are not among the first cutters"
     done = asyncio.run(drive(scenario, faults, program))
     done += f" {dict(faults.notes)}" * bool(faults.notes)
