@@ -125,7 +125,7 @@ pub struct Status {
     /// Peers that have lately sent this node something provably false.
     pub shunned: Vec<NodeId>,
     /// Those of them from which it reads only what [`Message::is_read_from_shunned`] allows. The rest
-    /// lead, or made false accusations, and only their shares or accusations go unread.
+    /// are known only by a proof of a bad share.
     pub unread: Vec<NodeId>,
     /// A typical round trip to a peer.
     pub round_trip: Duration,
