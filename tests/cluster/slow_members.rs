@@ -36,7 +36,7 @@ async fn a_member_on_a_slow_disk_is_named() {
         }
     };
     // It takes 16 polls that find the node behind, which come about a second apart.
-    let named = tokio::time::timeout(PATIENCE + Duration::from_secs(20), named);
+    let named = tokio::time::timeout(PATIENCE, named);
     tokio::select! {
         () = load => {}
         () = slow_disk => {}
