@@ -49,6 +49,10 @@ impl Cluster {
 async fn a_member_whose_disk_hangs_is_not_counted_and_not_ready() {
     for faulty in [0, 3] {
         let (cluster, faults) = with_faulty_disk(faulty).await;
+        // Until the next poll, the word that a member was still starting would pass for the hang.
+        for node in 0..4 {
+            cluster.reports(node, 1, &[]).await;
+        }
         fs::write(faults.join("hang"), "").unwrap();
         cluster.update(1, "the others go on").await;
         for node in 0..4 {
