@@ -1,9 +1,11 @@
 /* Preloaded into a node, this breaks its disk while a file exists in $FAULTS:
- * "full" fails writes, "fsync" fails syncs, and "hang" holds syncs back.
+ * "full" fails writes, "fsync" fails syncs, and "hang" holds syncs back,
+ * each of which makes "hung".
  * "log" fails reads of the log past its first sector. "receipt" fails all use of
  * the receipt until it is emptied, as the kernel must read a block to change a part. */
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -54,6 +56,7 @@ ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
 }
 
 int fdatasync(int file) {
+    if (is_set("hang")) close(creat(path_of("hung"), 0600));
     while (is_set("hang")) usleep(10000);
     if (!is_set("fsync")) return syscall(SYS_fdatasync, file);
     return fail(EIO);

@@ -19,6 +19,8 @@ const STRIKES_MAX: u32 = 12;
 struct Peer {
     /// When it last sent this node a message, or was in a certificate.
     heard_at: Option<Time>,
+    /// When a certificate last showed its vote, while a poll's word was that it could not vote.
+    voted_at: Option<Time>,
     is_down: bool,
     banned_until: Time,
     /// When its last strike will be forgiven.
@@ -57,6 +59,14 @@ impl Peers {
 
     pub fn heard_at(&self, id: NodeId) -> Option<Time> {
         self.peers[usize::from(id)].heard_at
+    }
+
+    pub fn note_voted(&mut self, id: NodeId, at: Option<Time>) {
+        self.peers[usize::from(id)].voted_at = at;
+    }
+
+    pub fn voted_at(&self, id: NodeId) -> Option<Time> {
+        self.peers[usize::from(id)].voted_at
     }
 
     pub fn set_link(&mut self, id: NodeId, up: bool) {

@@ -17,6 +17,11 @@ impl Node {
         let (now, board) = (self.base.cx.now, self.board.clone());
         let mut notices = board.notices();
         (self.base.pace.trips, notices.abstains) = (notices.trips, !self.can_vote(now));
+        for id in notices.abstaining.iter() {
+            if self.views.best(&self.base).votes.signers.contains(id) {
+                self.base.peers.note_voted(id, self.certified_at());
+            }
+        }
         if self.base.cx.is_due(self.look_at) {
             self.look_at = self.base.cx.after(LOOK_EVERY);
             let is_absent = |id: &NodeId| {
@@ -57,11 +62,10 @@ impl Node {
         heard_at.is_some_and(|at| now < at + self.silence_max())
     }
 
-    /// A vote that came after the last poll's word outweighs it.
+    /// A vote that came after the last poll's word outweighs it, even once a certificate lacks the voter.
     fn abstains(&self, notices: &Notices, id: NodeId) -> bool {
-        let has_voted = self.views.best(&self.base).votes.signers.contains(id)
-            && self.certified_at() >= notices.heard_at[usize::from(id)];
-        notices.abstaining.contains(id) && !has_voted
+        notices.abstaining.contains(id)
+            && self.base.peers.voted_at(id) < notices.heard_at[usize::from(id)]
     }
 
     pub(crate) fn status(&self, now: Time) -> Status {
