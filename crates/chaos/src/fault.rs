@@ -95,7 +95,7 @@ impl Nemesis {
             Fault::ClockStep => return step_clocks(cluster, span),
             Fault::SlowLink => return self.slow_down(cluster, span),
             Fault::PauseLead | Fault::PauseF => {
-                cluster.signal(&victims, Signal::STOP)?;
+                cluster.signal(&victims, Signal::STOP);
                 hold();
             }
             Fault::KillLead | Fault::KillF => {
@@ -113,9 +113,9 @@ impl Nemesis {
             }
             Fault::OldDisk => {
                 let (data, old) = (cluster.folder(victims[0]).data(), cluster.dir.join("old-data"));
-                cluster.signal(&victims, Signal::STOP)?;
+                cluster.signal(&victims, Signal::STOP);
                 copy_folder(&data, &old)?;
-                cluster.signal(&victims, Signal::CONT)?;
+                cluster.signal(&victims, Signal::CONT);
                 hold();
                 cluster.kill(&victims)?;
                 fs::remove_dir_all(&data)?;
@@ -123,7 +123,7 @@ impl Nemesis {
             }
         }
         if matches!(fault, Fault::PauseLead | Fault::PauseF) {
-            cluster.signal(&victims, Signal::CONT)?;
+            cluster.signal(&victims, Signal::CONT);
         } else {
             victims.iter().try_for_each(|id| cluster.start(*id))?;
         }
@@ -152,7 +152,7 @@ impl Nemesis {
         };
         let mut victims = self.correct.clone();
         if fault != Fault::NoQuorum {
-            let lead = cluster.ask(self.witness(), async |client| client.status().await)??.lead;
+            let lead = cluster.ask(self.witness(), async |client| client.status().await)?.lead;
             victims.retain(|id| *id != lead);
             victims.insert(0, lead);
         }
@@ -172,7 +172,7 @@ impl Nemesis {
         let scan = async |client: stillframe_client::Client| {
             client.with_timeout(PROBE_TIMEOUT).scan().await
         };
-        let Err(error) = cluster.ask(self.witness(), scan)? else {
+        let Err(error) = cluster.ask(self.witness(), scan) else {
             bail!("a scan succeeded with no quorum");
         };
         ensure!(error.to_string().contains("quorum"), "a scan failed without saying why: {error}");
@@ -187,7 +187,7 @@ impl Nemesis {
         while began.elapsed() < span {
             std::thread::sleep(Duration::from_millis(200));
             let asked = Instant::now();
-            cluster.ask(slow, async |client| client.scan().await)?.context("at the slow node")?;
+            cluster.ask(slow, async |client| client.scan().await).context("at the slow node")?;
             waits.push(asked.elapsed());
         }
         throttle.set_rate(None);
@@ -207,10 +207,12 @@ fn copy_folder(from: &Path, to: &Path) -> Result<()> {
 
 /// Sends all of `slow`'s peer traffic through a throttle, which is open for now.
 fn reroute(cluster: &mut Cluster, slow: NodeId) -> Result<Throttle> {
+    let address =
+        |cluster: &Cluster, id: NodeId| ([127, 0, 0, 1], cluster.rig.ports.peer(id.into())).into();
     let throttle = Throttle::new()?;
-    let inward = throttle.proxy(cluster.peer_address(slow), true)?;
+    let inward = throttle.proxy(address(cluster, slow), true)?;
     for peer in cluster.ids().filter(|peer| *peer != slow) {
-        let outward = throttle.proxy(cluster.peer_address(peer), false)?;
+        let outward = throttle.proxy(address(cluster, peer), false)?;
         cluster.node(peer).arguments.push(format!("--route={slow}={inward}"));
         cluster.node(slow).arguments.push(format!("--route={peer}={outward}"));
     }

@@ -46,7 +46,7 @@ pub(crate) fn survive(cluster: &mut Cluster, correct: &[NodeId]) -> Result<Strin
 }
 
 fn read(cluster: &Cluster, id: NodeId, slots: &[NodeId]) -> Result<()> {
-    let view = cluster.ask(id, async |client| client.scan().await)??;
+    let view = cluster.ask(id, async |client| client.scan().await)?;
     for &slot in slots {
         let value = view.slots[usize::from(slot)].value.as_deref();
         ensure!(value == Some(&value_of(slot)), "node {id} shows another value in slot {slot}");

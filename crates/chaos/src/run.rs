@@ -2,13 +2,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Child;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use stillframe_core::{NodeId, Tuning};
 use stillframe_liars::{Choice, Plot};
+use stillframe_rig::Process;
 
 use crate::cluster::{Cluster, part};
 use crate::fault::Nemesis;
@@ -119,7 +119,7 @@ fn run(
         anyhow::Ok(())
     });
     // Its own verdict is ignored, since it was not told of the faults.
-    load.wait()?;
+    load.child.wait()?;
     let mut survived = inflicted.and_then(|()| examine(&mut cluster, &plot));
     if scenario.ends_with_largest && survived.is_ok() {
         let story = largest::survive(&mut cluster, &plot.dupes());
@@ -161,10 +161,10 @@ fn start_load(
     cluster: &Cluster,
     dir: &Path,
     duration: Duration,
-) -> Result<Child> {
+) -> Result<Process> {
     let start = SystemTime::UNIX_EPOCH.elapsed()? + LEAD_IN;
-    let load = part("bench", &dir.join("load.log"))?
-        .arg(format!("--node={}", cluster.url(0)))
+    let mut load = part("bench");
+    load.arg(format!("--node={}", cluster.rig.url(0)))
         .arg(format!("--start-at={}", start.as_secs_f64()))
         .arg(format!("--warmup={}", WARM_UP.as_secs()))
         .arg(format!("--duration={}", duration.as_secs()))
@@ -172,9 +172,8 @@ fn start_load(
         .arg(format!("--scan-rate={}", options.scan_rate))
         .arg(format!("--size={}", options.size))
         .arg("--out")
-        .arg(dir.join("recording"))
-        .spawn()?;
-    Ok(load)
+        .arg(dir.join("recording"));
+    Ok(Process::spawn_into(&mut load, &dir.join("load.log"))?)
 }
 
 /// Every node works out the same plot from its arguments.
@@ -202,10 +201,10 @@ fn cast(options: &Options, scenario: &Scenario, cluster: &mut Cluster) -> Result
 
 /// After the load, every correct node must serve, and must accuse only liars.
 fn examine(cluster: &mut Cluster, plot: &Plot) -> Result<()> {
-    cluster.check_running()?;
+    cluster.rig.check_running()?;
     let mut is_named = false;
     for id in plot.dupes() {
-        let status = cluster.ask(id, async |client| client.status().await)??;
+        let status = cluster.ask(id, async |client| client.status().await)?;
         let mut accused = status.equivocators.iter().chain(&status.shunned);
         if let Some(wronged) = accused.find(|accused| !plot.cast.contains_key(accused)) {
             anyhow::bail!("node {id} accuses node {wronged}, which is correct: {status:?}");
@@ -227,8 +226,8 @@ fn lies_told(cluster: &Cluster, id: NodeId) -> Result<u64> {
 /// Leaves the report in `NAME.txt`, and returns it as JSON.
 fn check(dir: &Path, name: &str, flags: &[String]) -> Result<Value> {
     let (text, json) = (dir.join(format!("{name}.txt")), dir.join(format!("{name}.json")));
-    let mut command = part("check", &text)?;
+    let mut command = part("check");
     command.arg(dir.join("recording")).arg("--timeline").arg("--json").arg(&json).args(flags);
-    command.status()?;
+    Process::spawn_into(&mut command, &text)?.child.wait()?;
     Ok(serde_json::from_slice(&fs::read(json).context("the load left no recording")?)?)
 }
