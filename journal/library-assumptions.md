@@ -49,11 +49,32 @@ its rows again when a library is upgraded.
 | TCP | A short read has emptied the socket, under edge-triggered epoll | epoll(7) says so for streams. The end of the stream is tracked apart, since it raises no second event |
 | | `TCP_USER_TIMEOUT` ends a connection whose data goes unacknowledged | tcp(7). It also ends one whose peer stops reading for as long, and is not promised to cover connecting, which has our own timer |
 | | A backlog of 4,096 is granted | listen(2): it is cut silently to `somaxconn`, which is 4,096 since Linux 5.4 and was 128. A peer that is left out dials again |
+| | `TCP_MAXSEG` limits both directions if it is set before connecting | tcp(7): it then changes the size that is announced too, since Linux 2.6.28 |
 | The file system | `O_DIRECT` does not make a write durable | open(2). Every group still ends in `fdatasync` |
 | | `fdatasync` covers a new length, and the first write into reserved room | fsync(2): it flushes the metadata that is needed to read the data back |
 | | A failed sync is not reported twice, so a second that succeeds proves nothing | fsync(2) promises the error only to descriptors that were open. The node stops at the first, and writes its last group again at the next start |
 | | A rename is durable only after its folder is synced | fsync(2). The store does that, and again at each start |
-| | Reserved room reads as zeros, and counts in the length | fallocate(2), mode 0 |
+| | `RENAME_EXCHANGE` swaps two names at once, and needs both | rename(2). With no log yet, or where it is not supported, a plain rename follows |
+| | `statx` tells whether 512-byte direct writes are allowed | statx(2): `stx_dio_offset_align`, since Linux 6.1, and 0 where it is not known. Any answer but 512 gets 4 KiB |
+| | `statfs` names tmpfs, ramfs and overlays by the three numbers in `volatile.rs` | statfs(2). The type's width differs among processors, so 32 bits are compared |
+| snow 0.10.3 | Its stateless transport checks no replay, and takes any nonce but 2⁶⁴−1 | `StatelessCipherState` only calls `validate_nonce`. Our window does the rest, after the tag is checked |
+| | One state may seal on two threads | `write_message` takes `&self`, and ring's key has no state. Nonces come from one atomic counter |
+| | A short or forged datagram is an error, never a panic | `decrypt_ad` checks both lengths first |
+| | It does not refuse keys of small order | `Dh25519::dh` returns whatever it gets. The roster refuses such static keys, and only a pair's own tag lets an ephemeral one in |
+| | A datagram's header need not be associated data | Its sender and index choose the key, and its number is the nonce, so a changed one fails the tag |
+| UDP | `sendmmsg` may send only some, and fails only if it sent none | sendmmsg(2). The rest are tried again, less the one that failed |
+| | A datagram that is too long is cut to its buffer | `recvmmsg` gives the whole length only with `MSG_TRUNC`, which is not passed. The tag then fails |
+| | The buffer's size that is read back counts the kernel's bookkeeping | socket(7): the size is doubled, and cut silently to `rmem_max`. So it is compared with a datagram's charge, not its length |
+| | IPv4 peers reach a socket for both families under mapped addresses | ipv6(7). They are unmapped before they are compared with the roster's |
+| Threads | `nice` changes only the calling thread, and never fails for being too high | setpriority(2), under BUGS: Linux departs from POSIX here. rustix clamps the sum to 19 |
+| | It ranks a node's threads against other nodes' | Only within one scheduling group: sched(7). Under systemd with the CPU controller, that is each node alone, which is all that a site needs |
+| | A write to the eventfd cannot fail | eventfd(2): only when the count would pass 2⁶⁴−2 |
+| | `CLOCK_BOOTTIME` counts a suspension | clock_getres(2) |
+| h2 0.4.21 | It remembers at most 2,048 streams that it has reset | Twice `max_concurrent_streams`, which is 1,024. With no such limit it would be 8,192 |
+| | Offering a table of size 0 does not empty the client's | `queue_size_update` only lowers what a later update may ask for. So `frames.rs` charges for the table until the client empties it |
+| | A header block cannot go on for ever | `calc_max_continuation_frames` gives 5 at a limit of 16 KiB |
+| | Tiny `DATA` frames need no charge of their own | h2 allows 512 KiB of them to wait on a connection, but the routes read or drop a body at once. Five crowds of 1,000 that sent one-byte frames took a node to 85 to 152 MiB, in one run each |
+| hyper-util 0.1.23 | `HttpConnector` gets past a dead address | It divides the timeout among a family's addresses, and starts the other family after 300 ms |
 
 ## Not confirmed by any document
 
@@ -62,3 +83,6 @@ its rows again when a library is upgraded.
   or the damage passes for a torn last group and the disk is an old one.
 - **4 KiB alignment suits direct writes.** open(2) leaves it to each file system. One that wants more either falls back to the
   page cache or fails with `EINVAL`, which stops the node at its first write.
+- **An overlay passes on its upper layer's size, and an empty folder on tmpfs has 40 bytes.** No manual page promises either. `tests/cluster/volatile.rs`
+  mounts such overlays, so a kernel that differs fails there.
+- **A socket for both families sends to a plain IPv4 address.** ipv6(7) describes only mapped ones. If it were refused, datagrams would count as unsent and TCP would carry the messages.

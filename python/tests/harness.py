@@ -10,7 +10,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 
@@ -18,23 +18,29 @@ import stillframe
 
 # Only a hang takes this long.
 PATIENCE = 120.0
+# The first of each block of ports, below those that outgoing connections get.
+BLOCKS = range(24_000, 27_000, 25)
 
 
-def wait_for(what: str, condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE
+def wait_for(what: str, condition: Callable[[], object], seconds: float = PATIENCE) -> None:
+    deadline = time.monotonic() + seconds
     while not condition():
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.02)
 
 
-def free_ports(count: int) -> range:
-    """A run of free ports, below those that outgoing connections get."""
+def claim_ports(count: int) -> tuple[range, ExitStack]:
+    """A run of free ports, and the abstract sockets that keep other clusters out of its blocks."""
     while True:
-        first = random.randrange(28_500, 29_000 - count)
-        with suppress(OSError), ExitStack() as held:
-            for port in range(first, first + count):
-                held.enter_context(socket.create_server(("127.0.0.1", port)))
-            return range(first, first + count)
+        first = random.choice(BLOCKS[: -1 - count // BLOCKS.step])
+        ports = range(first, first + count)
+        with suppress(OSError), ExitStack() as claims:
+            for block in ports[:: BLOCKS.step]:
+                claim = claims.enter_context(socket.socket(socket.AF_UNIX))
+                claim.bind(f"\0stillframe-ports-{block}")
+            for port in ports:
+                socket.create_server(("127.0.0.1", port)).close()
+            return ports, claims.pop_all()
 
 
 class Processes:
@@ -81,7 +87,8 @@ class Cluster(Processes):
         )
         self.folder = folder
         self.nodes = range(size)
-        ports = free_ports(2 * size)
+        ports, self._claims = claim_ports(2 * size)
+        self.port = ports[0]
         self.urls = [f"http://127.0.0.1:{port}" for port in ports[:size]]
         place = [f"--dir={folder}", f"--api-port={ports[0]}", f"--peer-port={ports[size]}"]
         subprocess.run([self.program, "init", f"--nodes={size}", *place], check=True)
@@ -115,14 +122,16 @@ class Cluster(Processes):
             with self.client(node) as client:
                 wait_until_ready(client)
 
+    def close(self) -> None:
+        self.kill_all()
+        self._claims.close()
+
     @contextmanager
     def serving(self) -> Iterator["Cluster"]:
-        try:
+        with closing(self):
             self.start(*self.nodes)
             self.wait_until_ready()
             yield self
-        finally:
-            self.kill_all()
 
 
 def wait_until_ready(client: stillframe.Client) -> None:

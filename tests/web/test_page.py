@@ -79,7 +79,7 @@ def test_it_does_not_guess_an_age(cluster: Cluster, page: Page) -> None:
     cluster.kill(0)
     cluster.call(1, "/v1/slot", b"while node 0 was away")
     cluster.start(0)
-    cluster.wait_until_ready(0)
+    cluster.wait_for(0)
     page.goto(cluster.url(0))
     page.get_by_label("Slot 1:").click()
     expect(page.locator("#slot-value")).to_have_text("while node 0 was away")

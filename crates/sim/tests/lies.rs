@@ -2,42 +2,89 @@
 
 use std::time::Duration;
 
-use stillframe_core::Tuning;
+use stillframe_core::grid::Grid;
+use stillframe_core::{Order, Tuning};
 use stillframe_liars::{Liar, Plot};
 use stillframe_sim::chaos::Plan;
 use stillframe_sim::load::Load;
 use stillframe_sim::{Setup, World, ms};
 
-/// `is_its_case` fails if a change to the plans has given the seed another meaning.
-fn passes(seed: u64, lies: &str, is_its_case: fn(&Tuning) -> bool) {
-    let mut plan = Plan::new(seed, None);
-    plan.lies = Some(lies.parse().unwrap());
-    assert!(is_its_case(&plan.setup.tuning), "seed {seed}");
-    let ending = plan.run(None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-    assert!(ending.world.told.count() > 0, "seed {seed} tells no lie");
+/// Runs `seed`, and then later seeds whose settings `fit`, until one has reached the case. All must pass.
+/// A change to the plans or the core gives a seed another course, so no one seed can be relied on.
+fn passes(
+    seed: u64,
+    lies: &str,
+    fit: fn(&Tuning) -> bool,
+    reached: impl Fn(&Plan, &World) -> bool,
+) {
+    assert!(fit(&Plan::new(seed, None).setup.tuning), "seed {seed}");
+    let plans = (seed..).map(|seed| Plan::new(seed, None));
+    let plans = plans.filter(|it| fit(&it.setup.tuning) && (4..=16).contains(&it.setup.members));
+    let mut plans = plans.map(|plan| Plan { lies: Some(lies.parse().unwrap()), ..plan }).take(60);
+    let reaching = plans.find(|plan| {
+        let world = run(plan);
+        assert!(world.told.count() > 0 || plan.setup.seed != seed, "seed {seed} tells no lie");
+        world.told.count() > 0 && reached(plan, &world)
+    });
+    println!("{lies}: seed {}", reaching.expect("no seed reaches the case").setup.seed);
+}
+
+fn run(plan: &Plan) -> World {
+    let seed = plan.setup.seed;
+    plan.run(None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")).world
+}
+
+/// Whether the run goes another way when a cap in `file` has its usual size.
+fn fills_a_cap_in(file: &str) -> impl Fn(&Plan, &World) -> bool {
+    move |plan, world| {
+        let (_, caps) = Tuning::sparing(None, || run(plan));
+        let mut caps = caps.into_iter().filter(|cap| cap.file().ends_with(file));
+        caps.any(|cap| {
+            Tuning::sparing(Some(cap), || run(plan)).0.bytes_sent() != world.bytes_sent()
+        })
+    }
+}
+
+/// Whether clients first saw three successive rounds within one gap between waves.
+fn rounds_outrun_waves(plan: &Plan, world: &World) -> bool {
+    let answers = world.clients.operations.iter().flat_map(|op| &op.answer);
+    let mut seen = Vec::from_iter(answers.map(|it| (it.round, it.at)));
+    seen.sort_unstable();
+    seen.dedup_by_key(|(round, _)| *round);
+    seen.windows(3)
+        .any(|it| it[0].1 < it[2].1 && it[2].1 - it[0].1 < plan.setup.tuning.wave_gap_min)
+}
+
+fn a_liar_is_first_cutter(plan: &Plan, world: &World) -> bool {
+    let (roster, tuning) = (&world.roster, &plan.setup.tuning);
+    let order = Order::new(roster, &Grid::new(roster, tuning), tuning, 0);
+    world.watch.dishonest.contains(order.members()[0])
 }
 
 #[test]
 fn rounds_that_are_quicker_than_the_waves_put_off_no_wave() {
-    passes(228, "half-spread", |it| it.wave_gap_min > Tuning::default().wave_gap_min);
-    passes(229, "half-spread", |it| it.least_caps);
+    let has_rare_waves = |it: &Tuning| it.wave_gap_min > Tuning::default().wave_gap_min;
+    passes(228, "half-spread", has_rare_waves, rounds_outrun_waves);
+    passes(229, "half-spread", |it| it.least_caps, rounds_outrun_waves);
 }
 
 #[test]
 fn a_flood_of_polls_pushes_out_none_of_a_hubs_own() {
-    [25, 105, 109].into_iter().for_each(|seed| passes(seed, "flood-polls", |it| it.least_caps));
+    for seed in [25, 105, 109] {
+        passes(seed, "flood-polls", |it| it.least_caps, fills_a_cap_in("read/hub.rs"));
+    }
 }
 
 #[test]
 fn collectors_pass_on_no_certificate_that_they_have_no_room_for() {
-    passes(365, "dole+stifle+half-spread", |it| it.least_caps);
+    passes(365, "dole+stifle+half-spread", |it| it.least_caps, fills_a_cap_in("fetch/views.rs"));
 }
 
 #[test]
 fn liars_in_the_first_places_of_a_standing_order_starve_no_owner() {
-    passes(129, "clog", |it| it.cutter_rounds == u64::MAX);
-    passes(269, "churn", |it| it.cutter_rounds == u64::MAX);
-    passes(395, "climb", |it| it.cutter_rounds == u64::MAX);
+    for (seed, lie) in [(129, "clog"), (269, "churn"), (395, "climb")] {
+        passes(seed, lie, |it| it.cutter_rounds == u64::MAX, a_liar_is_first_cutter);
+    }
 }
 
 /// The longest update and the longest scan at a correct member, from the first of f liars' lies on.

@@ -117,6 +117,7 @@ fn calm_with_liars(seed: u64, kind: Kind) -> Ending {
 #[test]
 fn every_equivocator_is_named() {
     let watch = calm_with_liars(0, "equivocate".parse().unwrap()).world.watch;
+    assert!(!watch.caught.is_empty());
     assert_eq!(watch.caught, watch.dishonest.iter().collect());
 }
 
