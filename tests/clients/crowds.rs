@@ -1,6 +1,7 @@
 //! Clients that hog a node.
 #![cfg(target_os = "linux")]
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::net::TcpStream;
 use std::process::Command;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::task::JoinSet;
 
-use crate::common::{Cluster, PROGRAM, Process};
+use crate::common::{Cluster, PATIENCE, PROGRAM, Process, until};
 
 const GROWTH_MIB_MAX: u64 = 48;
 
@@ -33,6 +34,24 @@ pub fn peak_mib(cluster: &Cluster) -> u64 {
     let status = std::fs::read_to_string(path).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1024
+}
+
+/// The fields of each row of the kernel's table of TCP sockets.
+fn sockets() -> Vec<Vec<String>> {
+    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    table.lines().skip(1).map(|row| row.split_whitespace().map(String::from).collect()).collect()
+}
+
+/// What the kernel holds, both ways, for the connections that have been accepted at `port`.
+pub fn queued_mib(port: u16) -> u64 {
+    let is_accepted =
+        |row: &&Vec<String>| row[1].ends_with(&format!(":{port:04X}")) && row[9] != "0";
+    let sockets = sockets();
+    // The table can repeat a row while it changes.
+    let queues =
+        BTreeMap::from_iter(sockets.iter().filter(is_accepted).map(|row| (&row[9], &row[4])));
+    let sizes = queues.values().flat_map(|both| both.split(':'));
+    sizes.map(|size| u64::from_str_radix(size, 16).unwrap()).sum::<u64>() >> 20
 }
 
 /// Opens `count` connections that send `request` and read nothing, while one client keeps working.
@@ -95,4 +114,21 @@ async fn a_hundred_connections_of_a_thousand_idle_watches() {
     let growth = peak_mib(&cluster) - before;
     println!("grew by {growth} MiB");
     assert!(growth <= 2 * GROWTH_MIB_MAX, "the node grew by {growth} MiB");
+}
+
+#[tokio::test]
+async fn a_client_that_meets_a_full_queue_dials_again_and_does_not_wait_for_tcp() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(1).unwrap();
+    let address = listener.local_addr().unwrap();
+    let _queued = [(); 2].map(|()| TcpStream::connect(address).unwrap());
+
+    let client = stillframe_client::Client::new(&format!("http://{address}")).unwrap();
+    tokio::spawn(async move { client.with_timeout(PATIENCE).status().await });
+    let (port, syn_sent) = (format!(":{:04X}", address.port()), "02");
+    until("several attempts are open", async || {
+        sockets().iter().filter(|row| row[2].ends_with(&port) && row[3] == syn_sent).count() > 4
+    })
+    .await;
 }

@@ -1,6 +1,7 @@
 //! Crowds that speak HTTP by hand, to make a node hold as much and work as hard as they can.
 //!
-//! Each prints the node's peak memory, and the longest waits of a client that has the token.
+//! Each prints the node's peak memory with its sockets', and the longest waits of a client that has
+//! the token.
 #![cfg(target_os = "linux")]
 
 use std::sync::Arc;
@@ -10,9 +11,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpSocket;
 use tokio::sync::{Mutex, oneshot};
+use tokio::task::spawn_blocking;
 use tokio_rustls::TlsConnector;
 
-use crate::crowds::peak_mib;
+use crate::crowds::{peak_mib, queued_mib};
 use crate::guarded::{Guarded, READ_TOKEN, TOKEN};
 
 const PEAK_MIB_MAX: u64 = 256;
@@ -165,8 +167,10 @@ async fn withstands(crowds: Vec<(usize, Manner, Vec<u8>)>) {
         longest
     };
     let (stayer, newcomer) = (|| regular.clone(), || node.client(TOKEN));
+    let mut queued = 0;
     let swelling = async {
-        while peak_mib(&node.cluster) <= PEAK_MIB_MAX {
+        while peak_mib(&node.cluster) + queued <= PEAK_MIB_MAX {
+            queued = queued.max(spawn_blocking(move || queued_mib(port)).await.unwrap());
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
@@ -174,9 +178,9 @@ async fn withstands(crowds: Vec<(usize, Manner, Vec<u8>)>) {
         waits = async { tokio::join!(longest_wait(&stayer), longest_wait(&newcomer)) } => waits,
         () = swelling => Default::default(),
     };
-    let peak = peak_mib(&node.cluster);
+    let peak = peak_mib(&node.cluster) + queued;
     assert!(peak <= PEAK_MIB_MAX, "the node has taken {peak} MiB");
-    println!("{peak} MiB. Longest waits: {stayer:.0?} if connected, {newcomer:.0?} if new");
+    println!("{peak} MiB. Longest waits: {stayer:.2?} if connected, {newcomer:.2?} if new");
     drop(disperse);
     crowd.join().unwrap();
 }
@@ -236,6 +240,11 @@ fn uploads(head: &[u8], length: usize, rest: impl Fn(u32) -> Vec<u8>) -> Vec<u8>
     })
 }
 
+/// Frames that the node ignores, faster than it reads them.
+fn then_noise(start: Vec<u8>) -> Vec<u8> {
+    [start, frame(UNKNOWN, 0, 0, &[0; 16_000]).repeat(250)].concat()
+}
+
 fn unfinished_handshake() -> Vec<u8> {
     let record = |start: &[u8]| [b"\x16\x03\x01\x3e\x80", start, &[0; 15_996]].concat();
     [record(b"\x01\0\xff\xff"), record(&[0; 4]).repeat(3)].concat()
@@ -256,6 +265,7 @@ floods! {
     strangers_never_finish_a_head: 2000, Deaf, unfinished_head("");
     strangers_cancel_requests: 1024, Reads, cancelled("/readyz", "");
     strangers_ping: 1024, Reads, http2("", 50_000, |_| frame(PING, 0, 0, &[0; 8]));
+    strangers_send_noise: 1024, Reads, then_noise(http2("", 0, |_| Vec::new()));
     strangers_poll_health: 2000, Polls, http1("GET /healthz", "wrong");
     strangers_keep_earning_401: 2000, Polls, http1("GET /v1/scan", "wrong");
     strangers_pipeline: 1024, Deaf, http1("GET /openapi.json", "wrong").repeat(1000);
@@ -264,6 +274,9 @@ floods! {
     strangers_never_finish_a_handshake: 2000, Raw, unfinished_handshake();
     readers_poll: 2000, Polls, http1("GET /v1/status", READ_TOKEN);
     readers_leave_scans_unread: 1000, Deaf, unread("/v1/scan", READ_TOKEN);
+    readers_leave_scans_unread_and_keep_sending: 1000, Deaf, {
+        then_noise(http2(READ_TOKEN, 4, |stream| get(stream, "/v1/scan", READ_TOKEN)))
+    };
     readers_leave_watches_unread: 1000, Deaf, unread("/v1/watch", READ_TOKEN);
     readers_leave_metrics_unread: 1000, Deaf, unread("/metrics", READ_TOKEN);
     readers_leave_overviews_unread: 1000, Deaf, unread("/v1/overview?slot=1", READ_TOKEN);

@@ -4,7 +4,7 @@
 //! connection is closed: one with fewer rights before one with more, and a stuck one before the rest.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +39,8 @@ pub(crate) const TENURE_MIN: Duration = Duration::from_millis(100);
 pub(crate) struct Ledger {
     next_id: u64,
     balances: HashMap<u64, Balance>,
+    /// The connections that have shown no token, by source. Ids rise, so the oldest is first.
+    strangers: BTreeMap<IpAddr, BTreeSet<u64>>,
     /// How many charges hold each view, which counts once however many do.
     views: HashMap<ViewKey, usize>,
     held: usize,
@@ -140,6 +142,7 @@ impl Ledger {
         };
         self.next_id += 1;
         self.balances.insert(self.next_id, balance);
+        self.strangers.entry(source).or_default().insert(self.next_id);
         Some(self.next_id)
     }
 
@@ -151,6 +154,9 @@ impl Ledger {
 
     /// Notes a request with these rights.
     pub fn show(&mut self, id: u64, rights: Rights) {
+        if rights > Rights::None {
+            self.forget_stranger(id);
+        }
         self.edit(id, |balance| {
             if !balance.shown.contains(&rights) {
                 balance.shown.push(rights);
@@ -259,7 +265,16 @@ impl Ledger {
         }
     }
 
+    fn forget_stranger(&mut self, id: u64) {
+        let Some(Balance { source, .. }) = self.balances.get(&id) else { return };
+        let Some(crowd) = self.strangers.get_mut(source) else { return };
+        if crowd.remove(&id) && crowd.is_empty() {
+            self.strangers.remove(source);
+        }
+    }
+
     fn close(&mut self, id: u64) {
+        self.forget_stranger(id);
         let Some(balance) = self.balances.remove(&id) else { return };
         let before = self.held + self.held_by_strangers;
         *self.total(balance.rights()) -= balance.counted();
@@ -305,14 +320,12 @@ impl Ledger {
     /// quarter of the places displace only their own kind.
     fn next_to_yield(&self) -> Option<(Instant, u64)> {
         let with = |rights| self.balances.iter().filter(move |(_, held)| held.rights() == rights);
-        let floods = |rights| with(rights).count() > self.balances.len() / 4;
-        if floods(Rights::None) {
-            let mut crowds = HashMap::<_, usize>::new();
-            with(Rights::None).for_each(|(_, held)| *crowds.entry(held.source).or_default() += 1);
-            let (id, oldest) = with(Rights::None)
-                .min_by_key(|(_, held)| (Reverse(crowds[&held.source]), held.admitted))?;
-            Some((oldest.admitted + TENURE_MIN, *id))
-        } else if floods(Rights::Read) {
+        let floods = |count| count > self.balances.len() / 4;
+        if floods(self.strangers.values().map(BTreeSet::len).sum()) {
+            let crowds = self.strangers.values();
+            let id = *crowds.min_by_key(|crowd| (Reverse(crowd.len()), crowd.first()))?.first()?;
+            Some((self.balances[&id].admitted + TENURE_MIN, id))
+        } else if floods(with(Rights::Read).count()) {
             with(Rights::Read).map(|(id, held)| (held.admitted + TENURE_MIN, *id)).min()
         } else {
             self.balances.iter().map(|(id, held)| (held.yields_at(), *id)).min()

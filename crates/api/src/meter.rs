@@ -11,8 +11,9 @@ use crate::account::{Account, Charge};
 use crate::frames::Frames;
 
 /// The most that is read in one turn. A request can take ten bytes, so this bounds a turn's time,
-/// and the memory that it takes before the ledger can step in.
-const RATION_BYTES: usize = 32 << 10;
+/// and the memory that it takes before the ledger can step in. It is less than a socket holds, so
+/// that a client that keeps sending uses it up.
+const RATION_BYTES: usize = 8 << 10;
 const RATION_BYTES_STRANGER: usize = 512;
 /// What TLS and the kernel hold for a client that is not reading.
 const BLOCKED_BYTES: usize = 128 << 10;

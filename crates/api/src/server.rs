@@ -21,6 +21,10 @@ const CONNECTIONS_MAX: u64 = 1024;
 /// Caps what the kernel keeps for a client that is not reading.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 32 << 10;
+/// Caps what it keeps for one that sends faster than it is heard. Linux doubles this, and would
+/// otherwise allow each connection megabytes, all of which count against a memory limit.
+#[cfg(target_os = "linux")]
+const UNREAD_BYTES_MAX: usize = 16 << 10;
 
 /// Serves clients until the future is dropped. It fails only at the start, on bad settings.
 pub async fn serve(
@@ -46,6 +50,9 @@ impl Server {
         handle: Handle,
         settings: Settings,
     ) -> Result<Self, ServeError> {
+        // Connections inherit it before they announce a window.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&listener).set_recv_buffer_size(UNREAD_BYTES_MAX)?;
         let protection = watch::Sender::new(settings.load(listener.local_addr()?)?);
         let port = Port { router: app::router(handle), protection: protection.subscribe() };
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);

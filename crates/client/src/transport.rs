@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::select_all;
 use http::uri::{Authority, Scheme};
 use http::{Request, Response, Uri};
 use http_body_util::Full;
@@ -12,8 +13,9 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -32,6 +34,8 @@ const WINDOW_BYTES: u32 = 8 << 20;
 const FRAME_BYTES_MAX: u32 = 256 << 10;
 /// A connection is given up when a ping has had no answer for this long.
 const PING_GAP: Duration = Duration::from_secs(10);
+const DIAL_GAP: Duration = Duration::from_millis(50);
+const DIALS_MAX: u32 = 16;
 
 pub(crate) struct Transport {
     origin: String,
@@ -107,12 +111,7 @@ impl Transport {
 
     async fn connect(&self, deadline: Instant) -> Result<Sender, Failure> {
         let host = self.authority.host().trim_matches(['[', ']']);
-        // It tries IPv6 and IPv4 side by side, and shares the time among the addresses of each.
-        let mut connector = HttpConnector::new();
-        connector.set_connect_timeout(Some(deadline - Instant::now()));
-        connector.enforce_http(false);
-        connector.set_nodelay(true);
-        let stream = connector.call(self.origin.parse()?).await?.into_inner();
+        let stream = dial(self.origin.parse()?, deadline).await?;
         match &self.tls {
             Some(tls) => {
                 let name = ServerName::try_from(host.to_owned())?;
@@ -121,6 +120,26 @@ impl Transport {
             None => handshake(stream).await,
         }
     }
+}
+
+/// A node whose port is flooded drops some attempts unseen, and TCP repeats one only after a second.
+/// So further attempts run beside the first, and whichever ends first decides.
+async fn dial(origin: Uri, deadline: Instant) -> Result<TcpStream, Failure> {
+    let attempt = |number| {
+        let origin = origin.clone();
+        Box::pin(async move {
+            if number > 0 {
+                sleep(DIAL_GAP * number).await;
+            }
+            // It tries IPv6 and IPv4 side by side, and shares the time among the addresses of each.
+            let mut connector = HttpConnector::new();
+            connector.set_connect_timeout(Some(deadline - Instant::now()));
+            connector.enforce_http(false);
+            connector.set_nodelay(true);
+            connector.call(origin).await
+        })
+    };
+    Ok(select_all((0..DIALS_MAX).map(attempt)).await.0?.into_inner())
 }
 
 /// Adds what to do about the usual mistakes, whose own messages say little.
