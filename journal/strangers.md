@@ -89,3 +89,36 @@ the test build of the new code at about 20. The release has no read-only token, 
 Crowds of 8,000 pollers and of 12,000 silent connections delayed a new client by 0.5 s. With the crowd, four nodes and other
 work all on two cores, strangers delayed a connected client by 0.2 s and a new one by up to 2 s: a handshake must be paid for
 before anyone knows whose it is. The peaks are resident memory, without the kernel's socket buffers.
+
+## Socket buffers
+
+A memory limit counts them, and the ledger saw only those on the way out. A thousand readers that left scans unread and kept sending took a node to
+282 MiB, of which 135 were bytes that it had not read yet. These figures add `ss -m` to resident memory, ten times a second. No run had a real limit.
+
+| Receive buffer, as Linux counts it | Most in sockets, MiB | Most in all, MiB | Verdict |
+|---|---|---|---|
+| The kernel's choice, from 128 KiB up | 135 | 282 | Over the limit |
+| 64 KiB | 51 | 236 | Too close |
+| **32 KiB** | 32 | 198 | Chosen. On loopback, 100 values of 64 KiB a second were acknowledged as fast as before |
+| Larger once a token has been shown | | | The worst crowds have one. Not built |
+
+The smaller buffer at first made crowds of writers delay a writer by 1.8 s. None could fill a turn's 32 KiB any more, so none went to the queue for those that keep
+sending. A turn now reads 8 KiB, and that wait is 0.3 s. What is sent and not yet acknowledged is not capped: that would slow whole views on long links, and loopback cannot show the need.
+
+## Crowds larger than the listener's queue
+
+With 16,000 silent connections that come back when closed, and everything on two cores, a new client's longest wait was as follows. Each row is three runs on a shared machine.
+
+| Change | Load average | Wait |
+|---|---|---|
+| None. The queue of 4,096 overflows, and TCP repeats a dropped attempt after a second | 42 to 60 | 1 to 2 s |
+| The client dials again every 50 ms | 42 to 57 | 0.8 to 1.3 s |
+| Also, the ledger keeps strangers by address, where each admission had hashed all 1,024 | 19 to 31 | 0.3 to 0.5 s |
+
+The goal of 1 s is not met for every client and machine. Other clients still wait for TCP. And a newcomer waits for every handshake that is ahead of it: at a load average of 60 to 110 on
+32 cores, crowds of 1,000 that keep coming back delayed it by up to 2.9 s, and a client that stayed connected by 0.5 s.
+
+| Not built | Why |
+|---|---|
+| Close a flooding address's connections unread | Behind a proxy everyone has one address, so a wait would become a failure |
+| Accept at once, and queue by address in the node | The queue's sockets would then count as the node's memory: 112 MiB of unfinished handshakes |

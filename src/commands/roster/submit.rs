@@ -28,7 +28,8 @@ pub async fn run(Args { file, connection }: &Args) -> Result<()> {
         if connection.json {
             println!("{}", serde_json::to_string(&status)?);
         } else {
-            println!("Roster {} is in force. {}", signed.change.number, status.summary);
+            // Not the summary: for a second, the node has heard too few members under the new roster.
+            println!("Roster {} is in force.", signed.change.number);
         }
     }
     Ok(())
