@@ -173,3 +173,37 @@ fn a_node_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members
     assert!(supplied.borrow().iter().all(|id| in_row(&id) || has_subscribed(&id)));
     assert!(supplied.borrow().len() < 15, "it sends its entries to all");
 }
+
+/// Clients give up after 5 s, as they do by default, so a scanner that serves only old polls serves no one.
+#[test]
+fn after_a_blackout_every_member_of_a_bare_quorum_with_slow_links_soon_scans_in_time() {
+    let mut late = Vec::new();
+    for seed in [0, 1, 2, 3, 15, 25, 34, 38] {
+        let (mut world, pids) = with_a_slow_third(seed);
+        pids[2..5].iter().for_each(|pid| world.network.lag[*pid] = Duration::ZERO);
+        world.transport.log = None;
+        world.clients.loads.iter_mut().for_each(|load| load.scans_per_second = 8.0);
+        (0..16).for_each(|pid| world.crash(pid));
+        pids[..11].iter().for_each(|pid| world.start(*pid));
+        let began = world.now();
+        while world.now() < began + ms(35_000) {
+            world.run_for(ms(100)).unwrap();
+            let overdue =
+                world.clients.pending().filter(|(_, op)| world.now() > op.start + ms(5000));
+            Vec::from_iter(overdue.map(|it| it.0)).into_iter().for_each(|it| world.cancel(it));
+        }
+        let span = began + ms(10_000)..began + ms(30_000);
+        for pid in &pids[..11] {
+            let scans = world.clients.operations.iter().filter(|op| op.value.is_none());
+            let scans =
+                Vec::from_iter(scans.filter(|op| op.pid == *pid && span.contains(&op.start)));
+            let failed = scans.iter().filter(|op| op.answer.is_none()).count();
+            late.extend(
+                (failed > 0)
+                    .then(|| format!("seed {seed}: {failed} of {} at member {pid}", scans.len())),
+            );
+        }
+        world.check_history().unwrap();
+    }
+    assert!(late.is_empty(), "{late:#?}");
+}
