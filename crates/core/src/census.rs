@@ -12,8 +12,6 @@ use crate::members::Members;
 use crate::message::{Nonce, Report};
 use crate::{NodeId, Time};
 
-/// Under load, more polls than the one a second want every answer.
-const GAP_MIN: Duration = Duration::from_millis(900);
 /// An answer is late once it has taken this much longer than twice its block's first ones.
 const LATE: Duration = Duration::from_millis(100);
 /// A healthy voter is caught between two rounds now and then, but not this far behind.
@@ -42,9 +40,8 @@ struct Count {
     nonce: Nonce,
     sent_at: Time,
     until: Time,
-    /// The hub that counts for each block, and when it first reported, on any poll. Another hub would
-    /// have asked at another moment.
-    hubs: BTreeMap<usize, (NodeId, Option<Time>)>,
+    /// Each block's first hub to report, and when it did. Another would have asked at another moment.
+    hubs: BTreeMap<usize, (NodeId, Time)>,
     /// The round of each voter's last vote.
     rounds: BTreeMap<NodeId, Round>,
 }
@@ -59,36 +56,29 @@ pub(crate) struct Census {
 }
 
 impl Census {
-    /// A poll that wants every voter's answer has gone to `hubs`, and should take no longer than
-    /// `wait`. Members that are not `expected` get no verdict on the last one.
+    /// A poll that wants every voter's answer has gone out, and should take no longer than `wait`.
+    /// Members that are not `expected` get no verdict on the last one.
     pub fn note_poll(
         &mut self,
         cx: &Context,
         (nonce, wait): (Nonce, Duration),
-        hubs: &[NodeId],
         expected: impl Fn(NodeId) -> bool,
     ) {
-        let is_over = |it: &mut Count| cx.now >= it.until.max(it.sent_at + GAP_MIN);
-        if let Some(last) = self.open.take_if(is_over) {
+        if let Some(last) = self.open.take_if(|it| cx.now >= it.until) {
             self.judge(cx, &last, expected);
         }
-        let (sent_at, until) = (cx.now, cx.now + wait);
-        let (none, rounds) = Default::default();
-        let count = self.open.get_or_insert(Count { nonce, sent_at, until, hubs: none, rounds });
-        for hub in hubs.iter().filter(|_| (count.nonce, count.sent_at) == (nonce, sent_at)) {
-            count.hubs.entry(cx.grid.block_of(*hub)).or_insert((*hub, None));
-        }
+        let (sent_at, until, (hubs, rounds)) = (cx.now, cx.now + wait, Default::default());
+        self.open.get_or_insert(Count { nonce, sent_at, until, hubs, rounds });
     }
 
     /// The tags go unchecked, since a hub could as well leave a voter out.
     pub fn note_report(&mut self, cx: &Context, from: NodeId, report: &Report) {
         let block = usize::from(report.block);
-        let Some(count) = self.open.as_mut().filter(|it| cx.now <= it.until) else { return };
-        let Some((_, first_at)) = count.hubs.get_mut(&block).filter(|it| it.0 == from) else {
-            return;
-        };
-        let took = first_at.get_or_insert(cx.now).saturating_sub(count.sent_at);
-        let is_timely = report.nonce == count.nonce && cx.now <= count.sent_at + took * 2 + LATE;
+        let is_its = |it: &&mut Count| cx.now <= it.until && it.nonce == report.nonce;
+        let Some(count) = self.open.as_mut().filter(is_its) else { return };
+        let (hub, first_at) = *count.hubs.entry(block).or_insert((from, cx.now));
+        let took = first_at.saturating_sub(count.sent_at);
+        let is_timely = hub == from && cx.now <= count.sent_at + took * 2 + LATE;
         let members = cx.grid.block_members(block);
         for part in report.parts.iter().filter(|_| is_timely) {
             for id in part.voters.iter().flat_map(|place| members.get(usize::from(place))) {
@@ -99,9 +89,9 @@ impl Census {
 
     fn judge(&mut self, cx: &Context, count: &Count, expected: impl Fn(NodeId) -> bool) {
         let round = |id: &NodeId| count.rounds.get(id).copied();
-        for (block, (_, first_at)) in &count.hubs {
-            self.blocks.entry(*block).or_default().add(first_at.is_none());
-            for group in groups(cx, *block) {
+        for block in 0..cx.grid.blocks() {
+            self.blocks.entry(block).or_default().add(!count.hubs.contains_key(&block));
+            for group in groups(cx, block) {
                 let group = Vec::from_iter(group.iter().copied().filter(|id| expected(*id)));
                 let Some(Some(usual)) = median(group.iter().map(round)) else { continue };
                 for id in &group {

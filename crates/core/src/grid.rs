@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crate::crypto::hash_of;
+use crate::message::Tick;
 use crate::{NodeId, Roster, Tuning};
 
 /// A quorum then does without any one block.
@@ -110,12 +112,12 @@ impl Grid {
         self.position(id) - self.blocks[self.block_of(id)].start
     }
 
-    /// A block's members in the order in which scanners try them as hubs. The first few stand far
-    /// apart, since neighbours often share a machine.
-    pub fn hubs(&self, block: usize) -> impl Iterator<Item = NodeId> + Clone + '_ {
-        let members = self.block_members(block);
-        let stride = members.len().div_ceil(8);
-        (0..stride).flat_map(move |first| members.iter().skip(first).step_by(stride).copied())
+    /// Who should be the block's hub at `tick`, and who if not that one, and so on. Some come twice.
+    pub fn hubs(&self, block: usize, tick: Tick) -> impl Iterator<Item = NodeId> + '_ {
+        let (members, draws) = (self.block_members(block), hash_of("hub", &(block as u64, tick)).0);
+        let draw = move |at: usize| usize::from(u16::from_le_bytes([draws[at], draws[at + 1]]));
+        let places = (0..draws.len()).step_by(2).map(draw).chain(draw(0)..draw(0) + members.len());
+        places.map(|place| members[place % members.len()])
     }
 }
 
@@ -159,7 +161,7 @@ mod tests {
                 }
                 heard.sort_unstable();
                 assert!(heard.into_iter().eq(0..members as NodeId), "member {id} of {members}");
-                assert_eq!(grid.hubs(grid.block_of(id)).filter(|hub| *hub == id).count(), 1);
+                assert!(grid.hubs(grid.block_of(id), 7).any(|hub| hub == id));
                 assert_eq!(grid.outward_from(id).count(), members - 1);
             }
         }

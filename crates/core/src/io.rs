@@ -154,8 +154,8 @@ pub struct Tuning {
     /// `wave_bytes_per_second`. At 40, scan p99 on the fleet fell by a few percent and updates
     /// took 30 ms longer, so it is off. Turn it on where links queue deeply (journal/pacing-waves.md).
     pub relay_percent: u8,
-    /// In a large cluster, a hub gathers scans for this long. Longer means fewer messages and slower
-    /// scans.
+    /// In a large cluster, a hub's turn lasts this long. Longer means fewer messages and slower scans.
+    /// All members must agree on it.
     pub poll_gap: Duration,
     /// A hub asks about this many voters at most. All members must agree on it.
     pub poll_block: usize,
@@ -186,7 +186,7 @@ impl Default for Tuning {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
             relay_percent: 0,
-            poll_gap: Duration::from_millis(20),
+            poll_gap: Duration::from_millis(12),
             poll_block: 75,
             flat_voters_max: 12,
             code_from_bytes: 24 << 10,

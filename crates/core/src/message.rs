@@ -83,19 +83,12 @@ pub enum Message {
 pub enum Read {
     Ping(u64),
     Pong(u64),
-    /// From a scanner to a hub.
-    Poll {
-        nonce: Nonce,
-        /// Keep each voter's tag apart, because a sum has been spoilt.
-        singly: bool,
-        /// Report the slowest voters too.
-        thorough: bool,
-        /// No client waits for it.
-        idle: bool,
-    },
+    Poll(Poll),
     /// From a hub to its block: its scanners, with their nonces.
     Question {
         number: u64,
+        /// The block's beat, in microseconds, by which its members take turns.
+        beat: u64,
         scanners: Vec<(NodeId, Nonce)>,
     },
     /// From a voter to a hub: its last vote and a tag for each scanner, if it may answer.
@@ -110,6 +103,30 @@ pub enum Read {
     Report(Box<Report>),
 }
 
+/// A turn as a block's hub, counted on the block's beat.
+pub type Tick = u64;
+
+/// From a scanner to the hub of `tick`, or from a member of that block who passes it on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Poll {
+    pub scanner: NodeId,
+    pub tick: Tick,
+    /// How often it has been passed on.
+    pub hops: u8,
+    pub request: Request,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Request {
+    pub nonce: Nonce,
+    /// Keep each voter's tag apart, because a sum has been spoilt.
+    pub singly: bool,
+    /// Report the slowest voters too.
+    pub thorough: bool,
+    /// No client waits for it.
+    pub idle: bool,
+}
+
 /// It names voters by their place in the block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
@@ -119,6 +136,7 @@ pub struct Report {
     pub abstaining: Members,
     /// The hub has more polls than it should.
     pub crowded: bool,
+    pub beat: u64,
 }
 
 /// Says that `voters` all stated `voted`.
@@ -270,7 +288,7 @@ impl Message {
         match self.bare() {
             Self::Under(..) | Self::Handover(_) => "handover",
             Self::Read(Read::Ping(_) | Read::Pong(_)) => "ping",
-            Self::Read(Read::Poll { .. } | Read::Report(_)) => "poll",
+            Self::Read(Read::Poll(_) | Read::Report(_)) => "poll",
             Self::Read(Read::Question { .. } | Read::Stated { .. }) => "poll_voter",
             Self::Bundle(_) => "bundle",
             Self::Subscribe { .. } => "subscribe",

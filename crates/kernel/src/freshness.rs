@@ -212,6 +212,12 @@ impl Freshness {
         !self.waiting.is_empty()
     }
 
+    /// Whether that poll would serve a scan that waits.
+    pub fn has_scans_for(&self, nonce: Nonce) -> bool {
+        let first = self.waiting.first();
+        self.polls.iter().any(|poll| poll.nonce == nonce && first.is_some_and(|it| it <= poll.scans))
+    }
+
     /// Whether a scan has begun since the last poll did.
     pub fn needs_poll(&self) -> bool {
         self.has_scans() && self.waiting.last() > self.polled

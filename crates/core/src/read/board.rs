@@ -1,13 +1,23 @@
 //! What the read path and the rest of a node tell each other under one roster. All of it is hints.
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::Duration;
 
 use stillframe_kernel::Witness;
 
-use super::RoundTrips;
-use crate::Time;
+use super::{RoundTrips, gap};
 use crate::census::Census;
+use crate::context::Context;
 use crate::members::Members;
+use crate::message::Request;
+use crate::{NodeId, Time};
+
+/// An answer to a census is late once it has taken this much longer than twice its round trips.
+const CENSUS_SLACK: Duration = Duration::from_millis(100);
+/// A member that has been silent for this long is down, not slow.
+const DOWN_AFTER: Duration = Duration::from_millis(3500);
+/// A hub's word that a voter abstains counts only if no other hub has said otherwise for this long.
+const ABLE_FOR: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Board {
     pub witness: Arc<Witness>,
@@ -20,10 +30,14 @@ pub(crate) struct Board {
 pub(crate) struct Notices {
     /// From the node: it cannot vote.
     pub abstains: bool,
+    /// From the node, until the read path takes it: those that should not be hubs.
+    pub excused: Option<Members>,
     pub trips: RoundTrips,
     /// When each slot's member last answered a poll, and those that said that they cannot vote.
     pub heard_at: Vec<Option<Time>>,
     pub abstaining: Members,
+    /// Until when each counts as able to vote, whatever a hub says.
+    able_until: Vec<Time>,
     /// When the last poll that a quorum answered was sent.
     pub quorum_heard_at: Option<Time>,
     pub census: Census,
@@ -31,10 +45,45 @@ pub(crate) struct Notices {
     pub awaits_view: bool,
 }
 
+impl Notices {
+    /// `hub` has brought the tags of those `heard`, and says that the `abstaining` cannot vote.
+    pub(super) fn note_report(
+        &mut self,
+        cx: &Context,
+        hub: NodeId,
+        heard: &[NodeId],
+        abstaining: &[NodeId],
+    ) {
+        for &id in heard {
+            self.heard_at[usize::from(id)] = Some(cx.now);
+            if !abstaining.contains(&id) {
+                self.able_until[usize::from(id)] = cx.now + ABLE_FOR;
+                self.abstaining.remove(id);
+            }
+        }
+        for &id in abstaining {
+            if hub == cx.me || cx.now >= self.able_until[usize::from(id)] {
+                self.heard_at[usize::from(id)] = Some(cx.now);
+                self.abstaining.insert(id);
+            }
+        }
+    }
+
+    pub(super) fn note_census(&mut self, cx: &Context, trips: RoundTrips, request: Request) {
+        let wait = gap(cx, trips, request.idle) + (trips.far + trips.near * 2) * 2 + CENSUS_SLACK;
+        let Self { census, heard_at, abstaining, .. } = self;
+        census.note_poll(cx, (request.nonce, wait), |id| {
+            let is_up = heard_at[usize::from(id)].is_some_and(|at| cx.now < at + DOWN_AFTER);
+            is_up && !abstaining.contains(id)
+        });
+    }
+}
+
 impl Board {
     pub fn new(witness: Arc<Witness>) -> Arc<Self> {
         let heard_at = vec![None; witness.roster().slots()];
-        let notices = Mutex::new(Notices { heard_at, abstains: true, ..Notices::default() });
+        let able_until = vec![Time::ZERO; heard_at.len()];
+        let notices = Mutex::new(Notices { heard_at, able_until, abstains: true, ..Notices::default() });
         Arc::new(Self { witness, successor: OnceLock::new(), notices })
     }
 

@@ -5,28 +5,17 @@ use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
 
-use super::{RoundTrips, gap, hubs_per_block};
+use super::{RoundTrips, gap};
 use crate::context::Context;
 use crate::lattice::Height;
 use crate::members::Members;
-use crate::message::{Nonce, Read, Report, Tags};
+use crate::message::{Read, Report, Request, Tags};
 use crate::{NodeId, Time};
 
-/// Polls that no client waits for are gathered for this long.
-pub(super) const IDLE_GAP: Duration = Duration::from_millis(100);
 const OPEN_FOR: Duration = Duration::from_secs(4);
-const POPULAR_FOR: Duration = Duration::from_millis(500);
 const OPEN_MAX: usize = 256;
 /// A hub with more polls a second than this tells its scanners to hold back.
 pub(super) const POLLS_PER_SECOND_MAX: u32 = 6000;
-
-#[derive(Clone, Copy)]
-pub(super) struct Request {
-    pub nonce: Nonce,
-    pub singly: bool,
-    pub thorough: bool,
-    pub idle: bool,
-}
 
 struct Question {
     number: u64,
@@ -51,12 +40,6 @@ struct Question {
 /// This node as a hub of one block. For any but its own, it is its only scanner.
 pub(super) struct Hub {
     block: usize,
-    /// Its place in the order in which scanners try hubs.
-    rank: usize,
-    waiting: BTreeMap<NodeId, Request>,
-    asked_at: Time,
-    /// Until when it counts as one that many scanners have turned to.
-    popular_until: Time,
     open: VecDeque<Question>,
     /// How many answered the last few questions promptly, and at all.
     prompt: [usize; 4],
@@ -65,26 +48,8 @@ pub(super) struct Hub {
 
 impl Hub {
     pub fn new(cx: &Context, block: usize) -> Self {
-        let rank = cx.grid.hubs(block).position(|id| id == cx.me).unwrap_or_default();
         let size = [cx.grid.block_members(block).len(); 4];
-        let (waiting, open) = Default::default();
-        let rank = if cx.grid.is_flat() { 0 } else { rank };
-        Self {
-            block,
-            rank,
-            waiting,
-            asked_at: Time::ZERO,
-            popular_until: Time::ZERO,
-            open,
-            prompt: size,
-            total: size,
-        }
-    }
-
-    /// A scanner's newer nonce serves its older scans too.
-    pub fn handle_poll(&mut self, from: NodeId, request: Request) {
-        let idle = request.idle && self.waiting.get(&from).is_none_or(|older| older.idle);
-        self.waiting.insert(from, Request { idle, ..request });
+        Self { block, open: VecDeque::new(), prompt: size, total: size }
     }
 
     pub fn handle_stated(
@@ -105,49 +70,25 @@ impl Hub {
         }
     }
 
-    /// `held` is the height of this node's snapshot.
-    pub fn advance(&mut self, cx: &mut Context, trips: RoundTrips, held: Height) {
-        if !self.waiting.is_empty() && cx.is_due(self.asked_at + self.gap(cx, trips)) {
-            self.ask(cx, trips);
-        }
+    /// `held` is the height of this node's snapshot, and `beat` its block's.
+    pub fn advance(&mut self, cx: &mut Context, held: Height, beat: u64) {
         let mut open = std::mem::take(&mut self.open);
-        open.retain_mut(|question| self.look_at(cx, question, held));
+        open.retain_mut(|question| self.look_at(cx, question, held, beat));
         self.open = open;
     }
 
-    /// A hub that few have turned to asks less often, so that scanners who disagree about their hubs
-    /// cost the voters little more than those who agree.
-    fn gap(&self, cx: &Context, trips: RoundTrips) -> Duration {
-        let gap = gap(cx, trips);
-        let is_popular = cx.now < self.popular_until;
-        // While its block is slow to answer, more questions would only make that slower.
-        let is_owed = |it: &Question| it.answered.len() * 2 < self.total[0];
-        let is_backed_up = self.open.iter().rev().take(2).filter(|it| is_owed(it)).count() == 2;
-        match self.rank {
-            _ if !cx.grid.is_flat() && self.waiting.values().all(|request| request.idle) => {
-                IDLE_GAP
-            }
-            rank if rank < hubs_per_block(cx) || is_popular => {
-                gap * if is_backed_up { 4 } else { 1 }
-            }
-            ..4 => gap * 3,
-            4..8 => gap * 5,
-            _ => gap * 8,
-        }
-    }
-
-    fn ask(&mut self, cx: &mut Context, trips: RoundTrips) {
-        let waiting = std::mem::take(&mut self.waiting);
-        let since = cx.now.saturating_sub(std::mem::replace(&mut self.asked_at, cx.now));
-        let is_crowded = waiting.len() > 16
-            && (since * POLLS_PER_SECOND_MAX).as_secs_f64() * 0.9 < waiting.len() as f64;
-        if waiting.len() * 40 >= cx.roster.voters().len() {
-            self.popular_until = cx.now + POPULAR_FOR;
-        }
-        let (number, scanners) =
-            (cx.rng.next_u64(), waiting.iter().map(|(id, it)| (*id, it.nonce)));
+    pub fn ask(
+        &mut self,
+        cx: &mut Context,
+        trips: RoundTrips,
+        beat: u64,
+        polls: Vec<(NodeId, Request)>,
+    ) {
+        let usual = (gap(cx, trips, false) * POLLS_PER_SECOND_MAX).as_secs_f64();
+        let is_crowded = polls.iter().filter(|(_, it)| !it.idle).count() as f64 > (usual * 0.9).max(16.0);
+        let (number, scanners) = (cx.rng.next_u64(), polls.iter().map(|(id, it)| (*id, it.nonce)));
         let voters = cx.grid.block_members(self.block).to_vec();
-        cx.send_all(voters, Read::Question { number, scanners: scanners.collect() });
+        cx.send_all(voters, Read::Question { number, beat, scanners: scanners.collect() });
         if self.open.len() >= cx.cap(OPEN_MAX, 2) {
             // The older ones have had the most time, if the voters are only slow.
             self.open.remove(self.open.len() / 2);
@@ -155,7 +96,7 @@ impl Hub {
         self.open.push_back(Question {
             number,
             asked_at: cx.now,
-            scanners: waiting.into_iter().map(|(id, request)| (id, Some(request))).collect(),
+            scanners: polls.into_iter().map(|(id, request)| (id, Some(request))).collect(),
             stated: BTreeMap::new(),
             answered: Members::default(),
             abstaining: Members::default(),
@@ -169,7 +110,7 @@ impl Hub {
     }
 
     /// Reports if that is due, and says whether the question stays open.
-    fn look_at(&mut self, cx: &mut Context, question: &mut Question, held: Height) -> bool {
+    fn look_at(&mut self, cx: &mut Context, question: &mut Question, held: Height, beat: u64) -> bool {
         let (count, size) = (question.answered.len(), cx.grid.block_members(self.block).len());
         let is_news = std::mem::replace(&mut question.seen, count) < count;
         if !is_news && !cx.is_due(question.asked_at + question.wait) {
@@ -197,7 +138,7 @@ impl Hub {
             if if is_own { is_news } else { is_due } {
                 cx.send(
                     scanner,
-                    Read::Report(Box::new(question.report(self.block, index, request))),
+                    Read::Report(Box::new(question.report(self.block, index, request, beat))),
                 );
                 question.scanners[index]
                     .1
@@ -229,7 +170,7 @@ impl Hub {
 }
 
 impl Question {
-    fn report(&self, block: usize, index: usize, request: Request) -> Report {
+    fn report(&self, block: usize, index: usize, request: Request, beat: u64) -> Report {
         let part = |(voted, voters): (&Height, &BTreeMap<NodeId, Vec<u64>>)| {
             let own = voters.values().map(|tags| tags[index]);
             let tags = if request.singly { own.collect() } else { vec![own.fold(0, |a, b| a ^ b)] };
@@ -241,6 +182,7 @@ impl Question {
             parts: self.stated.iter().map(part).collect(),
             abstaining: self.abstaining.clone(),
             crowded: self.is_crowded,
+            beat,
         }
     }
 }

@@ -2,15 +2,18 @@
 //!
 //! A scanner sends its nonce to one **hub** in each **block** of voters. A hub puts many scanners'
 //! nonces to its block at once, and hands each scanner the voters' tags. It can spoil a tag but not
-//! forge one, so each scanner picks its hubs by what they bring.
+//! forge one, so any member may be a hub, and they take turns.
 //!
 //! It shares only the kernel's witness and a [`Board`] with the rest of the node.
 
 mod board;
 mod choice;
 mod hub;
+mod intake;
 mod pings;
+mod poll;
 mod reader;
+mod rota;
 mod scanner;
 
 use std::time::Duration;
@@ -18,7 +21,11 @@ use std::time::Duration;
 pub(crate) use board::{Board, Notices};
 pub use reader::Reader;
 
+use crate::NodeId;
 use crate::context::Context;
+
+/// Polls that no client waits for are gathered for this long.
+const IDLE_GAP: Duration = Duration::from_millis(100);
 
 /// Round trips to a quorum, and within the node's row.
 #[derive(Clone, Copy, Default)]
@@ -29,18 +36,24 @@ pub(crate) struct RoundTrips {
     pub least: Duration,
 }
 
-/// How many hubs share a block's scanners. More means less work for each, and more for the voters.
-fn hubs_per_block(cx: &Context) -> usize {
-    cx.roster.voters().len().div_ceil(400)
+impl RoundTrips {
+    fn to(self, cx: &Context, peer: NodeId) -> Duration {
+        if cx.grid.region_of(peer) == cx.grid.region_of(cx.me) { self.near } else { self.far }
+    }
 }
 
-/// How long a hub gathers scans. A small cluster can afford less, but gains little by it unless its
-/// round trips are short too. Slow links need more.
-fn gap(cx: &Context, trips: RoundTrips) -> Duration {
+/// How long a hub's turn lasts. A small cluster has few scans, and can afford a question for nearly each.
+fn tick_length(cx: &Context) -> Duration {
+    let by_size = cx.tuning.poll_gap * cx.roster.voters().len().min(600) as u32 / 600;
+    by_size.max(Duration::from_micros(100))
+}
+
+/// How long this node's polls may be gathered. Less than its round trips would gain it little.
+fn gap(cx: &Context, trips: RoundTrips, is_idle: bool) -> Duration {
     let most = cx.tuning.poll_gap;
-    let by_size = (most * (cx.roster.voters().len() * hubs_per_block(cx)) as u32 / 800).min(most);
-    if cx.grid.is_flat() {
-        return by_size;
-    }
-    by_size.max((trips.far / 2).min(most / 2)).max((trips.near / 4).min(most * 2))
+    tick_length(cx).max(match (cx.grid.is_flat(), is_idle) {
+        (true, _) => Duration::ZERO,
+        (false, true) => IDLE_GAP,
+        (false, false) => (trips.far / 2).min(most).max((trips.near / 4).min(most * 4)),
+    })
 }

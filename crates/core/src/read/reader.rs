@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use stillframe_kernel::Freshness;
 
-use super::hub::{Hub, IDLE_GAP, Request};
+use super::hub::Hub;
+use super::intake::Intake;
 use super::pings::Pings;
+use super::rota::Rota;
 use super::scanner::Scanner;
-use super::{Board, Notices, gap};
+use super::{Board, tick_length};
 use crate::context::{Budget, Context};
 use crate::message::{Nonce, Read};
 use crate::{Message, NodeId, Output, RequestId, Time, Tuning};
@@ -17,10 +19,6 @@ use crate::{Message, NodeId, Output, RequestId, Time, Tuning};
 /// A member of another block may ask only for itself, and once in this time.
 const STRANGER_EVERY: Duration = Duration::from_millis(20);
 const QUESTIONS_SAVED: u32 = 64;
-/// An answer to a census is late once it has taken this much longer than twice its round trips.
-const CENSUS_SLACK: Duration = Duration::from_millis(100);
-/// A member that has been silent for this long is down, not slow.
-const DOWN_AFTER: Duration = Duration::from_millis(3500);
 
 /// A site's scans, and its part in everyone else's. It is driven like a [`Machine`](crate::Machine),
 /// and takes the messages of [`Lane::Read`](crate::message::Lane).
@@ -28,6 +26,8 @@ pub struct Reader {
     cx: Context,
     board: Arc<Board>,
     pings: Pings,
+    rota: Rota,
+    intake: Intake,
     scanner: Option<Scanner>,
     /// By block, and by whether it serves only this node's own polls. Those have their own place, so that
     /// no flood of others' can push them out.
@@ -45,8 +45,8 @@ impl Reader {
     ) -> Self {
         let cx = Context::new(board.witness.roster().clone(), me, tuning, entropy, now);
         let scanner = Scanner::new(&cx, Freshness::new(board.witness.clone()), BTreeMap::new());
-        let (hubs, askers) = Default::default();
-        Self { cx, board, pings: Pings::default(), scanner: Some(scanner), hubs, askers }
+        let (rota, (pings, intake, hubs, askers)) = (Rota::new(&cx), Default::default());
+        Self { cx, board, pings, rota, intake, scanner: Some(scanner), hubs, askers }
     }
 
     fn scanner(&mut self) -> &mut Scanner {
@@ -62,6 +62,7 @@ impl Reader {
             cx.outputs =
                 self.cx.outputs.drain(..).filter(|it| !matches!(it, Output::Send { .. })).collect();
             self.scanner = self.scanner.take().map(|scanner| scanner.move_to(&cx, &board));
+            (self.rota, self.intake) = (Rota::new(&cx), Intake::default());
             (self.cx, self.board, self.hubs) = (cx, board, BTreeMap::new());
         }
     }
@@ -93,11 +94,8 @@ impl Reader {
                 self.pings.handle_pong(cx, from, number);
                 self.board.notices().trips = self.pings.trips();
             }
-            Read::Poll { nonce, singly, thorough, idle } => {
-                let block = cx.grid.block_of(cx.me);
-                self.hub(block, false).handle_poll(from, Request { nonce, singly, thorough, idle });
-            }
-            Read::Question { number, scanners } => self.answer(from, number, &scanners),
+            Read::Poll(poll) => self.intake.handle_poll(cx, (&self.rota, trips), from, poll),
+            Read::Question { number, beat, scanners } => self.answer(from, number, beat, &scanners),
             Read::Stated { number, voted, tags, abstains } => {
                 let block = cx.grid.block_of(from);
                 for (_, hub) in self.hubs.range_mut((block, false)..=(block, true)) {
@@ -106,32 +104,17 @@ impl Reader {
                 }
             }
             Read::Report(report) => {
-                self.board.notices().census.note_report(cx, from, &report);
                 let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
-                scanner.handle_report(cx, &self.board, trips, from, *report);
+                scanner.handle_report(cx, &self.board, (&mut self.rota, trips), from, *report);
             }
         }
     }
 
-    fn hub(&mut self, block: usize, is_own: bool) -> &mut Hub {
-        self.hubs.entry((block, is_own)).or_insert_with(|| Hub::new(&self.cx, block))
-    }
-
-    fn note_census(&self, nonce: Nonce, idle: bool, hubs: &[NodeId]) {
-        let (cx, trips, mut notices) = (&self.cx, self.pings.trips(), self.board.notices());
-        let gathering = if idle { IDLE_GAP } else { gap(cx, trips) };
-        let wait = gathering + (trips.far + trips.near * 2) * 2 + CENSUS_SLACK;
-        let Notices { census, heard_at, abstaining, .. } = &mut *notices;
-        census.note_poll(cx, (nonce, wait), hubs, |id| {
-            let is_up = heard_at[usize::from(id)].is_some_and(|at| cx.now < at + DOWN_AFTER);
-            is_up && !abstaining.contains(id)
-        });
-    }
-
-    fn answer(&mut self, hub: NodeId, number: u64, scanners: &[(NodeId, Nonce)]) {
+    fn answer(&mut self, hub: NodeId, number: u64, beat: u64, scanners: &[(NodeId, Nonce)]) {
         let cx = &mut self.cx;
-        let (most, every) = match cx.grid.block_of(hub) == cx.grid.block_of(cx.me) {
-            true => (cx.roster.voters().len(), gap(cx, Default::default()) / 2),
+        let is_mate = cx.grid.block_of(hub) == cx.grid.block_of(cx.me);
+        let (most, every) = match is_mate {
+            true => (cx.roster.voters().len(), tick_length(cx) / 2),
             false => (1, STRANGER_EVERY),
         };
         let budget = self.askers.entry(hub).or_default();
@@ -139,27 +122,34 @@ impl Reader {
             let (voted, tags) = self.board.witness.answer(scanners).unwrap_or_default();
             let abstains = self.board.notices().abstains;
             cx.send(hub, Read::Stated { number, voted, tags, abstains });
+            if is_mate {
+                self.rota.note_beat(cx, self.pings.trips(), hub, beat);
+            }
         }
     }
 
     /// Does all the work that events and time have made due.
     pub fn advance(&mut self, now: Time) {
         self.begin(now);
+        if let Some(excused) = self.board.notices().excused.take() {
+            self.rota.excused = excused;
+        }
         loop {
             self.cx.deadline = Time::MAX;
             self.pings.advance(&mut self.cx);
             let (trips, held) = (self.pings.trips(), self.board.witness.height());
             let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
             let outputs = self.cx.outputs.len();
-            scanner.advance(&mut self.cx, &self.board, trips);
-            for (block, request) in std::mem::take(&mut scanner.own_asks) {
-                let me = self.cx.me;
-                self.hub(block, true).handle_poll(me, request);
-                if request.thorough && block == self.cx.grid.block_of(me) {
-                    self.note_census(request.nonce, request.idle, &[me]);
-                }
+            scanner.advance(&mut self.cx, &self.board, &self.rota, trips);
+            let (me, beat) = (self.cx.me, self.rota.beat(&self.cx));
+            let own = scanner.own_asks.drain(..).map(|(block, it)| ((block, true), vec![(me, it)]));
+            let block = self.cx.grid.block_of(me);
+            let turn = self.intake.take_due(&mut self.cx).map(|polls| ((block, false), polls));
+            for (key, polls) in own.chain(turn) {
+                let hub = self.hubs.entry(key).or_insert_with(|| Hub::new(&self.cx, key.0));
+                hub.ask(&mut self.cx, trips, beat, polls);
             }
-            self.hubs.values_mut().for_each(|hub| hub.advance(&mut self.cx, trips, held));
+            self.hubs.values_mut().for_each(|hub| hub.advance(&mut self.cx, held, beat));
             // A step that acted may have set a timer.
             if self.cx.loopback.is_empty() && self.cx.outputs.len() == outputs {
                 return;
@@ -174,9 +164,6 @@ impl Reader {
     pub fn poll_output(&mut self) -> Option<Output> {
         Some(match self.cx.outputs.pop_front()? {
             Output::Send { to, message } => {
-                if let Message::Read(Read::Poll { nonce, thorough: true, idle, .. }) = message {
-                    self.note_census(nonce, idle, &to);
-                }
                 Output::Send { to, message: message.under(self.cx.roster.number()) }
             }
             output => output,

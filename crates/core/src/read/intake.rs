@@ -1,0 +1,84 @@
+//! Gathers other scanners' polls for this node's next turn as a hub, or passes them on to whoever's turn
+//! comes next. So a poll that is late or misdirected costs a message, and not a question.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::rota::Rota;
+use super::{RoundTrips, gap, tick_length};
+use crate::context::{Budget, Context};
+use crate::message::{Poll, Read, Request, Tick};
+use crate::{NodeId, Time};
+
+/// A poll that has been passed on this often stays, since the block is out of step.
+const HOPS_MAX: u8 = 2;
+/// Questions out of turn: the least time that each is charged, and how many can be saved up.
+const OUT_OF_TURN_EVERY_MAX: Duration = Duration::from_millis(500);
+const OUT_OF_TURN_SAVED: u32 = 2;
+/// A scanner may be repeating an old poll as it sends a new one.
+const POLLS_EACH_MAX: usize = 2;
+const TURNS_KEPT: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Intake {
+    /// By whether another member passed it on, and by scanner. So no one can push out what a scanner sent itself.
+    waiting: BTreeMap<(bool, NodeId), VecDeque<Request>>,
+    /// The earliest turn that a poll has named, and those that have been used.
+    turn: Option<(Time, Tick)>,
+    used: VecDeque<Tick>,
+    has_strays: bool,
+    out_of_turn: Budget,
+}
+
+impl Intake {
+    pub fn handle_poll(
+        &mut self,
+        cx: &mut Context,
+        (rota, trips): (&Rota, RoundTrips),
+        from: NodeId,
+        poll: Poll,
+    ) {
+        let Poll { scanner, tick, hops, request } = poll;
+        let (block, is_relayed) = (cx.grid.block_of(cx.me), scanner != from);
+        if is_relayed && (cx.grid.block_of(from) != block || !cx.roster.voters().contains(scanner)) {
+            return;
+        }
+        match rota.own_turn(cx, tick).filter(|_| !self.used.contains(&tick)) {
+            Some(at) => self.turn = Some(self.turn.map_or((at, tick), |it| it.min((at, tick)))),
+            None if hops < HOPS_MAX => {
+                let tick = rota.next_tick(cx, trips, block, gap(cx, trips, request.idle));
+                let poll = Poll { tick, hops: hops + 1, ..poll };
+                return cx.send(rota.hub(cx, block, tick), Read::Poll(poll));
+            }
+            None => self.has_strays = true,
+        }
+        let place = self.waiting.entry((is_relayed, scanner)).or_default();
+        place.retain(|it| it.nonce != request.nonce);
+        place.truncate(cx.cap(POLLS_EACH_MAX, 1) - 1);
+        place.push_front(request);
+    }
+
+    /// The polls to put to the block, once it is time.
+    pub fn take_due(&mut self, cx: &mut Context) -> Option<Vec<(NodeId, Request)>> {
+        let size = cx.grid.block_members(cx.grid.block_of(cx.me)).len() as u32;
+        let every = (tick_length(cx) * size / 2).min(OUT_OF_TURN_EVERY_MAX);
+        if let Some((_, tick)) = self.turn.filter(|(at, _)| cx.is_due(*at)) {
+            self.used.truncate(TURNS_KEPT - 1);
+            self.used.push_front(tick);
+        } else if self.has_strays && cx.is_due(self.out_of_turn.ready_at(every * OUT_OF_TURN_SAVED))
+        {
+            self.out_of_turn.spend(cx.now, every);
+        } else {
+            return None;
+        }
+        (self.turn, self.has_strays) = (None, false);
+        let mut polls = Vec::new();
+        for ((_, scanner), place) in std::mem::take(&mut self.waiting) {
+            polls.extend(place.into_iter().enumerate().map(|(age, it)| (age, scanner, it)));
+        }
+        // Voters take no more than one for each member.
+        polls.sort_by_key(|(age, ..)| *age);
+        polls.truncate(cx.roster.voters().len());
+        Some(polls.into_iter().map(|(_, scanner, request)| (scanner, request)).collect())
+    }
+}

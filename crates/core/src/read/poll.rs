@@ -1,0 +1,112 @@
+//! One nonce: where it has been sent, and what has come back.
+
+use std::time::Duration;
+
+use super::choice::Choice;
+use super::{RoundTrips, gap};
+use crate::context::Context;
+use crate::members::Members;
+use crate::message::{self, Read, Request, Tick};
+use crate::{NodeId, Time};
+
+struct Ask {
+    hub: NodeId,
+    at: Time,
+    /// The most right answers that it brought in time.
+    timely: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Block {
+    asks: Vec<Ask>,
+    /// The places of the voters whose tags were right.
+    pub right: Members,
+    /// The most that a hub brought which was not asked, so that one which was must have passed it on.
+    relayed: usize,
+    /// A report has had half of the block's tags right.
+    pub is_reached: bool,
+}
+
+pub(super) struct Poll {
+    pub request: Request,
+    pub sent_at: Time,
+    pub blocks: Vec<Block>,
+    /// It is to find out who is there, and not only to serve scans.
+    pub is_census: bool,
+    pub hedges: u32,
+    pub asked_at: Time,
+    pub quorum_at: Option<Time>,
+    pub is_served: bool,
+}
+
+impl Poll {
+    pub fn new(cx: &Context, request: Request, is_census: bool) -> Self {
+        Self {
+            request,
+            sent_at: cx.now,
+            blocks: (0..cx.grid.blocks()).map(|_| Block::default()).collect(),
+            is_census,
+            hedges: 0,
+            asked_at: cx.now,
+            quorum_at: None,
+            is_served: false,
+        }
+    }
+
+    /// How long a hub may take over it, where polls have lately taken `usual`. A fleet that is busy
+    /// throughout needs no more work, and liars can stretch this only so far.
+    pub fn wait(&self, cx: &Context, trips: RoundTrips, usual: Duration) -> Duration {
+        let late = self.late(cx, trips);
+        (usual * 7 / 4).clamp(late, late * 2)
+    }
+
+    /// How long it would be late after on idle machines.
+    pub fn late(&self, cx: &Context, trips: RoundTrips) -> Duration {
+        let gap = gap(cx, trips, self.request.idle);
+        (trips.far + trips.near * 2 + gap) * 5 / 4 + Duration::from_millis(12)
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, block: usize, (hub, tick): (NodeId, Tick)) {
+        let asks = &mut self.blocks[block].asks;
+        if asks.iter().all(|ask| ask.hub != hub) {
+            asks.push(Ask { hub, at: cx.now, timely: 0 });
+        }
+        let poll = message::Poll { scanner: cx.me, tick, hops: 0, request: self.request };
+        cx.send(hub, Read::Poll(poll));
+    }
+
+    /// `hub` has brought the `right` answers of `block`, and had `wait` for it.
+    pub fn note_answers(
+        &mut self,
+        cx: &Context,
+        (block, hub): (usize, NodeId),
+        right: &Members,
+        wait: Duration,
+    ) {
+        let block = &mut self.blocks[block];
+        block.right.extend(right.iter());
+        match block.asks.iter_mut().find(|ask| ask.hub == hub) {
+            Some(ask) if cx.now <= ask.at + wait => ask.timely = ask.timely.max(right.len()),
+            Some(_) => {}
+            None => block.relayed = block.relayed.max(right.len()),
+        }
+    }
+
+    /// Tells `choice` how its hubs did.
+    pub fn judge(&self, cx: &Context, choice: &mut Choice) {
+        let best = |it: &Block| it.asks.iter().map(|ask| ask.timely).fold(it.relayed, usize::max);
+        let blocks = || self.blocks.iter().enumerate();
+        blocks().for_each(|(at, block)| choice.note_answers(at, best(block)));
+        let good = blocks().filter(|(at, block)| !choice.is_short(*at, best(block))).count();
+        if good * 2 < self.blocks.len() {
+            return;
+        }
+        for (at, block) in blocks() {
+            for ask in &block.asks {
+                if choice.is_short(at, ask.timely.max(block.relayed)) {
+                    choice.note_loss(cx, at, ask.hub);
+                }
+            }
+        }
+    }
+}

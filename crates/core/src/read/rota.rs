@@ -1,0 +1,97 @@
+//! Whose turn it is to be a block's hub.
+//!
+//! A block's members take turns, a **tick** each, so that none carries more than another and a liar
+//! spoils only its own turns. They count ticks on a **beat**, which is the median of what they hear from
+//! each other. No wall clock is read, and whoever has the beat wrong loses a hop or two.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{RoundTrips, tick_length};
+use crate::context::Context;
+use crate::members::Members;
+use crate::message::Tick;
+use crate::{NodeId, Time};
+
+/// Another block's beat follows this many of its members. This node's own follows all.
+const HEARD_MAX: usize = 9;
+/// A hub honours a tick that is this many away, or a quarter of a second.
+const HORIZON_TICKS: u32 = 16;
+
+/// What to add to this node's time, in microseconds. Sums wrap around.
+#[derive(Clone, Default)]
+struct Beat {
+    offset: u64,
+    /// Each member's last word, oldest first.
+    heard: VecDeque<(NodeId, u64)>,
+}
+
+pub(super) struct Rota {
+    beats: Vec<Beat>,
+    /// Members whose turns go to others.
+    pub excused: Members,
+}
+
+fn micros(time: Duration) -> u64 {
+    time.as_micros() as u64
+}
+
+impl Rota {
+    pub fn new(cx: &Context) -> Self {
+        Self { beats: vec![Beat::default(); cx.grid.blocks()], excused: Members::default() }
+    }
+
+    /// The present reading of the beat of this node's block.
+    pub fn beat(&self, cx: &Context) -> u64 {
+        self.beat_of(cx, cx.grid.block_of(cx.me))
+    }
+
+    fn beat_of(&self, cx: &Context, block: usize) -> u64 {
+        micros(cx.now).wrapping_add(self.beats[block].offset)
+    }
+
+    /// `from` has sent its block's beat.
+    pub fn note_beat(&mut self, cx: &Context, trips: RoundTrips, from: NodeId, reading: u64) {
+        let block = cx.grid.block_of(from);
+        let way = if from == cx.me { Duration::ZERO } else { trips.to(cx, from) / 2 };
+        let kept = match block == cx.grid.block_of(cx.me) {
+            true => cx.grid.block_members(block).len(),
+            false => HEARD_MAX,
+        };
+        let Beat { offset, heard } = &mut self.beats[block];
+        heard.retain(|(id, _)| *id != from);
+        heard.drain(..heard.len().saturating_sub(kept - 1));
+        heard.push_back((from, reading.wrapping_add(micros(way)).wrapping_sub(micros(cx.now))));
+        let mut errors = Vec::from_iter(heard.iter().map(|(_, it)| it.wrapping_sub(*offset) as i64));
+        let median = *errors.select_nth_unstable((heard.len() - 1) / 2).1;
+        // Following every small error would add the messages' delays up, and the beat would drift.
+        if median.unsigned_abs() > micros(trips.near / 2 + Duration::from_millis(1)) {
+            *offset = offset.wrapping_add_signed(median);
+        }
+    }
+
+    /// The first tick of `block` that a poll sent now can reach. Polls that may be gathered for `gap`
+    /// use only some of the ticks, and so share questions.
+    pub fn next_tick(&self, cx: &Context, trips: RoundTrips, block: usize, gap: Duration) -> Tick {
+        let way = trips.to(cx, cx.grid.block_members(block)[0]) / 2 + trips.near / 4;
+        let length = micros(tick_length(cx));
+        let stride = 1 << (micros(gap) / length).max(1).ilog2();
+        (self.beat_of(cx, block).wrapping_add(micros(way)) / length / stride + 1) * stride
+    }
+
+    pub fn hub(&self, cx: &Context, block: usize, tick: Tick) -> NodeId {
+        let mut hubs = cx.grid.hubs(block, tick).peekable();
+        let first = *hubs.peek().expect("a block has members");
+        hubs.find(|id| !self.excused.contains(*id)).unwrap_or(first)
+    }
+
+    /// When this node is to ask for `tick`, if that is its own and about now.
+    pub fn own_turn(&self, cx: &Context, tick: Tick) -> Option<Time> {
+        let length = tick_length(cx);
+        let ahead = tick.wrapping_mul(micros(length)).wrapping_sub(self.beat(cx)) as i64;
+        let horizon = (length * HORIZON_TICKS).max(Duration::from_secs(1) / 4);
+        let is_own = ahead.unsigned_abs() <= micros(horizon)
+            && self.hub(cx, cx.grid.block_of(cx.me), tick) == cx.me;
+        is_own.then(|| cx.now + Duration::from_micros(ahead.max(0) as u64))
+    }
+}
