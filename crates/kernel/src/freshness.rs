@@ -215,7 +215,9 @@ impl Freshness {
     /// Whether that poll would serve a scan that waits.
     pub fn has_scans_for(&self, nonce: Nonce) -> bool {
         let first = self.waiting.first();
-        self.polls.iter().any(|poll| poll.nonce == nonce && first.is_some_and(|it| it <= poll.scans))
+        self.polls
+            .iter()
+            .any(|poll| poll.nonce == nonce && first.is_some_and(|it| it <= poll.scans))
     }
 
     /// Whether a scan has begun since the last poll did.

@@ -25,6 +25,11 @@ impl Waiting {
         }
     }
 
+    /// The number of the oldest that waits.
+    pub fn first(&self) -> Option<u64> {
+        self.requests.keys().next().copied()
+    }
+
     /// The number of the last to arrive, whether or not it still waits.
     pub fn last(&self) -> u64 {
         self.last

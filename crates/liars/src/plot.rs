@@ -86,9 +86,9 @@ mod tests {
     }
 
     #[test]
-    fn lying_hubs_come_first_in_every_block() {
+    fn lying_hubs_sit_in_every_block() {
         let (plot, grid) = plot("swallow", Tuning::default());
-        for hub in (0..grid.blocks()).flat_map(|block| grid.hubs(block).take(8)) {
+        for &hub in (0..grid.blocks()).flat_map(|block| &grid.block_members(block)[..8]) {
             assert!(plot.liars().contains(hub) || hub == plot.dupes()[0]);
         }
     }

@@ -8,7 +8,7 @@ const AMBUSHED_ROUNDS: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Seat {
-    /// The hubs that scanners try first, in every block.
+    /// As many in every block, so that a scan needs a correct hub in each.
     Hubs,
     /// All that pass values to and from the victim: its row, and its sources in the others.
     Relays,
@@ -33,7 +33,9 @@ impl Seat {
     pub(crate) fn places(self, roster: &Roster, tuning: &Tuning, victim: NodeId) -> Vec<NodeId> {
         let grid = Grid::new(roster, tuning);
         match self {
-            Self::Hubs => abreast((0..grid.blocks()).map(|block| grid.hubs(block).collect())),
+            Self::Hubs => {
+                abreast((0..grid.blocks()).map(|block| grid.block_members(block).to_vec()))
+            }
             Self::Relays => {
                 let sources = (0..grid.rows()).map(|row| grid.sources(victim, row).collect());
                 [grid.row_members(grid.row_of(victim)), &abreast(sources)].concat()

@@ -33,7 +33,10 @@ impl Node {
                 (&self.base.cx.roster, Members::from_iter(self.base.cx.others().filter(is_absent)));
             // If too many seem absent, it is this node that cannot tell.
             let is_known = absent.len() + roster.quorum() <= roster.voters().len();
-            self.base.peers.absent = if is_known { absent } else { Members::default() };
+            let peers = &mut self.base.peers;
+            peers.absent = if is_known { absent } else { Members::default() };
+            let unfit = [&peers.absent, &peers.slow, &peers.convicted()];
+            notices.excused = Some(unfit.iter().flat_map(|members| members.iter()).collect());
         }
         notices.awaits_view
     }

@@ -83,7 +83,8 @@ impl Board {
     pub fn new(witness: Arc<Witness>) -> Arc<Self> {
         let heard_at = vec![None; witness.roster().slots()];
         let able_until = vec![Time::ZERO; heard_at.len()];
-        let notices = Mutex::new(Notices { heard_at, able_until, abstains: true, ..Notices::default() });
+        let notices =
+            Mutex::new(Notices { heard_at, able_until, abstains: true, ..Notices::default() });
         Arc::new(Self { witness, successor: OnceLock::new(), notices })
     }
 

@@ -1,7 +1,7 @@
 //! Which turns a scanner uses.
 //!
 //! A late poll proves nothing, since the whole fleet may be late. So a hub rests only if it brought less
-//! than its block usually gives while most other blocks did not. A scanner then waits for the turn after
+//! than its block usually gives, or was slow, while most other blocks did not. A scanner then waits for the turn after
 //! that hub's, which costs no one a further question.
 
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::rota::Rota;
 use crate::context::{Context, doubled};
+use crate::members::Members;
 use crate::message::Tick;
 use crate::{NodeId, Time};
 
@@ -23,20 +24,28 @@ const SKIPPED_MAX: usize = 6;
 struct Record {
     losses: u32,
     rests_until: Time,
+    /// Polls that it must serve beside another hub before it is relied on again.
+    owed: u32,
 }
 
 pub(super) struct Choice {
     records: BTreeMap<NodeId, Record>,
     /// The most answers that each block has lately given to one poll in time.
     usual: Vec<usize>,
+    /// Those that were slower, when last asked, than round trips explain.
+    sluggish: Members,
 }
 
 impl Choice {
     pub fn new(cx: &Context) -> Self {
-        Self { records: BTreeMap::new(), usual: vec![0; cx.grid.blocks()] }
+        Self {
+            records: BTreeMap::new(),
+            usual: vec![0; cx.grid.blocks()],
+            sluggish: Members::default(),
+        }
     }
 
-    /// The best `count` turns of different hubs, from `first` on.
+    /// The best `count` turns of different hubs from `first` on, and those between of hubs on trial.
     pub fn pick(
         &self,
         cx: &Context,
@@ -44,20 +53,20 @@ impl Choice {
         (block, first): (usize, Tick),
         count: usize,
     ) -> Vec<(NodeId, Tick)> {
-        let rests = |hub| self.records.get(&hub).is_some_and(|it| cx.now < it.rests_until);
-        let (mut picks, mut spare) = (Vec::<(NodeId, Tick)>::new(), None);
+        let (mut picks, mut relied_on) = (Vec::<(NodeId, Tick)>::new(), 0);
         for tick in (0..(count + SKIPPED_MAX) as u64).map(|later| first.wrapping_add(later)) {
             let hub = rota.hub(cx, block, tick);
-            if rests(hub) {
-                spare.get_or_insert((hub, tick));
-            } else if picks.iter().all(|(picked, _)| *picked != hub) {
+            let record = self.records.get(&hub).copied().unwrap_or_default();
+            if cx.now >= record.rests_until && picks.iter().all(|(picked, _)| *picked != hub) {
                 picks.push((hub, tick));
+                relied_on += usize::from(record.owed == 0);
             }
-            if picks.len() == count {
+            if relied_on == count {
                 return picks;
             }
         }
-        picks.extend(spare);
+        let first = (rota.hub(cx, block, first), first);
+        picks.extend(Some(first).filter(|it| !picks.contains(it)));
         picks
     }
 
@@ -69,6 +78,18 @@ impl Choice {
         self.usual[block] = answers.max(self.usual[block] * 15 / 16);
     }
 
+    /// Any machine is busy now and then, so a hub rests only if it was slow twice on end.
+    pub fn note_speed(&mut self, cx: &Context, block: usize, hub: NodeId, is_prompt: bool) {
+        if is_prompt {
+            self.sluggish.remove(hub);
+            self.records.entry(hub).and_modify(|it| it.owed = it.owed.saturating_sub(1));
+        } else if self.sluggish.contains(hub) {
+            self.note_loss(cx, block, hub);
+        } else {
+            self.sluggish.insert(hub);
+        }
+    }
+
     pub fn note_loss(&mut self, cx: &Context, block: usize, hub: NodeId) {
         self.records.retain(|_, record| cx.now < record.rests_until + REST_MAX / 5 * record.losses);
         let record = self.records.entry(hub).or_default();
@@ -76,6 +97,7 @@ impl Choice {
             let rest = REST * cx.grid.block_members(block).len() as u32;
             record.rests_until = cx.now + doubled(rest.min(REST_MAX), 2 * record.losses, REST_MAX);
             record.losses += 1;
+            record.owed = 1 << record.losses.min(6);
         }
     }
 }

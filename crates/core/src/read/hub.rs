@@ -85,7 +85,8 @@ impl Hub {
         polls: Vec<(NodeId, Request)>,
     ) {
         let usual = (gap(cx, trips, false) * POLLS_PER_SECOND_MAX).as_secs_f64();
-        let is_crowded = polls.iter().filter(|(_, it)| !it.idle).count() as f64 > (usual * 0.9).max(16.0);
+        let is_crowded =
+            polls.iter().filter(|(_, it)| !it.idle).count() as f64 > (usual * 0.9).max(16.0);
         let (number, scanners) = (cx.rng.next_u64(), polls.iter().map(|(id, it)| (*id, it.nonce)));
         let voters = cx.grid.block_members(self.block).to_vec();
         cx.send_all(voters, Read::Question { number, beat, scanners: scanners.collect() });
@@ -110,7 +111,13 @@ impl Hub {
     }
 
     /// Reports if that is due, and says whether the question stays open.
-    fn look_at(&mut self, cx: &mut Context, question: &mut Question, held: Height, beat: u64) -> bool {
+    fn look_at(
+        &mut self,
+        cx: &mut Context,
+        question: &mut Question,
+        held: Height,
+        beat: u64,
+    ) -> bool {
         let (count, size) = (question.answered.len(), cx.grid.block_members(self.block).len());
         let is_news = std::mem::replace(&mut question.seen, count) < count;
         if !is_news && !cx.is_due(question.asked_at + question.wait) {

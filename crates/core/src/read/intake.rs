@@ -40,7 +40,8 @@ impl Intake {
     ) {
         let Poll { scanner, tick, hops, request } = poll;
         let (block, is_relayed) = (cx.grid.block_of(cx.me), scanner != from);
-        if is_relayed && (cx.grid.block_of(from) != block || !cx.roster.voters().contains(scanner)) {
+        if is_relayed && (cx.grid.block_of(from) != block || !cx.roster.voters().contains(scanner))
+        {
             return;
         }
         match rota.own_turn(cx, tick).filter(|_| !self.used.contains(&tick)) {

@@ -4,16 +4,23 @@ use std::time::Duration;
 
 use super::choice::Choice;
 use super::{RoundTrips, gap};
-use crate::context::Context;
+use crate::context::{Context, doubled};
 use crate::members::Members;
 use crate::message::{self, Read, Request, Tick};
 use crate::{NodeId, Time};
+
+/// What a busy machine adds to a poll.
+const SLACK: Duration = Duration::from_millis(12);
+const HEDGE_AFTER_MAX: Duration = Duration::from_millis(500);
 
 struct Ask {
     hub: NodeId,
     at: Time,
     /// The most right answers that it brought in time.
     timely: usize,
+    /// When it should have brought half of its block, and whether it had.
+    due_at: Time,
+    is_prompt: bool,
 }
 
 #[derive(Default)]
@@ -60,16 +67,32 @@ impl Poll {
         (usual * 7 / 4).clamp(late, late * 2)
     }
 
+    pub fn hedge_at(&self, cx: &Context, trips: RoundTrips, usual: Duration) -> Time {
+        let wait = self.wait(cx, trips, usual);
+        // Answers above the snapshot usually wait for an open ballot, whichever way they travel.
+        let since = self.asked_at.max(self.quorum_at.map_or(Time::ZERO, |at| at + wait * 2));
+        since + doubled(wait, self.hedges / 3, HEDGE_AFTER_MAX)
+    }
+
     /// How long it would be late after on idle machines.
     pub fn late(&self, cx: &Context, trips: RoundTrips) -> Duration {
         let gap = gap(cx, trips, self.request.idle);
-        (trips.far + trips.near * 2 + gap) * 5 / 4 + Duration::from_millis(12)
+        (trips.far + trips.near * 2 + gap) * 5 / 4 + SLACK
     }
 
-    pub fn ask(&mut self, cx: &mut Context, block: usize, (hub, tick): (NodeId, Tick)) {
+    /// The hub's turn comes at most `gathering` after the poll has reached it.
+    pub fn ask(
+        &mut self,
+        cx: &mut Context,
+        trips: RoundTrips,
+        block: usize,
+        (hub, tick): (NodeId, Tick),
+        gathering: Duration,
+    ) {
         let asks = &mut self.blocks[block].asks;
         if asks.iter().all(|ask| ask.hub != hub) {
-            asks.push(Ask { hub, at: cx.now, timely: 0 });
+            let due_at = cx.now + trips.to(cx, hub) + trips.near * 2 + gathering + SLACK;
+            asks.push(Ask { hub, at: cx.now, timely: 0, due_at, is_prompt: false });
         }
         let poll = message::Poll { scanner: cx.me, tick, hops: 0, request: self.request };
         cx.send(hub, Read::Poll(poll));
@@ -83,10 +106,14 @@ impl Poll {
         right: &Members,
         wait: Duration,
     ) {
+        let is_most = right.len() * 2 > cx.grid.block_members(block).len();
         let block = &mut self.blocks[block];
         block.right.extend(right.iter());
         match block.asks.iter_mut().find(|ask| ask.hub == hub) {
-            Some(ask) if cx.now <= ask.at + wait => ask.timely = ask.timely.max(right.len()),
+            Some(ask) if cx.now <= ask.at + wait => {
+                ask.timely = ask.timely.max(right.len());
+                ask.is_prompt |= is_most && cx.now <= ask.due_at;
+            }
             Some(_) => {}
             None => block.relayed = block.relayed.max(right.len()),
         }
@@ -101,10 +128,14 @@ impl Poll {
         if good * 2 < self.blocks.len() {
             return;
         }
+        let prompt = self.blocks.iter().filter(|it| it.asks.iter().any(|ask| ask.is_prompt));
+        let is_calm = prompt.count() * 2 >= self.blocks.len();
         for (at, block) in blocks() {
             for ask in &block.asks {
                 if choice.is_short(at, ask.timely.max(block.relayed)) {
                     choice.note_loss(cx, at, ask.hub);
+                } else if is_calm && block.is_reached && block.relayed == 0 {
+                    choice.note_speed(cx, at, ask.hub, ask.is_prompt);
                 }
             }
         }

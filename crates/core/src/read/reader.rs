@@ -114,7 +114,7 @@ impl Reader {
         let cx = &mut self.cx;
         let is_mate = cx.grid.block_of(hub) == cx.grid.block_of(cx.me);
         let (most, every) = match is_mate {
-            true => (cx.roster.voters().len(), tick_length(cx) / 2),
+            true => (cx.roster.voters().len(), tick_length(cx) * 3 / 4),
             false => (1, STRANGER_EVERY),
         };
         let budget = self.askers.entry(hub).or_default();

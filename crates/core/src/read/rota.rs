@@ -62,7 +62,8 @@ impl Rota {
         heard.retain(|(id, _)| *id != from);
         heard.drain(..heard.len().saturating_sub(kept - 1));
         heard.push_back((from, reading.wrapping_add(micros(way)).wrapping_sub(micros(cx.now))));
-        let mut errors = Vec::from_iter(heard.iter().map(|(_, it)| it.wrapping_sub(*offset) as i64));
+        let mut errors =
+            Vec::from_iter(heard.iter().map(|(_, it)| it.wrapping_sub(*offset) as i64));
         let median = *errors.select_nth_unstable((heard.len() - 1) / 2).1;
         // Following every small error would add the messages' delays up, and the beat would drift.
         if median.unsigned_abs() > micros(trips.near / 2 + Duration::from_millis(1)) {

@@ -9,11 +9,11 @@ use super::choice::Choice;
 use super::hub::POLLS_PER_SECOND_MAX;
 use super::poll::Poll;
 use super::rota::Rota;
-use super::{Board, RoundTrips, gap};
-use crate::context::{Budget, Context, Samples, doubled};
+use super::{Board, RoundTrips, gap, tick_length};
+use crate::context::{Budget, Context, Samples};
 use crate::io::ScanStages;
 use crate::members::Members;
-use crate::message::{Report, Request};
+use crate::message::{Nonce, Report, Request};
 use crate::{NodeId, Output, RequestId, Time};
 
 /// A poll asks for every voter's answer this often, scan or no scan, to see who is there.
@@ -21,7 +21,6 @@ const CENSUS_EVERY: Duration = Duration::from_secs(1);
 /// Whoever meets a spoilt sum asks for single tags for this long.
 const SINGLY_FOR: Duration = Duration::from_secs(60);
 const THOROUGH_FOR: Duration = Duration::from_secs(3);
-const HEDGE_AFTER_MAX: Duration = Duration::from_millis(500);
 /// Further asks may cost, over time, as many messages as five polls a second do.
 const SPARE_POLL_EVERY: Duration = Duration::from_millis(200);
 const SPARE_SAVED: Duration = Duration::from_secs(6);
@@ -34,6 +33,7 @@ pub(super) struct Scanner {
     pub freshness: Freshness,
     begun_at: BTreeMap<RequestId, Time>,
     polls: VecDeque<Poll>,
+    pressed: Option<Nonce>,
     choice: Choice,
     spare: Budget,
     direct: Budget,
@@ -43,7 +43,7 @@ pub(super) struct Scanner {
     crowding: usize,
     /// Up for each poll that needed further hubs, and down for each other.
     trouble: u32,
-    polled_at: Time,
+    pacing: Budget,
     census_at: Time,
     singly_until: Time,
     thorough_until: Time,
@@ -57,13 +57,14 @@ impl Scanner {
             freshness,
             begun_at,
             polls: VecDeque::new(),
+            pressed: None,
             choice: Choice::new(cx),
             spare: Budget::default(),
             direct: Budget::default(),
             took: Samples::default(),
             crowding: 0,
             trouble: 0,
-            polled_at: Time::ZERO,
+            pacing: Budget::default(),
             census_at: Time::ZERO,
             singly_until: Time::ZERO,
             thorough_until: Time::ZERO,
@@ -158,23 +159,27 @@ impl Scanner {
         self.release(cx);
         self.retire(cx, trips);
         self.begin_poll(cx, board, rota, trips);
-        // The oldest has gathered the most answers, and the newest serves the most scans.
-        let open = || (0..self.polls.len()).filter(|at| self.is_open(cx, &self.polls[*at]));
-        let (oldest, newest) = (open().next(), open().next_back());
-        let mut awaits_view = false;
-        for at in [oldest, newest].into_iter().flatten() {
-            let poll = &self.polls[at];
-            let wait = poll.wait(cx, trips, self.took.usual());
-            // Answers above the snapshot usually wait for an open ballot, whichever way they travel.
-            let since = poll.asked_at.max(poll.quorum_at.map_or(Time::ZERO, |at| at + wait * 2));
-            if cx.is_due(since + doubled(wait, poll.hedges / 3, HEDGE_AFTER_MAX)) {
-                self.hedge(cx, (rota, trips), at, Some(at) == oldest);
+        // One late poll is pressed until it is served, however long that takes. The newest serves the most
+        // scans, so that is the one to pick, and it gets a first hedge in any case.
+        let usual = self.took.usual();
+        let open =
+            Vec::from_iter((0..self.polls.len()).filter(|at| self.is_open(cx, &self.polls[*at])));
+        let mut late = open.clone();
+        late.retain(|at| cx.is_due(self.polls[*at].hedge_at(cx, trips, usual)));
+        let pressed = open.iter().find(|at| Some(self.polls[**at].request.nonce) == self.pressed);
+        let pressed = pressed.or(late.last()).copied();
+        self.pressed = pressed.map(|at| self.polls[at].request.nonce);
+        for &at in &late {
+            let is_new = Some(&at) == late.last() && self.polls[at].hedges == 0;
+            if is_new || Some(at) == pressed {
+                self.hedge(cx, (rota, trips), at, Some(at) == pressed);
+                cx.is_due(self.polls[at].hedge_at(cx, trips, usual));
             }
-            let poll = &self.polls[at];
-            awaits_view |= !poll.request.idle
-                && !poll.is_served
-                && poll.quorum_at.is_some_and(|at| cx.is_due(at + poll.late(cx, trips)));
         }
+        let awaits_view = open.iter().map(|at| &self.polls[*at]).any(|poll| {
+            let since = poll.quorum_at.filter(|_| !poll.request.idle && !poll.is_served);
+            since.is_some_and(|at| cx.is_due(at + poll.late(cx, trips)))
+        });
         if std::mem::replace(&mut board.notices().awaits_view, awaits_view) != awaits_view {
             cx.outputs.push_back(Output::Wake);
         }
@@ -182,7 +187,7 @@ impl Scanner {
 
     /// Whether a scan that still waits began before `poll`. One whose clients have gone is worth no effort.
     fn is_awaited(&self, poll: &Poll) -> bool {
-        !poll.is_served && !poll.request.idle && self.freshness.has_scans_for(poll.request.nonce)
+        !poll.is_served && self.freshness.has_scans_for(poll.request.nonce)
     }
 
     /// Whether `poll` may need further hubs. A census does if a whole block is missing from it.
@@ -221,10 +226,16 @@ impl Scanner {
         let crowded =
             Duration::from_secs(1) * cx.roster.voters().len() as u32 / POLLS_PER_SECOND_MAX;
         // The places for polls should last for as long as one takes.
-        let pace = (gap(cx, trips, false) / 2)
+        let gap = gap(cx, trips, false);
+        let pace = (gap / 2)
+            .max(tick_length(cx))
             .max(self.took.usual() * awaited as u32 / (4 * UNSERVED_MAX as u32))
             .max(if self.crowding > 8 { crowded } else { Duration::ZERO });
-        if !cx.is_due(if idle { self.census_at + CENSUS_EVERY / 4 } else { self.polled_at + pace }) {
+        if !cx.is_due(if idle {
+            self.census_at + CENSUS_EVERY / 4
+        } else {
+            self.pacing.ready_at(gap * 2)
+        }) {
             return;
         }
         let is_census = cx.now >= self.census_at;
@@ -246,7 +257,7 @@ impl Scanner {
             board.notices().note_census(cx, trips, request);
         }
         if !idle {
-            self.polled_at = cx.now;
+            self.pacing.spend(cx.now, pace);
         }
     }
 
@@ -266,19 +277,23 @@ impl Scanner {
                 self.own_asks.push((block, poll.request));
                 continue;
             }
-            let tick = rota.next_tick(cx, trips, block, gap(cx, trips, poll.request.idle));
+            let gap = gap(cx, trips, poll.request.idle);
+            let tick = rota.next_tick(cx, trips, block, gap);
             let mut turns = self.choice.pick(cx, rota, (block, tick), count);
             // Hubs that hide their rivals' answers must not become the only ones that are asked.
             let first = cx.grid.hubs(block, tick).next().filter(|_| poll.is_census);
             turns.extend(first.filter(|id| rota.excused.contains(*id)).map(|id| (id, tick)));
-            turns.into_iter().for_each(|turn| poll.ask(cx, block, turn));
+            for (hub, turn) in turns {
+                let skipped = tick_length(cx) * turn.wrapping_sub(tick) as u32;
+                poll.ask(cx, trips, block, (hub, turn), gap + skipped);
+            }
         }
     }
 
     /// The first time, it tries further hubs where a block has brought less than it usually does. After
-    /// that it does so wherever a voter is missing, and at last is its own hub. The oldest poll goes on
+    /// that it does so wherever a voter is missing, and at last is its own hub. The pressed poll goes on
     /// when the budget is spent, but with one hub a block.
-    fn hedge(&mut self, cx: &mut Context, rota: (&Rota, RoundTrips), at: usize, is_oldest: bool) {
+    fn hedge(&mut self, cx: &mut Context, rota: (&Rota, RoundTrips), at: usize, is_pressed: bool) {
         let is_awaited = self.is_awaited(&self.polls[at]);
         let poll = &mut self.polls[at];
         let step = poll.hedges;
@@ -299,22 +314,27 @@ impl Scanner {
         let mut needy = Vec::from_iter((0..cx.grid.blocks()).filter(is_needy));
         // A quorum may lack only a few.
         if needy.is_empty() && poll.quorum_at.is_none() {
-            needy.extend((0..cx.grid.blocks()).filter(|it| poll.blocks[*it].right.len() < size(*it)));
+            needy.extend(
+                (0..cx.grid.blocks()).filter(|it| poll.blocks[*it].right.len() < size(*it)),
+            );
         }
-        let direct_cost = DIRECT_ASK_COSTS * needy.iter().map(|it| size(*it) as u32).sum::<u32>();
+        let direct_cost = DIRECT_ASK_COSTS * cx.roster.voters().len() as u32;
         if is_deep
-            && is_oldest
-            && step >= 3
+            && is_pressed
+            && step >= 2
+            && !cx.grid.is_flat()
             && cx.now >= poll.sent_at + direct_cost / 4
             && self.direct.try_spend(cx.now, direct_cost, Duration::ZERO)
         {
-            self.own_asks.extend(needy.iter().map(|block| (*block, poll.request)));
+            let newest = self.polls.iter().rfind(|poll| self.is_awaited(poll));
+            let request = Request { thorough: true, ..newest.expect("this one is").request };
+            self.own_asks.extend((0..cx.grid.blocks()).map(|block| (block, request)));
         }
         let count = if is_awaited { 3 } else { 2 };
         let cost = SPARE_POLL_EVERY * (count * needy.len()) as u32 / cx.grid.blocks() as u32;
         match self.spare.try_spend(cx.now, cost, SPARE_SAVED) {
             true => self.ask(cx, rota, at, needy, count),
-            false => self.ask(cx, rota, at, needy.into_iter().filter(|_| is_oldest), 1),
+            false => self.ask(cx, rota, at, needy.into_iter().filter(|_| is_pressed), 1),
         }
     }
 

@@ -22,6 +22,7 @@ pub(crate) use shares::Shares;
 
 use std::time::Duration;
 
+use stillframe_core::message::{Poll, Read, Request};
 use stillframe_core::{Message, NodeId};
 
 use crate::context::Context;
@@ -55,4 +56,10 @@ impl<V: Volley> Lie for Flood<V> {
             self.0.fire(cx, to);
         }
     }
+}
+
+/// A poll that asks for all that a hub can give.
+fn costly_poll(cx: &mut Context, hops: u8) -> Message {
+    let request = Request { nonce: cx.nonce(), singly: true, thorough: true, idle: false };
+    Read::Poll(Poll { scanner: cx.me, tick: 0, hops, request }).into()
 }

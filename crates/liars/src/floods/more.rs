@@ -1,9 +1,8 @@
-//! Polls the hubs that no one else uses, each of which then asks its whole block.
+//! Sends polls that no one may pass on to members whose turn it is not, so that each asks its whole block.
 
 use stillframe_core::NodeId;
-use stillframe_core::message::Read;
 
-use super::Volley;
+use super::{Volley, costly_poll};
 use crate::context::Context;
 
 const HUBS_PER_VOLLEY: usize = 8;
@@ -13,7 +12,8 @@ pub(crate) struct More;
 
 impl Volley for More {
     fn fire(&mut self, cx: &mut Context, _: Vec<NodeId>) {
-        let (nonce, hubs) = (cx.nonce(), (0..HUBS_PER_VOLLEY).map(|_| cx.any_dupe()).collect());
-        cx.tell(hubs, Read::Poll { nonce, singly: true, thorough: true, idle: false }.into());
+        let (poll, hubs) = (costly_poll(cx, u8::MAX), (0..HUBS_PER_VOLLEY).map(|_| cx.any_dupe()));
+        let hubs = hubs.collect();
+        cx.tell(hubs, poll);
     }
 }

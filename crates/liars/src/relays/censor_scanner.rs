@@ -13,7 +13,11 @@ impl Lie for CensorScanner {
     fn hear(&mut self, cx: &mut Context, from: NodeId, mut message: Message) -> Option<Message> {
         let victim = cx.victim();
         match &mut message {
-            Message::Read(Read::Poll { .. }) | Message::Recap(_) if from == victim => {
+            Message::Read(Read::Poll(poll)) if poll.scanner == victim => {
+                cx.told.add();
+                return None;
+            }
+            Message::Recap(_) if from == victim => {
                 cx.told.add();
                 return None;
             }

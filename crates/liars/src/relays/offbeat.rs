@@ -1,5 +1,5 @@
-//! As a hub, reports just before a scanner would turn to another, and leaves out just too few voters to
-//! lose its place.
+//! As a hub, reports just before a scanner would turn to another, leaves out just too few voters to be
+//! rested, and gives each listener another beat.
 
 use stillframe_core::message::Read;
 use stillframe_core::{Message, NodeId};
@@ -19,7 +19,17 @@ impl Lie for Offbeat {
 
     fn say(&mut self, cx: &mut Context, to: Vec<NodeId>, message: Message) {
         match message {
-            Message::Read(Read::Report(_)) => cx.tell_after(cx.tuning.poll_gap, to, message),
+            Message::Read(Read::Report(mut report)) => {
+                report.beat = cx.rng.u64(..);
+                cx.tell_after(cx.tuning.poll_gap, to, Read::Report(report).into())
+            }
+            Message::Read(Read::Question { number, beat, scanners }) => {
+                for id in to {
+                    let beat = beat.wrapping_add_signed(if id % 2 == 0 { 40_000 } else { -40_000 });
+                    let scanners = scanners.clone();
+                    cx.tell(vec![id], Read::Question { number, beat, scanners }.into());
+                }
+            }
             _ => cx.send(to, message),
         }
     }

@@ -12,7 +12,7 @@ pub(crate) struct FalseVote;
 
 impl Lie for FalseVote {
     fn hear(&mut self, cx: &mut Context, from: NodeId, message: Message) -> Option<Message> {
-        let Message::Read(Read::Question { number, scanners }) = message else {
+        let Message::Read(Read::Question { number, scanners, .. }) = message else {
             return Some(message);
         };
         // No two liars state the same vote, so that no one can add their tags up.

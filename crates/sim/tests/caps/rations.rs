@@ -63,7 +63,7 @@ fn pleas_are_rationed() {
 fn questions_are_rationed() {
     let mut fleet = Fleet::new(100);
     let scanners = (0..100).map(|id| (id, Default::default())).collect();
-    flood(&mut fleet, copies(Read::Question { number: 7, scanners }));
+    flood(&mut fleet, copies(Read::Question { number: 7, beat: 0, scanners }));
     let answers = replies(&fleet, |it| matches!(it, Message::Read(Read::Stated { number: 7, .. })));
     // A correct hub of this fleet may ask 400 times a second.
     assert!((400..900).contains(&answers), "{answers} answers");

@@ -1,6 +1,7 @@
 //! Scans stay quick among lying hubs and cutters. Times are simulated, so runs repeat exactly.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,9 +34,22 @@ impl Fleet {
         self.scans(millis).into_iter().filter(|wait| *wait > calm * 2).count()
     }
 
-    /// Those that serve scans now.
+    /// Has `deaf` drop X's polls. Counts the questions that X then puts to other blocks, as its own hub.
+    fn ignore_x(&mut self, deaf: Members) -> Rc<Cell<usize>> {
+        let (direct, block) = (Rc::new(Cell::new(0)), self.grid.block_members(0).to_vec());
+        let counted = direct.clone();
+        self.drop_if(move |from, to, message| {
+            let is_question = matches!(message, Message::Read(Read::Question { .. }));
+            counted.update(|it| it + usize::from(from == X && block.contains(&to) && is_question));
+            from == X && deaf.contains(to) && is_poll(message)
+        });
+        direct
+    }
+
+    /// As many hubs as may be faulty: a third of each block.
     fn hubs(&mut self) -> Members {
-        self.watch(1000).iter().filter(|it| it.kind == "Report").map(|it| it.from).collect()
+        self.watch(1000);
+        (0..self.grid.blocks()).flat_map(|at| self.grid.block_members(at)[..4].to_vec()).collect()
     }
 }
 
@@ -44,12 +58,28 @@ fn is_poll(message: &Message) -> bool {
 }
 
 #[test]
-fn a_calm_fleet_has_one_hub_a_block_and_no_scanner_asks_voters_itself() {
+fn a_calm_fleet_asks_one_hub_a_block_and_shares_the_work() {
     let (mut fleet, _) = scanning(2);
-    let hubs = fleet.hubs();
-    assert_eq!(hubs.len(), fleet.grid.blocks());
-    let log = fleet.watch(2000);
-    assert!(log.iter().all(|it| it.kind != "Question" || hubs.contains(it.from)));
+    let (blocks, log) = (fleet.grid.blocks(), fleet.watch(2000));
+    let (mut polls, mut asked) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
+    for parcel in &log {
+        match &parcel.message {
+            Message::Read(Read::Poll(poll)) => {
+                assert_eq!((poll.scanner, poll.hops), (parcel.from, 0), "it missed its hub");
+                *polls.entry(poll.request.nonce.0).or_default() += 1;
+            }
+            Message::Read(Read::Question { scanners, .. }) => {
+                scanners.iter().for_each(|(_, nonce)| *asked.entry(nonce.0).or_default() += 1)
+            }
+            _ => {}
+        }
+    }
+    // So no scanner asks the voters itself.
+    assert!(polls.len() > 400 && polls.values().chain(asked.values()).all(|it| *it <= blocks));
+    let questions =
+        Vec::from_iter((0..MEMBERS as NodeId).map(|id| count(&log, Some(id), "Question")));
+    let mean = questions.iter().sum::<usize>() / MEMBERS;
+    assert!(questions.iter().all(|it| (1..mean * 3).contains(it)), "{questions:?}");
 }
 
 #[test]
@@ -93,8 +123,7 @@ fn spoilt_sums_soon_slow_no_scan() {
     let (mut fleet, calm) = scanning(2);
     fleet.corrupt("bad-tag");
     let log = fleet.watch(2000);
-    let is_single =
-        |it: &Arc<Parcel>| matches!(it.message, Message::Read(Read::Poll { singly: true, .. }));
+    let is_single = |it: &Arc<Parcel>| matches!(it.message, Message::Read(Read::Poll(poll)) if poll.request.singly);
     assert!(log.iter().any(is_single));
     assert_eq!(fleet.slow_scans(calm, 2000), 0);
     fleet.finish();
@@ -191,11 +220,12 @@ fn a_scanner_from_which_the_nearest_collectors_keep_certificates_gets_them_from_
     let scans = fleet.world.clients.operations[first..].iter();
     let scans = scans.filter(|op| op.node == X && op.value.is_none());
     let longest = scans.filter_map(|op| Some(op.answer.as_ref()?.at - op.start)).max().unwrap();
-    assert!(longest < calm * 3 / 2, "{longest:?} against {calm:?}");
+    // By way of another region, a certificate takes one round trip more, and no timeout.
+    assert!(longest < calm + ms(20), "{longest:?} against {calm:?}");
 }
 
 #[test]
-fn polls_go_through_other_hubs_when_every_first_one_drops_them() {
+fn polls_go_through_other_hubs_when_a_third_drop_them() {
     let mut fleet = Fleet::busy();
     let hubs = fleet.hubs();
     fleet.drop_if(move |_, to, message| hubs.contains(to) && is_poll(message));
@@ -207,23 +237,25 @@ fn polls_go_through_other_hubs_when_every_first_one_drops_them() {
 }
 
 #[test]
-fn a_scanner_that_its_first_hubs_ignore_finds_others() {
+fn a_scanner_that_a_third_of_the_hubs_ignore_finds_others() {
     let mut fleet = Fleet::busy();
-    let deaf: Members =
-        (0..fleet.grid.blocks()).flat_map(|at| fleet.grid.hubs(at).take(4)).collect();
-    fleet.drop_if(move |from, to, message| from == X && deaf.contains(to) && is_poll(message));
+    let deaf = fleet.hubs();
+    let direct = fleet.ignore_x(deaf);
     fleet.watch(3000);
+    direct.set(0);
     let log = fleet.watch(1000);
     assert!(count(&log, Some(X), "Poll") > 0);
-    assert_eq!((count(&log, Some(X), "Question"), count(&log, Some(X), "Plea")), (0, 0));
+    assert_eq!((direct.get(), count(&log, Some(X), "Plea")), (0, 0));
     fleet.finish();
 }
 
 #[test]
 fn a_scanner_that_every_hub_ignores_asks_the_voters() {
     let mut fleet = Fleet::busy();
-    fleet.drop_if(move |from, _, message| from == X && is_poll(message));
+    let direct = fleet.ignore_x((0..X).collect());
     fleet.watch(3000);
-    assert!(count(&fleet.watch(1000), Some(X), "Question") > 0);
+    direct.set(0);
+    fleet.watch(1000);
+    assert!(direct.get() > 0);
     fleet.finish();
 }

@@ -22,7 +22,7 @@ pub fn witness(world: &World, pid: Pid) -> Arc<Witness> {
 
 /// A liar's answer to a hub: that it has never voted.
 pub fn from_the_past(liar: &Witness, message: &Message) -> Option<Message> {
-    let Message::Read(Read::Question { number, scanners }) = message else { return None };
+    let Message::Read(Read::Question { number, scanners, .. }) = message else { return None };
     let voted = Height::default();
     let tags = scanners.iter().map(|(id, nonce)| liar.forge_tag(*id, *nonce, voted)).collect();
     Some(Read::Stated { number: *number, voted, tags, abstains: false }.into())
@@ -85,12 +85,12 @@ fn a_view_that_is_below_a_quorums_answers() {
     script.finish(&[b, x, y, z]);
 }
 
-/// Member 1 of 16 hears only its first hubs, which lie. They report what `forge` makes of the hub, the
+/// Member 1 of 16 hears only one hub in each block, and those lie. They report what `forge` makes of the hub, the
 /// nonce and the block. Says whether its scan returns.
 fn is_fooled(forge: impl Fn(&World, Pid, Nonce, &[NodeId]) -> Vec<Tags>) -> bool {
     let mut script = Script::settled(Setup::new(16));
     let (grid, x) = (script.grid(), 1);
-    let hubs = Vec::from_iter((0..grid.blocks()).map(|at| grid.hubs(at).next().unwrap().into()));
+    let hubs = Vec::from_iter((0..grid.blocks()).map(|at| grid.block_members(at)[0].into()));
     assert!(!hubs.contains(&x));
     script.cast(&hubs, Mode::Silent);
     let liars = hubs.clone();
@@ -100,14 +100,14 @@ fn is_fooled(forge: impl Fn(&World, Pid, Nonce, &[NodeId]) -> Vec<Tags>) -> bool
         script.forget();
         script.wait(ms(5));
         let nonces = sent_by(&script, x).filter_map(|it| match it {
-            Message::Read(Read::Poll { nonce, .. }) => Some(*nonce),
+            Message::Read(Read::Poll(poll)) => Some(poll.request.nonce),
             _ => None,
         });
         for nonce in Vec::from_iter(nonces) {
             for (block, &hub) in (0..).zip(&hubs) {
                 let parts = forge(&script, hub, nonce, grid.block_members(block.into()));
                 let (abstaining, crowded) = Default::default();
-                let report = Report { nonce, block, parts, abstaining, crowded };
+                let report = Report { nonce, block, parts, abstaining, crowded, beat: 0 };
                 script.send(hub, &ids(&[x]), Read::Report(Box::new(report)).into());
                 reports += 1;
             }
