@@ -34,9 +34,9 @@ impl Node {
             // If too many seem absent, it is this node that cannot tell.
             let is_known = absent.len() + roster.quorum() <= roster.voters().len();
             let peers = &mut self.base.peers;
-            peers.absent = if is_known { absent } else { Members::default() };
-            let unfit = [&peers.absent, &peers.slow, &peers.convicted()];
+            let unfit = [&absent, &peers.slow, &peers.convicted()];
             notices.excused = Some(unfit.iter().flat_map(|members| members.iter()).collect());
+            peers.absent = if is_known { absent } else { Members::default() };
         }
         notices.awaits_view
     }

@@ -9,13 +9,11 @@ use std::time::Duration;
 
 use super::rota::Rota;
 use crate::context::{Context, doubled};
-use crate::members::Members;
 use crate::message::Tick;
 use crate::{NodeId, Time};
 
-/// For each member of the hub's block, since its turns are so much the rarer. Each further loss makes
-/// the rest four times as long.
-const REST: Duration = Duration::from_millis(500);
+/// Each further loss makes the rest four times as long.
+const REST: Duration = Duration::from_secs(30);
 const REST_MAX: Duration = Duration::from_secs(300);
 /// A scanner lets no more turns than this go by.
 const SKIPPED_MAX: usize = 6;
@@ -32,17 +30,11 @@ pub(super) struct Choice {
     records: BTreeMap<NodeId, Record>,
     /// The most answers that each block has lately given to one poll in time.
     usual: Vec<usize>,
-    /// Those that were slower, when last asked, than round trips explain.
-    sluggish: Members,
 }
 
 impl Choice {
     pub fn new(cx: &Context) -> Self {
-        Self {
-            records: BTreeMap::new(),
-            usual: vec![0; cx.grid.blocks()],
-            sluggish: Members::default(),
-        }
+        Self { records: BTreeMap::new(), usual: vec![0; cx.grid.blocks()] }
     }
 
     /// The best `count` turns of different hubs from `first` on, and those between of hubs on trial.
@@ -74,30 +66,32 @@ impl Choice {
         answers * 8 <= self.usual[block] * 7
     }
 
+    /// Whether it is so few that lying voters do not explain it.
+    pub fn is_poor(&self, block: usize, answers: usize) -> bool {
+        answers * 8 <= self.usual[block] * 5
+    }
+
     pub fn note_answers(&mut self, block: usize, answers: usize) {
         self.usual[block] = answers.max(self.usual[block] * 15 / 16);
     }
 
-    /// Any machine is busy now and then, so a hub rests only if it was slow twice on end.
-    pub fn note_speed(&mut self, cx: &Context, block: usize, hub: NodeId, is_prompt: bool) {
-        if is_prompt {
-            self.sluggish.remove(hub);
-            self.records.entry(hub).and_modify(|it| it.owed = it.owed.saturating_sub(1));
-        } else if self.sluggish.contains(hub) {
-            self.note_loss(cx, block, hub);
-        } else {
-            self.sluggish.insert(hub);
+    /// Any machine is busy now and then, so a hub that is slow only goes on trial at first.
+    pub fn note_speed(&mut self, cx: &Context, hub: NodeId, is_prompt: bool) {
+        let record = self.records.entry(hub).or_default();
+        match (is_prompt, record.owed) {
+            (true, owed) => record.owed = owed.saturating_sub(1),
+            (false, 0) => record.owed = 1,
+            (false, _) => self.note_loss(cx, hub),
         }
     }
 
-    pub fn note_loss(&mut self, cx: &Context, block: usize, hub: NodeId) {
-        self.records.retain(|_, record| cx.now < record.rests_until + REST_MAX / 5 * record.losses);
+    pub fn note_loss(&mut self, cx: &Context, hub: NodeId) {
         let record = self.records.entry(hub).or_default();
         if cx.now >= record.rests_until {
-            let rest = REST * cx.grid.block_members(block).len() as u32;
-            record.rests_until = cx.now + doubled(rest.min(REST_MAX), 2 * record.losses, REST_MAX);
-            record.losses += 1;
-            record.owed = 1 << record.losses.min(6);
+            let is_forgiven = cx.now >= record.rests_until + REST_MAX;
+            let losses = if is_forgiven { 0 } else { record.losses };
+            let rests_until = cx.now + doubled(REST, 2 * losses, REST_MAX);
+            *record = Record { losses: losses + 1, rests_until, owed: 4 << losses.min(4) };
         }
     }
 }

@@ -119,25 +119,28 @@ impl Poll {
         }
     }
 
-    /// Tells `choice` how its hubs did.
-    pub fn judge(&self, cx: &Context, choice: &mut Choice) {
+    /// Tells `choice` how its hubs did, and says whether any failed.
+    pub fn judge(&self, cx: &Context, choice: &mut Choice) -> bool {
         let best = |it: &Block| it.asks.iter().map(|ask| ask.timely).fold(it.relayed, usize::max);
         let blocks = || self.blocks.iter().enumerate();
         blocks().for_each(|(at, block)| choice.note_answers(at, best(block)));
-        let good = blocks().filter(|(at, block)| !choice.is_short(*at, best(block))).count();
+        let good = blocks().filter(|(at, block)| !choice.is_poor(*at, best(block))).count();
         if good * 2 < self.blocks.len() {
-            return;
+            return false;
         }
         let prompt = self.blocks.iter().filter(|it| it.asks.iter().any(|ask| ask.is_prompt));
         let is_calm = prompt.count() * 2 >= self.blocks.len();
+        let mut has_loss = false;
         for (at, block) in blocks() {
             for ask in &block.asks {
-                if choice.is_short(at, ask.timely.max(block.relayed)) {
-                    choice.note_loss(cx, at, ask.hub);
+                if choice.is_poor(at, ask.timely.max(block.relayed)) {
+                    choice.note_loss(cx, ask.hub);
+                    has_loss = true;
                 } else if is_calm && block.is_reached && block.relayed == 0 {
-                    choice.note_speed(cx, at, ask.hub, ask.is_prompt);
+                    choice.note_speed(cx, ask.hub, ask.is_prompt);
                 }
             }
         }
+        has_loss
     }
 }

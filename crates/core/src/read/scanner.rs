@@ -26,6 +26,9 @@ const SPARE_POLL_EVERY: Duration = Duration::from_millis(200);
 const SPARE_SAVED: Duration = Duration::from_secs(6);
 /// Asking the voters directly is charged this for each of them, so that a whole fleet may do it at once.
 const DIRECT_ASK_COSTS: Duration = Duration::from_millis(8);
+/// A scanner is troubled while about one poll in this many meets a hub that fails.
+const TROUBLE_STEP: u32 = 8;
+const TROUBLE_MAX: u32 = 32;
 const UNSERVED_MAX: usize = 16;
 const KEPT_MAX: usize = 64;
 
@@ -41,7 +44,7 @@ pub(super) struct Scanner {
     took: Samples<9>,
     /// Up by one for each report from a crowded hub, and down for each other.
     crowding: usize,
-    /// Up for each poll that needed further hubs, and down for each other.
+    /// Up for each poll that met a failing hub, and down for each other.
     trouble: u32,
     pacing: Budget,
     census_at: Time,
@@ -247,11 +250,15 @@ impl Scanner {
         };
         self.polls.push_back(Poll::new(cx, request, is_census));
         // While first hubs keep failing, a second from the start is quicker than a hedge.
-        let is_doubled = !idle
-            && self.trouble >= 8
-            && self.spare.try_spend(cx.now, SPARE_POLL_EVERY, SPARE_SAVED / 2);
+        let is_troubled = !idle && self.trouble > TROUBLE_STEP;
+        let is_doubled =
+            is_troubled && self.spare.try_spend(cx.now, SPARE_POLL_EVERY, SPARE_SAVED / 2);
         let (at, blocks) = (self.polls.len() - 1, 0..cx.grid.blocks());
         self.ask(cx, (rota, trips), at, blocks, 1 + usize::from(is_doubled));
+        // In a small fleet on slow links, so is asking the voters.
+        if is_troubled && direct_cost(cx) <= self.polls[at].late(cx, trips) {
+            self.ask_directly(cx);
+        }
         if is_census {
             self.census_at = cx.now + CENSUS_EVERY;
             board.notices().note_census(cx, trips, request);
@@ -303,7 +310,7 @@ impl Scanner {
             (poll.request.thorough, self.thorough_until) = (true, cx.now + THOROUGH_FOR);
         }
         if is_awaited && step == 0 && poll.quorum_at.is_none() {
-            self.trouble = (self.trouble + 4).min(24);
+            self.trouble = (self.trouble + TROUBLE_STEP).min(TROUBLE_MAX);
         }
         let size = |block: usize| cx.grid.block_members(block).len();
         let is_needy = |block: &usize| {
@@ -318,23 +325,26 @@ impl Scanner {
                 (0..cx.grid.blocks()).filter(|it| poll.blocks[*it].right.len() < size(*it)),
             );
         }
-        let direct_cost = DIRECT_ASK_COSTS * cx.roster.voters().len() as u32;
-        if is_deep
-            && is_pressed
-            && step >= 2
-            && !cx.grid.is_flat()
-            && cx.now >= poll.sent_at + direct_cost / 4
-            && self.direct.try_spend(cx.now, direct_cost, Duration::ZERO)
-        {
-            let newest = self.polls.iter().rfind(|poll| self.is_awaited(poll));
-            let request = Request { thorough: true, ..newest.expect("this one is").request };
-            self.own_asks.extend((0..cx.grid.blocks()).map(|block| (block, request)));
+        let is_long = step >= 2 && cx.now >= poll.sent_at + direct_cost(cx) / 4;
+        if is_awaited && is_pressed && (is_long || direct_cost(cx) <= poll.late(cx, rota.1)) {
+            self.ask_directly(cx);
         }
         let count = if is_awaited { 3 } else { 2 };
         let cost = SPARE_POLL_EVERY * (count * needy.len()) as u32 / cx.grid.blocks() as u32;
         match self.spare.try_spend(cx.now, cost, SPARE_SAVED) {
             true => self.ask(cx, rota, at, needy, count),
             false => self.ask(cx, rota, at, needy.into_iter().filter(|_| is_pressed), 1),
+        }
+    }
+
+    /// Is its own hub for the poll that serves the most scans, if the budget allows.
+    fn ask_directly(&mut self, cx: &Context) {
+        if let Some(newest) = self.polls.iter().rfind(|poll| self.is_awaited(poll))
+            && !cx.grid.is_flat()
+            && self.direct.try_spend(cx.now, direct_cost(cx), Duration::ZERO)
+        {
+            let request = Request { thorough: true, ..newest.request };
+            self.own_asks.extend((0..cx.grid.blocks()).map(|block| (block, request)));
         }
     }
 
@@ -351,11 +361,15 @@ impl Scanner {
             if !is_in_time && self.polls.len() <= KEPT_MAX {
                 return;
             }
-            if is_in_time {
-                poll.judge(cx, &mut self.choice);
+            if is_in_time && poll.judge(cx, &mut self.choice) {
+                self.trouble = (self.trouble + TROUBLE_STEP).min(TROUBLE_MAX);
             }
             self.freshness.end_poll(poll.request.nonce);
             self.polls.pop_front();
         }
     }
+}
+
+fn direct_cost(cx: &Context) -> Duration {
+    DIRECT_ASK_COSTS * cx.roster.voters().len() as u32
 }

@@ -99,6 +99,8 @@ fn hubs_that_are_slow_but_never_late_are_left() {
     let (mut fleet, calm) = scanning(2);
     let hubs = fleet.hubs();
     hubs.iter().for_each(|id| fleet.world.network.lag[usize::from(id)] = ms(8));
+    // Their own scans cross their own slow links.
+    fleet.world.watch.dishonest.extend(hubs.iter());
     fleet.watch(4000);
     let waits = fleet.scans(3000);
     let p90 = waits[waits.len() * 9 / 10];
