@@ -88,8 +88,9 @@ mod tests {
     #[test]
     fn lying_hubs_sit_in_every_block() {
         let (plot, grid) = plot("swallow", Tuning::default());
-        for &hub in (0..grid.blocks()).flat_map(|block| &grid.block_members(block)[..8]) {
-            assert!(plot.liars().contains(hub) || hub == plot.dupes()[0]);
+        for block in 0..grid.blocks() {
+            let liars = grid.block_members(block).iter().filter(|id| plot.liars().contains(**id));
+            assert!((7..=9).contains(&liars.count()));
         }
     }
 

@@ -34,7 +34,7 @@ impl Seat {
         let grid = Grid::new(roster, tuning);
         match self {
             Self::Hubs => {
-                abreast((0..grid.blocks()).map(|block| grid.block_members(block).to_vec()))
+                abreast((0..grid.blocks()).map(|block| spaced(grid.block_members(block))))
             }
             Self::Relays => {
                 let sources = (0..grid.rows()).map(|row| grid.sources(victim, row).collect());
@@ -47,6 +47,12 @@ impl Seat {
             Self::Anywhere => Vec::new(),
         }
     }
+}
+
+/// In an order whose first few stand far apart.
+fn spaced(members: &[NodeId]) -> Vec<NodeId> {
+    let stride = members.len().div_ceil(8);
+    (0..stride).flat_map(|first| members.iter().skip(first).step_by(stride).copied()).collect()
 }
 
 /// The first of each list, then the second of each, and so on.
