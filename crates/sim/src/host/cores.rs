@@ -30,7 +30,7 @@ struct Thread<T> {
 pub(super) struct Cores<T> {
     count: usize,
     /// Multiplies every cost.
-    slowness: f64,
+    pub slowness: f64,
     now: f64,
     /// For how long every core has been at work at once.
     full: f64,

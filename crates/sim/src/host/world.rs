@@ -18,6 +18,11 @@ impl World {
         self.visit(self.now);
     }
 
+    /// Makes every cost `factor` times as large.
+    pub(crate) fn scale_work(&mut self, factor: f64) {
+        self.hosts.iter_mut().for_each(|host| host.cores.slowness *= factor);
+    }
+
     pub(crate) fn nodes_a_machine(&self) -> usize {
         self.hosts.first().map_or(1, |host| host.hardware.nodes)
     }
