@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
 
+use super::rota::Rota;
 use super::{RoundTrips, gap};
 use crate::context::Context;
 use crate::lattice::Height;
@@ -25,6 +26,8 @@ struct Question {
     /// The voters' tags, by what they stated and their place in the block.
     stated: BTreeMap<Height, BTreeMap<NodeId, Vec<u64>>>,
     answered: Members,
+    /// The answers after which only thorough requests get further reports.
+    enough: usize,
     abstaining: Members,
     /// How many had answered at the last look, and at the last report to other nodes.
     seen: usize,
@@ -81,14 +84,20 @@ impl Hub {
         &mut self,
         cx: &mut Context,
         trips: RoundTrips,
-        beat: u64,
+        rota: &Rota,
         polls: Vec<(NodeId, Request)>,
     ) {
         let usual = (gap(cx, trips, false) * POLLS_PER_SECOND_MAX).as_secs_f64();
         let is_crowded =
             polls.iter().filter(|(_, it)| !it.idle).count() as f64 > (usual * 0.9).max(16.0);
         let (number, scanners) = (cx.rng.next_u64(), polls.iter().map(|(id, it)| (*id, it.nonce)));
-        let voters = cx.grid.block_members(self.block).to_vec();
+        let (voters, beat) = (cx.grid.block_members(self.block).to_vec(), rota.beat(cx));
+        // With nine tenths of each block, a scanner can do without a quarter of the hubs.
+        let mut enough = voters.len() - voters.len() / 10;
+        if rota.excused.len() + cx.roster.quorum() <= cx.roster.voters().len() {
+            enough =
+                enough.min(voters.iter().filter(|id| !rota.excused.contains(**id)).count()).max(1);
+        }
         cx.send_all(voters, Read::Question { number, beat, scanners: scanners.collect() });
         if self.open.len() >= cx.cap(OPEN_MAX, 2) {
             // The older ones have had the most time, if the voters are only slow.
@@ -100,6 +109,7 @@ impl Hub {
             scanners: polls.into_iter().map(|(id, request)| (id, Some(request))).collect(),
             stated: BTreeMap::new(),
             answered: Members::default(),
+            enough,
             abstaining: Members::default(),
             seen: 0,
             reported: 0,
@@ -123,8 +133,7 @@ impl Hub {
         if !is_news && !cx.is_due(question.asked_at + question.wait) {
             return true;
         }
-        // With nine tenths of each block, a scanner can do without a quarter of the hubs.
-        let enough = size - size / 10;
+        let enough = question.enough;
         let most = |counts: [usize; 4]| counts.into_iter().fold(0, usize::max);
         let marks = [enough, most(self.total), most(self.prompt)];
         // The rest are worth waiting for about as long again as the first half took.

@@ -147,7 +147,7 @@ impl Reader {
             let turn = self.intake.take_due(&mut self.cx).map(|polls| ((block, false), polls));
             for (key, polls) in own.chain(turn) {
                 let hub = self.hubs.entry(key).or_insert_with(|| Hub::new(&self.cx, key.0));
-                hub.ask(&mut self.cx, trips, beat, polls);
+                hub.ask(&mut self.cx, trips, &self.rota, polls);
             }
             self.hubs.values_mut().for_each(|hub| hub.advance(&mut self.cx, held, beat));
             // A step that acted may have set a timer.
