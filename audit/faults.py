@@ -390,6 +390,22 @@ class Faults:
         self.fleet.send(paused, signal.SIGCONT)
         network.slow_down({})
 
+    async def slow_blackout(self) -> None:
+        """After a blackout just a quorum comes back, and up to f of its links take 400 ms or more."""
+        network = self.fleet.network
+        assert isinstance(network, SlowNetwork)
+        absent = await self.pick(self.spare)
+        slow = self.rng.sample([n for n in self.correct if n not in absent], self.rng.randint(1, self.f))
+        network.slow_down({self.fleet.sites[node].host: self.rng.uniform(0.4, 0.52) for node in slow})
+        self.doing += f", with {slow} slow and {absent} absent"
+        await self.wait(1, 3)
+        self.stop(self.all)
+        self.fleet.start(self.others(absent))
+        for _ in range(3):
+            await self.served(without=absent)
+        self.fleet.start(absent)
+        network.slow_down({})
+
     async def minority(self) -> None:
         nodes = await self.pick(self.f)
         self.cut(between(nodes, self.others(nodes)))
