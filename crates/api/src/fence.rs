@@ -4,12 +4,13 @@
 //! orders updates that are sent one at a time, and a stamp those that overlap. The marks need no
 //! disk, because no connection outlives the process.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::Deserialize;
-use stillframe_core::Snapshot;
+use stillframe_core::crypto::{Digest, hash_of};
+use stillframe_core::{NodeId, Snapshot};
 use tokio::sync::Mutex;
 
 use crate::Handle;
@@ -78,6 +79,27 @@ pub(crate) struct Fence(Mutex<Taken>);
 struct Taken {
     highest: Rank,
     value: Bytes,
+    /// The value's digest, once it has been queued again for an overtaken step.
+    repeated: Arc<OnceLock<Digest>>,
+}
+
+/// What became of a queued update's value at the fence.
+pub(crate) enum Passage {
+    Overtaken,
+    Taken { repeated: Arc<OnceLock<Digest>> },
+}
+
+impl Passage {
+    /// The node takes a repeat for a newer update, but a value does not supersede itself.
+    pub fn is_superseded(&self, saved: &Saved, slot: NodeId) -> bool {
+        let Self::Taken { repeated } = self else { return true };
+        let held = || saved.snapshot.slots().nth(slot.into())?.2.map(digest);
+        saved.superseded && repeated.get().is_none_or(|own| held() != Some(*own))
+    }
+}
+
+fn digest(value: &Bytes) -> Digest {
+    hash_of("repeat", &value[..])
 }
 
 impl Fence {
@@ -88,7 +110,7 @@ impl Fence {
         rank: Rank,
         value: Bytes,
         handle: &'a Handle,
-    ) -> Result<(Pending<'a, Saved>, bool), Failure> {
+    ) -> Result<(Pending<'a, Saved>, Passage), Failure> {
         // Held until the update is queued, so that the queue's order is the ranks' order.
         let mut taken = self.0.lock().await;
         let Rank { fence, stamp } = taken.highest;
@@ -107,9 +129,13 @@ impl Fence {
         }
         let value = if behind.is_some() { taken.value.clone() } else { value };
         let pending = handle.update(value.clone()).await?;
-        let highest = Rank { fence: fence.max(rank.fence), stamp: stamp.max(rank.stamp) };
-        *taken = Taken { highest, value };
-        Ok((pending, behind.is_some()))
+        taken.highest = Rank { fence: fence.max(rank.fence), stamp: stamp.max(rank.stamp) };
+        if behind.is_some() {
+            taken.repeated.get_or_init(|| digest(&value));
+            return Ok((pending, Passage::Overtaken));
+        }
+        (taken.value, taken.repeated) = (value, Arc::default());
+        Ok((pending, Passage::Taken { repeated: taken.repeated.clone() }))
     }
 }
 

@@ -214,7 +214,7 @@ async fn save(
     };
     checked?;
     let queue = app.fence.pass(rank, value, &app.handle);
-    let (pending, overtaken) = timeout_at(deadline, queue).await.map_err(|_| {
+    let (pending, passage) = timeout_at(deadline, queue).await.map_err(|_| {
         let message = format!("the node's queue stayed full for {limit:?}");
         Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
     })??;
@@ -225,7 +225,7 @@ async fn save(
     app.updates.record(start.elapsed());
     match saved {
         Ok(Ok(saved)) => {
-            let superseded = saved.superseded || overtaken;
+            let superseded = passage.is_superseded(&saved, app.handle.slot());
             let ack = Ack { slot: app.handle.slot(), seq: saved.seq, superseded };
             Ok((ack, saved.snapshot))
         }

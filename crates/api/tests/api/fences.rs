@@ -7,7 +7,7 @@ use stillframe_client::{Ack, Client, Error};
 use stillframe_core::Snapshot;
 
 use crate::fixture::{Served, ask, healthy};
-use crate::snapshots::refilled;
+use crate::snapshots::{after, refilled};
 
 /// A view in which the round and every seq are 9.
 fn ninth(node: &Served) -> Arc<Snapshot> {
@@ -103,5 +103,22 @@ async fn a_malformed_stamp_is_refused_by_name() {
         let (status, body) = ask(node.address, &format!("PUT /v1/slot?stamp={stamp}"), b"").await;
         assert_eq!(status, 400);
         assert!(body["message"].as_str().unwrap().contains("WRITER.STEP"), "{body}");
+    }
+}
+
+#[tokio::test]
+async fn an_update_is_not_superseded_by_its_own_value_saved_for_an_overtaken_step() {
+    for shown in ["new", "newer still"] {
+        let mut node = in_round_nine().await;
+        let (later, earlier) = (node.client.stamped(9, 2), node.client.stamped(9, 1));
+        let new = tokio::spawn(async move { later.update("new").await });
+        let (first, _) = node.next_update().await;
+        let old = tokio::spawn(async move { earlier.update("old").await });
+        let (second, _) = node.next_update().await;
+        let view = after(&ninth(&node), [(0, shown.into())]);
+        node.inbox.updated(first, 10, true, view.clone());
+        node.inbox.updated(second, 10, shown != "new", view);
+        assert_eq!(new.await.unwrap().unwrap().superseded, shown != "new");
+        assert!(old.await.unwrap().unwrap().superseded);
     }
 }
