@@ -8,6 +8,7 @@ import json
 import logging
 import multiprocessing
 import random
+import re
 import shutil
 import sys
 import tempfile
@@ -63,6 +64,7 @@ FULL = [
     Scenario(16, 120, round_trip_ms=0),
     Scenario(25, 90, fleet_paths=True, lie="mixed", liars=4, round_trip_ms=0),
     Scenario(16, 120, round_trip_ms=80, only=("slow_quorum",)),
+    Scenario(16, 100, round_trip_ms=80, only=("slow_blackout",)),
     Scenario(7, 90, fleet_paths=True, round_trip_ms=0, only=("slow_quorum",)),
     Scenario(16, 90, lie="slow-pong+silent+equivocate", liars=3, round_trip_ms=80, only=("slow_quorum",)),
     Scenario(13, 30, lie="equivocate", liars=3, only=("succession",)),
@@ -82,7 +84,6 @@ FULL = [
     Scenario(25, 0, lie="usurp@cutters", liars=1, round_trip_ms=80, one_order=True, only=("usurpers",)),
     *QUICK,
 ]
-AT_ONCE = 8
 
 
 def each_lie(program: Path, seed: int) -> list[Scenario]:
@@ -119,9 +120,12 @@ def run_one(job: tuple[Scenario, Path]) -> tuple[bool, str]:
 
 
 def run_all(plans: list[Scenario], options: argparse.Namespace) -> bool:
+    plans = [plan for plan in plans if re.search(options.matching, str(plan))]
+    if not plans:
+        sys.exit(f"no scenario's name matches {options.matching}")
     jobs = [(replace(plan, seed=options.seed), options.program.resolve()) for plan in plans]
     failures = 0
-    with multiprocessing.Pool(min(AT_ONCE, len(jobs)), maxtasksperchild=1) as pool:
+    with multiprocessing.Pool(min(options.at_once, len(jobs)), maxtasksperchild=1) as pool:
         for passed, report in pool.imap_unordered(run_one, jobs):
             print(report, flush=True)
             failures += not passed
@@ -150,6 +154,8 @@ def arguments() -> argparse.Namespace:
     local = argparse.ArgumentParser(add_help=False)
     local.add_argument("--program", type=Path, default=Path("target/release/stillframe"))
     local.add_argument("--seed", type=int, default=0, help="picks the faults and the liars")
+    local.add_argument("--at-once", type=int, default=8, help="scenarios; each takes about two cores")
+    local.add_argument("--matching", default="", metavar="REGEX", help="only scenarios with such a name")
     commands.add_parser("quick", parents=[local], help="small clusters on loopback")
     full = commands.add_parser("full", parents=[local], help="every scenario; needs root and stillframe-liar")
     full.add_argument("--previous", type=Path, help="an earlier release's program, to upgrade from")
@@ -179,6 +185,7 @@ def arguments() -> argparse.Namespace:
     check.add_argument("records", type=Path, nargs="+")
     check.add_argument("--clock-error-ms", type=float, required=True, help="the most that two clocks differ")
     check.add_argument("--windows", type=Path, help="when nodes had to serve, or could not: see README.md")
+    check.add_argument("--rosters", type=Path, help="the changes of the roster, if any: see README.md")
     check.add_argument("--liars", default="", help="the nodes that lied, such as 3,10")
     return parser.parse_args()
 
@@ -195,6 +202,9 @@ def main() -> bool:
             history = record.read(options.records)
             for line in options.windows.read_text().splitlines() if options.windows else ():
                 history.windows.append(record.Window(**json.loads(line)))
+            for line in options.rosters.read_text().splitlines() if options.rosters else ():
+                roster = record.Roster(**json.loads(line))
+                history.rosters[roster.number] = roster
             passed, report = checker.verdict(history, liars, int(options.clock_error_ms * 1000))
             print(f"{len(options.records)} records of {len(history.last_seen)} nodes: {report}")
             return passed

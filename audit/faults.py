@@ -8,6 +8,7 @@ import signal
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -334,7 +335,7 @@ class Faults:
         lying_at = self.began + USURPS_AFTER * 1_000_000
         assert cutters <= self.liars and now() < lying_at, f"cannot stage this: the cutters are {cutters}"
         deadline = lying_at + PASSED_OVER_WITHIN + len(paused) * 1_000_000
-        for start, end in (lying_at, deadline), (deadline, deadline + PASSED_OVER_WITHIN):
+        for start, end in pairwise([lying_at, *(deadline + i * PASSED_OVER_WITHIN // 2 for i in range(3))]):
             await asyncio.sleep((end - now()) / 1e6)
             self.out.event("window", "served", running, start, end, self.doing)
         await self.served(without=paused)

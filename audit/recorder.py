@@ -98,6 +98,8 @@ class Client:
             unchanged = {slot for slot, _ in listed.items() & enumerate(held[1] if held else [])}
             if not held or answer["since"] != held[0] or unchanged - self.recorder.equivocators:
                 raise ValueError("changed slots that were not asked for, or did not change")
+            for slot in unchanged:  # A liar may have named it, so the checker must know who lied.
+                self.accuse(slot, "equivocated")
             merged = dict(enumerate(held[1])) | listed
             entries = [merged[slot] for slot in range(len(merged))]
         elif [item["slot"] for item in answer["slots"]] != list(range(len(listed))):
@@ -146,12 +148,13 @@ class Client:
             "then-scan",
             "pipelined",
             "fenced",
+            "stamped",
             "too-large",
             "from-a-page",
             "foreign-host",
             "misspelt",
         ]
-        await self.write(self.rng.choices(kinds, [83, 8, 6, 2, 0.5, 0.5, 0.2, 0.2])[0])
+        await self.write(self.rng.choices(kinds, [81, 8, 6, 2, 2, 0.5, 0.5, 0.2, 0.2])[0])
         # A stale scan is likeliest just after an acknowledgment elsewhere.
         if self.rng.random() * self.load.updates < self.load.scans / 3 and not self.recorder.resting:
             await self.rng.choice(list(self.recorder.clients.values())).scan()
@@ -161,6 +164,8 @@ class Client:
             if kind == "pipelined":
                 return await self.pipelined()
             async with self.pool.connection(MAX_WAIT) as connection:
+                if kind == "stamped":
+                    return await self.stamped(connection)
                 fence = f"&fence={self.round}" * (kind == "fenced")
                 if await self.single(connection, kind, fence) and fence:
                     # The same connection means the same process, which must remember the fence.
@@ -168,9 +173,16 @@ class Client:
         except LOST:
             self.scan_first |= self.rng.random() < 0.5
 
+    async def stamped(self, connection: Http1) -> None:
+        """Sends a step, and then an earlier one of the same writer."""
+        seqs = [seq for seq, _ in self.held[1][self.slot :]] if self.held else []
+        if seqs and await self.single(connection, "stamped", f"&stamp={seqs[0]}.{now()}"):
+            await self.single(connection, "overtaken", f"&stamp={seqs[0]}.0")
+
     async def single(self, connection: Http1, kind: str, query: str) -> bool:
         """Sends one update, and says whether it was acknowledged."""
-        value = self.rng.randbytes(LIMIT + 1) if kind == "too-large" else self.values.next()
+        size = {"too-large": LIMIT + 1, "overtaken": 16}.get(kind)
+        value = self.rng.randbytes(size) if size else self.values.next()
         method, path = ("POST", "/v1/update-then-scan") if kind == "then-scan" else ("PUT", "/v1/slot")
         held = self.held if kind == "then-scan" and self.rng.random() < 0.5 else None
         path += f"?{self.timeout()}{query}" + (f"&since={held[0]}" if held else "")
@@ -188,6 +200,11 @@ class Client:
                 raise ValueError(f"status {status} for a {kind} update")
             if kind in ("plain", "then-scan") and 400 <= status < 500 and status != 408:
                 raise ValueError(f"status {status} for a sound update with no fence")
+            if kind == "overtaken" and status == 200:
+                if not json.loads(body)["superseded"]:
+                    raise ValueError("an overtaken step that is not superseded")
+                self.out.event("outcome", number, end, 409, 0, False)  # Its value must never show.
+                return False
             if status != 200:
                 self.out.event("outcome", number, end, status, 0, False)
                 self.error(status, body)

@@ -180,6 +180,9 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     report = f"liars {sorted(liars)} told {told} lies, {verified} proofs, faults: {done}\n{report}"
     if "beyond_f" in scenario.only:
         return "VIOLATION lost" in report, f"this run must lose updates: {report.splitlines()[-1]}"
+    is_proven = any(what != "shunned" and node not in liars for node, _, what in history.accusations)
+    if passed and "succession" in scenario.only and "equivocate" in scenario.lie and not is_proven:
+        return False, f"{report}\nbut no equivocator was named, so no proof had to spread"
     if passed and scenario.nodes >= RELAYS_FROM:
         if liars and not told:
             return False, f"{report}\nbut no lie was told"
