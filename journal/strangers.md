@@ -115,8 +115,14 @@ With 16,000 silent connections that come back when closed, and everything on two
 | The client dials again every 50 ms | 42 to 57 | 0.8 to 1.3 s |
 | Also, the ledger keeps strangers by address, where each admission had hashed all 1,024 | 19 to 31 | 0.3 to 0.5 s |
 
-The goal of 1 s is not met for every client and machine. Other clients still wait for TCP. And a newcomer waits for every handshake that is ahead of it: at a load average of 60 to 110 on
-32 cores, crowds of 1,000 that keep coming back delayed it by up to 2.9 s, and a client that stayed connected by 0.5 s.
+The goal of 1 s is not met for every client and machine. Other clients still wait for TCP. And a newcomer waits for every handshake that is ahead of it. These are the longest
+waits among the tests' 17 crowds with strangers in them, on 32 shared cores:
+
+| Node, crowd and client run on | Load average | Connected | New |
+|---|---|---|---|
+| Any core | 50 to 74 | 0.12 s | 0.88 s |
+| Any core, with a second flood beside it (7 of the crowds, for 9 s each) | 60 to 117 | 0.51 s | 2.9 s |
+| Two cores | 78 to 187 | 0.46 s | 4.4 s |
 
 | Not built | Why |
 |---|---|

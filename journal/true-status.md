@@ -16,6 +16,9 @@ while nothing was served, and 3 proven liars of 10 left "3 more failures".
 A member tells the peers that it has lately heard, not everyone: after a blackout no one can vote, and all-to-all would open 360,000 connections.
 A disk hangs after 3 s, which is inside a request's 5 s, so that the failed request can name the cause. No write probes an idle disk, since that would wear flash for ever.
 
+The test of a hung disk once failed with a margin that looked false. Peers still held a poll's word that the member was starting, which the test took for the hang.
+A vote did outweigh that word, but only until a certificate did without the voter, so the vote is now remembered. A member that a certificate overtakes writes nothing, so the test waits for a sync to hang.
+
 Proven liars leave the margin but may still vote. A first version took a negative margin for a lost quorum, which would have refused the very change of
 roster that removes them. `Status::is_serving` keeps the two apart.
 

@@ -122,3 +122,16 @@ async fn verify_believes_a_mark_only_with_its_evidence() {
         assert_says(changed(&forge).unwrap_err(), "is false");
     }
 }
+
+#[tokio::test]
+async fn a_proven_liar_that_runs_is_no_part_of_the_margin() {
+    let cluster = with_a_proven_liar().await;
+    for node in 0..LIAR {
+        let client = cluster.client(node);
+        until("all four are heard and vote, and the margin is 0", async || {
+            let status = client.status().await.unwrap();
+            status.unheard.is_empty() && status.not_voting.is_empty() && status.margin == 0
+        })
+        .await;
+    }
+}
