@@ -81,3 +81,20 @@ missed a flip in the last group after a power cut. So format 3 begins each secto
 them counts as zeros. The rules for reading are then the same as before.
 
 Flash has pages of 4 KiB or more, so the smaller block spares the chips less than it spares the device's counter. Only fewer syncs do that.
+
+## Small fleets
+
+A wave that is not coded is stored whole, so the fleets that wore their disks most were those just below `tuning.code_from_bytes`. `scripts/bench/wear`, in the 30 s after
+150 s of load, on a machine so busy that it made only 12 to 21 rounds a second:
+
+| Nodes | Coded from, bytes | Device, KB/s: the least of four nodes, and the most |
+|---|---|---|
+| 4 | 24,576 | 183, 333 |
+| 11 | 24,576 | 352, 355 |
+| 7 | 9,000 | 131, 259 |
+| 11 | 9,000 | 154, 218 |
+| 16 | 9,000 | 124, 215 |
+| 32 | 9,000 | 300, 317 |
+
+So waves are coded from 9,000 bytes, which leaves a fleet of four with one sync a round. It doubles the syncs of a fleet of 5 to 11. The higher figures are probably of nodes whose
+files were still growing by zeros, since nodes make their checkpoints at different lengths. No run was long enough to show that.

@@ -73,8 +73,10 @@ function drawTiles({ status, round_in_roster: round }) {
   const { margin, members, quorum, roster } = status;
   write("margin", Math.abs(margin));
   write("margin-unit", margin < 0 ? "short of a quorum" : "more can fail");
-  write("heard", `${margin + quorum} of ${members} nodes count · quorum ${quorum}`);
-  $("heard-bar").style.width = `${(100 * (margin + quorum)) / members}%`;
+  const lost = [status.unheard, status.not_voting, status.shunned, status.equivocators].flat();
+  const counted = members - new Set(lost.filter((slot) => !status.retired.includes(slot))).size;
+  write("heard", `${counted} of ${members} nodes count · quorum ${quorum}`);
+  $("heard-bar").style.width = `${(100 * counted) / members}%`;
   $("quorum-mark").style.left = `${(100 * quorum) / members}%`;
 
   const now = performance.now();

@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use stillframe_core::crypto::PublicKeys;
 use stillframe_core::lattice::{Equivocation, Seq};
+use stillframe_core::members::Members;
 use stillframe_core::roster::{SignedChange, number_at};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -79,6 +80,7 @@ pub(crate) struct Findings {
     /// A warning that the node's storage would not outlast a blackout.
     pub volatile: Option<String>,
     pub other_versions: Vec<(NodeId, u16)>,
+    pub hidden: Members,
 }
 
 enum Reply {
@@ -201,6 +203,11 @@ impl Inbox {
     /// Names the members that speak another wire version, each with that version.
     pub fn set_other_versions(&mut self, members: Vec<(NodeId, u16)>) {
         self.findings.other_versions = members;
+    }
+
+    /// Names the members that can only dial out.
+    pub fn set_hidden(&mut self, members: Members) {
+        self.findings.hidden = members;
     }
 
     /// Answers [`Command::Status`].

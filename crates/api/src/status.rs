@@ -4,7 +4,7 @@ use stillframe_client::wire::OtherVersion;
 use stillframe_client::{Standing as Stage, Status as Report};
 use stillframe_core::io::Standing;
 use stillframe_core::message::WIRE_VERSION;
-use stillframe_core::{NodeId, Roster};
+use stillframe_core::{NodeId, Roster, nat};
 
 use crate::handle::Condition;
 use crate::waits::millis;
@@ -37,8 +37,9 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         retired: roster.retired_by(roster.number()),
         faults: roster.faults(),
         quorum,
-        margin: status.margin(roster),
+        margin: nat::margin(status, roster, &findings.hidden),
         quorum_heard_ago_ms: status.quorum_heard_ago.map(|ago| ago.as_millis() as u64),
+        hidden: sorted(findings.hidden.iter().filter(|id| !unheard.contains(id))),
         unheard,
         not_voting: sorted(status.not_voting.iter().copied()),
         slow: sorted(status.slow.iter().copied()),
@@ -121,6 +122,14 @@ fn warnings(report: &Report) -> Vec<String> {
                  empty, behind or hung."
             )
         }),
+        nodes(&report.hidden)
+            .filter(|_| report.margin < report.counted() - report.quorum as i64)
+            .map(|nodes| {
+                format!(
+                    "Only able to dial out: {nodes}. The cluster stops when the last of the others \
+                 fails, so open the peer port at more sites."
+                )
+            }),
         nodes(&report.slow).map(|nodes| {
             format!(
                 "Slow: {nodes}. A quorum that needs them has to wait. Check for lost packets, a \

@@ -114,7 +114,7 @@ pub fn status(status: &Status) -> String {
     for warning in &status.warnings {
         text += &format!("! {}\n", escape(warning));
     }
-    let counted = status.margin.saturating_add(*quorum as i64);
+    let counted = status.counted();
     let certified = status.quorum_heard_ago_ms.map(|ago| format!(", quorum heard {ago} ms ago"));
     let latency = |latency: Option<Latency>| match latency {
         Some(Latency { samples, p50_ms, p99_ms }) => {

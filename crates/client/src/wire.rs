@@ -152,7 +152,7 @@ pub struct Status {
     pub faults: usize,
     pub quorum: usize,
     /// How many more members can fail while a quorum is left that can vote and has not been caught
-    /// lying. Negative if there is none now.
+    /// lying, and one member that can be dialled. Negative if there is no such quorum now.
     pub margin: i64,
     pub quorum_heard_ago_ms: Option<u64>,
     /// Members of whom there has been no recent sign.
@@ -163,6 +163,9 @@ pub struct Status {
     /// Members that vote, but in the last minute kept missing polls or lagging behind their region.
     #[serde(default)]
     pub slow: Vec<u16>,
+    /// Members that can only dial out, as behind NAT.
+    #[serde(default)]
+    pub hidden: Vec<u16>,
     /// Members whose keys provably signed two values for one seq.
     pub equivocators: Vec<u16>,
     /// Members that this node ignores for now, because they sent it something false.
@@ -185,6 +188,13 @@ impl Status {
     /// Whether this node can have that member's vote. An equivocator's counts, while it gives it.
     pub fn has_vote_of(&self, member: u16) -> bool {
         ![&self.unheard, &self.not_voting, &self.shunned].iter().any(|lost| lost.contains(&member))
+    }
+
+    /// How many members can vote, and have not been caught lying.
+    pub fn counted(&self) -> i64 {
+        let slots = 0..(self.members + self.retired.len()) as u16;
+        let is_out = |id: &u16| self.retired.contains(id) || self.equivocators.contains(id);
+        slots.filter(|id| self.has_vote_of(*id) && !is_out(id)).count() as i64
     }
 
     /// Whether the node is ready and a quorum can vote, if only with the help of equivocators.

@@ -189,7 +189,7 @@ impl Default for Tuning {
             poll_gap: Duration::from_millis(12),
             poll_block: 75,
             flat_voters_max: 12,
-            code_from_bytes: 24 << 10,
+            code_from_bytes: 9000,
             patience_min: Duration::from_millis(150),
             checkpoint_after_bytes: 8 << 20,
             cutter_rounds: 1,

@@ -15,6 +15,7 @@
 //! | `fetch` | pulls what a node lacks, and supplies it |
 //! | `agree` | cuts batches, and turns shares into seals and certificates |
 //! | `publisher`, `restart` | when to sign, and how to come back |
+//! | `nat` | stands between a site and its transport, for members that can only dial out |
 //! | `node`, `handover` | the wiring, and the move to the next roster |
 
 mod agree;
@@ -26,6 +27,7 @@ pub mod grid;
 pub mod handover;
 pub mod io;
 pub mod message;
+pub mod nat;
 mod node;
 mod publisher;
 mod read;

@@ -13,6 +13,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use stillframe_config::Config;
 use stillframe_config::keys::random;
+use stillframe_core::nat::Router;
 use stillframe_core::{Machine, Reader, Site, Time};
 use tokio::sync::oneshot;
 
@@ -119,6 +120,7 @@ fn serve<P: Machine>(
         core,
         epoch,
         allowances: Allowances::new(&config.roster),
+        router: Router::new(roster, me, config.keys.clone(), config.tuning.clone(), random()),
         store: Store::spawn(log, disk, transport.waker(), config.bulk_nice)?,
         post: Post(endpoint.as_ref().map(Endpoint::sender)),
         from_reads,
@@ -135,7 +137,8 @@ fn serve<P: Machine>(
     let greeter = driver.transport.greeter();
     let sorter = Sorter { me, now: Time::ZERO, scans, to_driver, greeter, metrics: peers };
     let post = Post(endpoint.as_ref().map(Endpoint::sender));
-    let reads = Reads { epoch, alarm, endpoint, post, from_driver, sorter };
+    let reads =
+        Reads { epoch, alarm, endpoint, post, indirect: Default::default(), from_driver, sorter };
     driver.start()?;
 
     let ((stop, stopped), span) = (oneshot::channel(), span.clone());

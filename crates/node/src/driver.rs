@@ -9,6 +9,7 @@ use stillframe_config::{Config, read_proof};
 use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::lattice::Equivocation;
 use stillframe_core::message::Lane;
+use stillframe_core::nat::{Errand, Nat, Router, margin};
 use stillframe_core::roster::SigningKey;
 use stillframe_core::{Machine, Message, NodeId, Output, Roster, Time};
 
@@ -22,7 +23,7 @@ use crate::report::Reporter;
 use crate::requests::Requests;
 use crate::roster_file::RosterFile;
 use crate::store::Store;
-use crate::transport::{Meeting, Sink, Transport};
+use crate::transport::{Dial, Meeting, Sink, Transport};
 
 /// The most that the read thread passes on before the core's timers have another turn.
 const CROSSED_MAX: usize = 256;
@@ -33,6 +34,8 @@ pub enum ForDriver {
     Meeting(SigningKey, Meeting),
     /// The reader's, which has to go by TCP.
     Parcel(Parcel),
+    /// The reader's, which has to go through another member.
+    Forward(Vec<NodeId>, Message),
 }
 
 pub struct Driver<P> {
@@ -40,6 +43,7 @@ pub struct Driver<P> {
     /// The core's time is measured from here.
     pub epoch: Instant,
     pub transport: Transport,
+    pub router: Router,
     pub allowances: Allowances,
     pub store: Store,
     pub post: Post,
@@ -96,9 +100,11 @@ impl<P: Machine> Driver<P> {
                 let other_versions = self.transport.other_versions(&status.unheard);
                 self.reporter.set_other_versions(other_versions.len());
                 self.requests.inbox.set_other_versions(other_versions);
-                self.reporter.report(now, &status, &self.config.roster, self.store.busy_for());
+                let margin = margin(&status, &self.config.roster, self.router.hidden());
+                self.reporter.report(now, &status, margin, self.store.busy_for());
             }
-            let deadline = self.core.deadline().min(self.reporter.deadline());
+            let deadline =
+                self.core.deadline().min(self.reporter.deadline()).min(self.router.deadline());
             let is_busy = self.from_reads.has_more();
             self.transport.wait(self.epoch + if is_busy { now } else { deadline })?;
         }
@@ -111,10 +117,11 @@ impl<P: Machine> Driver<P> {
     }
 
     fn receive(&mut self, now: Time) {
-        let Self { core, allowances, metrics, transport, .. } = self;
+        let Self { core, router, allowances, metrics, transport, .. } = self;
         let to_reads = (!self.has_reader).then_some(&mut self.to_reads);
         let (me, skippers) = (self.config.me, Vec::new());
-        let mut delivery = Delivery { core, allowances, to_reads, skippers, metrics, me, now };
+        let mut delivery =
+            Delivery { core, router, allowances, to_reads, skippers, metrics, me, now };
         for (from, news) in std::iter::from_fn(|| self.from_reads.take()).take(CROSSED_MAX) {
             match news {
                 // The slot may have been given to another key since.
@@ -128,6 +135,9 @@ impl<P: Machine> Driver<P> {
                     transport.note_met(from, is_new_process);
                 }
                 ForDriver::Parcel(parcel) => transport.send(parcel),
+                ForDriver::Forward(to, message) => {
+                    delivery.router.forward(&to, &message, |id| transport.is_silent(id))
+                }
             }
         }
         transport.receive(&mut delivery);
@@ -156,9 +166,10 @@ impl<P: Machine> Driver<P> {
                         self.transport.skip(&mut to);
                     }
                     self.allowances.note_sent(now, &to, &message);
-                    if let Some(parcel) = self.post.send(now, to, &message) {
-                        self.transport.send(parcel);
-                    }
+                    let far = to.extract_if(.., |id| self.router.indirect().contains(*id));
+                    let far = Vec::from_iter(far);
+                    self.router.forward(&far, &message, |id| self.transport.is_silent(id));
+                    self.send(now, to, &message);
                 }
                 Output::Write(write) => self.store.push(write),
                 Output::Updated { request, seq, superseded, snapshot } => {
@@ -180,6 +191,7 @@ impl<P: Machine> Driver<P> {
                 Output::Halt(cause) => return Err(cause.into()),
             }
         }
+        self.run_errands(now);
         self.post.flush();
         for (peer, addresses) in self.transport.take_addresses() {
             self.to_reads.tell(ForReads::Addresses(peer, addresses));
@@ -187,7 +199,38 @@ impl<P: Machine> Driver<P> {
         self.to_reads.flush();
         self.store.flush();
         self.transport.flush();
+        for dial in self.transport.take_dials() {
+            match dial {
+                Dial::From(peer) => self.router.handle_dialled(now, peer),
+                // Without datagrams, a request to be dialled would itself need that connection.
+                Dial::To { lane: Lane::Control, .. } if !self.config.datagrams => {}
+                Dial::To { peer, lane, is_barred } => {
+                    self.router.handle_dialling(now, peer, lane, is_barred)
+                }
+            }
+        }
         Ok(())
+    }
+
+    fn send(&mut self, now: Time, to: Vec<NodeId>, message: &Message) {
+        if let Some(parcel) = self.post.send(now, to, message) {
+            self.transport.send(parcel);
+        }
+    }
+
+    fn run_errands(&mut self, now: Time) {
+        self.router.advance(now);
+        while let Some(errand) = self.router.poll_errand() {
+            match errand {
+                Errand::Send(to, message) => self.send(now, to, &message),
+                Errand::Dial(peer, lane) => self.transport.call_back(peer, lane),
+                Errand::Routes { hidden, indirect } => {
+                    self.requests.inbox.set_hidden(hidden.clone());
+                    self.core.handle_message(now, self.config.me, Nat::Hidden(hidden).into());
+                    self.to_reads.tell(ForReads::Indirect(indirect));
+                }
+            }
+        }
     }
 
     fn set_tidings(&mut self, tidings: Tidings) {
@@ -223,6 +266,7 @@ impl<P: Machine> Driver<P> {
         tracing::info!(number, members = roster.voters().len(), "under another roster");
         self.reporter.set_roster(&roster);
         self.allowances.set_roster(&roster);
+        self.router.set_roster(roster.clone());
         self.roster_file.save(roster.clone());
         self.to_reads.tell(ForReads::Roster(roster.clone()));
         let old = std::mem::replace(&mut self.config.roster, roster);
@@ -232,6 +276,7 @@ impl<P: Machine> Driver<P> {
 
 struct Delivery<'a, P> {
     core: &'a mut P,
+    router: &'a mut Router,
     allowances: &'a mut Allowances,
     /// Takes the read lane, if the core does not.
     to_reads: Option<&'a mut Giver<ForReads>>,
@@ -245,6 +290,15 @@ struct Delivery<'a, P> {
 impl<P: Machine> Delivery<'_, P> {
     /// Returns how long `from` should go unread, if at all.
     fn deliver(&mut self, from: NodeId, message: Message, length: usize) -> Option<Duration> {
+        let message = match Nat::of(message) {
+            Ok(nat) => {
+                let (writer, message) = self.router.handle_message(self.now, from, nat)?;
+                // The relay is not to blame for what it passes on, and rations that itself.
+                self.deliver(writer, message, length);
+                return None;
+            }
+            Err(message) => message,
+        };
         let mute_for = self.allowances.note_received(self.now, from, &message, length);
         self.skippers.extend(matches!(message.bare(), Message::Skipping).then_some(from));
         match &mut self.to_reads {
@@ -265,6 +319,9 @@ impl<P: Machine> Sink for Delivery<'_, P> {
 
     fn handle_link(&mut self, peer: NodeId, up: bool) {
         self.core.handle_link(self.now, peer, up);
+        if up {
+            self.router.handle_meeting(self.now, peer);
+        }
     }
 
     fn handle_note(&mut self, note: Note) {

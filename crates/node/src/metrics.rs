@@ -194,8 +194,8 @@ impl StatusMetrics {
         self.quorum.set(roster.quorum() as i64);
     }
 
-    pub fn set(&self, status: &Status, roster: &Roster) {
-        self.margin.set(status.margin(roster));
+    pub fn set(&self, status: &Status, margin: i64) {
+        self.margin.set(margin);
         self.not_voting.set(status.not_voting.len() as i64);
         self.slow.set(status.slow.len() as i64);
         self.each_slow.clear();

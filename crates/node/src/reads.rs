@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use stillframe_api::Command;
+use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::roster::SigningKey;
 use stillframe_core::{Message, NodeId, Output, Reader, Roster, Time};
@@ -33,6 +34,8 @@ pub enum ForReads {
     Message(Message),
     Roster(Arc<Roster>),
     Addresses(NodeId, Vec<SocketAddr>),
+    /// The peers that only the driver's router can reach.
+    Indirect(Members),
 }
 
 /// Ends the read thread's sleep.
@@ -55,6 +58,7 @@ pub struct Reads {
     pub alarm: Arc<Alarm>,
     pub endpoint: Option<Endpoint>,
     pub post: Post,
+    pub indirect: Members,
     pub from_driver: Taker<ForReads>,
     pub sorter: Sorter,
 }
@@ -99,6 +103,7 @@ impl Reads {
                 (ForReads::Addresses(peer, addresses), Some(endpoint), _) => {
                     endpoint.set_addresses(peer, addresses)
                 }
+                (ForReads::Indirect(peers), ..) => self.indirect = peers,
                 _ => {}
             }
         }
@@ -122,7 +127,12 @@ impl Reads {
         reader.advance(now);
         while let Some(output) = reader.poll_output() {
             match output {
-                Output::Send { to, message } => {
+                Output::Send { mut to, message } => {
+                    let far = Vec::from_iter(to.extract_if(.., |id| self.indirect.contains(*id)));
+                    if !far.is_empty() {
+                        let bytes = message.encode().len();
+                        to_driver.give(*me, ForDriver::Forward(far, message.clone()), bytes);
+                    }
                     let Some(parcel) = self.post.send(now, to, &message) else { continue };
                     let (count, bytes) = (parcel.to.len(), parcel.bytes.len());
                     if !to_driver.give(*me, ForDriver::Parcel(parcel), bytes) {

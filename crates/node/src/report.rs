@@ -52,9 +52,9 @@ impl Reporter {
         self.deadline
     }
 
-    pub fn report(&mut self, now: Time, status: &Status, roster: &Roster, disk_busy_for: Duration) {
+    pub fn report(&mut self, now: Time, status: &Status, margin: i64, disk_busy_for: Duration) {
         self.deadline = now + GAP;
-        self.metrics.set(status, roster);
+        self.metrics.set(status, margin);
         let (summary, is_trouble) = match status.standing {
             _ if self.is_retired => ("its key is retired: stop it once the others are ready", true),
             _ if status.disk_hangs => ("the disk does not answer, so this node cannot vote", true),

@@ -18,15 +18,21 @@ use stillframe_kernel::Kernel;
 use crate::NodeId;
 use crate::context::Context;
 use crate::lattice::Round;
+use crate::members::Members;
 
 /// What an entry takes on the wire besides its value.
 pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 86;
+
+/// More than strikes and a slow link add up to, and less than a proof.
+const HIDDEN_DEMERITS: u32 = 15;
 
 pub(crate) struct Base {
     pub cx: Context,
     pub kernel: Kernel,
     pub pace: Pace,
     pub peers: Peers,
+    /// Those that can only dial out. Waves wait for them, but they carry nothing for others.
+    hidden: Members,
     rations: Rations,
     orders: BTreeMap<Round, Arc<Order>>,
 }
@@ -34,7 +40,8 @@ pub(crate) struct Base {
 impl Base {
     pub fn new(cx: Context, kernel: Kernel) -> Self {
         let (pace, peers) = (Pace::new(&cx), Peers::new(&cx));
-        Self { cx, kernel, pace, peers, rations: Rations::default(), orders: BTreeMap::new() }
+        let (hidden, rations, orders) = Default::default();
+        Self { cx, kernel, pace, peers, hidden, rations, orders }
     }
 
     pub fn round(&self) -> Round {
@@ -45,8 +52,26 @@ impl Base {
         let current = self.round();
         self.orders.retain(|held, _| held.abs_diff(current) < 4);
         let Context { roster, grid, tuning, .. } = &self.cx;
-        let make = || Arc::new(Order::new(roster, grid, tuning, round));
+        let make = || Arc::new(Order::sparing(&self.hidden, (roster, grid, tuning), round));
         self.orders.entry(round).or_insert_with(make).clone()
+    }
+
+    pub fn hidden(&self) -> &Members {
+        &self.hidden
+    }
+
+    pub fn set_hidden(&mut self, hidden: Members) {
+        self.hidden = hidden;
+        self.orders.clear();
+    }
+
+    /// Those from which `id` may take the bundles of `row`: the grid's choice, and if that has only
+    /// hidden members, the row's public ones too.
+    pub fn sources(&self, id: NodeId, row: usize) -> impl Iterator<Item = NodeId> + '_ {
+        let (grid, hidden) = (&self.cx.grid, &self.hidden);
+        let needs_more = grid.sources(id, row).all(|source| hidden.contains(source));
+        let more = grid.row_members(row).iter().copied();
+        grid.sources(id, row).chain(more.filter(move |it| needs_more && !hidden.contains(*it)))
     }
 
     /// How many come before `id` in the order of `round`, not counting those that seem absent.
@@ -63,11 +88,16 @@ impl Base {
         (order.members().iter().filter(is_waited_for).count() + slow_before) as u32
     }
 
+    /// What a hidden member serves may have to pass through a public one as well.
+    pub fn demerits(&self, id: NodeId) -> u32 {
+        self.peers.demerits(id, self.cx.now) + HIDDEN_DEMERITS * u32::from(self.hidden.contains(id))
+    }
+
     /// One of `among` other than this node, at random among those that have served it best.
     pub fn pick_peer(&mut self, among: impl Iterator<Item = NodeId>) -> Option<NodeId> {
-        let (me, now) = (self.cx.me, self.cx.now);
+        let me = self.cx.me;
         let mut best: Vec<_> =
-            among.filter(|id| *id != me).map(|id| (self.peers.demerits(id, now), id)).collect();
+            among.filter(|id| *id != me).map(|id| (self.demerits(id), id)).collect();
         let least = best.iter().map(|(demerits, _)| *demerits).min()?;
         best.retain(|(demerits, _)| *demerits == least);
         Some(best[self.cx.below(best.len())].1)

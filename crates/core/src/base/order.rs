@@ -7,6 +7,7 @@ use crate::context::shuffle;
 use crate::crypto::hash_of;
 use crate::grid::Grid;
 use crate::lattice::Round;
+use crate::members::Members;
 use crate::{NodeId, Roster, Tuning};
 
 /// With a third of the members faulty, all of these are in about one round of eighty.
@@ -21,6 +22,15 @@ pub struct Order {
 
 impl Order {
     pub fn new(roster: &Roster, grid: &Grid, tuning: &Tuning, round: Round) -> Self {
+        Self::sparing(&Members::default(), (roster, grid, tuning), round)
+    }
+
+    /// The `hidden` come last. Nodes that differ over one of them still agree on the rest.
+    pub(crate) fn sparing(
+        hidden: &Members,
+        (roster, grid, tuning): (&Roster, &Grid, &Tuning),
+        round: Round,
+    ) -> Self {
         let seed =
             hash_of("order", &(roster.listing().cluster, round / tuning.cutter_rounds.max(1)));
         let mut members: Vec<_> = roster.voters().iter().collect();
@@ -28,14 +38,19 @@ impl Order {
         if round < roster.first_round() + NEW_FOR_ROUNDS {
             members.sort_by_key(|id| !roster.staying().contains(*id));
         }
+        let mut candidates = members.clone();
+        members.sort_by_key(|id| hidden.contains(*id));
         if grid.is_flat() || tuning.leaderless {
             return Self { collectors: members.clone(), members };
         }
         // A share then crosses regions once, and its result not at all. The first cutters are spared.
-        let (first, rest) = members.split_at(members.len() / 4);
+        candidates.rotate_left(members.len() / 4);
+        if !roster.voters().is_subset(hidden) {
+            candidates.retain(|id| !hidden.contains(*id));
+        }
         let mut collectors = Vec::<NodeId>::new();
         for is_picky in [true, false] {
-            for id in rest.iter().chain(first).take(16 * COLLECTORS) {
+            for id in candidates.iter().take(16 * COLLECTORS) {
                 let clashes = |it: &NodeId| {
                     it == id || (is_picky && grid.region_of(*it) == grid.region_of(*id))
                 };

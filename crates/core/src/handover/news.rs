@@ -11,6 +11,7 @@ use super::{Note, Site};
 use crate::crypto::Digest;
 use crate::fetch::CHUNK_BYTES;
 use crate::lattice::Certificate;
+use crate::nat::Nat;
 use crate::roster::SignedChange;
 use crate::{Message, NodeId, Roster, Time};
 
@@ -92,6 +93,8 @@ impl Site {
             Note::Met(key, progress) => {
                 self.doubt.iter_mut().filter(|_| is_own).for_each(|it| it.hear(key, progress));
             }
+            Note::Nat(Nat::Hidden(hidden)) if is_own => self.node.base.set_hidden(hidden),
+            Note::Nat(_) => {}
             Note::Behind(theirs) => self.tell(from, theirs),
             Note::WantValues { view, seqs } => self.on_want_values(from, view, &seqs),
             _ if is_retired => {}

@@ -60,6 +60,7 @@ impl Node {
             Self::new(Context::new(roster, cx.me, cx.tuning.clone(), cx.entropy(), cx.now), kernel);
         next.base.pace = self.base.pace.clone();
         next.base.pace.round_at = cx.now;
+        next.base.set_hidden(self.base.hidden().clone());
         next.board.notices().trips = self.base.pace.trips;
         self.board.successor.get_or_init(|| next.board.clone());
         next

@@ -12,6 +12,7 @@ use super::tidings::Progress;
 use crate::crypto::{Digest, Rank};
 use crate::lattice::{Certificate, Seq, View};
 use crate::message::Lane;
+use crate::nat::Nat;
 use crate::roster::{SignedChange, SigningKey};
 use crate::{Message, NodeId};
 
@@ -49,6 +50,8 @@ pub enum Note {
     Met(SigningKey, Progress),
     /// Earlier changes, for which a [`Note::InForce`] that is still to come has no room.
     Changes(Vec<SignedChange>),
+    /// For the recipient's [`Router`](crate::nat::Router), which is under no roster either.
+    Nat(Nat),
 }
 
 impl Note {
@@ -63,6 +66,7 @@ impl Note {
     pub(crate) fn lane(&self) -> Lane {
         match self {
             Self::WantValues { .. } | Self::Values { .. } | Self::Changes(_) => Lane::Bulk,
+            Self::Nat(nat) => nat.lane(),
             _ => Lane::Control,
         }
     }

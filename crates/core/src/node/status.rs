@@ -33,10 +33,10 @@ impl Node {
                 (&self.base.cx.roster, Members::from_iter(self.base.cx.others().filter(is_absent)));
             // If too many seem absent, it is this node that cannot tell.
             let is_known = absent.len() + roster.quorum() <= roster.voters().len();
-            let peers = &mut self.base.peers;
-            let unfit = [&absent, &peers.slow, &peers.convicted()];
+            let peers = &self.base.peers;
+            let unfit = [&absent, &peers.slow, self.base.hidden(), &peers.convicted()];
             notices.excused = Some(unfit.iter().flat_map(|members| members.iter()).collect());
-            peers.absent = if is_known { absent } else { Members::default() };
+            self.base.peers.absent = if is_known { absent } else { Members::default() };
         }
         notices.awaits_view
     }
@@ -83,11 +83,12 @@ impl Node {
             |id: &NodeId| !abstains(id) && (*id == cx.me || self.is_heard(&notices, *id, now));
         let is_shunned =
             |id: &NodeId| peers.is_banned(*id, now) || peers.bad_shares.contains_key(id);
+        let layout = (&*cx.roster, &*cx.grid, &cx.tuning);
         Status {
             standing: self.base.kernel.saved_standing(),
             round: self.base.kernel.snapshot().round(),
             snapshot: self.base.kernel.snapshot().clone(),
-            lead: Order::new(&cx.roster, &cx.grid, &cx.tuning, self.base.round()).members()[0],
+            lead: Order::sparing(self.base.hidden(), layout, self.base.round()).members()[0],
             quorum_heard_ago,
             ready: self.can_vote(now)
                 && quorum_heard_ago.is_some_and(|ago| ago < self.silence_max()),

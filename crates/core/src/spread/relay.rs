@@ -49,7 +49,7 @@ impl Relay {
 
     pub fn handle_subscribe(&mut self, base: &Base, from: NodeId, on: bool) {
         let (cx, row) = (&base.cx, base.cx.row());
-        if cx.grid.row_of(from) == row || cx.grid.sources(from, row).any(|id| id == cx.me) {
+        if cx.grid.row_of(from) == row || base.sources(from, row).any(|id| id == cx.me) {
             self.wishes.insert(from, (on, cx.now + LEASE));
         }
     }

@@ -11,6 +11,7 @@ use stillframe_core::handover::Note;
 use stillframe_core::message::Lane;
 use stillframe_core::roster::SigningKey;
 
+use super::callbacks::Dial;
 use super::hello::Hello;
 use super::link::LinkId;
 use super::queue::Queue;
@@ -25,13 +26,14 @@ const ACCEPTS_MAX: usize = 16;
 const FAILURES_QUIET: u32 = 8;
 
 /// Two connections that begin this close together crossed, and neither shows the other to be dead.
-const CROSSING: Duration = Duration::from_secs(1);
+pub(super) const CROSSING: Duration = Duration::from_secs(1);
 
 impl Transport {
     pub(super) fn dial(&mut self, id: LinkId) {
         if !self.links[id].needs_dialling() || !self.may_dial(id) {
             return;
         }
+        self.note_dialling(id);
         let address = &self.directory.addresses[usize::from(id.peer)];
         let remote = address.literal().or_else(|| {
             // The answer is for the next attempt, unless there has never been one.
@@ -209,7 +211,9 @@ impl Transport {
             }
             self.links[id].accepted = Some(key);
             self.choose_writer(id, key);
+            self.dials.push(Dial::From(peer));
         } else {
+            self.links[id].is_called = false;
             self.detours.note_reached(self.now, peer);
         }
         tracing::debug!(peer, lane = ?id.lane, "connected");
@@ -303,6 +307,7 @@ impl Transport {
     /// A connection was lost, or could not be made.
     fn fail(&mut self, id: LinkId, fault: &Fault) {
         let (peer, link) = (id.peer, &mut self.links[id]);
+        link.is_called = false;
         let address = &self.directory.addresses[usize::from(peer)];
         if fault.is_refusal() {
             self.metrics.refused.inc();

@@ -60,9 +60,10 @@ impl Transport {
     /// Whether to dial a link that needs it. If not, it is made due when that may have changed.
     pub(super) fn may_dial(&mut self, id: LinkId) -> bool {
         let (link, detours) = (&mut self.links[id], &mut self.detours);
-        if !detours.silence.covers(id.peer) {
+        // A peer that calls is up.
+        if link.is_called || !detours.silence.covers(id.peer) {
             link.queue.shed(|_, frame| frame.is_detour);
-            return !link.queue.is_empty();
+            return link.is_called || !link.queue.is_empty();
         }
         match link.turn {
             Turn::Unasked if link.failures == 0 => detours.waiting.push_front(id),

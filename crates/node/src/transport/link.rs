@@ -42,6 +42,8 @@ pub struct Link {
     /// Which of the two carries what this node sends.
     pub writer: Option<usize>,
     pub loses_large_packets: bool,
+    /// The peer has asked to be dialled, and that has yet to succeed or fail.
+    pub is_called: bool,
     /// Whether the next flush will visit it.
     is_due: bool,
     /// When this node asked the peer to reset the connection. Meanwhile nothing more is put into it.
@@ -56,9 +58,11 @@ impl Link {
         [self.dialled, self.accepted].into_iter().flatten()
     }
 
-    /// Whether it has something to send, and is neither connected, connecting nor backing off.
+    /// Whether it is called, or has something to send and no connection, and is neither connecting
+    /// nor backing off.
     pub fn needs_dialling(&self) -> bool {
-        self.writer.or(self.dialled).is_none() && self.redial_at.is_none() && !self.queue.is_empty()
+        let is_wanted = self.is_called || (self.writer.is_none() && !self.queue.is_empty());
+        is_wanted && self.dialled.is_none() && self.redial_at.is_none()
     }
 
     pub fn forget_failures(&mut self) {

@@ -3,6 +3,7 @@
 //! Each turn of the driver calls [`Transport::wait`], [`Transport::receive`], any number of
 //! [`Transport::send`]s, and [`Transport::flush`].
 
+mod callbacks;
 mod caps;
 mod complaints;
 mod connect;
@@ -43,6 +44,7 @@ use stillframe_core::NodeId;
 use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::message::{Lane, WIRE_VERSION};
 
+pub use self::callbacks::Dial;
 use self::complaints::Complaints;
 use self::detours::Detours;
 pub use self::greeter::{Greeter, Meeting};
@@ -149,6 +151,7 @@ pub struct Transport {
     lines: [VecDeque<usize>; 4],
     redials: BTreeSet<(Instant, LinkId)>,
     hints: Vec<(NodeId, bool)>,
+    dials: Vec<Dial>,
     queued: Gauge,
     inbox_bytes: usize,
     scratch: Vec<u8>,
@@ -203,6 +206,7 @@ impl Transport {
             lines: Default::default(),
             redials: BTreeSet::new(),
             hints: Vec::new(),
+            dials: Vec::new(),
             queued: Gauge::default(),
             inbox_bytes: 0,
             scratch: vec![0; receive::READ_BYTES],

@@ -44,11 +44,10 @@ impl Transport {
         for lane in LANES {
             while let Some(id) = self.links.next_due(lane) {
                 let link = &self.links[id];
-                match link.writer {
-                    Some(_) if link.discarded_at.is_some() => {}
-                    Some(key) => self.write(key, Some(id)),
-                    None => self.dial(id),
+                if let Some(key) = link.writer.filter(|_| link.discarded_at.is_none()) {
+                    self.write(key, Some(id));
                 }
+                self.dial(id);
             }
         }
         self.limit_queues();

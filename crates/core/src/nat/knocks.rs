@@ -1,0 +1,103 @@
+//! Tells who is hidden, and keeps the paths between hidden and public members open.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Nat;
+use crate::context::{Context, doubled};
+use crate::members::Members;
+use crate::{NodeId, Time};
+
+/// The gaps between knocks double between these. Routers forget an idle path after 30 s at the least.
+const GAP_MIN: Duration = Duration::from_millis(250);
+const GAP_MAX: Duration = Duration::from_secs(18);
+/// What a knock or its answer says holds for this long, which outlasts the loss of the next two.
+const HOLDS_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Knocks {
+    is_hidden: bool,
+    /// Until when each member is known to be hidden, or public.
+    hidden: BTreeMap<NodeId, Time>,
+    public: BTreeMap<NodeId, Time>,
+    /// Those that are not worth a knock, as one public member says. Each time another is asked, so a
+    /// liar's word does not last.
+    listed: Members,
+    lister: Option<NodeId>,
+    count: u32,
+    knock_at: Time,
+}
+
+impl Knocks {
+    /// The peer may have restarted, and forgotten this node's knock.
+    pub fn note_met(&self, cx: &mut Context, peer: NodeId) {
+        if self.is_hidden {
+            cx.send(peer, Nat::Knock { lists: false });
+        }
+    }
+
+    pub fn handle_knock(&mut self, cx: &mut Context, from: NodeId, lists: bool) {
+        self.public.remove(&from);
+        self.hidden.insert(from, cx.now + HOLDS_FOR);
+        if !self.is_hidden {
+            cx.send(from, Nat::Open(lists.then(|| self.hidden.keys().copied().collect())));
+        }
+    }
+
+    pub fn handle_open(&mut self, cx: &Context, from: NodeId, hidden: Option<Members>) {
+        self.hidden.remove(&from);
+        self.public.insert(from, cx.now + HOLDS_FOR);
+        if let Some(hidden) = hidden.filter(|_| self.lister == Some(from)) {
+            self.listed = hidden;
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, is_hidden: bool) {
+        for known in [&mut self.hidden, &mut self.public] {
+            known.retain(|id, until| cx.roster.voters().contains(*id) && !cx.is_due(*until));
+        }
+        if std::mem::replace(&mut self.is_hidden, is_hidden) != is_hidden {
+            (self.count, self.knock_at) = (0, cx.now);
+            if !is_hidden {
+                cx.broadcast(Nat::Open(None).into());
+            }
+        }
+        if !is_hidden || !cx.is_due(self.knock_at) {
+            return;
+        }
+        self.knock_at = cx.after(doubled(GAP_MIN, self.count, GAP_MAX));
+        self.count = self.count.saturating_add(1);
+        self.lister = cx.pick(&Vec::from_iter(self.public.keys().copied()));
+        let listed = std::mem::take(&mut self.listed);
+        let is_worth = |id: &NodeId| self.public.contains_key(id) || !listed.contains(*id);
+        let to = cx.others().filter(|id| is_worth(id) && Some(*id) != self.lister).collect();
+        cx.send_all(to, Nat::Knock { lists: false });
+        cx.send_all(Vec::from_iter(self.lister), Nat::Knock { lists: true });
+    }
+
+    /// Those to count as hidden, and those of them that this node reaches only through a relay.
+    pub fn routes(&self, cx: &Context) -> (Members, Members) {
+        if !self.is_hidden {
+            return (self.hidden.keys().copied().collect(), Members::default());
+        }
+        let others = Members::from_iter(cx.others().filter(|id| !self.public.contains_key(id)));
+        let hidden = others.iter().chain([cx.me]).collect();
+        (hidden, if self.public.is_empty() { Members::default() } else { others })
+    }
+
+    /// Mostly the nearest public member. Each other has a chance, so no liar can cut this node off.
+    pub fn pick_relay(
+        &self,
+        cx: &mut Context,
+        is_silent: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let grid = cx.grid.clone();
+        let public = grid.outward_from(cx.me).filter(|id| self.public.contains_key(id));
+        let mut relays = Vec::from_iter(public);
+        if !relays.iter().all(|id| is_silent(*id)) {
+            relays.retain(|id| !is_silent(*id));
+        }
+        relays.sort_by_key(|id| grid.row_of(*id) != cx.row());
+        relays.iter().find(|_| cx.below(3) > 0).or(relays.last()).copied()
+    }
+}

@@ -1,0 +1,98 @@
+//! Finds out whether this node is hidden, by asking a few peers to dial it.
+//!
+//! Only TCP can tell: datagrams also pass a firewall when both ends happen to send.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Nat;
+use crate::context::{Context, doubled, shuffle};
+use crate::members::Members;
+use crate::{NodeId, Time};
+
+const TESTERS: usize = 5;
+/// From a promise to dial until the handshake is over, on a slow link.
+const DIAL_TAKES: Duration = Duration::from_millis(2500);
+/// A peer that has dialled this lately does not dial again.
+const JUST_DIALLED: Duration = Duration::from_secs(1);
+/// The gaps between tests grow eightfold between these, while the verdict stays the same.
+const GAP_MIN: Duration = Duration::from_secs(4);
+const GAP_MAX: Duration = Duration::from_secs(3600);
+const GAP_IN_DOUBT: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct Test {
+    met: Members,
+    dialled_at: BTreeMap<NodeId, Time>,
+    began_at: Option<Time>,
+    /// The testers that have yet to answer, how many have, and when the first did.
+    asked: Members,
+    promises: usize,
+    promised_at: Option<Time>,
+    /// Tests since the verdict last changed.
+    count: u32,
+    is_in_doubt: bool,
+    is_hidden: bool,
+}
+
+/// Members on one machine, or behind one router, say nothing about the way in from outside.
+fn is_elsewhere(cx: &Context, peer: NodeId) -> bool {
+    let host = |id: NodeId| {
+        let address = &cx.roster.listing().members[usize::from(id)].address;
+        address.rsplit_once(':').map_or(&address[..], |(host, _)| host)
+    };
+    host(peer) != host(cx.me)
+}
+
+impl Test {
+    pub fn is_hidden(&self) -> bool {
+        self.is_hidden
+    }
+
+    pub fn note_met(&mut self, cx: &Context, peer: NodeId) {
+        self.met.extend(is_elsewhere(cx, peer).then_some(peer));
+    }
+
+    pub fn note_dialled(&mut self, cx: &Context, peer: NodeId) {
+        self.dialled_at.extend(is_elsewhere(cx, peer).then_some((peer, cx.now)));
+    }
+
+    pub fn note_promise(&mut self, cx: &Context, peer: NodeId) {
+        if self.asked.contains(peer) {
+            self.asked.remove(peer);
+            self.promises += 1;
+            self.promised_at.get_or_insert(cx.now);
+        }
+    }
+
+    /// A peer could not dial this node, which may have moved to another link.
+    pub fn note_called(&mut self) {
+        self.is_in_doubt = !self.is_hidden;
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        if let Some((began_at, promised_at)) = self.began_at.zip(self.promised_at)
+            && cx.is_due(promised_at + DIAL_TAKES)
+        {
+            let dials = self.dialled_at.values().filter(|at| **at + JUST_DIALLED >= began_at);
+            let is_hidden = dials.count() * 2 < self.promises;
+            if std::mem::replace(&mut self.is_hidden, is_hidden) != is_hidden {
+                self.count = 0;
+            }
+        }
+        let gap = doubled(GAP_MIN, self.count * 3, GAP_MAX);
+        let is_in_doubt = self.is_in_doubt || self.promises == 0;
+        let gap = if is_in_doubt { gap.min(GAP_IN_DOUBT) } else { gap };
+        if self.met.is_empty() || self.began_at.is_some_and(|at| !cx.is_due(at + gap)) {
+            return;
+        }
+        let mut testers = Vec::from_iter(cx.others().filter(|id| self.met.contains(*id)));
+        shuffle(&mut testers, &mut cx.rng);
+        testers.truncate(TESTERS);
+        self.count += u32::from(self.began_at.replace(cx.now).is_some());
+        (self.promises, self.promised_at, self.is_in_doubt) = (0, None, false);
+        self.asked = testers.iter().copied().collect();
+        cx.send_all(testers, Nat::Test);
+        cx.after(GAP_MIN);
+    }
+}

@@ -1,0 +1,46 @@
+//! Dials peers at their request, and tells the router what it needs to know of dialling.
+
+use stillframe_core::NodeId;
+use stillframe_core::message::Lane;
+
+use super::connect::CROSSING;
+use super::link::LinkId;
+use super::{Fault, Transport};
+
+pub enum Dial {
+    /// The peer has dialled this node.
+    From(NodeId),
+    /// This node has begun to dial the peer. `is_barred`: that has failed, though datagrams pass.
+    To { peer: NodeId, lane: Lane, is_barred: bool },
+}
+
+impl Transport {
+    /// An older connection is replaced, since the peer would not ask if it had it.
+    pub fn call_back(&mut self, peer: NodeId, lane: Lane) {
+        let id = LinkId { peer, lane };
+        if let Some(key) = self.links[id].dialled {
+            if self.now - self.connections[key].began < CROSSING {
+                return;
+            }
+            self.close(key, Fault::Parted);
+        }
+        self.links[id].is_called = true;
+        self.links.make_due(id);
+    }
+
+    /// A request to be dialled is itself a small message, which must not cause another.
+    pub(super) fn note_dialling(&mut self, id @ LinkId { peer, lane }: LinkId) {
+        let (link, is_silent) = (&self.links[id], self.detours.silence.covers(peer));
+        if !link.is_called && (lane == Lane::Bulk || !is_silent) {
+            self.dials.push(Dial::To { peer, lane, is_barred: link.failures > 0 && !is_silent });
+        }
+    }
+
+    pub fn take_dials(&mut self) -> Vec<Dial> {
+        std::mem::take(&mut self.dials)
+    }
+
+    pub fn is_silent(&self, peer: NodeId) -> bool {
+        self.detours.silence.covers(peer)
+    }
+}
