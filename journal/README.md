@@ -96,3 +96,4 @@ The runs are of earlier code. The decisions are about the core of release 0.1.0,
 | [recovery](recovery.md) | Why service was slow to return after a cut or a blackout |
 | [overload](overload.md) | Timeouts grow when a node is short of processor |
 | [spare-thread](spare-thread.md) | Pairings and coding run behind all else |
+| [full-links](full-links.md) | A tracer behind each entry paces a small fleet to its links |

@@ -24,3 +24,14 @@ owners miss each cut, which puts a further round into p99. That is why updates m
 `a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips` fails, at 5.3 s against 5. There every member's round trip is over 50 ms, so none counts as slow,
 and two slow cutters in a row take 2.5 s each. Tried: judging slowness against the quickest quorum (5.0 to 5.7, and another test fails), shorter probes (5.6),
 shorter relay waits (6.9) and both (6.3).
+
+A round takes 1.1 s if its cutter is quick, and a slow owner waits for three or four. The longest update in each of 24 seeds, each change on top of the last:
+
+| Change | Seconds |
+|---|---|
+| None | 4.9 to 8.4 |
+| A member is slow if it is slower than the quickest quorum | 4.0 to 8.3: pings remember a quick round trip for 10 to 17 s |
+| Echoes measure the quickest round trip afresh | 3.5 to 14.4: nodes kept a dead source where all others in its row were slow |
+| An absent peer ranks below a slow one | 3.5 to 5.2 |
+
+None of these is in. With all three, scans still passed their limit of 2.5 s in a third of the seeds, and three other tests failed.

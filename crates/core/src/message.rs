@@ -76,6 +76,9 @@ pub enum Message {
 
     /// The sender's link is slow, so its turn comes last and no one should wait for it.
     Slow,
+    /// It queues behind the sender's bulk, and the recipient returns it as an echo.
+    Tracer(u64),
+    Echo(u64),
 }
 
 /// The messages of polls (R13).
@@ -263,7 +266,7 @@ impl Message {
         match self.bare() {
             Self::Read(_) => Lane::Read,
             Self::Bundle(_) | Self::Subscribe { .. } | Self::Proofs(_) => Lane::Bulk,
-            Self::Want { .. } | Self::Supply { .. } => Lane::Bulk,
+            Self::Want { .. } | Self::Supply { .. } | Self::Tracer(_) => Lane::Bulk,
             Self::Handover(note) => note.lane(),
             _ => Lane::Control,
         }
@@ -293,7 +296,7 @@ impl Message {
             Self::Bundle(_) => "bundle",
             Self::Subscribe { .. } => "subscribe",
             Self::Skipping => SKIPPING,
-            Self::Slow => "slow",
+            Self::Slow | Self::Tracer(_) | Self::Echo(_) => "slow",
             Self::Plea(_) => "plea",
             Self::Probe { .. } | Self::Lacking { .. } => "probe",
             Self::Cut(_) => "cut",

@@ -1,10 +1,13 @@
 //! When to sign this node's updates (R1), and what to do if they are left out.
 
+mod gauge;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use stillframe_kernel::{Held, Standing};
 
+use self::gauge::Gauge;
 use crate::agree::{Recaps, Stock};
 use crate::base::Base;
 use crate::context::{Samples, doubled};
@@ -32,6 +35,7 @@ pub(crate) struct Publisher {
     repeated_at: Time,
     /// The round and time since which there has been something to sign.
     ready: Option<(Round, Time)>,
+    pub gauge: Gauge,
 }
 
 impl Publisher {
@@ -65,6 +69,8 @@ impl Publisher {
             stock.wave.note_entry(base, held.entry().seq);
             // The rest may have forgotten the value that an old snapshot shows.
             relay.publish(base, &mut stock.pool, held, lag >= LIVE_ROUNDS);
+            let are_entries_slow = self.to_cover.usual() > base.cx.tuning.patience_min;
+            self.gauge.follow_entry(base, bytes, are_entries_slow);
         }
         let is_below_floor = base.kernel.floor().is_some_and(|floor| round < floor);
         // A snapshot from before the entry went out says nothing about its fate.
@@ -97,8 +103,10 @@ impl Publisher {
         let (round, wave) = (base.round(), &stock.wave);
         let (ready_in, ready_at) = *self.ready.get_or_insert((round, base.cx.now));
         // Rounds that are hurried must not make more bytes.
-        let spaced_at =
-            self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + wave.period() * 2 / 3);
+        // And full links must carry the last entry to the slowest too, with room left for the rest.
+        let space = (wave.period() * 2 / 3).max(base.pace.queueing * 2);
+        let spaced_at = self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + space);
+        let spaced_at = spaced_at.max(base.pace.queued_until);
         // Alone it would cost a message to every node, and be too late for the cut.
         let is_late =
             |at: Time| ready_at.max(spaced_at) > at.max(wave.starts_at) + base.pace.linger();
@@ -119,7 +127,7 @@ impl Publisher {
             return false;
         };
         let wait = self.patience(base) + stock.wave.period() * 2;
-        if !base.cx.is_due(since + wait) {
+        if !base.cx.is_due((since + wait).max(base.pace.queued_until)) {
             return false;
         }
         let voters = base.cx.roster.voters().len();

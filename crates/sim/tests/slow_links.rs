@@ -91,7 +91,6 @@ fn members_on_thin_links_finish_their_updates_and_scans() {
 
 /// Plain TCP moves a round of these values in 0.5 s and 1.6 s. An update waits for up to two rounds.
 #[test]
-#[ignore = "not met: a quorum outruns the links, and leaves the other two behind"]
 fn seven_members_on_thin_links_keep_up_for_as_long_as_the_load_lasts() {
     for (flags, round) in
         [("--link-mbit 0.5", 500.0), ("--link-mbit 2 --value-bytes 65536", 1600.0)]

@@ -22,6 +22,10 @@ pub(crate) struct Pace {
     /// From a cut's arrival to its seal's, and from a vote to its certificate.
     pub to_seal: Samples<9>,
     pub to_certify: Samples<9>,
+    /// How long values queue for full links.
+    pub queueing: Duration,
+    /// Until when this node's last entry may be queuing, unless a quorum says sooner that it has it.
+    pub queued_until: Time,
     /// When the current round began here.
     pub round_at: Time,
     patience_min: Duration,
@@ -35,6 +39,8 @@ impl Pace {
             sync: Samples::default(),
             to_seal: Samples::default(),
             to_certify: Samples::default(),
+            queueing: Duration::ZERO,
+            queued_until: Time::ZERO,
             round_at: cx.now,
             patience_min: cx.tuning.patience_min,
             troubled_until: Time::ZERO,
@@ -43,7 +49,7 @@ impl Pace {
 
     /// How long to wait for something that set out together with what has come.
     pub fn linger(&self) -> Duration {
-        Duration::from_millis(3) + self.trips.near / 2 + self.quorum() / 6
+        Duration::from_millis(3) + self.trips.near / 2 + self.quorum() / 6 + self.queueing / 2
     }
 
     /// How long a quorum takes to answer, its own work included.
@@ -66,6 +72,7 @@ impl Pace {
         self.quorum().max(self.to_seal.usual()) * 2
             + self.linger()
             + self.sync.usual()
+            + self.queueing
             + self.patience_min / 10
     }
 

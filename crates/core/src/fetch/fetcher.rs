@@ -113,7 +113,8 @@ impl Fetcher {
 
     /// How long to wait for a push that set out with what has come. It queues as answers do.
     pub fn linger(&self, base: &Base) -> Duration {
-        base.pace.linger().max(self.backlog.delay().saturating_sub(base.pace.trips.far))
+        let answers = self.backlog.delay().saturating_sub(base.pace.trips.far);
+        base.pace.linger().max(answers).max(base.pace.queueing * 2)
     }
 
     /// How many peers the job has asked in vain.
@@ -169,7 +170,8 @@ impl Fetcher {
         }
         let job = self.jobs.entry(key).or_default();
         job.is_wanted = true;
-        if !base.cx.is_due(job.due_at) {
+        // A request would only queue behind this node's entry, and be repeated meanwhile.
+        if !base.cx.is_due(job.due_at.max(base.pace.queued_until)) {
             return;
         }
         let line = job.line.get_or_insert(matches!(route, Route::Only(_)).into());
@@ -199,7 +201,7 @@ impl Fetcher {
             + Duration::from_secs_f64(byte_time * 2.0 * bytes as f64);
         // A third of the peers may be dead, so one timeout says little about this node's link.
         let most = if matches!(want, Want::View { .. }) { PAUSE_MAX } else { WAIT_MAX };
-        let wait = wait.max(self.backlog.delay() * 2);
+        let wait = wait.max(self.backlog.delay().max(base.pace.queueing) * 2);
         job.due_at = base.cx.after(doubled(wait, job.timeouts / 2, most));
         self.backlog.note_asked(base.cx.now, peer);
         job.awaited = Some((peer, base.cx.now, count));

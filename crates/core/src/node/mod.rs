@@ -138,6 +138,8 @@ impl Node {
             Message::Subscribe { on } => self.relay.handle_subscribe(base, from, on),
             Message::Skipping => self.relay.handle_subscribe(base, from, false),
             Message::Slow => self.slowness.handle_slow(base, from),
+            Message::Tracer(number) => base.cx.send(from, Message::Echo(number)),
+            Message::Echo(number) => self.publisher.gauge.handle_echo(base, from, number),
             Message::Plea(entry) => {
                 let slot = entry.slot;
                 self.pleas
@@ -170,7 +172,15 @@ impl Node {
                     self.pass_on(&certificate, false);
                 }
             }
-            Message::Recap(recap) => self.recaps.handle_recap(base, &mut self.voter, from, *recap),
+            Message::Recap(recap) => {
+                // A voter that sees no reason to vote must learn that the round waits for it.
+                let is_stuck = (self.voter.first_vote_at)
+                    .is_some_and(|at| base.cx.now > at + base.pace.patience());
+                if is_stuck && !recap.collects && recap.height.round == base.round() - 1 {
+                    self.voter.send_again(base, from);
+                }
+                self.recaps.handle_recap(base, &mut self.voter, from, *recap);
+            }
             Message::Proofs(proofs) => self.evidence.handle_proofs(base, from, proofs),
             Message::Want { job, want } => self.supply.handle_want(base, from, job, want),
             Message::Supply { job, goods } => self.take_goods(from, job, goods),
