@@ -69,6 +69,9 @@ struct Overrides {
     /// Have no liars
     #[arg(long, conflicts_with = "lie")]
     honest: bool,
+    /// Keep long delays and wild clocks to the end
+    #[arg(long)]
+    asynchronous: bool,
     /// Add, retire and re-key members during the run, and then bring old disks back
     #[arg(long, conflicts_with = "n")]
     changes: bool,
@@ -89,6 +92,7 @@ impl Overrides {
             _ => Plan::new(seed, self.n),
         };
         plan.lies = self.lie.clone().or(plan.lies).filter(|_| !self.honest);
+        plan.asynchronous |= self.asynchronous;
         plan
     }
 }

@@ -49,8 +49,11 @@ impl Collector {
         tally.unchecked.insert(from, share);
         let place = self.places.entry(from).or_default();
         place.push_back(key);
-        if place.len() > base.cx.cap(2 * SHARES_SENT_MAX, SHARES_SENT_MAX)
-            && let Some(oldest) = place.pop_front()
+        // Among many rival cuts, the one that is nearest to a quorum must outlast the slowest voter.
+        let voters = |key: &Digest| self.tallies.get(key).map_or(0, |it| it.voters.len());
+        let is_fullest = || place.iter().all(|key| voters(key) <= voters(&place[0]));
+        if place.len() > base.cx.cap(2 * SHARES_SENT_MAX, SHARES_SENT_MAX) + 1
+            && let Some(oldest) = place.remove(is_fullest().into())
             && let Some(tally) = self.tallies.get_mut(&oldest)
             && tally.unchecked.remove(&from).is_some()
         {

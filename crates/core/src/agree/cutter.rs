@@ -17,6 +17,8 @@ use crate::{Message, NodeId, Time};
 /// Voters that are full of shards vouch only for cuts with no coding (R15), so cuts have none once a
 /// round has been open for this many steps.
 const CODED_FOR_STEPS: u32 = 8;
+/// A cut in which its cutter finds no flaw is offered about this often before another takes its place.
+const REPEATS_MIN: u32 = 64;
 
 #[derive(Default)]
 pub(crate) struct Cutter {
@@ -42,6 +44,10 @@ pub(crate) struct RoundState<'a> {
     pub pleas: &'a Pleas,
     /// Someone needs this round to end, even with nothing new.
     pub is_wanted: bool,
+}
+
+fn is_stuck(base: &Base, cuts: &Cuts) -> bool {
+    cuts.first.is_some_and(|(at, _)| base.cx.now > at + base.pace.step() * CODED_FOR_STEPS)
 }
 
 impl Cutter {
@@ -70,9 +76,9 @@ impl Cutter {
         let RoundState { cuts, voter, is_wanted, .. } = state;
         let step = base.pace.step();
         // A cut that has no seal, and whose entries cannot be had in all that time, has some that did
-        // not spread.
+        // not spread. After a start the step is only a guess, until enough seals have been timed.
         if voter.first_vote_at.is_none()
-            && base.round() > 8
+            && base.pace.to_seal.is_full()
             && stock.batches.is_gathering()
             && cuts.first.is_some_and(|(at, _)| base.cx.is_due(at + step))
         {
@@ -99,10 +105,7 @@ impl Cutter {
         base.cx.after(cycle);
         if voter.first_vote_at.is_none() {
             match &self.own {
-                // Slow voters must in the end have time to finish one cut.
-                Some((proposal, _))
-                    if proposal.cut.round == round && !self.acts.is_power_of_two() =>
-                {
+                Some((proposal, filled)) if self.stands_by(base, &state, proposal, filled) => {
                     base.cx.broadcast(Message::Cut(Box::new(proposal.clone())));
                 }
                 _ => self.begin_cut(base, stock, &state),
@@ -111,6 +114,25 @@ impl Cutter {
         let is_under_way = voter.is_waiting(base) || cuts.first.is_some();
         self.stands_in |= is_under_way;
         is_under_way
+    }
+
+    /// Whether to repeat its cut. The slowest voter of a quorum needs time for one that all the others have
+    /// vouched for, so a cut is replaced only if voters may have to refuse it, and otherwise ever more rarely.
+    fn stands_by(
+        &self,
+        base: &mut Base,
+        state: &RoundState,
+        proposal: &Proposal,
+        filled: &Filled,
+    ) -> bool {
+        if proposal.cut.round != self.round {
+            return false;
+        }
+        Held::check_all(&base.cx.roster, filled.items(), &mut base.cx.rng);
+        let is_flawed = filled.items().iter().any(|held| held.verdict() == Some(false))
+            || (proposal.cut.root.is_some() && is_stuck(base, state.cuts))
+            || state.pleas.required(base).is_some_and(|plea| is_left_out(plea, filled));
+        !self.acts.is_power_of_two() || !(is_flawed || self.acts >= REPEATS_MIN)
     }
 
     /// Cuts once more if voters have sent a plea that its cut lacks. The next stand-in would lack it too.
@@ -205,9 +227,7 @@ impl Cutter {
         }
         let filled = Arc::new(Filled::new(entries).expect("they are in slot order"));
         let bytes = filled.value_bytes();
-        let is_stuck = (state.cuts.first)
-            .is_some_and(|(at, _)| base.cx.now > at + base.pace.step() * CODED_FOR_STEPS);
-        let is_coded = bytes >= base.cx.tuning.code_from_bytes && !is_stuck;
+        let is_coded = bytes >= base.cx.tuning.code_from_bytes && !is_stuck(base, state.cuts);
         let root = is_coded.then(|| base.kernel.code(&filled)).flatten();
         let wave_in = stock.wave.next_in(base, filled.items().len(), bytes);
         let proposal = Proposal {

@@ -3,11 +3,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stillframe_kernel::Held;
 
 use super::delta::Packer;
 use crate::base::Base;
+use crate::context::Budget;
 use crate::crypto::Digest;
 use crate::lattice::{Entry, Equivocation, Published, Round, Seq, may_cut};
 use crate::message::{Proof, Pushed};
@@ -16,6 +18,7 @@ use crate::{NodeId, Time, VALUE_BYTES_MAX};
 /// A node that is some rounds behind needs each of their waves to catch up.
 const ENTRIES_PER_SLOT_MAX: usize = 12;
 const BYTES_PER_SLOT_MAX: usize = 4 * VALUE_BYTES_MAX;
+const UNPACKING_SAVED: Duration = Duration::from_secs(1);
 
 struct Item {
     held: Arc<Held>,
@@ -30,6 +33,8 @@ pub(crate) struct Pool {
     /// Each slot's last few differences whose bases this node lacked, with their senders.
     parked: BTreeMap<NodeId, Vec<(NodeId, Pushed)>>,
     pub(super) packer: Packer,
+    /// A few bytes can unpack to the largest value, so each peer's may yield only as much as all the waves do.
+    unpacked: BTreeMap<NodeId, Budget>,
     /// Rises with every change, so that others need look only then.
     pub changes: u64,
     pub arrived_at: Time,
@@ -46,9 +51,9 @@ fn trim<T>(base: &Base, items: &mut Vec<T>, bytes: impl Fn(&T) -> usize) {
 
 impl Pool {
     pub fn new(slots: usize) -> Self {
-        let (parked, packer) = Default::default();
+        let (parked, packer, unpacked) = Default::default();
         let slots = (0..slots).map(|_| Vec::new()).collect();
-        Self { slots, parked, packer, changes: 0, arrived_at: Time::ZERO }
+        Self { slots, parked, packer, unpacked, changes: 0, arrived_at: Time::ZERO }
     }
 
     /// With no digest, any entry at this slot and seq will do.
@@ -91,7 +96,14 @@ impl Pool {
                 trim(base, parked, |(_, it)| it.bytes.len());
                 return None;
             };
-            self.packer.unpack(&pushed.bytes, earlier.value())?
+            let budget = self.unpacked.entry(from).or_default();
+            if budget.ready_at(UNPACKING_SAVED) > base.cx.now {
+                return None;
+            }
+            let value = self.packer.unpack(&pushed.bytes, earlier.value());
+            let bytes = value.as_ref().map_or(VALUE_BYTES_MAX, |value| value.len());
+            budget.spend(base.cx.now, base.cx.time_for(bytes));
+            value?
         };
         let held = Held::new(Published { slot, seq, signature, value })?;
         self.insert(base, held, (pushed.base == 0).then_some(from))

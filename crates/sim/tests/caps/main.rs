@@ -2,6 +2,7 @@
 //! `journal/caps.md` lists every cap.
 
 mod cuts;
+mod differences;
 mod fetches;
 mod fleet;
 mod rations;

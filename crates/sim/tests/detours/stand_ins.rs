@@ -3,6 +3,7 @@
 use stillframe_core::io::Standing;
 use stillframe_core::message::Subject;
 use stillframe_core::{Message, NodeId};
+use stillframe_sim::chaos::Plan;
 use stillframe_sim::load::Load;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
@@ -207,4 +208,12 @@ fn a_dead_owners_entry_from_before_many_restarts_costs_one_cut_at_most() {
     let has_it = |places: Vec<(NodeId, _)>| places.iter().any(|(slot, _)| *slot == owner);
     assert!(cuts(&log).filter(|(_, it)| has_it(it.places.list(line.len()).unwrap())).count() <= 1);
     fleet.finish();
+}
+
+/// Cutters with quick clocks once replaced each cut before the slowest voter had come to it.
+#[test]
+fn a_bare_quorum_with_wild_clocks_comes_to_one_cut() {
+    let plan = Plan::new(2256, None);
+    assert!(plan.asynchronous && plan.setup.members == 40);
+    plan.run(None).unwrap();
 }
