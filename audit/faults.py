@@ -195,9 +195,13 @@ class Faults:
             shutil.copy(log := self.fleet.log(node), log.with_suffix(f".{now()}.log"))
             log.write_text("")
             resource.prlimit(self.fleet.processes[node].pid, resource.RLIMIT_FSIZE, (8192, 8192))
-        for node in nodes:
+
+        async def restart(node: int) -> None:
             await self.halts(node, 1, "cannot save to")
             self.fleet.start([node])
+
+        # Among liars, the first to stop can take the quorum with it, and the rest then write nothing.
+        await asyncio.gather(*map(restart, nodes))
 
     async def twin(self) -> None:
         """A snapshot of a running node is started beside it, and must give way."""
