@@ -19,7 +19,8 @@ fn passes(
 ) {
     assert!(fit(&Plan::new(seed, None).setup.tuning), "seed {seed}");
     let plans = (seed..).map(|seed| Plan::new(seed, None));
-    let plans = plans.filter(|it| fit(&it.setup.tuning) && (4..=16).contains(&it.setup.members));
+    let is_small = |it: &Plan| (4..=16).contains(&it.setup.members);
+    let plans = plans.filter(|it| it.setup.seed == seed || (fit(&it.setup.tuning) && is_small(it)));
     let mut plans = plans.map(|plan| Plan { lies: Some(lies.parse().unwrap()), ..plan }).take(60);
     let reaching = plans.find(|plan| {
         let world = run(plan);
