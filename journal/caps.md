@@ -53,6 +53,9 @@ The tests are in `rations.rs` and `rosters.rs`.
 | (No liar) Start a fleet | Status counted three of four as not voting, until the next census | A vote in a newer certificate outweighs a poll's word |
 | (No liar) Lose power just after a proof of equivocation | It was stored on the driver's next 1 s tick | The core gives it out in the turn that finds it. This was read, not reproduced |
 
+A hub's word on who abstains, and on being crowded, went unchecked. Now that [hubs take turns](hubs.md#hubs-by-turns), a voter abstains only if no other hub
+has lately said otherwise, and crowding needs most reports to agree. `false-alarm` then costs nothing.
+
 Two findings needed no change, and now have tests:
 
 - **Hubs' questions** were rationed already, by rate and by size, in `read/reader`.
@@ -62,8 +65,6 @@ Two findings needed no change, and now have tests:
 
 - **A visit (H7) carries one note.** A member that has missed over 1 MiB of changes, and has no link left to any member, needs a new roster file.
 - **Unpacking a difference is not rationed.** It costs up to 64 KiB. Peers are read in turn, so a flood slows a node and does not stop it. This is from reading.
-- **A hub's word on who abstains, and on being crowded, is not checked.** It can make its scanners pass over correct cutters, and
-  poll only 6000/n times a second, until they leave it.
 
 ## The caps
 
@@ -88,7 +89,8 @@ Two findings needed no change, and now have tests:
 | `spread/pool` | 4 entries and one parked difference a slot | A cache. Cuts fetch, and owners plead |
 | `spread/relay` | One entry a row mate, relayed twice a round; 6 sources a row | They hold up their own |
 | `spread/evidence` | 256 proofs a peer, one checked each linger | Peers take turns, and a false one is a ban |
-| `read/hub` | One request a scanner; 256 questions for 4 s | Questions are paced by the hub |
+| `read/intake` | For each scanner two polls of its own and two passed on; one question a turn, and two a second out of turn | A liar in the block can push out one that was passed on, which costs a hedge |
+| `read/hub` | 256 questions for 4 s | Questions are paced by the intake |
 | `read/reader` | A budget for each hub | Only their own go unanswered |
 | `read/scanner`, `pings` | 16 unserved polls, 64 kept; 32 pings | Only this node adds to them |
 | `handover` | One offer and one request a peer; a favour each 20 ms; 128 KiB of history a second | Their own |

@@ -151,8 +151,7 @@ pub struct Tuning {
     /// Waves begin at least this far apart, and up to three times as far if they have many entries.
     pub wave_gap_min: Duration,
     /// A relay spreads its bundles over this much of the time that their bytes take at
-    /// `wave_bytes_per_second`. At 40, scan p99 on the fleet fell by a few percent and updates
-    /// took 30 ms longer, so it is off. Turn it on where links queue deeply (journal/pacing-waves.md).
+    /// `wave_bytes_per_second`, so that scans do not queue behind a burst. More delays updates.
     pub relay_percent: u8,
     /// In a large cluster, a hub's turn lasts this long. Longer means fewer messages and slower scans.
     /// All members must agree on it.
@@ -185,7 +184,7 @@ impl Default for Tuning {
         Self {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
-            relay_percent: 0,
+            relay_percent: 30,
             poll_gap: Duration::from_millis(12),
             poll_block: 75,
             flat_voters_max: 12,

@@ -27,8 +27,8 @@ pub(crate) struct Ripening {
     counted: Option<(u64, usize)>,
     counted_at: Time,
     has_news: bool,
-    /// Nearly all of the awaited were in the last round's cut, so they are likely to come again.
-    is_steady: bool,
+    /// A bit for each recent round: nearly all of the awaited were in the cut before it.
+    turnouts: u8,
     /// The awaited owners that have nothing to cut yet.
     missing: Members,
     /// When there was first a reason to cut, and when two thirds of the awaited were in.
@@ -65,6 +65,7 @@ impl Ripening {
     ) -> Option<Time> {
         if std::mem::replace(&mut self.round, base.round()) != base.round() {
             (self.counted, self.first_at, self.most_at, self.here_at) = Default::default();
+            self.turnouts <<= 1;
         }
         let state = Some((stock.pool.changes, base.kernel.seals().len()));
         // A count takes as long as a bundle, and a stand-in is in no hurry.
@@ -101,8 +102,9 @@ impl Ripening {
             .collect();
         let snapshot = &base.kernel.snapshot().view;
         let last = awaited.iter().filter(|slot| round_of(snapshot.seq(*slot)) + 1 >= self.round);
-        self.is_steady =
-            !base.cx.grid.is_flat() && last.count() * 6 >= awaited.len().max(STEADY_OWNERS_MIN) * 5;
+        self.turnouts |= u8::from(
+            !base.cx.grid.is_flat() && last.count() * 6 >= awaited.len().max(STEADY_OWNERS_MIN) * 5,
+        );
         if self.missing.len() * 3 <= awaited.len() {
             self.most_at.get_or_insert(base.cx.now);
         }
@@ -119,7 +121,8 @@ impl Ripening {
         }
         let reached_at = (started_at + pace.trips.far / 2 + pace.trips.near + linger).max(first_at);
         // If most of a steady wave is missing, the lull is at this node.
-        let lull = if self.is_steady && self.most_at.is_none() { pace.step() } else { linger };
+        let is_steady = (self.turnouts & 0b1111).count_ones() >= 3;
+        let lull = if is_steady && self.most_at.is_none() { pace.step() } else { linger };
         let quiet_at = reached_at.max(stock.pool.arrived_at) + lull;
         let by_most = self
             .most_at
