@@ -74,8 +74,10 @@ pub enum Message {
     Inquiry(Nonce),
     Answer(Box<Answer>),
 
-    /// The sender's link is slow, so its turn comes last and no one should wait for it.
-    Slow,
+    /// The sender's quickest round trip. If that is slow, its turn comes last and no one waits for it.
+    Slow {
+        millis: u16,
+    },
     /// It queues behind the sender's bulk, and the recipient returns it as an echo.
     Tracer(u64),
     Echo(u64),
@@ -298,7 +300,7 @@ impl Message {
             Self::Bundle(_) => "bundle",
             Self::Subscribe { .. } => "subscribe",
             Self::Skipping => SKIPPING,
-            Self::Slow | Self::Tracer(_) | Self::Echo(_) => "slow",
+            Self::Slow { .. } | Self::Tracer(_) | Self::Echo(_) => "slow",
             Self::Plea(_) => "plea",
             Self::Probe { .. } | Self::Lacking { .. } => "probe",
             Self::Cut(_) => "cut",

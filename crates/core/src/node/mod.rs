@@ -137,7 +137,7 @@ impl Node {
             Message::Bundle(_) => {}
             Message::Subscribe { on } => self.relay.handle_subscribe(base, from, on),
             Message::Skipping => self.relay.handle_subscribe(base, from, false),
-            Message::Slow => self.slowness.handle_slow(base, from),
+            Message::Slow { millis } => self.slowness.handle_slow(base, from, millis),
             Message::Tracer(number) => base.cx.send(from, Message::Echo(number)),
             Message::Echo(number) => self.publisher.gauge.handle_echo(base, from, number),
             Message::Plea(entry) => {

@@ -8,38 +8,53 @@ use std::time::Duration;
 use crate::base::Base;
 use crate::{Message, NodeId, Time};
 
-/// A link is slow if even its quickest round trip takes this long.
-const SLOW_FROM: Duration = Duration::from_millis(50);
+/// A link is slow if even its quickest round trip takes this much longer than a quorum's do.
+const SLOW_BY: Duration = Duration::from_millis(50);
 const SAID_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Slowness {
-    /// Until when each member's word holds.
-    said_until: BTreeMap<NodeId, Time>,
-    say_at: Time,
+    /// Each member's quickest round trip, and until when its word holds.
+    said: BTreeMap<NodeId, (Duration, Time)>,
+    is_counted: bool,
+    /// What this node last said, and when.
+    own: Option<(Duration, Time)>,
+}
+
+fn is_slower(trip: Duration, other: Duration) -> bool {
+    trip >= other * 3 / 2 + SLOW_BY
 }
 
 impl Slowness {
-    pub fn handle_slow(&mut self, base: &mut Base, from: NodeId) {
-        self.said_until.insert(from, base.cx.now + SAID_FOR);
-        self.count(base);
+    pub fn handle_slow(&mut self, base: &Base, from: NodeId, millis: u16) {
+        self.said.insert(from, (Duration::from_millis(millis.into()), base.cx.now + SAID_FOR));
+        self.is_counted = false;
     }
 
     /// Call this when a round begins, so that an idle fleet says nothing.
     pub fn note_round(&mut self, base: &mut Base) {
-        let (trips, now) = (base.pace.trips, base.cx.now);
-        if trips.least >= SLOW_FROM && now >= self.say_at {
-            self.say_at = now + SAID_FOR / 3;
-            base.cx.send_all(base.cx.roster.voters().iter().collect(), Message::Slow);
+        let (least, now) = (base.pace.trips.least, base.cx.now);
+        let (own, said_at) = self.own.unwrap_or_default();
+        let is_due = |wait| self.own.is_none() || now >= said_at + wait;
+        let has_changed = is_slower(least, own) || is_slower(own, least);
+        if (has_changed && is_due(SAID_FOR / 30)) || (least >= SLOW_BY && is_due(SAID_FOR / 3)) {
+            self.own = Some((least, now));
+            let millis = least.as_millis().try_into().unwrap_or(u16::MAX);
+            base.cx.send_all(base.cx.roster.voters().iter().collect(), Message::Slow { millis });
         }
-        self.said_until.retain(|_, until| now < *until);
-        self.count(base);
+        self.is_counted &= self.said.extract_if(.., |_, (_, until)| *until <= now).count() == 0;
+        if !std::mem::replace(&mut self.is_counted, true) {
+            self.count(base);
+        }
     }
 
-    /// If a quorum needs some of them, it is the fleet that is slow.
+    /// What a quorum cannot do without is the fleet's own pace.
     fn count(&self, base: &mut Base) {
         let spare = base.cx.roster.voters().len() - base.cx.roster.quorum();
-        let slow = self.said_until.keys().copied().filter(|_| self.said_until.len() <= spare);
-        base.peers.slow = slow.collect();
+        let mut trips = Vec::from_iter(self.said.values().map(|(trip, _)| *trip));
+        trips.sort_unstable();
+        let usual = trips.into_iter().nth_back(spare).unwrap_or_default();
+        let slow = self.said.iter().filter(|(_, (trip, _))| is_slower(*trip, usual));
+        base.peers.slow = slow.map(|(id, _)| *id).collect();
     }
 }

@@ -19,6 +19,8 @@ const OPEN_MAX: usize = 32;
 pub(super) struct Pings {
     far: Samples<15>,
     near: Samples<7>,
+    /// Of either kind. They are few, so that a link which turns slow soon shows it.
+    last: Samples<8>,
     /// Each ping's number, peer and time, and whether it went to the row.
     open: VecDeque<(u64, NodeId, Time, bool)>,
     sent: u32,
@@ -31,7 +33,7 @@ impl Pings {
         let far = if self.far.is_empty() { near } else { far };
         // A few slow row mates must not make this node wait as if it were slow itself.
         let near = if near > far * 2 { self.near.least().min(far) } else { near };
-        let least = self.near.least().min(self.far.least());
+        let least = self.last.least();
         RoundTrips { far, near, least: if self.far.is_full() { least } else { Duration::ZERO } }
     }
 
@@ -63,6 +65,7 @@ impl Pings {
         let at = self.open.iter().position(|(sent, to, ..)| (*sent, *to) == (number, from));
         let Some((.., sent_at, is_near)) = at.and_then(|at| self.open.remove(at)) else { return };
         let (sample, usual) = (cx.now.saturating_sub(sent_at), self.trips().far);
+        self.last.add(sample);
         if is_near {
             return self.near.add(sample);
         }

@@ -85,10 +85,13 @@ impl Sources {
     }
 
     fn leave(&mut self, base: &mut Base, row: usize) {
-        let (cx, old) = (&mut base.cx, self.rows[row].id);
-        base.peers.strike(old, cx.now);
-        let others = cx.grid.sources(cx.me, row).filter(|id| *id != old);
-        let Some(id) = others.min_by_key(|id| base.peers.demerits(*id, cx.now)) else { return };
+        let old = self.rows[row].id;
+        base.peers.strike(old, base.cx.now);
+        let others = base.sources(base.cx.me, row).filter(|id| *id != old);
+        let Some(id) = others.min_by_key(|id| (unfitness(base, *id), base.demerits(*id))) else {
+            return;
+        };
+        let cx = &mut base.cx;
         self.rows[row] = Source { id, missed_in: None };
         self.former.insert(row, old);
         self.refused_at.insert(old, cx.now);
@@ -96,15 +99,26 @@ impl Sources {
         cx.send(id, Message::Subscribe { on: true });
     }
 
-    /// Leaves sources that are absent, slow or have lied, where there is a better one.
+    /// Leaves sources that are absent, slow, hidden or have lied, where there is a better one.
     fn leave_unfit(&mut self, base: &mut Base) {
         for row in 0..self.rows.len() {
-            let (cx, peers, id) = (&base.cx, &base.peers, self.rows[row].id);
-            let is_unfit = |id| peers.is_passed_over(id, cx.now);
-            let is_better = |other| peers.demerits(other, cx.now) < peers.demerits(id, cx.now);
-            let has_better =
-                || cx.grid.sources(cx.me, row).any(|it| !is_unfit(it) && is_better(it));
-            if id != cx.me && is_unfit(id) && has_better() {
+            let (me, id) = (base.cx.me, self.rows[row].id);
+            let own = unfitness(base, id);
+            let is_better = |other| {
+                unfitness(base, other) < own
+                    && base.demerits(other) < base.demerits(id) + u32::from(own > 1) * 3
+            };
+            // Too few must not have to carry a whole row for members that only serve slowly.
+            let members = base.cx.grid.row_members(row);
+            let has_room = || {
+                members.iter().filter(|id| !base.peers.slow.contains(**id)).count() * 4
+                    > members.len()
+            };
+            if id != me
+                && own > 0
+                && (own > 1 || has_room())
+                && base.sources(me, row).any(is_better)
+            {
                 self.leave(base, row);
             }
         }
@@ -148,5 +162,13 @@ impl Sources {
             defaults.iter().filter(|id| !is_wanted(id)).collect(),
             Message::Subscribe { on: false },
         );
+    }
+}
+
+/// A source that is slow or hidden is better than none.
+fn unfitness(base: &Base, id: NodeId) -> u8 {
+    match base.peers.absent.contains(id) || base.peers.is_caught(id, base.cx.now) {
+        true => 2,
+        false => u8::from(base.peers.slow.contains(id) || base.hidden().contains(id)),
     }
 }
