@@ -26,6 +26,7 @@ const SPARE_POLL_EVERY: Duration = Duration::from_millis(200);
 const SPARE_SAVED: Duration = Duration::from_secs(6);
 /// Asking the voters directly is charged this for each of them, so that a whole fleet may do it at once.
 const DIRECT_ASK_COSTS: Duration = Duration::from_millis(8);
+const DIRECT_SAVED: Duration = Duration::from_secs(1);
 /// A scanner is troubled while about one poll in this many meets a hub that fails.
 const TROUBLE_STEP: u32 = 8;
 const TROUBLE_MAX: u32 = 32;
@@ -341,7 +342,7 @@ impl Scanner {
     fn ask_directly(&mut self, cx: &Context) {
         if let Some(newest) = self.polls.iter().rfind(|poll| self.is_awaited(poll))
             && !cx.grid.is_flat()
-            && self.direct.try_spend(cx.now, direct_cost(cx), Duration::ZERO)
+            && self.direct.try_spend(cx.now, direct_cost(cx), DIRECT_SAVED)
         {
             let request = Request { thorough: true, ..newest.request };
             self.own_asks.extend((0..cx.grid.blocks()).map(|block| (block, request)));
