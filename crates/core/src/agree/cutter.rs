@@ -152,7 +152,12 @@ impl Cutter {
         let all = Vec::from_iter(news(base, &stock.pool, &view));
         // A slow owner's entry reaches the voters at very different times, and the rest should not wait.
         let spread_by = base.cx.now.saturating_sub(base.pace.quorum());
+        // If a quorum needs slow voters, they would have to fetch whatever has not had a round to spread.
+        let is_quick = |id: &NodeId| !base.peers.is_passed_over(*id, base.cx.now);
+        let quick = base.cx.roster.voters().iter().filter(is_quick).count();
+        let needs_slow = !base.peers.slow.is_empty() && quick < base.cx.roster.quorum();
         let spread = all.iter().flat_map(|held| match held.entry().slot {
+            slot if needs_slow => stock.pool.newest(slot, self.round - 1),
             slot if base.peers.slow.contains(slot) => {
                 stock.pool.newest_by(slot, self.round, spread_by)
             }
