@@ -326,7 +326,7 @@ impl Scanner {
                 (0..cx.grid.blocks()).filter(|it| poll.blocks[*it].right.len() < size(*it)),
             );
         }
-        let is_long = step >= 2 && cx.now >= poll.sent_at + direct_cost(cx) / 4;
+        let is_long = step >= 2 && cx.now >= poll.sent_at + direct_cost(cx);
         if is_awaited && is_pressed && (is_long || direct_cost(cx) <= poll.late(cx, rota.1)) {
             self.ask_directly(cx);
         }
