@@ -31,6 +31,33 @@ to a thread that the liar did not stand in front of. Read the count of lies befo
 One change did not help, and was dropped: ignoring a cut's beat unless half of the wave had arrived. The acknowledgments' p99 under `fork` went from 529 to
 948 ms in one run, and under `rival` from 922 to 1,933.
 
+## Rounds that served few
+
+On the real fleet, 199 mixed liars slowed rounds from 4 a second to 1. A trace of 200 and 600 simulated members on busy machines showed rounds
+that ended without their waves. Each such round costs every node two pairings and a sync, and its wave's bytes are then sent again.
+
+| Cause | Fix |
+|---|---|
+| A liar's cut of one entry set the stand-ins' clocks, ended their probes, and held the wave's vouch back by most of a step | A cut of under a quarter of the wave is **slight**. No stand-in that could cut twice as much waits for it, and it does not pace the wave's vouch |
+| Liars' cuts and the rivals of a certified one were sealed in the next round, and ended it | A stand-in's slight cut waits for the wave's. A voter that holds only slight seals of earlier rounds puts off its vote |
+| A cut from rank k made all k before it step in at one instant | They keep their order, and ignore such a cut until they have its values |
+| A bad share with no name convicts nobody, so it spoilt each new collector's first sum | Among liars, collectors check names as shares come, and the first cutter checks entries as they come |
+| Liars in the first f places of a standing order cost f steps a round | After eight steps, each step also goes to one member further down. That distance doubles in four steps |
+| With wild clocks and a bare quorum of 40, a round took 55 s: cutters replaced each cut before the slowest voter came to it | A cut with no flaw is repeated, and a collector keeps its fullest tally |
+
+The fixes were measured together. These are acknowledgments' p99 in ms, one run each, with 33 of 100 lying: `measure -n 100 --work 1.6 --settle 2s --scans 0.5 --lie-late --lie NAME`.
+
+| | `fork` | `usurp` | `rival` | `pile` | `clog` | `churn` | `climb` |
+|---|---|---|---|---|---|---|---|
+| Before | 588 | 465 | 411 | 704 | 688 | 742 | 561 |
+| After | 286 | 238 | 237 | 344 | 393 | 490 | 517 |
+
+With 66 mixed liars among 200 members, four to a core, p99 went from 786 to 636, and a node's driver from 85 ms a second to 76. At 100 members on machines
+of their own, `mixed` and `silent` did not change beyond the spread of five seeds. The simulator never showed the fleet's fall to one round a second, so the cure of that is unproven.
+
+Two changes were dropped. A cutter that had moved up by its own bans waited half a step, which took the scans' p99 under `garble` from under 55 ms to 70. And
+stand-ins came in groups that doubled, which would make up to 64 rival cuts at once.
+
 ## What is open
 
 [figures-of-early-0.2](figures-of-early-0.2.md#what-liars-cost) has the figures.
@@ -39,5 +66,8 @@ One change did not help, and was dropped: ignoring a cut's beat unless half of t
 those beyond the eighth ask only once in 16 gaps, however many scanners have turned to them. Liars can sit in the front of any public order. Either
 the order after the first hub must be one that they cannot foresee, or the search must widen fast and a popular hub must ask at full pace whatever its rank.
 
-**Seals from liars that keep their votes.** A quorum then needs every correct voter on one ballot. Each seal that is shown to some of them costs a fetch and a
-second vote, and holds back the next vouch by most of a step.
+**The first second of silence.** A quorum needs every correct voter, and each fetches a third of the wave from row mates, some of whom are silent too. The p99 is 670 to 1,280 ms.
+
+**An owner whose relays all lie** waits 2 to 4 s. Its patience is three times what its last entries took, which includes the wait before it pleaded, so it feeds on itself.
+
+**Rivals among correct cutters.** Bans are private, so two members can both think themselves first. Voters then split, and the round takes a second vouch and a second vote.

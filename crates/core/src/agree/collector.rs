@@ -58,6 +58,7 @@ impl Collector {
             && tally.unchecked.remove(&from).is_some()
         {
             tally.voters.remove(from);
+            tally.named.remove(from);
             if tally.voters.is_empty() {
                 self.tallies.remove(&oldest);
             }
@@ -78,6 +79,9 @@ impl Collector {
                 || (tally.is_searching() && tally.subject.round() + 8 > base.round())
         });
         for tally in self.tallies.values_mut() {
+            if base.pace.is_troubled(base.cx.now) && !base.cx.grid.is_flat() {
+                tally.check_ahead(base);
+            }
             if !tally.may_have_quorum(base) {
                 continue;
             }

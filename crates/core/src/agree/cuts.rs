@@ -2,7 +2,7 @@
 //!
 //! Each cutter has one place. The round's first is served at once. Any other waits for its rank's time,
 //! and vouches come ever more slowly while a round lasts, so liars cannot make seals faster than the
-//! slowest quorum can vote on them.
+//! slowest quorum can vote on them. A cut that adds little waits for the wave's, which would take it in.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,12 +24,75 @@ const ADMITTED_MAX: usize = 3;
 /// The time that a cut may hold its place doubles after this many have failed.
 const EVICTIONS_PER_DOUBLING: u32 = 4;
 
+/// Liars may hold a long run of the order. So after this many steps, each step also goes to a member far down it.
+const SINGLE_FILE: u32 = 8;
+
+/// The step in which that leaping ahead reaches `rank`, and whether it lands there. It doubles in four steps.
+fn leap(rank: u32) -> (u32, bool) {
+    let stride = (rank / SINGLE_FILE).checked_ilog2().map_or(0, |doublings| doublings + 1);
+    (4 * stride + (rank >> stride), rank.is_multiple_of(1 << stride))
+}
+
+/// How long the member at `rank` leaves to those before it.
+pub(super) fn wait_of(rank: u32, step: Duration) -> Duration {
+    let (steps, lands) = leap(rank);
+    stagger(if lands { steps } else { rank }, step)
+}
+
 struct Offer {
     proposal: Proposal,
     arrived_at: Time,
     /// The cutter's rank, once the cut's round has come.
     rank: Option<u32>,
     admitted_at: Option<Time>,
+    /// How many slots it would raise, and whether there is a much better cut to wait for, once those have
+    /// been needed. Each new round or seal voids them.
+    gain: Option<usize>,
+    is_outdone: Option<bool>,
+}
+
+impl Offer {
+    fn gain(&mut self, base: &Base) -> usize {
+        *self.gain.get_or_insert_with(|| {
+            let Some(places) = self.proposal.places.list(base.cx.roster.slots()) else { return 0 };
+            let view = base.kernel.joined_view();
+            places.into_iter().filter(|(slot, seq)| *seq > view.seq(*slot)).count()
+        })
+    }
+
+    /// Whether it is time to gather its values.
+    fn is_due(&mut self, base: &mut Base, stock: &Stock, voter: &Voter, rank: u32) -> bool {
+        if base.cx.tuning.leaderless || (rank == 0 && self.proposal.cut.round == base.round()) {
+            return true;
+        }
+        if !Cuts::is_open_to(base, rank) {
+            return false;
+        }
+        // Before the wave is overdue, a stand-in could only end the round without it.
+        let is_early = !base.cx.is_due(stock.wave.starts_at + base.pace.cut_step());
+        if is_early && rank > 0 {
+            return false;
+        }
+        let gain = self.gain(base);
+        if !stock.is_slight(gain) {
+            return true;
+        }
+        let is_outdone = || voter.first_vote_at.is_some() || stock.has_twice(base, gain);
+        !is_early
+            && (!*self.is_outdone.get_or_insert_with(is_outdone)
+                || base.cx.is_due(stock.wave.starts_at + base.pace.patience()))
+    }
+}
+
+/// The cut that stand-ins wait for.
+#[derive(Clone, Copy)]
+pub(crate) struct Foremost {
+    pub admitted_at: Time,
+    pub rank: u32,
+    pub gain: usize,
+    /// Whether this node has all its values. Until then it may be made up.
+    pub is_filled: bool,
+    cut: Cut,
 }
 
 #[derive(Default)]
@@ -48,8 +111,12 @@ pub(crate) struct Cuts {
     /// The cutter that is served without a place, and until when. How often each has been in this round.
     guest: Option<(NodeId, Time)>,
     visits: BTreeMap<NodeId, u32>,
-    /// When this round's first cut was admitted, and its cutter's rank.
-    pub first: Option<(Time, u32)>,
+    /// This round's first cut, or the first that is not slight.
+    pub first: Option<Foremost>,
+    /// Whether it has vouched for such a cut in this round.
+    has_wave: bool,
+    /// How many seals the kernel had when the offers were weighed.
+    seals: usize,
 }
 
 impl Cuts {
@@ -72,10 +139,10 @@ impl Cuts {
         } else if is_of_use
             && self.offers.get(&from).is_none_or(|offer| offer.proposal.cut != proposal.cut)
         {
-            self.offers.insert(
-                from,
-                Offer { proposal, arrived_at: base.cx.now, rank: None, admitted_at: None },
-            );
+            let (arrived_at, (rank, admitted_at, gain, is_outdone)) =
+                (base.cx.now, Default::default());
+            self.offers
+                .insert(from, Offer { proposal, arrived_at, rank, admitted_at, gain, is_outdone });
         }
     }
 
@@ -94,7 +161,7 @@ impl Cuts {
     /// Whether the member at `rank` may stand in yet.
     pub fn is_open_to(base: &mut Base, rank: u32) -> bool {
         base.cx.tuning.leaderless
-            || base.cx.is_due(base.pace.round_at + stagger(rank, base.pace.cut_step()) / 2)
+            || base.cx.is_due(base.pace.round_at + stagger(leap(rank).0, base.pace.cut_step()) / 2)
     }
 
     pub fn advance(
@@ -104,7 +171,7 @@ impl Cuts {
         pleas: &Pleas,
         voter: &mut Voter,
     ) {
-        self.forget(base);
+        self.forget(base, stock);
         self.vouched.iter().for_each(|(.., filled)| stock.batches.hold(filled));
         if self.offers.is_empty() {
             return;
@@ -126,12 +193,9 @@ impl Cuts {
         queue.sort_unstable();
         let mut waiting = Vec::new();
         for (turns, rank, cutter) in queue {
-            let is_admitted = self.offers[&cutter].admitted_at.is_some();
-            // Before the wave is overdue, a stand-in could only end the round without it.
-            let is_early = rank > 0
-                && !base.cx.tuning.leaderless
-                && !base.cx.is_due(stock.wave.starts_at + base.pace.cut_step());
-            if !is_admitted && (is_early || !Self::is_open_to(base, rank)) {
+            let offer = self.offers.get_mut(&cutter).expect("it is in the queue");
+            let is_admitted = offer.admitted_at.is_some();
+            if !is_admitted && !offer.is_due(base, stock, voter, rank) {
                 continue;
             }
             // A place that has just come free is not for those further back, or liars could hand it round.
@@ -158,7 +222,7 @@ impl Cuts {
         self.guest.map(|(id, _)| id)
     }
 
-    fn forget(&mut self, base: &mut Base) {
+    fn forget(&mut self, base: &mut Base, stock: &Stock) {
         let (round, now) = (base.round(), base.cx.now);
         let seals = base.kernel.seals();
         let is_sealed = |cut: &Cut| seals.iter().any(|sealed| sealed.warrant().cut() == Some(cut));
@@ -166,6 +230,15 @@ impl Cuts {
         self.vouched.retain(|(cut, _)| !is_sealed(cut));
         if let Some((_, at)) = self.timed.take_if(|(cut, _)| is_sealed(cut)) {
             base.pace.to_seal.add(now.saturating_sub(at));
+        }
+        if (std::mem::replace(&mut self.seals, seals.len()), self.round) != (seals.len(), round) {
+            for offer in self.offers.values_mut() {
+                (offer.gain, offer.is_outdone) = (None, None);
+                // A rival's seal may have left it with little to add.
+                if offer.admitted_at.is_some() && stock.is_slight(offer.gain(base)) {
+                    offer.admitted_at = None;
+                }
+            }
         }
         if std::mem::replace(&mut self.round, round) != round {
             self.offers
@@ -180,6 +253,7 @@ impl Cuts {
             // A cut that is still open keeps its head start, so that liars cannot hurry it out of its rounds.
             self.vouches = self.vouched.iter().any(|(cut, ..)| cut.round + 1 == round).into();
             (self.evictions, self.visits, self.first, self.timed) = Default::default();
+            self.has_wave = false;
         }
     }
 
@@ -224,8 +298,13 @@ impl Cuts {
                 offer.arrived_at,
                 Duration::from_micros(offer.proposal.wave_in_micros.into()),
             );
-            if self.first.replace(self.first.unwrap_or((base.cx.now, rank))).is_some() {
+            // Where so many cutters have failed, the collectors may well fail too.
+            if self.first.is_some() || rank >= SINGLE_FILE {
                 voter.add_stand_in(cutter);
+            }
+            let (admitted_at, gain, cut) = (base.cx.now, offer.gain(base), offer.proposal.cut);
+            if self.first.is_none_or(|it| stock.is_slight(it.gain) && !stock.is_slight(gain)) {
+                self.first = Some(Foremost { admitted_at, rank, gain, is_filled: false, cut });
             }
         }
         true
@@ -247,6 +326,7 @@ impl Cuts {
         else {
             return;
         };
+        self.first.iter_mut().for_each(|first| first.is_filled |= first.cut == cut);
         let is_repeated = self.vouched.iter().any(|(vouched, ..)| *vouched == cut);
         let is_needless = cut.round < self.round && !filled.raises(&base.kernel.joined_view());
         if is_repeated || is_needless || pleas.objects_to(base, cutter, &cut, &filled) {
@@ -256,6 +336,9 @@ impl Cuts {
         let step = base.pace.step();
         let paced_at = self.vouched_at.max(voter.last_vote_at.unwrap_or_default())
             + (step * (5 + self.vouches)) / 8;
+        // Slight cuts must not hold the wave's back.
+        let is_wave = !stock.is_slight(filled.items().len()) && cut.round == self.round;
+        let is_first = is_first || (is_wave && !self.has_wave && voter.first_vote_at.is_none());
         if !is_first
             && (self.vouches > 0 || voter.last_vote_at.is_some())
             && !base.cx.is_due(paced_at)
@@ -269,6 +352,7 @@ impl Cuts {
             Ok(()) => {
                 (self.vouches, self.vouched_at) = (self.vouches + 1, base.cx.now);
                 self.vouched.push((cut, filled));
+                self.has_wave |= is_wave;
             }
         }
         self.offers.remove(&cutter);

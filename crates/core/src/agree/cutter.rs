@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::{Filled, Held};
 
+use super::cuts::{Foremost, wait_of};
 use super::pleas::is_left_out;
 use super::probe::Probe;
 use super::ripening::news;
@@ -29,6 +30,8 @@ pub(crate) struct Cutter {
     acts: u32,
     /// A probe, whether its entries' signatures have been checked, and whether there was a cut when it began.
     probe: Option<(Probe, bool, bool)>,
+    /// The pool's changes when it last checked the signatures there.
+    checked: u64,
     /// Its own last cut, whose values it supplies for as long as that is live.
     own: Option<(Proposal, Arc<Filled>)>,
     /// When the voters' objections to that cut will be in, until it has looked at them.
@@ -47,7 +50,7 @@ pub(crate) struct RoundState<'a> {
 }
 
 fn is_stuck(base: &Base, cuts: &Cuts) -> bool {
-    cuts.first.is_some_and(|(at, _)| base.cx.now > at + base.pace.step() * CODED_FOR_STEPS)
+    cuts.first.is_some_and(|it| base.cx.now > it.admitted_at + base.pace.step() * CODED_FOR_STEPS)
 }
 
 impl Cutter {
@@ -79,20 +82,28 @@ impl Cutter {
         // not spread. After a start the step is only a guess, until enough seals have been timed.
         if voter.first_vote_at.is_none()
             && base.pace.to_seal.is_full()
-            && stock.batches.is_gathering()
-            && cuts.first.is_some_and(|(at, _)| base.cx.is_due(at + step))
+            && cuts.first.is_some_and(|it| {
+                !it.is_filled && it.gain > 0 && base.cx.is_due(it.admitted_at + step)
+            })
         {
             base.pace.note_trouble(base.cx.now);
         }
-        let due_at = match (voter.first_vote_at, cuts.first) {
-            (Some(at), _) => at + stagger(self.rank.max(1), step),
-            (None, Some((at, rank))) => at + stagger(self.rank.saturating_sub(rank).max(1), step),
+        let due_at = match (voter.first_vote_at, self.awaited_cut(base, stock, cuts)) {
+            (Some(at), _) => at + wait_of(self.rank.max(1), step),
+            // Those that it has overtaken must not all step in at once.
+            (None, Some(Foremost { admitted_at, rank, .. })) => {
+                let ahead = if self.rank > rank { self.rank - rank } else { self.rank + 2 };
+                admitted_at + wait_of(ahead, step)
+            }
             (None, None) => {
+                if self.rank == 0 && base.pace.is_troubled(base.cx.now) {
+                    self.check_ahead(base, stock);
+                }
                 let is_wanted = is_wanted || voter.is_waiting(base);
                 let Some(at) = ripening.here_at(base, stock, is_wanted, self.rank == 0) else {
                     return false;
                 };
-                at + stagger(self.rank, base.pace.cut_step())
+                at + wait_of(self.rank, base.pace.cut_step())
             }
         };
         let cycle = stagger(base.cx.roster.voters().len() as u32 + 1, step);
@@ -135,6 +146,24 @@ impl Cutter {
         !self.acts.is_power_of_two() || !(is_flawed || self.acts >= REPEATS_MIN)
     }
 
+    /// The cut that it must leave time to. No slight one counts while this node could do much better, nor
+    /// one that is out of turn and may be made up.
+    fn awaited_cut(&self, base: &Base, stock: &Stock, cuts: &Cuts) -> Option<Foremost> {
+        cuts.first.filter(|it| {
+            (it.is_filled || it.rank <= self.rank)
+                && !(stock.is_slight(it.gain) && stock.has_twice(base, it.gain))
+        })
+    }
+
+    /// Checks signatures while the wave comes in, so that the cut need not wait for that.
+    fn check_ahead(&mut self, base: &mut Base, stock: &Stock) {
+        if std::mem::replace(&mut self.checked, stock.pool.changes) != stock.pool.changes {
+            let view = base.kernel.joined_view();
+            let entries = Vec::from_iter(news(base, &stock.pool, &view).cloned());
+            Held::check_all(&base.cx.roster, &entries, &mut base.cx.rng);
+        }
+    }
+
     /// Cuts once more if voters have sent a plea that its cut lacks. The next stand-in would lack it too.
     fn meet_objections(&mut self, base: &mut Base, stock: &mut Stock, state: &RoundState) {
         let Some((proposal, filled)) = &self.own else { return };
@@ -173,7 +202,8 @@ impl Cutter {
             Held::check_all(&base.cx.roster, &entries, &mut base.cx.rng);
         }
         if base.pace.is_troubled(base.cx.now) {
-            self.probe = Some((Probe::begin(base, entries), false, state.cuts.first.is_some()));
+            let had_cut = self.awaited_cut(base, stock, state.cuts).is_some();
+            self.probe = Some((Probe::begin(base, entries), false, had_cut));
             base.cx.go_on_soon();
         } else {
             self.cut(base, stock, state, entries);
@@ -187,8 +217,9 @@ impl Cutter {
         ripening: &mut Ripening,
         state: &RoundState,
     ) {
+        let has_cut = self.probe.is_some() && self.awaited_cut(base, stock, state.cuts).is_some();
         let Some((probe, is_checked, had_cut)) = &mut self.probe else { return };
-        if state.voter.first_vote_at.is_some() || (state.cuts.first.is_some() && !*had_cut) {
+        if state.voter.first_vote_at.is_some() || (has_cut && !*had_cut) {
             (self.probe, self.acted_at) = (None, None);
             return;
         }

@@ -27,6 +27,7 @@ pub(crate) use ripening::Ripening;
 pub(crate) use seals::Seals;
 pub(crate) use voter::Voter;
 
+use crate::base::Base;
 use crate::fetch::{Batches, Fetcher};
 use crate::spread::{Pool, Wave};
 
@@ -36,4 +37,17 @@ pub(crate) struct Stock {
     pub wave: Wave,
     pub fetcher: Fetcher,
     pub batches: Batches,
+}
+
+impl Stock {
+    /// Whether a cut or a ballot that raises `gain` slots leaves out three quarters of the wave. A round that ends
+    /// with it costs every node as much as any other, and serves few.
+    fn is_slight(&self, gain: usize) -> bool {
+        gain * 4 < self.wave.awaited().len()
+    }
+
+    /// Whether this node could cut over twice as much.
+    fn has_twice(&self, base: &Base, gain: usize) -> bool {
+        ripening::news(base, &self.pool, &base.kernel.joined_view()).nth(gain * 2).is_some()
+    }
 }

@@ -90,8 +90,11 @@ impl Probe {
     /// The entries that have spread and those that have not, once that is known.
     pub fn outcome(&self, base: &mut Base) -> Option<[Vec<Arc<Held>>; 2]> {
         let is_ripe = |holders: usize, among: usize| holders * 100 >= among * RIPE_PERCENT;
-        let is_known =
-            self.awaited.is_empty() || self.holders.iter().all(|it| is_ripe(*it, self.witnesses));
+        let is_settled = |holders: &usize| {
+            is_ripe(*holders, self.witnesses)
+                == is_ripe(holders + self.awaited.len(), self.witnesses)
+        };
+        let is_known = self.holders.iter().all(is_settled);
         if !is_known && !base.cx.is_due(self.ends_at) {
             return None;
         }

@@ -20,6 +20,8 @@ pub(super) struct Tally {
     /// Every voter whose share has been taken, good or bad.
     pub voters: Members,
     pub unchecked: BTreeMap<NodeId, Share>,
+    /// Those whose signatures on their shares have been found good.
+    pub named: Members,
     groups: Vec<Group>,
     good: Vec<Share>,
     pub quorum_at: Option<Time>,
@@ -28,8 +30,8 @@ pub(super) struct Tally {
 
 impl Tally {
     pub fn new(subject: Subject) -> Self {
-        let (voters, unchecked, groups, good) = Default::default();
-        Self { subject, voters, unchecked, groups, good, quorum_at: None, is_done: false }
+        let (voters, unchecked, named, groups, good) = Default::default();
+        Self { subject, voters, unchecked, named, groups, good, quorum_at: None, is_done: false }
     }
 
     /// Whether the shares that are good or unchecked could make a quorum.
@@ -58,22 +60,45 @@ impl Tally {
 
     /// The sum of `shares` and the good ones is bad.
     pub fn begin_search(&mut self, base: &mut Base, mut shares: Vec<Share>) {
-        let (roster, before) = (base.cx.roster.clone(), shares.len());
+        let before = shares.len();
         // Collectors then find different liars first, and tell each other.
         shuffle(&mut shares, &mut base.cx.rng);
-        let mut signed = Vec::new();
+        let new =
+            Vec::from_iter(shares.iter().filter(|it| !self.named.contains(it.voter)).cloned());
+        self.check_names(base, &new);
+        shares.retain(|share| self.named.contains(share.voter));
+        self.groups.push(Group { is_bad: shares.len() == before, shares });
+    }
+
+    /// Checks who put their names to their shares while the rest are on their way. A bad share with no name
+    /// convicts nobody, so it would otherwise spoil each new collector's first sum.
+    pub fn check_ahead(&mut self, base: &mut Base) {
+        // Liars alone must not cause this work.
+        if self.is_done || self.voters.len() <= base.cx.roster.faults() {
+            return;
+        }
+        let is_new = |share: &&Share| !self.named.contains(share.voter);
+        let new = Vec::from_iter(self.unchecked.values().filter(is_new).cloned());
+        // A few are cheaper to check together with those that follow.
+        if new.len() >= 16 || self.may_have_quorum(base) {
+            self.check_names(base, &new);
+            self.unchecked.retain(|voter, _| self.named.contains(*voter));
+        }
+    }
+
+    fn check_names(&mut self, base: &mut Base, shares: &[Share]) {
+        let roster = base.cx.roster.clone();
         for some in shares.chunks(64) {
             let items: Vec<_> =
                 some.iter().map(|it| (it.voter, it.signed_topic(&roster), it.signature)).collect();
             let are_signed = roster.are_signed(&items, &mut base.cx.rng);
-            for (share, (voter, topic, signature)) in some.iter().zip(&items) {
+            for (voter, topic, signature) in &items {
                 match are_signed || roster.is_signed(*voter, *topic, signature) {
-                    true => signed.push(share.clone()),
+                    true => self.named.insert(*voter),
                     false => base.ban(*voter),
                 }
             }
         }
-        self.groups.push(Group { is_bad: signed.len() == before, shares: signed });
     }
 
     /// Takes one pairing at most. Groups that may be good go first, since a quorum can do without the rest.

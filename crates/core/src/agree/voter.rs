@@ -3,7 +3,7 @@
 use stillframe_kernel::{NoVote, Sealed};
 
 use crate::base::Base;
-use crate::lattice::{Cut, Height, Round};
+use crate::lattice::{Cut, Height, Round, round_of};
 use crate::members::Members;
 use crate::message::{Share, Subject};
 use crate::{Message, NodeId, Time};
@@ -24,8 +24,12 @@ pub(crate) struct Voter {
     /// Since when it has known of another's vote in this round.
     waits_since: Option<Time>,
     /// What the kernel held when it last had nothing to add, and whether the round was stuck.
-    settled: Option<(Height, usize, bool, bool)>,
+    settled: State,
+    /// The same when it last put off its first vote.
+    held: State,
 }
+
+type State = Option<(Height, usize, bool, bool)>;
 
 impl Voter {
     /// R6. A round needs a seal of its own or one that adds something, so an idle fleet writes nothing.
@@ -44,9 +48,11 @@ impl Voter {
         let kernel = &base.kernel;
         let is_closed = kernel.closed_for().is_some();
         let state = Some((kernel.snapshot().height(), kernel.seals().len(), is_closed, is_stuck));
-        if self.settled == state {
+        let held_until = base.pace.round_at + base.pace.patience();
+        if self.settled == state || (self.held == state && !base.cx.is_due(held_until)) {
             return;
         }
+        let kernel = &base.kernel;
         let is_sealed =
             |cut: &Cut| kernel.seals().iter().any(|sealed| sealed.warrant().cut() == Some(cut));
         self.shares.retain(|share| match &share.subject {
@@ -57,6 +63,10 @@ impl Voter {
             sealed.warrant().is_live_in(round) && (is_stuck || matters(base, sealed))
         };
         let is_due = is_closed || kernel.seals().iter().any(calls_for_vote);
+        let is_first = is_due && !is_closed && self.first_vote_at.is_none();
+        if is_first && has_only_leftovers(base) && !base.cx.is_due(held_until) {
+            return self.held = state;
+        }
         match if is_due { base.kernel.vote() } else { Err(NoVote::Repeated) } {
             Err(NoVote::NotYet) => return,
             Err(NoVote::Repeated) => {}
@@ -118,6 +128,16 @@ impl Voter {
         self.first_vote_at.is_some()
             || self.shares.iter().any(|it| it.subject.round() == base.round())
     }
+}
+
+/// Whether it holds only seals of earlier rounds, which add far less than the last wave did. A vote for those
+/// would end the round before its wave, whose ballot takes them in at no cost.
+fn has_only_leftovers(base: &Base) -> bool {
+    let is_old = |it: &Sealed| it.warrant().cut().is_some_and(|cut| cut.round != base.round());
+    let old = &base.kernel.snapshot().view;
+    let gain = || base.kernel.joined_view().entries().filter(|it| old.is_raised_by(it)).count();
+    let lately = old.entries().filter(|it| round_of(it.seq) + 2 >= base.round());
+    base.kernel.seals().iter().all(is_old) && gain() * 4 < lately.count()
 }
 
 /// Whether a seal is of the current round, or would add to the snapshot.

@@ -103,7 +103,9 @@ impl Wave {
         // A wave that is still to come keeps its time, or hurried rounds would put it off for ever.
         if self.starts_at < now {
             // A cutter can move the beat only so far.
-            self.starts_at = wanted.max(self.starts_at + period / 2).clamp(now, now + period);
+            let began_at = self.starts_at.max(self.first_entry_at.unwrap_or_default());
+            let wanted = wanted.clamp(self.starts_at + period / 2, began_at + period * 5 / 4);
+            self.starts_at = wanted.clamp(now, now + period);
         }
         (self.first_entry_at, self.cut_at) = (None, None);
     }

@@ -7,7 +7,7 @@ use stillframe_sim::chaos::Plan;
 use stillframe_sim::load::Load;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
-use crate::fleet::{Fleet, cuts};
+use crate::fleet::{Fleet, MEMBERS, cuts};
 
 #[test]
 fn a_round_ends_though_its_cutter_lies_and_the_next_eight_hang() {
@@ -208,6 +208,33 @@ fn a_dead_owners_entry_from_before_many_restarts_costs_one_cut_at_most() {
     let has_it = |places: Vec<(NodeId, _)>| places.iter().any(|(slot, _)| *slot == owner);
     assert!(cuts(&log).filter(|(_, it)| has_it(it.places.list(line.len()).unwrap())).count() <= 1);
     fleet.finish();
+}
+
+/// Each such seal once ended a round of its own, and held back the vouches for the next wave.
+#[test]
+fn small_seals_hold_up_no_wave() {
+    for lies in ["fork", "usurp", "rival"] {
+        let mut fleet = Fleet::loaded(Fleet::settled(Setup::new(MEMBERS), 1000));
+        fleet.corrupt(lies);
+        let longest = fleet.waits(true, 3000).pop().unwrap();
+        assert!(longest < ms(400), "{lies}: {longest:?}");
+        fleet.finish();
+    }
+}
+
+#[test]
+fn stand_ins_leap_over_a_long_run_of_cutters_that_fail() {
+    let mut fleet = Fleet::idle();
+    let line = fleet.line();
+    let failing = line[..32].to_vec();
+    fleet.drop_if(move |from, _, it| failing.contains(&from) && matches!(it, Message::Cut(_)));
+    let request = fleet.world.update(line[48].into());
+    let mut cutters = Vec::new();
+    while fleet.world.clients.answer(request).is_none() {
+        cutters.extend(cuts(&fleet.watch(5)).map(|(from, _)| from));
+        assert!(!cutters.contains(&line[21]), "they took their turns one by one");
+    }
+    assert!(cutters.contains(&line[32]));
 }
 
 /// Cutters with quick clocks once replaced each cut before the slowest voter had come to it.
