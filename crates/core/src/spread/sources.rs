@@ -63,6 +63,8 @@ impl Sources {
     pub fn note_missed(&mut self, base: &mut Base, slots: &Members) {
         // A hand-over also holds the slots of retired members, which are in no row.
         let owners = slots.iter().filter(|slot| base.cx.roster.voters().contains(*slot));
+        // A slow owner's entries are late at every source.
+        let owners = owners.filter(|slot| !base.peers.slow.contains(*slot));
         let rows: Members = owners.map(|slot| base.cx.grid.row_of(slot) as NodeId).collect();
         // If nearly all were late, it is this node that is.
         if self.is_skipping || rows.len() * 4 > self.rows.len().max(4) * 3 {
