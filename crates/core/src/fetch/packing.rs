@@ -10,8 +10,9 @@ const ZSTD_LEVEL: i32 = 1;
 /// A chunk is full give or take one entry.
 const UNPACKED_BYTES_MAX: usize = CHUNK_BYTES + 2 * VALUE_BYTES_MAX;
 
-/// They go as they are unless packing saves at least an eighth.
-pub(super) fn pack(entries: Vec<Published>) -> Goods {
+/// They go as they are unless packing saves at least an eighth. A certified view needs no signatures.
+pub(super) fn pack(mut entries: Vec<Published>) -> Goods {
+    entries.iter_mut().for_each(|entry| entry.signature = [0; 64]);
     let whole = encode(&entries);
     let mut packed = Vec::with_capacity(whole.len() * 7 / 8);
     match zstd_safe::compress(&mut packed, &whole, ZSTD_LEVEL) {

@@ -14,6 +14,8 @@ use crate::{NodeId, Snapshot, Time};
 const PINS_MAX: usize = 8;
 /// A quick peer needs no pin.
 const RECENT_MAX: usize = 3;
+/// A slow one has a pin at only one of the peers that it fetches from.
+const RECENT_FOR_SLOW_MAX: usize = 8;
 /// A hold ends when it has not been used for this long.
 const IDLE_MAX: Duration = Duration::from_secs(10);
 /// A pin lasts long enough for a link of this rate.
@@ -35,7 +37,8 @@ pub(super) struct Pins {
 impl Pins {
     pub fn note_passed(&mut self, base: &Base, old: Arc<Snapshot>) {
         self.recent.push_front(old);
-        self.recent.truncate(base.cx.cap(RECENT_MAX, 0));
+        let most = if base.peers.slow.is_empty() { RECENT_MAX } else { RECENT_FOR_SLOW_MAX };
+        self.recent.truncate(base.cx.cap(most, 0));
         self.release(base, None);
     }
 
@@ -73,7 +76,18 @@ impl Pins {
         used_at.map(|at| *at = now).is_some()
     }
 
-    pub fn snapshots(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
-        self.recent.iter().chain(self.pins.iter().map(|pin| &pin.snapshot))
+    /// Whether `job` is a further stripe of a view that this node holds. Only skippers have any.
+    pub fn is_stripe(&self, base: &Base, job: Digest) -> bool {
+        let mut all = self.snapshots(true).chain([base.kernel.snapshot()]);
+        let is_of = |view: Digest| view != job && view.0[1..] == job.0[1..];
+        all.any(|it| is_of(it.certificate.ballot.view))
+    }
+
+    /// Their values have no signatures, which a batch may need, so the oldest serve only views.
+    pub fn snapshots(&self, is_for_view: bool) -> impl Iterator<Item = &Arc<Snapshot>> {
+        self.recent
+            .iter()
+            .take(if is_for_view { usize::MAX } else { RECENT_MAX })
+            .chain(self.pins.iter().map(|pin| &pin.snapshot))
     }
 }

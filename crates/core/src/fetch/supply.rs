@@ -89,6 +89,9 @@ impl Supply {
             Want::Batch => Some(Goods::Batch(batches.batch(base, job)?.entries().to_vec())),
             Want::Entries { wanted, bytes_max } => {
                 let is_slow = self.pins.note_use(base.cx.now, peer, job);
+                // Only what a slow member wants for a view goes packed, since a batch needs its signatures.
+                let is_slow =
+                    is_slow || (base.peers.slow.contains(peer) && self.pins.is_stripe(base, job));
                 let (mut room, filled) =
                     (CHUNK_BYTES.min(bytes_max as usize).max(1), batches.filled(base, job));
                 let find = |wanted: &Wanted| {
@@ -97,7 +100,8 @@ impl Supply {
                         .and_then(|it| it.item(wanted.slot))
                         .or(batches.item(job, wanted.slot));
                     let own = own.filter(|held| wanted.matches(held.entry()));
-                    own.map(|held| held.published()).or_else(|| self.find(base, pool, wanted))
+                    own.map(|held| held.published())
+                        .or_else(|| self.find(base, pool, wanted, is_slow))
                 };
                 let fits = |entry: &Published| {
                     let left = room.saturating_sub(entry.value.len() + ENTRY_OVERHEAD_BYTES);
@@ -131,12 +135,16 @@ impl Supply {
         base: &Base,
         pool: &Pool,
         &Wanted { slot, seq, digest }: &Wanted,
+        is_for_view: bool,
     ) -> Option<Published> {
         let held =
             pool.find(slot, seq, digest).cloned().or_else(|| base.kernel.find(slot, seq, digest));
         held.map(|held| held.published()).or_else(|| {
             let entry = Entry { slot, seq, digest: digest? };
-            let value = self.pins.snapshots().find_map(|it| it.view.value(&it.values, &entry))?;
+            let value = self
+                .pins
+                .snapshots(is_for_view)
+                .find_map(|it| it.view.value(&it.values, &entry))?;
             Some(Published { slot, seq, signature: [0; 64], value: value.clone() })
         })
     }

@@ -20,6 +20,12 @@ const NEWEST: Key = Key::Other(Digest([0; 32]));
 const AHEAD_MAX: usize = 16;
 /// A view whose values this many peers have failed to supply is given up for a newer one.
 const TRIES_MAX: u32 = 4;
+const QUICK_ROUNDS: Round = 2;
+/// A slow member fetches a view from several peers at once, with about this many slots from each. One
+/// connection carries 1 Mbit/s if its round trip is 150 ms and it loses one packet in a hundred.
+const STRIPE_SLOTS: usize = 64;
+const STRIPES_MAX: usize = 8;
+const HEADWAY_SLOTS: usize = 16;
 
 struct Partial {
     certified: Certified,
@@ -28,11 +34,20 @@ struct Partial {
     lacking: Vec<Entry>,
     /// The best round known when it was begun.
     begun_in: Round,
+    stripes: u8,
+    /// How many values it lacked when it last made headway, and the most tries that a stripe had by then.
+    headway: (usize, u32),
 }
 
 impl Partial {
-    fn job(&self) -> Key {
-        Key::Other(self.certified.ballot.view)
+    /// One for each stripe. The first is named as the view is.
+    fn jobs(&self) -> impl Iterator<Item = Key> + use<> {
+        let view = self.certified.ballot.view;
+        (0..self.stripes).map(move |stripe| {
+            let mut id = view;
+            id.0[0] ^= stripe;
+            Key::Other(id)
+        })
     }
 }
 
@@ -50,11 +65,12 @@ pub(crate) struct Views {
     /// Values found or fetched so far, one a slot. They outlive a peer that fails half way.
     values: BTreeMap<NodeId, Arc<Held>>,
     has_failed: bool,
+    is_striped: bool,
     /// The best height when peers were first asked for a view. Until the snapshot is as high, each is
     /// asked in turn, whatever the others have shown.
     goal: Option<Height>,
-    /// How many rounds the fleet went on by while the last view was fetched.
-    pub rounds_per_fetch: Round,
+    /// How many views on end were fetched within [`QUICK_ROUNDS`].
+    pub quick_fetches: u32,
 }
 
 impl Views {
@@ -146,8 +162,13 @@ impl Views {
             (self.stuck_since, self.has_failed) = (None, false);
             return self.values.clear();
         }
-        if let Some(partial) = self.partial.take() {
-            if fetcher.tries(partial.job()) < TRIES_MAX {
+        if let Some(mut partial) = self.partial.take() {
+            let tries = partial.jobs().map(|job| fetcher.tries(job)).max().unwrap_or_default();
+            // On a full link answers come too late to count for their jobs, and are still a gain.
+            if partial.stripes > 1 && partial.lacking.len() + HEADWAY_SLOTS <= partial.headway.0 {
+                partial.headway = (partial.lacking.len(), tries);
+            }
+            if tries < partial.headway.1 + TRIES_MAX {
                 return self.fetch_values(base, pool, fetcher, partial);
             }
             self.has_failed = true;
@@ -157,6 +178,7 @@ impl Views {
             if awaits_seals && self.lag(base) <= 3 { base.pace.step() } else { base.pace.linger() };
         if is_slow || base.cx.is_due(since + grace) {
             let want = Want::View { above: held, keep: is_slow || self.has_failed };
+            self.is_striped = is_slow && base.peers.slow.contains(base.cx.me);
             self.goal = self.goal.or(Some(self.best(base).height()));
             fetcher.want(base, NEWEST, Route::Near(&self.holders), want);
         }
@@ -177,14 +199,25 @@ impl Views {
             held.map(|held| self.values.insert(slot, held)).is_none()
         });
         if !partial.lacking.is_empty() {
-            let (job, lacking) = (partial.job(), partial.lacking.iter().map(Wanted::from));
-            fetcher.want_entries(base, job, Route::Holders(&partial.holder), lacking);
+            for (stripe, job) in (0..).zip(partial.jobs()) {
+                let is_its = |entry: &&Entry| entry.slot % NodeId::from(partial.stripes) == stripe;
+                let mut lacking =
+                    partial.lacking.iter().filter(is_its).map(Wanted::from).peekable();
+                // Row mates soon forget the view, and only its holder has pinned it.
+                let route = match (partial.stripes, stripe, fetcher.tries(job)) {
+                    (1, ..) => Route::Holders,
+                    (_, 1.., 0) => Route::Near,
+                    _ => Route::Only,
+                }(&partial.holder);
+                lacking.peek().is_some().then(|| fetcher.want_entries(base, job, route, lacking));
+            }
             return self.partial = Some(partial);
         }
         if let Ok(contents) =
             Contents::gather(partial.view, |entry| self.values.get(&entry.slot).cloned())
         {
-            self.rounds_per_fetch = self.best(base).ballot.round.saturating_sub(partial.begun_in);
+            let is_quick = self.best(base).ballot.round <= partial.begun_in + QUICK_ROUNDS;
+            self.quick_fetches = if is_quick { self.quick_fetches.saturating_add(1) } else { 0 };
             base.kernel.adopt(&partial.certified, &contents);
             self.stuck_since = None;
         }
@@ -210,11 +243,21 @@ impl Views {
                 let lacking = view.entries().filter(|entry| !entry.is_void()).collect();
                 let (holder, begun_in) =
                     ([from].into_iter().collect(), self.best(base).ballot.round);
-                self.partial = Some(Partial { certified, view, holder, lacking, begun_in });
+                let slots = base.cx.roster.slots() * usize::from(self.is_striped);
+                let stripes = slots.div_ceil(STRIPE_SLOTS).clamp(1, STRIPES_MAX) as u8;
+                self.partial = Some(Partial {
+                    certified,
+                    view,
+                    holder,
+                    lacking,
+                    begun_in,
+                    stripes,
+                    headway: (slots, 0),
+                });
                 // Only its values will show whether it was of use.
                 0
             }
-            (Goods::Entries(entries), Some(partial)) if job == partial.job() => {
+            (Goods::Entries(entries), Some(partial)) if partial.jobs().any(|it| it == job) => {
                 let fetched = entries.into_iter().take(base.cx.roster.slots()).flat_map(Held::new);
                 let needed = fetched.filter(|held| partial.view.holds(held.entry()));
                 let is_new = |held: &Arc<Held>| {

@@ -17,6 +17,8 @@ const LAG_FOR: Duration = Duration::from_millis(500);
 /// It tries the waves again after this time at the soonest, and waits longer each time that it fails.
 const SKIP_FOR: Duration = Duration::from_secs(1);
 const SKIP_FOR_MAX: Duration = Duration::from_secs(60);
+/// And only once this many views on end were quick to fetch, since the fleet has its slow rounds.
+const QUICK_FETCHES: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Skipping {
@@ -39,7 +41,7 @@ impl Skipping {
         let (now, lag) = (base.cx.now, views.lag(base));
         if sources.is_skipping() {
             let has_stopped = lag == 0 && base.cx.is_due(views.best_at + base.pace.step());
-            if (views.rounds_per_fetch < LAG_MAX && lag < LAG_MAX || has_stopped)
+            if (views.quick_fetches >= QUICK_FETCHES && lag < LAG_MAX || has_stopped)
                 && base.cx.is_due(self.resume_at)
             {
                 sources.set_skipping(base, false);
