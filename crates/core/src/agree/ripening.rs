@@ -18,7 +18,7 @@ use crate::{NodeId, Time};
 /// The job that asks row mates for the awaited entries.
 const GLEANING: Key = Key::Other(Digest([1; 32]));
 /// Fewer owners than this may all have come by chance.
-const STEADY_OWNERS_MIN: usize = 16;
+const STEADY_OWNERS_MIN: usize = 100;
 
 #[derive(Default)]
 pub(crate) struct Ripening {
