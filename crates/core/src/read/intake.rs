@@ -20,6 +20,8 @@ const OUT_OF_TURN_SAVED: u32 = 2;
 /// A scanner may be repeating an old poll as it sends a new one.
 const POLLS_EACH_MAX: usize = 2;
 const TURNS_KEPT: usize = 32;
+/// Whatever ticks the polls name, a hub asks once a tick over time, which is within its ration at voters.
+const QUESTIONS_SAVED: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Intake {
@@ -30,6 +32,7 @@ pub(super) struct Intake {
     used: VecDeque<Tick>,
     has_strays: bool,
     out_of_turn: Budget,
+    questions: Budget,
 }
 
 impl Intake {
@@ -63,6 +66,9 @@ impl Intake {
 
     /// The polls to put to the block, once it is time.
     pub fn take_due(&mut self, cx: &mut Context) -> Option<Gathered> {
+        if !cx.is_due(self.questions.ready_at(tick_length(cx) * QUESTIONS_SAVED)) {
+            return None;
+        }
         let size = cx.grid.block_members(cx.grid.block_of(cx.me)).len() as u32;
         let every = (tick_length(cx) * size / 2).min(OUT_OF_TURN_EVERY_MAX);
         if let Some((_, tick)) = self.turn.filter(|(at, _)| cx.is_due(*at)) {
@@ -74,6 +80,7 @@ impl Intake {
         } else {
             return None;
         }
+        self.questions.spend(cx.now, tick_length(cx));
         (self.turn, self.has_strays) = (None, false);
         let (mut polls, mut relayed) = (Vec::<(usize, NodeId, Request)>::new(), Members::default());
         for ((is_relayed, scanner), place) in std::mem::take(&mut self.waiting) {

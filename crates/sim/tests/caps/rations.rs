@@ -1,10 +1,11 @@
 //! One member asks for the same work a thousand times a second, or gives a word that nobody can check.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stillframe_core::crypto::Work;
 use stillframe_core::lattice::{Equivocation, Places, Published, seq_of};
-use stillframe_core::message::{Proof, Read, Recap};
+use stillframe_core::message::{Poll, Proof, Read, Recap, Request};
 use stillframe_core::{Message, NodeId, Output};
 use stillframe_sim::process::Parcel;
 use stillframe_sim::{Setup, World, ms};
@@ -57,6 +58,40 @@ fn pleas_are_rationed() {
     let pleas = std::array::from_fn(|at| Message::Plea(Box::new(sign(at))));
     let checks = flood(&mut fleet, pleas).signatures;
     assert!((1..300).contains(&checks), "{checks} signatures checked");
+}
+
+/// A hub that asks more often than its voters allow loses their answers, to its own scans too.
+#[test]
+fn polls_for_past_turns_do_not_spend_a_hubs_ration() {
+    let mut fleet = Fleet::new(25);
+    fleet.take_over(&[LIAR]);
+    fleet.transport.log = Some(Vec::new());
+    let (block, length) = (fleet.grid.block_of(VICTIM), 500);
+    let (mut beat, mut step) = (None, 0);
+    while step < 10_000 {
+        let log = fleet.transport.log.iter().flatten().rev();
+        let told = log.filter(|it| it.from == VICTIM).find_map(|it| match it.message {
+            Message::Read(Read::Question { beat, .. }) => Some(beat),
+            _ => None,
+        });
+        beat = told.or(beat);
+        if let Some(now) = beat.map(|it| it / length) {
+            let is_victims = |tick: &u64| fleet.grid.hubs(block, *tick).next() == Some(VICTIM);
+            let turns = Vec::from_iter((now - 450..now).filter(is_victims));
+            let request =
+                Request { nonce: Default::default(), singly: false, thorough: false, idle: false };
+            let poll = Poll { scanner: LIAR, tick: turns[step % turns.len()], hops: 0, request };
+            let message = Message::from(Read::Poll(poll));
+            let (kind, lane) = (String::new(), message.lane());
+            let parcel = Parcel { from: LIAR, kind, lane, bytes: 0, message };
+            fleet.deliver(VICTIM.into(), &Arc::new(parcel));
+            step += 1;
+        }
+        fleet.wait(Duration::from_micros(100));
+    }
+    let questions = replies(&fleet, |it| matches!(it, Message::Read(Read::Question { .. })));
+    // Voters allow one in 375 µs.
+    assert!((100..2666).contains(&questions), "{questions} questions");
 }
 
 #[test]
