@@ -187,6 +187,10 @@ impl<const KEPT: usize> Samples<KEPT> {
         self.0.iter().copied().min().unwrap_or_default()
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -57,9 +57,15 @@ impl Pace {
         let measured = if self.to_certify.is_empty() {
             self.patience_min / 4
         } else {
-            self.to_certify.usual()
+            self.usual(&self.to_certify)
         };
         measured.max(self.trips.far)
+    }
+
+    /// The first round or two may have met a fault, and no further sample comes while a round lasts.
+    fn usual(&self, samples: &Samples<9>) -> Duration {
+        let plausible = self.patience_min * 2 + self.trips.far * 4;
+        if samples.len() < 3 { samples.usual().min(plausible) } else { samples.usual() }
     }
 
     /// How long a stand-in waits for each cutter before it, while there is no cut.
@@ -69,7 +75,7 @@ impl Pace {
 
     /// How long a cut or a vote may take before someone else steps in.
     pub fn step(&self) -> Duration {
-        self.quorum().max(self.to_seal.usual()) * 2
+        self.quorum().max(self.usual(&self.to_seal)) * 2
             + self.linger()
             + self.sync.usual()
             + self.queueing

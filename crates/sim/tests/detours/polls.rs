@@ -105,6 +105,9 @@ fn hubs_that_are_slow_but_never_late_are_left() {
     let waits = fleet.scans(3000);
     let p90 = waits[waits.len() * 9 / 10];
     assert!(p90 <= calm, "{p90:?} against {calm:?}");
+    // Waiting for the turn after a slow hub's costs a tick or two.
+    let p98 = waits[waits.len() * 98 / 100];
+    assert!(p98 <= calm + ms(3), "{p98:?} against {calm:?}");
 }
 
 #[test]

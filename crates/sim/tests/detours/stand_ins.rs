@@ -244,3 +244,11 @@ fn a_bare_quorum_with_wild_clocks_comes_to_one_cut() {
     assert!(plan.asynchronous && plan.setup.members == 40);
     plan.run(None).unwrap();
 }
+
+/// Half of the voters once took the first round's seconds for the usual, and vouched that slowly in the second.
+#[test]
+fn a_fault_in_the_first_round_does_not_set_the_pace_of_the_next() {
+    let plan = Plan::new(69574, None);
+    assert!(plan.setup.members == 33 && format!("{:?}", plan.faults).contains("Pause"));
+    plan.run(None).unwrap();
+}
