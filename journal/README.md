@@ -95,5 +95,6 @@ The runs are of earlier code. The decisions are about the core of release 0.1.0,
 | [penalties](penalties.md) | Each penalty fits its lie, and liars are still served |
 | [recovery](recovery.md) | Why service was slow to return after a cut or a blackout |
 | [overload](overload.md) | Timeouts grow when a node is short of processor |
+| [one-machine](one-machine.md) | Where the time goes when 100 or 600 nodes share 32 cores, and what did not help |
 | [spare-thread](spare-thread.md) | Pairings and coding run behind all else |
 | [full-links](full-links.md) | A tracer behind each entry paces a small fleet to its links |
