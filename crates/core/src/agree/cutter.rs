@@ -10,7 +10,7 @@ use super::probe::Probe;
 use super::ripening::news;
 use super::{Cuts, Pleas, Ripening, Stock, Voter};
 use crate::base::{Base, stagger};
-use crate::lattice::{Cut, Round};
+use crate::lattice::{Cut, Round, may_cut};
 use crate::members::Members;
 use crate::message::Proposal;
 use crate::{Message, NodeId, Time};
@@ -186,7 +186,10 @@ impl Cutter {
         let quick = base.cx.roster.voters().iter().filter(is_quick).count();
         let needs_slow = !base.peers.slow.is_empty() && quick < base.cx.roster.quorum();
         let spread = all.iter().flat_map(|held| match held.entry().slot {
-            slot if needs_slow => stock.pool.newest(slot, self.round - 1),
+            slot if needs_slow => {
+                let older = stock.pool.newest(slot, self.round - 1);
+                older.filter(|it| may_cut(it.entry().seq, self.round))
+            }
             slot if base.peers.slow.contains(slot) => {
                 stock.pool.newest_by(slot, self.round, spread_by)
             }

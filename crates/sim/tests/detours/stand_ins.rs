@@ -5,6 +5,7 @@ use stillframe_core::message::Subject;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::chaos::Plan;
 use stillframe_sim::load::Load;
+use stillframe_sim::nemesis::Fault;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
 use crate::fleet::{Fleet, MEMBERS, cuts};
@@ -249,6 +250,14 @@ fn a_bare_quorum_with_wild_clocks_comes_to_one_cut() {
 #[test]
 fn a_fault_in_the_first_round_does_not_set_the_pace_of_the_next() {
     let plan = Plan::new(69574, None);
-    assert!(plan.setup.members == 33 && format!("{:?}", plan.faults).contains("Pause"));
+    assert!(plan.setup.members == 33 && plan.faults.contains(&Fault::Pause));
+    plan.run(None).unwrap();
+}
+
+/// Cutters that waited for slow voters once cut an entry that had just become too old, and no one vouched.
+#[test]
+fn no_cut_for_slow_voters_holds_a_lapsed_entry() {
+    let plan = Plan::new(21584, None);
+    assert!(plan.setup.members == 13 && plan.setup.geography.round_trip_far > ms(100));
     plan.run(None).unwrap();
 }
