@@ -34,7 +34,13 @@ impl Node {
             // If too many seem absent, it is this node that cannot tell.
             let is_known = absent.len() + roster.quorum() <= roster.voters().len();
             let peers = &self.base.peers;
-            let unfit = [&absent, &peers.slow, self.base.hidden(), &peers.convicted()];
+            // After a blackout everyone seems absent, and each would take itself for the only hub.
+            let gone = if absent.len() * 2 < roster.voters().len() {
+                absent.clone()
+            } else {
+                Members::default()
+            };
+            let unfit = [&gone, &peers.slow, self.base.hidden(), &peers.convicted()];
             notices.excused = Some(unfit.iter().flat_map(|members| members.iter()).collect());
             self.base.peers.absent = if is_known { absent } else { Members::default() };
         }

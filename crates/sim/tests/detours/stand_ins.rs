@@ -5,7 +5,6 @@ use stillframe_core::message::Subject;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::chaos::Plan;
 use stillframe_sim::load::Load;
-use stillframe_sim::nemesis::Fault;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
 use crate::fleet::{Fleet, MEMBERS, cuts};
@@ -250,7 +249,7 @@ fn a_bare_quorum_with_wild_clocks_comes_to_one_cut() {
 #[test]
 fn a_fault_in_the_first_round_does_not_set_the_pace_of_the_next() {
     let plan = Plan::new(69574, None);
-    assert!(plan.setup.members == 33 && plan.faults.contains(&Fault::Pause));
+    assert!(plan.setup.members == 33 && format!("{:?}", plan.faults).contains("Pause"));
     plan.run(None).unwrap();
 }
 
