@@ -5,7 +5,7 @@ use std::time::Duration;
 use stillframe_kernel::{Code, Standing};
 
 use crate::base::Base;
-use crate::context::doubled;
+use crate::context::{doubled, shuffle};
 use crate::crypto::hash_of;
 use crate::fetch::{Fetcher, Key, Route};
 use crate::members::Members;
@@ -17,6 +17,8 @@ const MUSTER_AFTER: Duration = Duration::from_millis(200);
 const INQUIRE_EVERY_MAX: Duration = Duration::from_millis(500);
 /// What an inquiry and its answer cost for each voter, so that a blackout does not end in a storm.
 const INQUIRY_TAKES: Duration = Duration::from_micros(1200);
+/// Asking more voters than this is heavy work for a fleet in which everyone does.
+const INQUIRED_MAX: usize = 100;
 
 pub(crate) struct Restart {
     pub started_at: Time,
@@ -66,10 +68,16 @@ impl Restart {
             return;
         }
         let Some((nonce, settled)) = base.kernel.inquiry() else { return };
-        let to: Vec<_> =
+        let mut to: Vec<_> =
             base.cx.roster.voters().iter().filter(|id| !settled.contains(*id)).collect();
         let wait = doubled(base.pace.step(), self.inquiries / 4, INQUIRE_EVERY_MAX);
-        self.inquire_at = base.cx.after(wait.max(INQUIRY_TAKES * to.len() as u32));
+        // Until its shards are in, a node needs only to find a peer that runs.
+        if base.kernel.is_rebuilding() && self.inquiries > 0 && to.len() > INQUIRED_MAX {
+            shuffle(&mut to, &mut base.cx.rng);
+            to.truncate(INQUIRED_MAX / 8);
+        }
+        let cost = INQUIRY_TAKES * (to.len() * to.len().div_ceil(3 * INQUIRED_MAX)) as u32;
+        self.inquire_at = base.cx.after(wait.max(cost));
         self.inquiries += 1;
         base.cx.send_all(to, Message::Inquiry(nonce));
     }

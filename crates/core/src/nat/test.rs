@@ -11,8 +11,12 @@ use crate::members::Members;
 use crate::{NodeId, Time};
 
 const TESTERS: usize = 5;
+/// A node that so many have lately dialled is public, and its testers are only busy, as after a blackout.
+const DIALLERS_ENOUGH: usize = 8;
 /// From a promise to dial until the handshake is over, on a slow link.
 const DIAL_TAKES: Duration = Duration::from_millis(2500);
+/// When a large fleet starts, handshakes queue.
+const DIAL_TAKES_A_VOTER: Duration = Duration::from_millis(25);
 /// A peer that has dialled this lately does not dial again.
 const JUST_DIALLED: Duration = Duration::from_secs(1);
 /// The gaps between tests grow eightfold between these, while the verdict stays the same.
@@ -71,11 +75,13 @@ impl Test {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        let takes = DIAL_TAKES.max(DIAL_TAKES_A_VOTER * cx.roster.voters().len() as u32);
         if let Some((began_at, promised_at)) = self.began_at.zip(self.promised_at)
-            && cx.is_due(promised_at + DIAL_TAKES)
+            && cx.is_due(promised_at + takes)
         {
             let dials = self.dialled_at.values().filter(|at| **at + JUST_DIALLED >= began_at);
-            let is_hidden = dials.count() * 2 < self.promises;
+            let lately = self.dialled_at.values().filter(|at| **at + GAP_IN_DOUBT * 2 >= cx.now);
+            let is_hidden = dials.count() * 2 < self.promises && lately.count() < DIALLERS_ENOUGH;
             if std::mem::replace(&mut self.is_hidden, is_hidden) != is_hidden {
                 self.count = 0;
             }
@@ -83,6 +89,7 @@ impl Test {
         let gap = doubled(GAP_MIN, self.count * 3, GAP_MAX);
         let is_in_doubt = self.is_in_doubt || self.promises == 0;
         let gap = if is_in_doubt { gap.min(GAP_IN_DOUBT) } else { gap };
+        let gap = gap.max(takes * 3 / 2);
         if self.met.is_empty() || self.began_at.is_some_and(|at| !cx.is_due(at + gap)) {
             return;
         }

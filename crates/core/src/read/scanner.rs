@@ -30,6 +30,9 @@ const DIRECT_SAVED: Duration = Duration::from_secs(1);
 /// A scanner is troubled while about one poll in this many meets a hub that fails.
 const TROUBLE_STEP: u32 = 8;
 const TROUBLE_MAX: u32 = 32;
+/// In a larger fleet, a node that has just started asks hubs only once in this time for each voter.
+const PATIENT_FROM_VOTERS: usize = 100;
+const START_GAP: Duration = Duration::from_millis(2);
 const UNSERVED_MAX: usize = 16;
 const KEPT_MAX: usize = 64;
 
@@ -162,6 +165,19 @@ impl Scanner {
     pub fn advance(&mut self, cx: &mut Context, board: &Board, rota: &Rota, trips: RoundTrips) {
         self.release(cx);
         self.retire(cx, trips);
+        // After a blackout no poll can succeed, and hundreds of scanners would keep the voters from coming back.
+        let is_starting = {
+            let notices = board.notices();
+            notices.abstains && notices.quorum_heard_at.is_none()
+        };
+        if is_starting && cx.roster.voters().len() > PATIENT_FROM_VOTERS {
+            let asked_at = self.polls.iter().map(|poll| poll.asked_at).max();
+            if asked_at
+                .is_some_and(|at| !cx.is_due(at + START_GAP * cx.roster.voters().len() as u32))
+            {
+                return;
+            }
+        }
         self.begin_poll(cx, board, rota, trips);
         // One late poll is pressed until it is served, however long that takes. The newest serves the most
         // scans, so that is the one to pick, and it gets a first hedge in any case.
