@@ -137,6 +137,8 @@ pub struct Report {
     /// The hub has more polls than it should.
     pub crowded: bool,
     pub beat: u64,
+    /// Another member passed the poll on.
+    pub is_relayed: bool,
 }
 
 /// Says that `voters` all stated `voted`.

@@ -9,7 +9,7 @@ use super::Stock;
 use crate::base::Base;
 use crate::crypto::Digest;
 use crate::fetch::{Key, Route};
-use crate::lattice::{Round, Seq, View, seq_of};
+use crate::lattice::{Round, Seq, View, round_of, seq_of};
 use crate::members::Members;
 use crate::message::{Goods, Wanted};
 use crate::spread::Pool;
@@ -17,13 +17,18 @@ use crate::{NodeId, Time};
 
 /// The job that asks row mates for the awaited entries.
 const GLEANING: Key = Key::Other(Digest([1; 32]));
+/// Fewer owners than this may all have come by chance.
+const STEADY_OWNERS_MIN: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Ripening {
     round: Round,
     /// The pool's changes and the kernel's seals at the last count.
     counted: Option<(u64, usize)>,
+    counted_at: Time,
     has_news: bool,
+    /// Nearly all of the awaited were in the last round's cut, so they are likely to come again.
+    is_steady: bool,
     /// The awaited owners that have nothing to cut yet.
     missing: Members,
     /// When there was first a reason to cut, and when two thirds of the awaited were in.
@@ -62,7 +67,11 @@ impl Ripening {
             (self.counted, self.first_at, self.most_at, self.here_at) = Default::default();
         }
         let state = Some((stock.pool.changes, base.kernel.seals().len()));
-        if std::mem::replace(&mut self.counted, state) != state {
+        // A count takes as long as a bundle, and a stand-in is in no hurry.
+        let is_urgent = is_next || self.counted.is_none() || base.cx.grid.is_flat();
+        let recount_at = self.counted_at + base.pace.linger();
+        if self.counted != state && (is_urgent || base.cx.is_due(recount_at)) {
+            (self.counted, self.counted_at) = (state, base.cx.now);
             self.count(base, stock);
         }
         if !self.has_news && !is_wanted {
@@ -90,6 +99,10 @@ impl Ripening {
             .iter()
             .filter(|slot| !here.contains(*slot) && !base.peers.is_passed_over(*slot, base.cx.now))
             .collect();
+        let snapshot = &base.kernel.snapshot().view;
+        let last = awaited.iter().filter(|slot| round_of(snapshot.seq(*slot)) + 1 >= self.round);
+        self.is_steady =
+            !base.cx.grid.is_flat() && last.count() * 6 >= awaited.len().max(STEADY_OWNERS_MIN) * 5;
         if self.missing.len() * 3 <= awaited.len() {
             self.most_at.get_or_insert(base.cx.now);
         }
@@ -105,7 +118,9 @@ impl Ripening {
             return self.has_news || base.cx.is_due(started_at);
         }
         let reached_at = (started_at + pace.trips.far / 2 + pace.trips.near + linger).max(first_at);
-        let quiet_at = reached_at.max(stock.pool.arrived_at) + linger;
+        // If most of a steady wave is missing, the lull is at this node.
+        let lull = if self.is_steady && self.most_at.is_none() { pace.step() } else { linger };
+        let quiet_at = reached_at.max(stock.pool.arrived_at) + lull;
         let by_most = self
             .most_at
             .map(|at| at.max(reached_at))

@@ -18,11 +18,20 @@ const OPEN_MAX: usize = 256;
 /// A hub with more polls a second than this tells its scanners to hold back.
 pub(super) const POLLS_PER_SECOND_MAX: u32 = 6000;
 
+/// The polls for one question.
+#[derive(Default)]
+pub(super) struct Gathered {
+    pub polls: Vec<(NodeId, Request)>,
+    pub relayed: Members,
+}
+
 struct Question {
     number: u64,
     asked_at: Time,
     /// A request is taken out once it has had enough.
     scanners: Vec<(NodeId, Option<Request>)>,
+    /// The scanners with a poll that another member passed on.
+    relayed: Members,
     /// The voters' tags, by what they stated and their place in the block.
     stated: BTreeMap<Height, BTreeMap<NodeId, Vec<u64>>>,
     answered: Members,
@@ -85,7 +94,7 @@ impl Hub {
         cx: &mut Context,
         trips: RoundTrips,
         rota: &Rota,
-        polls: Vec<(NodeId, Request)>,
+        Gathered { polls, relayed }: Gathered,
     ) {
         let usual = (gap(cx, trips, false) * POLLS_PER_SECOND_MAX).as_secs_f64();
         let is_crowded =
@@ -108,6 +117,7 @@ impl Hub {
             asked_at: cx.now,
             scanners: polls.into_iter().map(|(id, request)| (id, Some(request))).collect(),
             stated: BTreeMap::new(),
+            relayed,
             answered: Members::default(),
             enough,
             abstaining: Members::default(),
@@ -199,6 +209,7 @@ impl Question {
             abstaining: self.abstaining.clone(),
             crowded: self.is_crowded,
             beat,
+            is_relayed: self.relayed.contains(self.scanners[index].0),
         }
     }
 }

@@ -4,9 +4,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::hub::Gathered;
 use super::rota::Rota;
 use super::{RoundTrips, gap, tick_length};
 use crate::context::{Budget, Context};
+use crate::members::Members;
 use crate::message::{Poll, Read, Request, Tick};
 use crate::{NodeId, Time};
 
@@ -60,7 +62,7 @@ impl Intake {
     }
 
     /// The polls to put to the block, once it is time.
-    pub fn take_due(&mut self, cx: &mut Context) -> Option<Vec<(NodeId, Request)>> {
+    pub fn take_due(&mut self, cx: &mut Context) -> Option<Gathered> {
         let size = cx.grid.block_members(cx.grid.block_of(cx.me)).len() as u32;
         let every = (tick_length(cx) * size / 2).min(OUT_OF_TURN_EVERY_MAX);
         if let Some((_, tick)) = self.turn.filter(|(at, _)| cx.is_due(*at)) {
@@ -73,13 +75,20 @@ impl Intake {
             return None;
         }
         (self.turn, self.has_strays) = (None, false);
-        let mut polls = Vec::new();
-        for ((_, scanner), place) in std::mem::take(&mut self.waiting) {
-            polls.extend(place.into_iter().enumerate().map(|(age, it)| (age, scanner, it)));
+        let (mut polls, mut relayed) = (Vec::<(usize, NodeId, Request)>::new(), Members::default());
+        for ((is_relayed, scanner), place) in std::mem::take(&mut self.waiting) {
+            relayed.extend(is_relayed.then_some(scanner));
+            for (age, request) in place.into_iter().enumerate() {
+                let is_same = |it: &(_, _, Request)| (it.1, it.2) == (scanner, request);
+                if !is_relayed || !polls.iter().any(is_same) {
+                    polls.push((age, scanner, request));
+                }
+            }
         }
         // Voters take no more than one for each member.
         polls.sort_by_key(|(age, ..)| *age);
         polls.truncate(cx.roster.voters().len());
-        Some(polls.into_iter().map(|(_, scanner, request)| (scanner, request)).collect())
+        let polls = polls.into_iter().map(|(_, scanner, request)| (scanner, request)).collect();
+        Some(Gathered { polls, relayed })
     }
 }

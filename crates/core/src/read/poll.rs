@@ -6,7 +6,7 @@ use super::choice::Choice;
 use super::{RoundTrips, gap};
 use crate::context::{Context, doubled};
 use crate::members::Members;
-use crate::message::{self, Read, Request, Tick};
+use crate::message::{self, Read, Report, Request, Tick};
 use crate::{NodeId, Time};
 
 /// What a busy machine adds to a poll.
@@ -15,12 +15,11 @@ const HEDGE_AFTER_MAX: Duration = Duration::from_millis(500);
 
 struct Ask {
     hub: NodeId,
-    at: Time,
-    /// The most right answers that it brought in time.
-    timely: usize,
-    /// When it should have brought half of its block, and whether it had.
+    /// The most right answers that it brought.
+    brought: usize,
+    /// When it would have brought half of its block on idle machines, and how much later it did.
     due_at: Time,
-    is_prompt: bool,
+    delay: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -28,7 +27,7 @@ pub(super) struct Block {
     asks: Vec<Ask>,
     /// The places of the voters whose tags were right.
     pub right: Members,
-    /// The most that a hub brought which was not asked, so that one which was must have passed it on.
+    /// The most that came of a poll that had been passed on. That excuses the hubs that were asked.
     relayed: usize,
     /// A report has had half of the block's tags right.
     pub is_reached: bool,
@@ -91,56 +90,52 @@ impl Poll {
     ) {
         let asks = &mut self.blocks[block].asks;
         if asks.iter().all(|ask| ask.hub != hub) {
-            let due_at = cx.now + trips.to(cx, hub) + trips.near * 2 + gathering + SLACK;
-            asks.push(Ask { hub, at: cx.now, timely: 0, due_at, is_prompt: false });
+            let due_at = cx.now + trips.to(cx, hub) + trips.near * 2 + gathering;
+            asks.push(Ask { hub, brought: 0, due_at, delay: None });
         }
         let poll = message::Poll { scanner: cx.me, tick, hops: 0, request: self.request };
         cx.send(hub, Read::Poll(poll));
     }
 
-    /// `hub` has brought the `right` answers of `block`, and had `wait` for it.
-    pub fn note_answers(
-        &mut self,
-        cx: &Context,
-        (block, hub): (usize, NodeId),
-        right: &Members,
-        wait: Duration,
-    ) {
-        let is_most = right.len() * 2 > cx.grid.block_members(block).len();
-        let block = &mut self.blocks[block];
+    /// `hub` has brought the `right` answers of its block.
+    pub fn note_answers(&mut self, cx: &Context, hub: NodeId, report: &Report, right: &Members) {
+        let is_most = right.len() * 2 > cx.grid.block_members(report.block.into()).len();
+        let block = &mut self.blocks[usize::from(report.block)];
         block.right.extend(right.iter());
-        match block.asks.iter_mut().find(|ask| ask.hub == hub) {
-            Some(ask) if cx.now <= ask.at + wait => {
-                ask.timely = ask.timely.max(right.len());
-                ask.is_prompt |= is_most && cx.now <= ask.due_at;
-            }
-            Some(_) => {}
-            None => block.relayed = block.relayed.max(right.len()),
+        if report.is_relayed {
+            block.relayed = block.relayed.max(right.len());
+        }
+        if let Some(ask) = block.asks.iter_mut().find(|ask| ask.hub == hub) {
+            ask.brought = ask.brought.max(right.len());
+            ask.delay = ask.delay.or(is_most.then(|| cx.now.saturating_sub(ask.due_at)));
         }
     }
 
-    /// Tells `choice` how its hubs did, and says whether any failed.
-    pub fn judge(&self, cx: &Context, choice: &mut Choice) -> bool {
-        let best = |it: &Block| it.asks.iter().map(|ask| ask.timely).fold(it.relayed, usize::max);
+    /// Tells `choice` how its hubs did, and says how many blocks' worth of trouble they were. One that
+    /// failed could have cost the poll a hedge, so it counts for all.
+    pub fn judge(&self, cx: &Context, choice: &mut Choice) -> usize {
+        let best = |it: &Block| it.asks.iter().map(|ask| ask.brought).fold(it.relayed, usize::max);
         let blocks = || self.blocks.iter().enumerate();
         blocks().for_each(|(at, block)| choice.note_answers(at, best(block)));
         let good = blocks().filter(|(at, block)| !choice.is_poor(*at, best(block))).count();
         if good * 2 < self.blocks.len() {
-            return false;
+            return 0;
         }
-        let prompt = self.blocks.iter().filter(|it| it.asks.iter().any(|ask| ask.is_prompt));
-        let is_calm = prompt.count() * 2 >= self.blocks.len();
-        let mut has_loss = false;
-        for (at, block) in blocks() {
-            for ask in &block.asks {
-                if choice.is_poor(at, ask.timely.max(block.relayed)) {
-                    choice.note_loss(cx, ask.hub);
-                    has_loss = true;
-                } else if is_calm && block.is_reached && block.relayed == 0 {
-                    choice.note_speed(cx, ask.hub, ask.is_prompt);
-                }
+        let asks = || blocks().flat_map(|(at, block)| block.asks.iter().map(move |it| (at, it)));
+        let mut delays = Vec::from_iter(asks().flat_map(|(_, ask)| ask.delay));
+        delays.sort_unstable();
+        let usual = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let mut trouble = 0;
+        for (at, ask) in asks() {
+            if choice.is_poor(at, ask.brought.max(self.blocks[at].relayed)) {
+                choice.note_loss(cx, ask.hub);
+                trouble += self.blocks.len();
+            } else if let Some(delay) = ask.delay {
+                let is_prompt = delay <= usual * 2 + SLACK;
+                choice.note_speed(cx, ask.hub, is_prompt);
+                trouble += usize::from(!is_prompt);
             }
         }
-        has_loss
+        trouble.min(self.blocks.len())
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stillframe_kernel::Freshness;
 
-use super::hub::Hub;
+use super::hub::{Gathered, Hub};
 use super::intake::Intake;
 use super::pings::Pings;
 use super::rota::Rota;
@@ -142,7 +142,9 @@ impl Reader {
             let outputs = self.cx.outputs.len();
             scanner.advance(&mut self.cx, &self.board, &self.rota, trips);
             let (me, beat) = (self.cx.me, self.rota.beat(&self.cx));
-            let own = scanner.own_asks.drain(..).map(|(block, it)| ((block, true), vec![(me, it)]));
+            let own = scanner.own_asks.drain(..).map(|(block, it)| {
+                ((block, true), Gathered { polls: vec![(me, it)], ..Gathered::default() })
+            });
             let block = self.cx.grid.block_of(me);
             let turn = self.intake.take_due(&mut self.cx).map(|polls| ((block, false), polls));
             for (key, polls) in own.chain(turn) {

@@ -137,7 +137,7 @@ impl Scanner {
         }
         drop(notices);
 
-        poll.note_answers(cx, (block, from), &usable, poll.wait(cx, trips, self.took.usual()));
+        poll.note_answers(cx, from, &report, &usable);
         // Any voter has seen the nonce, so hints count only from one hub that has done the work.
         if heard.len() * 2 > members.len()
             && from != cx.me
@@ -355,14 +355,16 @@ impl Scanner {
             let ends_at = match poll.is_census {
                 // It also hears the slowest voters.
                 true => poll.asked_at + (wait * 3).max(CENSUS_EVERY),
-                false => poll.asked_at + wait,
+                false => poll.asked_at + wait * 2,
             };
             let is_in_time = cx.is_due(ends_at);
             if !is_in_time && self.polls.len() <= KEPT_MAX {
                 return;
             }
-            if is_in_time && poll.judge(cx, &mut self.choice) {
-                self.trouble = (self.trouble + TROUBLE_STEP).min(TROUBLE_MAX);
+            if is_in_time {
+                let share = poll.judge(cx, &mut self.choice) as u32;
+                let rise = TROUBLE_STEP * share / cx.grid.blocks() as u32;
+                self.trouble = (self.trouble + rise).min(TROUBLE_MAX);
             }
             self.freshness.end_poll(poll.request.nonce);
             self.polls.pop_front();
