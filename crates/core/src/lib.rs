@@ -42,3 +42,9 @@ pub use stillframe_kernel as kernel;
 pub use stillframe_kernel::{
     NodeId, Roster, Snapshot, VALUE_BYTES_MAX, crypto, lattice, members, roster,
 };
+
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::OnceLock<u64> = std::sync::OnceLock::new(); *K.get_or_init(|| std::env::var($n).ok().map_or($d, |v| v.parse().unwrap())) }} }
+pub static SIM_NOW: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+#[macro_export]
+macro_rules! tr { ($b:expr, $($a:tt)*) => { if $crate::knob!("TR",0) > 0 { let t = $crate::SIM_NOW.load(std::sync::atomic::Ordering::Relaxed); let t = if t > 0 { t } else { std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64 % 1000000 }; let s = format!("T {} {} {} {}\n", t, $b.cx.me, $b.round(), format!($($a)*)); eprint!("{s}"); } } }

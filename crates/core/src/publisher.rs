@@ -60,6 +60,7 @@ impl Publisher {
             && self.is_time(base, stock)
             && let Some(held) = base.kernel.sign_update()
         {
+            crate::tr!(base, "sign");
             (self.last, self.ready) = (Some((held.clone(), base.cx.now)), None);
             self.uncovered_since.get_or_insert((base.cx.now, round + lag));
             stock.wave.note_entry(base, held.entry().seq);

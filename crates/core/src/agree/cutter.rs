@@ -205,6 +205,7 @@ impl Cutter {
         }
         let filled = Arc::new(Filled::new(entries).expect("they are in slot order"));
         let bytes = filled.value_bytes();
+        crate::tr!(base, "cut {} {:?}", self.rank, Vec::from_iter(base.cx.roster.voters().iter().filter(|s| filled.batch().entry(*s).is_none_or(|e| e.seq != crate::lattice::seq_of(self.round))).map(|s| (s, stock.wave.awaited().contains(s) as u8))));
         let is_stuck = (state.cuts.first)
             .is_some_and(|(at, _)| base.cx.now > at + base.pace.step() * CODED_FOR_STEPS);
         let is_coded = bytes >= base.cx.tuning.code_from_bytes && !is_stuck;

@@ -124,13 +124,13 @@ impl Ripening {
         let by_most = self
             .most_at
             .map(|at| at.max(reached_at))
-            .map(|at| at + at.saturating_sub(started_at).min(pace.step()) / 2 + linger);
+            .map(|at| at + at.saturating_sub(started_at).min(pace.step()) * crate::knob!("E",50) as u32 / 100 + linger * crate::knob!("L",1) as u32);
         let latest = by_most.unwrap_or(reached_at + pace.step() * 2 + stock.wave.period());
         let ends_at = (quiet_at + linger).min(latest + linger);
         if is_next
             && self.has_news
-            && base.cx.is_due(quiet_at.min(latest))
-            && stock.fetcher.tries(GLEANING) < 2
+            && (base.cx.is_due(quiet_at.min(latest)) || (crate::knob!("G",0) > 0 && self.missing.len() * 6 <= stock.wave.awaited().len()))
+            && stock.fetcher.tries(GLEANING) < 2 + crate::knob!("G",0) as u32
         {
             let wanted = self.missing.iter().map(|slot| Wanted {
                 slot,

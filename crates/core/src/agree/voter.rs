@@ -70,6 +70,7 @@ impl Voter {
 
     /// The kernel has released `share`.
     pub fn send(&mut self, base: &mut Base, share: Share) {
+        crate::tr!(base, "{}", if matches!(share.subject, Subject::Ballot(_)) { "vote" } else { "vouch" });
         let order = base.order(share.subject.round());
         let mut to = order.collectors().to_vec();
         let is_quick = |id: &NodeId| !base.peers.is_passed_over(*id, base.cx.now);

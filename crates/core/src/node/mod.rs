@@ -322,12 +322,14 @@ impl Node {
         match self.collector.advance(base, &self.evidence, owners) {
             None => return false,
             Some(Outcome::Seal(quorate)) => {
+                crate::tr!(base, "seal");
                 if !base.cx.grid.is_flat() || self.cutter.stands_in {
                     self.seals.announce(base, quorate.seal());
                 }
                 self.seals.handle_seal(base, base.cx.me, quorate.seal().clone(), Some(quorate));
             }
             Some(Outcome::Certificate(certified)) => {
+                crate::tr!(base, "cert");
                 self.pass_on(&certified, true);
                 let me = self.base.cx.me;
                 self.views.learn(&mut self.base, me, certified);
@@ -377,6 +379,7 @@ impl Node {
         }
         if self.snapshot.round() > old.round() {
             base.pace.round_at = base.cx.now;
+            crate::tr!(base, "adopt");
             self.slowness.note_round(base);
         }
         stock.wave.note_snapshot(base, &old);

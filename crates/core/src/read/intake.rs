@@ -50,6 +50,7 @@ impl Intake {
             Some(at) => self.turn = Some(self.turn.map_or((at, tick), |it| it.min((at, tick)))),
             None if hops < HOPS_MAX => {
                 let tick = rota.next_tick(cx, trips, block, gap(cx, trips, request.idle));
+                if crate::knob!("TR",0) > 0 { eprint!("T 0 0 0 fwd{hops}\n"); }
                 let poll = Poll { tick, hops: hops + 1, ..poll };
                 return cx.send(rota.hub(cx, block, tick), Read::Poll(poll));
             }

@@ -216,6 +216,7 @@ impl Scanner {
                 polling: quorum_at.saturating_sub(sent_at),
                 awaiting_view: cx.now.saturating_sub(quorum_at),
             };
+            if crate::knob!("TR",0) > 0 { let t = crate::SIM_NOW.load(std::sync::atomic::Ordering::Relaxed); let t = if t > 0 { t } else { std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64 % 1000000 }; let s = format!("T {t} {} {} scan {} {} {}\n", cx.me, snapshot.round() + 1, stages.polling.as_millis(), stages.awaiting_view.as_millis(), self.polls[at].hedges); eprint!("{s}"); }
             cx.outputs.push_back(Output::Scanned { request, snapshot: snapshot.clone(), stages });
         }
     }
@@ -250,10 +251,11 @@ impl Scanner {
         };
         self.polls.push_back(Poll::new(cx, request, is_census));
         // While first hubs keep failing, a second from the start is quicker than a hedge.
-        let is_troubled = !idle && self.trouble > TROUBLE_STEP;
+        let is_troubled = !idle && self.trouble > TROUBLE_STEP && crate::knob!("ND",0) == 0;
         let is_doubled =
             is_troubled && self.spare.try_spend(cx.now, SPARE_POLL_EVERY, SPARE_SAVED / 2);
         let (at, blocks) = (self.polls.len() - 1, 0..cx.grid.blocks());
+        if is_doubled && crate::knob!("TR",0) > 0 { eprint!("T 0 0 0 dbl\n"); }
         self.ask(cx, (rota, trips), at, blocks, 1 + usize::from(is_doubled));
         // In a small fleet on slow links, so is asking the voters.
         if is_troubled && direct_cost(cx) <= self.polls[at].late(cx, trips) {

@@ -151,6 +151,7 @@ impl Relay {
             true if wave.awaited().is_empty() => self.sent_at + linger,
             true => self.sent_at + linger / 2,
             // Each bundle costs a message to every row, so stragglers gather for longer and longer.
+            false if crate::knob!("R",0) > 0 && self.bundles.0 == round => since + linger * self.bundles.1,
             false => since + linger * (2 + self.bundles.1 * u32::from(self.bundles.0 == round)),
         };
         if base.cx.is_due(send_at) {
@@ -168,8 +169,19 @@ impl Relay {
         entries: Vec<(Pushed, Arc<Held>)>,
     ) {
         (self.pending_since, self.sent_at) = (None, base.cx.now);
+        crate::tr!(base, "relay {}", entries.len());
         Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng);
-        let (to, round) = (self.subscribers(base), base.round());
+        let (mut to, round) = (self.subscribers(base), base.round());
+        if crate::knob!("B",0) > 0 {
+            let order = base.order(round);
+            let cutter = order.members().iter().copied().find(|id| !base.peers.is_passed_over(*id, base.cx.now)).unwrap_or(0);
+            let (grid, row) = (&base.cx.grid, base.cx.row());
+            if to.contains(&cutter) || (grid.row_of(cutter) != row && grid.sources(cutter, row).nth(3) == Some(base.cx.me)) {
+                to.retain(|id| *id != cutter);
+                let at = if crate::knob!("B",0) == 1 { 0 } else { to.len() / 2 };
+                to.insert(at, cutter);
+            }
+        }
         self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });
         let all_bytes: usize = entries.iter().map(|(pushed, _)| pushed.bytes.len()).sum();
         let window = base.cx.time_for(all_bytes * base.cx.grid.rows()).min(wave.period())

@@ -50,6 +50,7 @@ impl Sources {
         if !self.is_skipping && (row == base.cx.row() || self.rows[row].id == from) {
             return true;
         }
+        if crate::knob!("B",0) > 0 && base.cx.grid.sources(base.cx.me, row).nth(3) == Some(from) { return true; }
         let refused_at = self.refused_at.get(&from).copied();
         let is_in_flight = refused_at.is_some_and(|at| base.cx.now < at + base.pace.patience());
         if !is_in_flight {

@@ -78,7 +78,7 @@ impl Wave {
             {
                 false
             }
-            true => is_in_time(seq) || was_cut_late,
+            true => is_in_time(seq) || was_cut_late || crate::knob!("AW",0) > 0,
             false => self.awaited.contains(slot),
         };
         self.awaited = new

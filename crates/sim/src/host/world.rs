@@ -58,6 +58,7 @@ impl World {
     /// arrivals being put off to a grain's end.
     pub(crate) fn run_hosts(&mut self) {
         let (now, end, nodes) = (self.now, self.now + self.setup.grain, self.nodes_a_machine());
+        stillframe_core::SIM_NOW.store(now.as_millis() as u64, std::sync::atomic::Ordering::Relaxed);
         let hosts = self.hosts.iter_mut().zip(self.processes.chunks_mut(nodes));
         let busy =
             hosts.filter_map(|(host, own)| host.begin_grain(now, own).then_some((host, own)));
