@@ -20,7 +20,8 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [restarts](restarts.md) | Starting again when too few sites have their data |
 | **Speed** | |
 | [polls](polls.md) † | Scans ask voters under pairwise keys, not through the lead |
-| [hubs](hubs.md) | How scanners choose their hubs, and when they try others |
+| [hubs](hubs.md) | A block's members take turns as its hub |
+| [blackouts](blackouts.md) | What kept a fleet of 600 from coming back |
 | [pacing-waves](pacing-waves.md) | How waves of values are paced |
 | [shards](shards.md) † | A voter stores one shard of each wave |
 | [differences](differences.md) † | Values travel as differences |

@@ -56,6 +56,9 @@ The tests are in `rations.rs` and `rosters.rs`.
 A hub's word on who abstains, and on being crowded, went unchecked. Now that [hubs take turns](hubs.md#hubs-by-turns), a voter abstains only if no other hub
 has lately said otherwise, and crowding needs most reports to agree. `false-alarm` then costs nothing.
 
+Unpacking a difference is now rationed for each peer. The second reading found that polls for past ticks could make a hub ask 7,500 times a second, and spend its ration at its
+voters. A hub now asks once a tick over time (`polls_for_past_turns_do_not_spend_a_hubs_ration`).
+
 Two findings needed no change, and now have tests:
 
 - **Hubs' questions** were rationed already, by rate and by size, in `read/reader`.
@@ -64,7 +67,8 @@ Two findings needed no change, and now have tests:
 ## Not fixed
 
 - **A visit (H7) carries one note.** A member that has missed over 1 MiB of changes, and has no link left to any member, needs a new roster file.
-- **Unpacking a difference is not rationed.** It costs up to 64 KiB. Peers are read in turn, so a flood slows a node and does not stop it. This is from reading.
+- **Forwarding for hidden members,** from a second reading, and not reproduced. A lying relay can repeat a forwarded message, which is charged to its writer's rations. Five lying nearest relays get
+  99.6% of a hidden member's messages. Any member can have a public one forward 8.5 MB/s into its control queue to a third.
 
 ## The caps
 

@@ -101,3 +101,9 @@ With turns and [paced bundles](pacing-waves.md), a scan's p50/p99 is 50/105 agai
 
 A scan that meets a vote waits for its certificate, 42 ms at p99. The last 24 ms are the client's and the HTTP thread's wait for a core during a wave: the load generator alone
 sends 14 ms late at p99. So the target of 70 is missed by half, and the poll itself is no longer the larger part of the miss.
+
+**Processor time.** The median node still takes 0.12 core against a target of 0.07. A profile on the fleet is flat: switching threads 17%, pairings 12%, signatures 6%, hashing 6%, and 7% for
+recounting the wave at each bundle. Stand-ins now recount once a linger, and turns took the busiest node from 0.22 core to 0.17. Neither moved the median, as the polls' second hubs cost what they saved.
+
+**Among 199 liars on the fleet** scan p99 fell from 1,059 and 1,343 with standing hubs to between 210 and 670. The target is 200. Rounds then take half a second, and a scan that meets a vote waits for its
+certificate. Turns, second hubs and the changes in [liars](liars.md) were measured only together there.

@@ -43,9 +43,8 @@ has no figures yet: its one pair of runs was on an overloaded machine, where upd
 
 ## What is left
 
-- A relay that lies can drop two thirds of what its nearest hidden members tell each other. They then fetch what they miss.
-- After a blackout, hidden members spend 2.5 s on finding out that they are.
+- A relay that lies can drop two thirds of what its nearest hidden members tell each other, and several can drop nearly all ([caps](caps.md#not-fixed)).
+- After a blackout, hidden members spend 2.5 s on finding out that they are, and 15 s among 600 ([blackouts](blackouts.md)).
 - Knocks cost about 20 MB a month for each pair of a hidden and a public member, at both.
-- A hidden member still relays its row's bundles. They reach hidden subscribers through a public member.
 - A block with no public member has a hidden hub.
 - Members on one private network that have different addresses in the roster can dial each other, and may take that for being public.
