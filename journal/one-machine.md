@@ -12,6 +12,9 @@ All runs are of `scripts/bench/local`, on virtual machines that ran nothing else
 | 600 nodes, 10 s | 65 to 71% of scans and 96 to 100% of updates time out | 1,238 / 2,423, 3,625 / 5,376, 2,205 / 3,948 |
 | Failed operations of 225,000, with the warm-up | 195,000 to 209,000 | 1, 304 and 0 |
 
+Three later runs of `a19976f`, which asks the voters directly less often, were not in turn with 0.1.0. At 100 nodes they gave 22.1 / 131, 21.6 / 127 and 19.8 / 122.
+At 600, 15 to 59% of scans and 67 to 95% of updates timed out, and only P5 failed.
+
 ## 100 nodes
 
 **The bottleneck** is the round. The mean scan polls for 4 ms and waits 1.4 ms for a view, and a third of the machine is idle. But all 100 nodes check
