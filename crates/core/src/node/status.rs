@@ -10,6 +10,8 @@ use crate::{NodeId, Order, Status, Time};
 
 /// A member or a quorum counts as heard for this long. Polls look for both about once a second.
 const HEARD_WITHIN: Duration = Duration::from_millis(2500);
+/// A fleet of up to this many can afford a hub for each member, and then loses no poll to a dead one.
+const EXCUSED_FREELY: usize = 100;
 
 impl Node {
     /// Says whether a scan waits for a higher view.
@@ -35,7 +37,7 @@ impl Node {
             let is_known = absent.len() + roster.quorum() <= roster.voters().len();
             let peers = &self.base.peers;
             // After a blackout everyone seems absent, and each would take itself for the only hub.
-            let gone = if absent.len() * 2 < roster.voters().len() {
+            let gone = if absent.len() < EXCUSED_FREELY.max(roster.voters().len() / 2) {
                 absent.clone()
             } else {
                 Members::default()
