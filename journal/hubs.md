@@ -105,5 +105,14 @@ sends 14 ms late at p99. So the target of 70 is missed by half, and the poll its
 **Processor time.** The median node still takes 0.12 core against a target of 0.07. A profile on the fleet is flat: switching threads 17%, pairings 12%, signatures 6%, hashing 6%, and 7% for
 recounting the wave at each bundle. Stand-ins now recount once a linger, and turns took the busiest node from 0.22 core to 0.17. Neither moved the median, as the polls' second hubs cost what they saved.
 
-**Among 199 liars on the fleet** scan p99 fell from 1,059 and 1,343 with standing hubs to between 210 and 670. The target is 200. Rounds then take half a second, and a scan that meets a vote waits for its
+**Among 199 liars on the fleet** scan p99 fell from 1,059 and 1,343 with standing hubs to between 210 and 670, in four runs. The target is 200. Rounds then take half a second, and a scan that meets a vote waits for its
 certificate. Turns, second hubs and the changes in [liars](liars.md) were measured only together there.
+
+**When a machine dies or hangs** the longest scan took 267 ms, against a target of 250. That is no longer than in runs with no fault, and comes from the machine that is shortest of processor time.
+
+**Through each client,** at 40 nodes on a busy machine, p50/p99 as the median of three runs:
+
+| | Rust, changed slots | Rust, CBOR | Rust, JSON | Python |
+|---|---|---|---|---|
+| The last release | 5.6/14.6 | 5.2/17.9 | 5.0/12.5 | 8.0/13.2 |
+| Now | 2.9/11.0 | 2.9/10.2 | 3.1/13.2 | 3.2/10.7 |
