@@ -13,7 +13,7 @@ use crate::members::Members;
 use crate::{NodeId, Roster, handover};
 
 /// The version of the wire format. Peers must agree on it before they exchange messages.
-pub const WIRE_VERSION: u16 = 6;
+pub const WIRE_VERSION: u16 = 7;
 
 /// The kind of [`Message::Skipping`], on which a transport acts too.
 pub const SKIPPING: &str = "skipping";
