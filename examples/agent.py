@@ -13,13 +13,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 import msgspec
 
 import stillframe
-from fleet import SITE_KW, Claim, Fleet, Report, State
+from fleet import PERIODS_AHEAD_MAX, SHELVED_MAX, SITE_KW, Claim, Fleet, Report, State
 
 UPDATES_A_SECOND = 20
 SCANS_A_SECOND = 5
-
-PERIODS_AHEAD_MAX = 2
-"""The grid takes bids for this period and the next, and a clock may be a period slow."""
 
 log = logging.getLogger("agent")
 
@@ -40,6 +37,7 @@ class Agent:
         self.tally: Counter[str] = Counter()
         """Calls that have ended, by kind and outcome."""
         self.sold = Claim(period=0, kw=0)
+        self._shelved: tuple[Claim, ...] = ()
         self._asked: Claim | None = None
         self._selling = asyncio.Lock()
         self._steps = itertools.count()
@@ -53,6 +51,7 @@ class Agent:
         # The earlier agent may have sold all that it claimed, or anything if that is lost.
         report = self.fleet.report(own)
         self.sold = report.claim if report else Claim(self._horizon(), SITE_KW)
+        self._shelved = report.shelved if report else ()
         # No earlier writer is above the seq that the scan showed, and the acknowledged one is.
         self._writer = (await self.node.update(self._value(), stamp=(own.seq, 0))).seq
 
@@ -75,7 +74,8 @@ class Agent:
         if kw <= 0:
             raise ValueError(f"a sale is above 0 kW, not {kw}")
         async with self._selling:
-            claim, held = self.sold.plus(period, kw), self.fleet.view
+            so_far = Report(self.sold.period, self.sold.kw, shelved=self._shelved).kw_in(period)
+            claim, held = Claim(period, so_far + kw), self.fleet.view
             # This first look only spares the others a hopeless claim. The second one decides.
             if period > self._horizon() or not self.fleet.fits(self.slot, claim, held):
                 return False
@@ -100,8 +100,11 @@ class Agent:
     async def scan(self) -> None:
         began = time.monotonic()
         self.fleet.observe(await self.node.scan(since=self.fleet.view), began)
-        # A thief or a wrong clock dated this claim. Kept, it would stop the site until that date.
-        if self.sold.period > (horizon := self._horizon()):
+        self.fleet.note_retired(horizon := self._horizon())
+        # A thief or a wrong clock dated this claim, which would stop the site until that date. Or
+        # the clocks are wrong now, so it goes on counting around that date.
+        if self.sold.period > horizon:
+            self._shelved = tuple(sorted({*self._shelved, self.sold})[-SHELVED_MAX:])
             self.sold = Claim(horizon, SITE_KW)
         for slot in self.fleet.view.slots:
             state = self.fleet.state(slot)
@@ -130,7 +133,8 @@ class Agent:
     def _value(self) -> bytes:
         claim = self._asked or self.sold
         telemetry = msgspec.Raw(msgspec.json.encode(self.telemetry()))
-        return msgspec.json.encode(Report(claim.period, claim.kw, self.clock(), telemetry))
+        report = Report(claim.period, claim.kw, self.clock(), telemetry, self._shelved)
+        return msgspec.json.encode(report)
 
     def _stamp(self) -> tuple[int, int]:
         return self._writer, next(self._steps)

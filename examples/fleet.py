@@ -1,7 +1,6 @@
 """What a site publishes, and what one site can believe of the others."""
 
 import math
-import statistics
 import time
 from typing import Annotated, Literal
 
@@ -15,13 +14,19 @@ LINE_KW = 1000
 SITE_KW = 600
 """The most that one site can deliver, and so the most that a lying site can keep from the rest."""
 
+PERIODS_AHEAD_MAX = 2
+"""The grid takes bids for this period and the next, and a clock may be a period slow."""
+
+SHELVED_MAX = 4
+"""The most claims that a site keeps although their dates look wrong."""
+
 SILENT_SECONDS = 2.0
 """A value that has not changed for this long no longer describes its site."""
 
 State = Literal["live", "silent", "invalid", "lying", "retired"]
 
 
-class Claim(msgspec.Struct, frozen=True):
+class Claim(msgspec.Struct, frozen=True, order=True):
     """This site has sold at most `kw` for `period`, and nothing for later ones."""
 
     period: int
@@ -30,6 +35,10 @@ class Claim(msgspec.Struct, frozen=True):
     def kw_in(self, period: int) -> int:
         # A site that has moved on no longer says what it sold earlier, so assume the worst.
         return SITE_KW if self.period > period else self.kw if self.period == period else 0
+
+    def kw_if_dated_right(self, period: int) -> int:
+        """Periods long before its own were over when the claim was made. This needs no clock."""
+        return self.kw_in(period) if self.period - period <= PERIODS_AHEAD_MAX else 0
 
     def plus(self, period: int, kw: int) -> "Claim":
         return Claim(period, self.kw_in(period) + kw)
@@ -40,6 +49,11 @@ class Report(Claim, frozen=True):
 
     time: float = 0.0
     telemetry: msgspec.Raw = msgspec.Raw(b"null")
+    shelved: Annotated[tuple[Claim, ...], msgspec.Meta(max_length=SHELVED_MAX)] = ()
+    """Earlier claims that the site took for misdated. Its own clock may have been the wrong one."""
+
+    def kw_in(self, period: int) -> int:
+        return max([self.claim.kw_in(period), *(c.kw_if_dated_right(period) for c in self.shelved)])
 
     @property
     def claim(self) -> Claim:
@@ -55,6 +69,7 @@ class Fleet:
         """From the node's status."""
         self._began = -math.inf
         self._changed: dict[int, float] = {}
+        self._sold_until: dict[int, int] = {}
 
     def observe(self, view: stillframe.View, began: float) -> None:
         """Takes the scan that followed the last one, and began at that `time.monotonic()`."""
@@ -64,6 +79,11 @@ class Fleet:
             if old.value != new.value:
                 self._changed[new.slot] = self._began
         self.view, self._began = view, began
+
+    def note_retired(self, horizon: int) -> None:
+        """No site that the view lists as retired can have sold a period after `horizon`."""
+        for slot in self.view.retired:
+            self._sold_until[slot] = min(horizon, self._sold_until.get(slot, horizon))
 
     def report(self, slot: stillframe.Slot) -> Report | None:
         """`None` if the slot cannot be believed. A compromised site can write anything."""
@@ -89,20 +109,26 @@ class Fleet:
 
     def fits(self, site: int, claim: Claim, view: stillframe.View) -> bool:
         """Whether the line has room for `claim`. A silent site may have sold all that it claims."""
-        taken = 0
-        for slot in view.slots:
-            other = self.report(slot)
-            # A retired site's last value stays for good, so it must not count as the worst case.
-            lapsed = slot.slot in view.retired and not (other and other.period == claim.period)
-            if slot.slot != site and not lapsed:
-                taken += other.kw_in(claim.period) if other else SITE_KW
+        taken = sum(self._taken(slot, claim.period) for slot in view.slots if slot.slot != site)
         return claim.kw <= SITE_KW and taken + claim.kw <= LINE_KW
 
     def time(self) -> float:
-        """The median of the sites' clocks, which liars cannot move past every honest one."""
+        """The latest time that f+1 sites give.
+
+        Liars cannot move it past every honest clock, and f silent sites and a slow clock cannot
+        hold it back.
+        """
         members = (slot for slot in self.view.slots if slot.slot not in self.view.retired)
-        reports = map(self.report, members)
-        return statistics.median_low(report.time if report else 0.0 for report in reports)
+        times = [report.time if report else 0.0 for report in map(self.report, members)]
+        return sorted(times, reverse=True)[(len(times) - 1) // 3]
+
+    def _taken(self, slot: stillframe.Slot, period: int) -> int:
+        report = self.report(slot)
+        if period <= self._sold_until.get(slot.slot, period):
+            return report.kw_in(period) if report else SITE_KW
+        # A retired site's last value stays for good, so it must not be the worst case for good.
+        claims = (report.claim, *report.shelved) if report else ()
+        return max((claim.kw_if_dated_right(period) for claim in claims), default=0)
 
     def _is_lying(self, slot: stillframe.Slot) -> bool:
         return slot.void or slot.equivocated or slot.slot in self.equivocators

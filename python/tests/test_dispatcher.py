@@ -8,9 +8,9 @@ from typing import Any
 
 import msgspec
 import pytest
-from agent import PERIODS_AHEAD_MAX, Agent
+from agent import Agent
 from dispatcher import NaiveAgent
-from fleet import LINE_KW, SILENT_SECONDS, SITE_KW, Claim, Report
+from fleet import LINE_KW, PERIODS_AHEAD_MAX, SILENT_SECONDS, SITE_KW, Claim, Report
 from harness import PATIENCE, Cluster
 
 import stillframe
@@ -19,6 +19,7 @@ from stillframe import AsyncClient
 pytestmark = pytest.mark.anyio
 
 PERIOD = 7
+NOW = 2_000_000_000
 Sites = list[AsyncClient]
 Request = Callable[..., Awaitable[Any]]
 
@@ -161,6 +162,42 @@ async def test_a_restarted_agent_keeps_its_sales(sites: Sites, clock: int) -> No
     await assert_room(second, now, 400)
 
 
+@pytest.mark.parametrize("third", [None, Report(0, 0, time=NOW - 3600), "nonsense"])
+@pytest.mark.parametrize("lost", [False, True])
+async def test_a_boot_in_1970_beside_a_faulty_site_keeps_the_claim(
+    sites: Sites, third: object, lost: bool
+) -> None:
+    first, _, _ = [await opened(site, now=NOW) for site in sites[:3]]
+    assert await first.reserve(NOW, 500)
+    if third:
+        await sites[3].update(msgspec.json.encode(third))
+    if lost:
+        await sites[0].update("nonsense")
+    again = await opened(sites[0], now=0)
+    await again.scan()
+    await again.publish()
+    report = again.fleet.report((await sites[1].scan()).slots[0])
+    assert report
+    assert report.claim == (Claim(NOW + PERIODS_AHEAD_MAX, SITE_KW) if lost else Claim(NOW, 500))
+
+
+async def test_a_claim_counts_although_every_site_boots_in_1970(sites: Sites) -> None:
+    first = await opened(sites[0], now=NOW)
+    assert await sells(first, NOW, 600)
+    assert await sells(first, NOW + 1, 500)
+    # The second boot finds claims that the first one dated.
+    for now in 100, 0:
+        agents = [await opened(site, now=now) for site in sites]
+        await agents[0].scan()
+        await agents[0].publish()
+        assert agents[0].sold == Claim(now + PERIODS_AHEAD_MAX, SITE_KW)
+    for agent in agents:
+        agent.clock = lambda: NOW
+    assert not await sells(agents[0], NOW, 1)
+    await assert_room(agents[1], NOW, 400)
+    await assert_room(agents[0], NOW + 1, 100)
+
+
 async def test_a_slow_clock_cannot_resell_a_period(sites: Sites) -> None:
     ahead, behind = [await opened(site) for site in sites[:2]]
     assert await sells(ahead, PERIOD, 600)
@@ -248,11 +285,47 @@ async def test_a_dead_sites_value_is_old_but_its_claim_counts(sites: Sites) -> N
     await assert_room(watcher, PERIOD, 400)
 
 
-async def test_a_retired_site_counts_only_in_its_last_period(sites: Sites) -> None:
-    await sites[2].update("nonsense")
-    await sites[3].update(msgspec.json.encode(Claim(PERIOD, SITE_KW)))
-    fleet = (await opened(sites[0])).fleet
-    view = msgspec.structs.replace(fleet.view, retired=(2, 3))
-    assert fleet.fits(0, Claim(PERIOD, LINE_KW - SITE_KW), view)
-    assert not fleet.fits(0, Claim(PERIOD, SITE_KW), view)
-    assert fleet.fits(0, Claim(PERIOD - 1, SITE_KW), view)
+def retire(node: AsyncClient, slot: int) -> None:
+    """From now on, every view that `node` returns lists `slot` as retired."""
+    scan, update_then_scan = node.scan, node.update_then_scan
+
+    async def scanned(**kwargs: Any) -> stillframe.View:
+        return msgspec.structs.replace(await scan(**kwargs), retired=(slot,))
+
+    async def updated(*args: Any, **kwargs: Any) -> tuple[stillframe.Ack, stillframe.View]:
+        ack, view = await update_then_scan(*args, **kwargs)
+        return ack, msgspec.structs.replace(view, retired=(slot,))
+
+    vars(node).update(scan=scanned, update_then_scan=updated)
+
+
+@pytest.mark.parametrize(
+    ("left", "counts"),
+    [
+        (Claim(PERIOD, 500), [500, 0, 0, 0]),
+        (Claim(PERIOD + 1, 100), [600, 100, 0, 0]),
+        (Claim(10**15, 1), [600, 600, 600, 0]),
+        ("nonsense", [600, 600, 600, 0]),
+    ],
+)
+async def test_a_retired_site_counts_in_every_period_that_it_can_have_sold(
+    sites: Sites, left: object, counts: list[int]
+) -> None:
+    await sites[3].update(msgspec.json.encode(left))
+    retire(sites[0], 3)
+    agent = await opened(sites[0])
+    for period, kw in enumerate(counts, PERIOD):
+        agent.clock = lambda now=period: now  # type: ignore[misc]
+        await agent.scan()
+        fleet, room = agent.fleet, min(SITE_KW, LINE_KW - kw)
+        assert fleet.state(fleet.view.slots[3]) == "retired"
+        assert not fleet.fits(0, Claim(period, room + 1), fleet.view)
+        await assert_room(agent, period, room)
+
+
+async def test_a_retired_site_counts_although_every_clock_was_wrong(sites: Sites) -> None:
+    await sites[3].update(msgspec.json.encode(Claim(NOW + 1, 1)))
+    retire(sites[0], 3)
+    agent = await opened(sites[0], now=0)
+    agent.clock = lambda: NOW
+    await assert_room(agent, NOW, LINE_KW - SITE_KW)
