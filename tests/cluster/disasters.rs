@@ -132,3 +132,52 @@ async fn an_old_quorum_and_a_restart_never_both_serve() {
     cluster.start_all().await;
     assert_eq!(cluster.scan(0).await[..2], ["kept", "new"]);
 }
+
+#[tokio::test]
+async fn no_restart_is_signed_that_an_earlier_roster_could_outlive() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(0, "zero").await;
+    cluster.salvage(0, "first.json").unwrap();
+    cluster.copy("roster.toml", "first.toml");
+    let restart = |cluster: &Cluster, args: &str| {
+        cluster.operate(&format!("roster restart --dry-run {args}"))
+    };
+    let assert_refused = |cluster: &Cluster, args: &str| {
+        assert_says(restart(cluster, args).unwrap_err(), "roster 0 may still be in force");
+    };
+
+    // Seven of ten sites can begin with one founder among them.
+    for added in 1..=6 {
+        let (_, site) = cluster.new_site();
+        cluster.operate(&format!("roster add {site}")).unwrap();
+        if added == 1 {
+            restart(&cluster, "first.json").unwrap();
+        }
+    }
+    for args in ["first.json", "--empty", "first.json --stopped=1", "--empty --stopped=1,1,4,5"] {
+        assert_refused(&cluster, args);
+    }
+    assert_says(restart(&cluster, "first.json --stopped=1,2").unwrap_err(), "roster 2 may still");
+    restart(&cluster, "first.json --stopped=1,2,3").unwrap();
+    assert_says(restart(&cluster, "--empty --stopped=1,10").unwrap_err(), "slot 10");
+}
+
+#[tokio::test]
+async fn a_restart_after_a_new_key_takes_a_view_that_shows_the_old_one_gone() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(0, "zero").await;
+    cluster.salvage(0, "before.json").unwrap();
+    let (_, site) = cluster.new_site();
+    cluster.operate(&format!("roster rekey 3 {site}")).unwrap();
+
+    // The old key, a site that has not begun and a liar would be a quorum.
+    assert_says(
+        cluster.operate("roster restart before.json").unwrap_err(),
+        "may still be in force",
+    );
+    cluster.operate("roster restart --dry-run before.json --stopped=3").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.update(0, "later").await;
+    cluster.salvage(0, "after.json").unwrap();
+    cluster.operate("roster restart before.json after.json").unwrap();
+}

@@ -2,6 +2,7 @@
 
 mod change;
 mod first;
+mod overlap;
 mod restart;
 mod signed;
 mod sites;

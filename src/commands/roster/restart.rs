@@ -9,8 +9,10 @@ use stillframe_client::Format;
 use stillframe_config::Folder;
 use stillframe_core::handover::restart_edit;
 use stillframe_core::roster::{Edit, number_at};
-use stillframe_core::{Roster, Snapshot};
+use stillframe_core::{NodeId, Roster, Snapshot};
 use stillframe_node::provision::begin_restart;
+
+use super::overlap;
 
 #[derive(clap::Args)]
 pub struct Views {
@@ -20,6 +22,9 @@ pub struct Views {
     /// Begin with every slot empty
     #[arg(long, conflicts_with = "views")]
     empty: bool,
+    /// Slots whose nodes you have stopped, and will keep stopped until they have run `begin`
+    #[arg(long, value_delimiter = ',', value_name = "SLOTS")]
+    stopped: Vec<NodeId>,
 }
 
 #[derive(clap::Args)]
@@ -42,6 +47,8 @@ impl Views {
         let read = |path| Ok((read(path, roster)?, path));
         let views = self.views.iter().map(|path| read(path)).collect::<Result<Vec<_>>>()?;
         let newest = views.iter().max_by_key(|(snapshot, _)| snapshot.height());
+        let shown = newest.map_or(0, |(snapshot, _)| number_at(snapshot.round()));
+        overlap::check(roster, shown, &self.stopped)?;
         let edit = restart_edit(roster, newest.map(|(snapshot, _)| snapshot));
         let Some((snapshot, path)) = newest else {
             let text = "  The cluster restarts with every slot empty.\n  \
@@ -49,7 +56,7 @@ impl Views {
             return Ok((edit, text.into()));
         };
         let (round, written) = (snapshot.round(), snapshot.view.entries().count());
-        let mut text = format!(
+        let text = format!(
             "  The cluster restarts from {}, the newest of {} view(s): round {round}, with \
              {written} written slot(s).\n  \
              MAY BE LOST: every update that was acknowledged after round {round}, even if a scan \
@@ -57,13 +64,6 @@ impl Views {
             path.display(),
             views.len()
         );
-        if number_at(round) < roster.number() {
-            text += &format!(
-                "  That view is of roster {}. Stop for good every site that has been retired or \
-                 re-keyed since.\n",
-                number_at(round)
-            );
-        }
         Ok((edit, text))
     }
 }
