@@ -1,24 +1,33 @@
 # Prometheus alert rules. They expect one cluster's nodes under job="stillframe".
 # Each `runbook` names a heading of docs/runbook.md.
 #
-# Fleet-wide rules take the median of what nodes report, so a lying minority can neither raise
-# nor silence them.
+# In a fleet-wide rule each scraped instance has one vote, whatever values and series it reports,
+# so a lying minority can neither raise nor silence it. A site can also report a series with a
+# recorded name, and instance="" leaves that out.
 groups:
   - name: stillframe-fleet
     rules:
+      - record: stillframe:half
+        expr: count(group by (instance) (up{job="stillframe"} or stillframe_ready)) / 2
+
+      - record: stillframe:ready
+        expr: count(group by (instance) (stillframe_ready == 1)) or vector(0)
+
       - record: stillframe:margin
-        expr: quantile(0.5, stillframe_margin)
+        expr: quantile(0.5, min by (instance) (stillframe_margin))
 
       - alert: StillframeNoQuorum
-        expr: quantile(0.5, stillframe_ready) < 1
+        expr: stillframe:ready{instance=""} <= stillframe:half{instance=""}
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: Half of the nodes or more are not ready, so updates and scans fail
+          summary: Half of the nodes or more are down or not ready, so updates and scans fail
           runbook: No quorum
 
       - alert: StillframeMarginLow
-        expr: stillframe:margin < quantile(0.5, stillframe_members - stillframe_quorum) / 2
+        expr: >
+          stillframe:margin{instance=""}
+          < quantile(0.5, min by (instance) (stillframe_members - stillframe_quorum)) / 2
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -26,14 +35,16 @@ groups:
           runbook: A node is down or not ready
 
       - alert: StillframeEquivocation
-        expr: quantile(0.5, stillframe_members_equivocating) > 0
+        expr: count(group by (instance) (stillframe_members_equivocating > 0)) > stillframe:half{instance=""}
         labels: { severity: critical }
         annotations:
           summary: A member's key has signed two values for one seq
           runbook: A compromised site
 
       - alert: StillframeMemberSlow
-        expr: sum by (slot) (stillframe_member_slow) > on () group_left () count(stillframe_ready) / 2
+        expr: >
+          count by (slot) (group by (instance, slot) (stillframe_member_slow > 0))
+          > on () group_left () stillframe:half{instance=""}
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -41,7 +52,9 @@ groups:
           runbook: Slow updates
 
       - alert: StillframeUpdatesSlow
-        expr: quantile(0.5, histogram_quantile(0.99, rate(stillframe_update_seconds_bucket[5m])) >= 0) > 2
+        expr: >
+          count(group by (instance) (histogram_quantile(0.99, rate(stillframe_update_seconds_bucket[5m])) > 2))
+          > stillframe:half{instance=""}
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -59,7 +72,7 @@ groups:
           runbook: A node is down or not ready
 
       - alert: StillframeNodeNotReady
-        expr: stillframe_ready == 0 and on () quantile(0.5, stillframe_ready) == 1
+        expr: stillframe_ready == 0 and on () stillframe:ready{instance=""} > stillframe:half{instance=""}
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -33,7 +33,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: Half of the nodes or more are not ready, so updates and scans fail
+              summary: Half of the nodes or more are down or not ready, so updates and scans fail
               runbook: No quorum
 
   - name: the margin is low once half of it is gone
@@ -64,6 +64,9 @@ tests:
       - { series: 'stillframe_update_seconds_bucket{instance="a",le="1"}', values: 0+0x20 }
       - { series: 'stillframe_update_seconds_bucket{instance="a",le="4"}', values: 0+9x20 }
       - { series: 'stillframe_update_seconds_bucket{instance="a",le="+Inf"}', values: 0+9x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="b",le="1"}', values: 0+0x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="b",le="4"}', values: 0+9x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="b",le="+Inf"}', values: 0+9x20 }
       - { series: 'stillframe_update_seconds_bucket{instance="idle",le="1"}', values: 0+0x20 }
       - { series: 'stillframe_update_seconds_bucket{instance="idle",le="+Inf"}', values: 0+0x20 }
     alert_rule_test:
@@ -79,3 +82,98 @@ tests:
             exp_annotations:
               summary: At most sites, the slowest 1% of updates take over 2 s
               runbook: Slow updates
+
+  - name: a blackout is critical, also while the last site says that all is well
+    interval: 1m
+    input_series:
+      - { series: 'up{job="stillframe",instance="a"}', values: 0x20 }
+      - { series: 'up{job="stillframe",instance="b"}', values: 0x20 }
+      - { series: 'up{job="stillframe",instance="c"}', values: 1x9 0x10 }
+      - { series: 'stillframe_ready{instance="c"}', values: 1x9 stale }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: StillframeNoQuorum
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Half of the nodes or more are down or not ready, so updates and scans fail
+              runbook: No quorum
+      - eval_time: 20m
+        alertname: StillframeNoQuorum
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Half of the nodes or more are down or not ready, so updates and scans fail
+              runbook: No quorum
+
+  - name: one site raises no alert, by wild values, many series, recorded names or idle peers
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_ready{instance="a"}', values: 1x20 }
+      - { series: 'stillframe_ready{instance="b"}', values: 1x20 }
+      - { series: 'stillframe_members{instance="a"}', values: 7x20 }
+      - { series: 'stillframe_members{instance="b"}', values: 7x20 }
+      - { series: 'stillframe_members{instance="c"}', values: 7x20 }
+      - { series: 'stillframe_quorum{instance="a"}', values: 5x20 }
+      - { series: 'stillframe_quorum{instance="b"}', values: 5x20 }
+      - { series: 'stillframe_quorum{instance="c"}', values: 5x20 }
+      - { series: 'stillframe_margin{instance="a"}', values: 2x20 }
+      - { series: 'stillframe_margin{instance="b"}', values: 2x20 }
+      - { series: 'stillframe_members_equivocating{instance="a"}', values: 0x20 }
+      - { series: 'stillframe_members_equivocating{instance="b"}', values: 0x20 }
+      - { series: 'stillframe_ready{instance="c",copy="0"}', values: 0x20 }
+      - { series: 'stillframe_ready{instance="c",copy="1"}', values: 0x20 }
+      - { series: 'stillframe_ready{instance="c",copy="2"}', values: 0x20 }
+      - { series: 'stillframe_margin{instance="c",copy="0"}', values: 0x20 }
+      - { series: 'stillframe_margin{instance="c",copy="1"}', values: 0x20 }
+      - { series: 'stillframe_margin{instance="c",copy="2"}', values: 0x20 }
+      - { series: 'stillframe_members_equivocating{instance="c",copy="0"}', values: 1x20 }
+      - { series: 'stillframe_members_equivocating{instance="c",copy="1"}', values: 1x20 }
+      - { series: 'stillframe_members_equivocating{instance="c",copy="2"}', values: 1x20 }
+      - { series: 'stillframe_member_slow{instance="c",slot="2"}', values: 1000x20 }
+      - { series: 'stillframe:ready{instance="c"}', values: 0x20 }
+      - { series: 'stillframe:half{instance="c"}', values: 9x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="c",le="1"}', values: 0+0x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="c",le="4"}', values: 0+9x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="c",le="+Inf"}', values: 0+9x20 }
+    promql_expr_test:
+      - { expr: 'ALERTS{instance=""}', eval_time: 20m, exp_samples: [] }
+      - { expr: 'ALERTS{severity="critical"}', eval_time: 20m, exp_samples: [] }
+
+  - name: one site silences no alert
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_ready{instance="a"}', values: 0x20 }
+      - { series: 'stillframe_ready{instance="b"}', values: 0x20 }
+      - { series: 'stillframe_members{instance="a"}', values: 7x20 }
+      - { series: 'stillframe_members{instance="b"}', values: 7x20 }
+      - { series: 'stillframe_members{instance="c"}', values: 7x20 }
+      - { series: 'stillframe_quorum{instance="a"}', values: 5x20 }
+      - { series: 'stillframe_quorum{instance="b"}', values: 5x20 }
+      - { series: 'stillframe_quorum{instance="c"}', values: 5x20 }
+      - { series: 'stillframe_margin{instance="a"}', values: 0x20 }
+      - { series: 'stillframe_margin{instance="b"}', values: 0x20 }
+      - { series: 'stillframe_members_equivocating{instance="a"}', values: 1x20 }
+      - { series: 'stillframe_members_equivocating{instance="b"}', values: 1x20 }
+      - { series: 'stillframe_member_slow{instance="a",slot="2"}', values: 1x20 }
+      - { series: 'stillframe_member_slow{instance="b",slot="2"}', values: 1x20 }
+      - { series: 'stillframe_ready{instance="c",copy="0"}', values: 1x20 }
+      - { series: 'stillframe_ready{instance="c",copy="1"}', values: 1x20 }
+      - { series: 'stillframe_ready{instance="c",copy="2"}', values: 1x20 }
+      - { series: 'stillframe_margin{instance="c",copy="0"}', values: 2x20 }
+      - { series: 'stillframe_margin{instance="c",copy="1"}', values: 2x20 }
+      - { series: 'stillframe_margin{instance="c",copy="2"}', values: 2x20 }
+      - { series: 'stillframe_members_equivocating{instance="c",copy="0"}', values: 0x20 }
+      - { series: 'stillframe_members_equivocating{instance="c",copy="1"}', values: 0x20 }
+      - { series: 'stillframe_members_equivocating{instance="c",copy="2"}', values: 0x20 }
+      - { series: 'stillframe_member_slow{instance="c",slot="2"}', values: -1000x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="a",le="1"}', values: 0+0x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="a",le="4"}', values: 0+9x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="a",le="+Inf"}', values: 0+9x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="b",le="1"}', values: 0+0x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="b",le="4"}', values: 0+9x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="b",le="+Inf"}', values: 0+9x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: "{}", value: 5 }]

@@ -1,7 +1,7 @@
 //! `deploy/upgrade` switches every site at one moment.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
@@ -13,6 +13,7 @@ impl Cluster {
     fn upgrade(&self, node: usize, args: &[&str]) -> Result<String, String> {
         let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/deploy/upgrade"));
         script.env("DIR", self.folder(node)).env("PROGRAM", self.folder(node).join("program"));
+        script.env("PATH", format!("{}:{}", self.dir.path().display(), env!("PATH")));
         let output = script.env("RESTART", r#"touch "$DIR/restart""#).args(args).output().unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         if output.status.success() { Ok(text) } else { Err(text) }
@@ -56,4 +57,34 @@ async fn armed_sites_switch_at_the_time_and_a_cancelled_one_does_not() {
     assert!(!cluster.folder(3).join("restart").exists());
     cluster.start_all().await;
     assert_eq!(cluster.scan(2).await[0], "before");
+}
+
+#[tokio::test]
+async fn a_site_switches_once_its_clock_shows_the_time_however_that_is_set() {
+    let cluster = Cluster::init(1);
+    let (folder, date) = (cluster.folder(0), cluster.dir.path().join("date"));
+    let script = "#!/bin/sh\necho >>\"$DIR/looks\"; cat \"$DIR/clock\"\n";
+    fs::write(&date, script).unwrap();
+    fs::set_permissions(&date, fs::Permissions::from_mode(0o755)).unwrap();
+    let set_clock = |time: &str| {
+        fs::write(folder.join("clock.new"), time).unwrap();
+        fs::rename(folder.join("clock.new"), folder.join("clock")).unwrap();
+    };
+    let looks = || fs::read(folder.join("looks")).unwrap().len();
+    symlink(PROGRAM, folder.join("program")).unwrap();
+    cluster.upgrade(0, &["stage", PROGRAM]).unwrap();
+
+    set_clock("89999");
+    cluster.upgrade(0, &["arm", "90000"]).unwrap();
+    until("the timer has read the fast clock", async || looks() >= 2).await;
+    set_clock("50000");
+    cluster.upgrade(0, &["arm", "90000"]).unwrap();
+    assert_says(cluster.upgrade(0, &["arm", "99"]).unwrap_err(), "stays armed for 90000");
+    let (before, restart) = (looks(), folder.join("restart"));
+    until("both timers have waited", async || looks() > before + 4 || restart.exists()).await;
+    assert!(!restart.exists());
+
+    set_clock("90000");
+    until("the site restarts", async || restart.exists()).await;
+    assert!(folder.join("program.previous").is_symlink());
 }
