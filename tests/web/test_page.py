@@ -4,6 +4,7 @@ import http.server
 import json
 import re
 import shutil
+import signal
 import threading
 from collections.abc import Iterator
 
@@ -16,6 +17,11 @@ expect.set_options(timeout=30_000)
 PHONE: ViewportSize = {"width": 360, "height": 640}
 WRITE = """([url, options]) =>
     fetch(url, {body: "forged", ...options}).then(answer => answer.status, () => "blocked")"""
+
+HIDE = """hidden => {
+    Object.defineProperty(document, "hidden", {value: hidden, configurable: true});
+    document.dispatchEvent(new Event("visibilitychange"));
+}"""
 
 
 @pytest.fixture
@@ -86,7 +92,7 @@ def test_it_does_not_guess_an_age(cluster: Cluster, page: Page) -> None:
     expect(page.locator("#slot-age")).to_contain_text("Unknown, but at least")
     cluster.call(0, "/v1/scan")
     cluster.call(1, "/v1/slot", b"in plain view")
-    expect(page.locator("#slot-age")).to_contain_text("Between")
+    expect(page.locator("#slot-age")).to_have_text(re.compile("^(Between|About)"))
 
 
 def test_it_marks_a_retired_slot(cluster: Cluster, page: Page) -> None:
@@ -188,6 +194,113 @@ def test_a_site_can_be_found_among_hundreds(large: Cluster, page: Page) -> None:
     for text, count in [("DEFAULT", 200), ("<b>(", 0)]:
         query.fill(text)
         expect(note).to_have_text(f"{count} of 200 found")
+
+
+def test_a_search_puts_an_exact_name_first(cluster: Cluster, page: Page) -> None:
+    sites = [
+        ("10.0.0.199:1", "north"),
+        ("10.0.0.12:1", "Zone 1"),
+        ("10.0.0.1:1", "Zone 2"),
+        ("[::1]:1", "NO"),
+        ("old.example:1", "DE"),
+        ("old.example:1", "DE"),
+    ]
+    overview = json.loads(cluster.call(0, "/v1/overview"))
+    blank = overview["slots"][0]
+    overview["slots"] = [blank | {"address": a, "region": r} for a, r in sites]
+    overview["status"]["retired"] = [4]
+    page.route("**/v1/overview*", lambda route: route.fulfill(json=overview))
+    page.goto(cluster.url(0))
+    expect(page.locator("#map .slot")).to_have_count(len(sites))
+    for text, slots in [
+        ("no", [3]),
+        ("de", [5, 4]),
+        ("zone 2", [2]),
+        ("zone", [1, 2]),
+        ("node 1", [1]),
+        ("1", [1]),
+        ("10.0.0.1", [2]),
+        ("::1", [3]),
+        ("old.example:1", [5, 4]),
+    ]:
+        page.get_by_label("Find a site").fill(text)
+        found = [re.compile(f"^{slot} · .* · {sites[slot][1]}") for slot in slots]
+        expect(page.locator("#found button")).to_have_text(found)
+        page.get_by_label("Find a site").press("Enter")
+        expect(page.locator("#slot-name")).to_have_text(f"Slot {slots[0]}")
+        expect(page.locator("#slot-region")).to_have_text(sites[slots[0]][1])
+
+
+def test_it_greys_out_before_a_silent_nodes_request_fails(
+    cluster: Cluster, page: Page
+) -> None:
+    page.add_init_script("AbortSignal.timeout = () => undefined")
+    page.goto(cluster.url(0))
+    expect(page.locator("#state")).to_have_text("Serving")
+    cluster.running[0].send_signal(signal.SIGSTOP)
+    expect(page.locator("#state")).to_have_text("No answer")
+    expect(page.locator("main.lost")).to_be_visible()
+    cluster.running[0].send_signal(signal.SIGCONT)
+    expect(page.locator("#state")).to_have_text("Serving")
+
+
+def test_a_hidden_tab_does_not_go_on_saying_serving(
+    cluster: Cluster, page: Page
+) -> None:
+    page.goto(cluster.url(0))
+    expect(page).to_have_title("Serving · Stillframe")
+    for hidden, state in [(True, "Paused"), (False, "Serving")]:
+        page.evaluate(HIDE, hidden)
+        expect(page).to_have_title(f"{state} · Stillframe")
+        expect(page.locator("main.lost")).to_have_count(int(hidden))
+
+
+def test_a_node_with_no_view_does_not_say_never_written(
+    cluster: Cluster, page: Page
+) -> None:
+    cluster.call(2, "/v1/slot", b"x")
+    cluster.kill(*range(4))
+    shutil.rmtree(cluster.home(1) / "data")
+    cluster.start(1)
+    cluster.wait_for(1, "/healthz")
+    overview = json.loads(cluster.call(1, "/v1/overview?slot=2"))
+    assert [slot["seq"] for slot in overview["slots"]] == [None] * 4
+    assert overview["chosen"] is None
+    page.goto(cluster.url(1))
+    page.get_by_label("Slot 2:").click()
+    expect(page.locator("#slot-name")).to_have_text("Slot 2")
+    expect(page.locator("#slot-age")).to_have_text("Not known here")
+    cluster.start(0, 2, 3)
+    expect(page.locator("#slot-size")).to_have_text("1 byte")
+
+
+def test_its_own_slot_has_an_age_while_it_writes(cluster: Cluster, page: Page) -> None:
+    cluster.call(0, "/v1/scan")
+    cluster.call(0, "/v1/slot", "\ufeffmarked".encode())
+    page.goto(cluster.url(0))
+    expect(page.locator("#slot-value")).to_have_text("\\u{feff}marked")
+    expect(page.locator("#slot-age")).to_have_text(re.compile("^(Between|About)"))
+
+
+def test_another_value_opens_at_its_top(cluster: Cluster, page: Page) -> None:
+    for node in 0, 1:
+        cluster.call(node, "/v1/slot", b"line of %d\n" % node * 500)
+    page.goto(cluster.url(0))
+    value = page.locator("#slot-value")
+    expect(value).to_contain_text("line of 0")
+    assert value.evaluate("box => (box.scrollTop = 300, box.scrollTop)") == 300
+    page.get_by_label("Slot 1:").click()
+    expect(value).to_contain_text("line of 1")
+    assert value.evaluate("box => box.scrollTop") == 0
+
+
+def test_a_middle_click_shows_the_metrics_too(cluster: Cluster, page: Page) -> None:
+    page.goto(cluster.url(3))
+    page.locator("#token").fill(cluster.token)
+    page.get_by_role("button", name="Connect").click()
+    expect(page.locator("#state")).to_have_text("Serving")
+    page.get_by_role("link", name="Metrics").click(button="middle")
+    expect(page.get_by_text("stillframe_quorum 3")).to_be_visible()
 
 
 def test_another_site_cannot_write_the_slot(cluster: Cluster, page: Page) -> None:

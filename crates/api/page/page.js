@@ -1,6 +1,7 @@
 // Polls /v1/overview and draws it. Whatever a node sends reaches the page only as text.
 
 const POLL_MS = 500;
+const STALE_MS = 2500;
 const TREND_POINTS = 120;
 const FOUND_MAX = 8;
 const STATES = {
@@ -9,6 +10,7 @@ const STATES = {
   old: "Older",
   unsure: "Age unknown",
   empty: "Never written",
+  unknown: "Not known here",
   unheard: "Unheard",
   unable: "Cannot vote",
   shunned: "Ignored",
@@ -34,6 +36,7 @@ let sites = [];
 let cells = [];
 let layout = null;
 let rounds = [];
+let staleTimer = null;
 
 /** Leaves equal text alone, so that a selection survives. */
 function write(id, text) {
@@ -61,6 +64,14 @@ function drawHeader(state, tone, summary) {
   write("summary", summary);
 }
 
+/** Until the next answer. */
+function drawStale(state, why) {
+  clearTimeout(staleTimer);
+  rounds = [];
+  main.classList.add("lost");
+  drawHeader(state, state === "Paused" ? "warn" : "bad", `What is shown is out of date: ${why}`);
+}
+
 function drawTrend(name, value) {
   const trend = (trends[name] = [...trends[name], value].slice(-TREND_POINTS));
   const top = Math.max(...trend) || 1;
@@ -80,8 +91,9 @@ function drawTiles({ status, round_in_roster: round }) {
   $("quorum-mark").style.left = `${(100 * quorum) / members}%`;
 
   const now = performance.now();
-  const isComparable = (seen) => seen.roster === roster && seen.round <= round && now - seen.at < 3000;
-  rounds = [...rounds.filter(isComparable), { roster, round, at: now }];
+  // A node that catches up passes rounds that were made long ago.
+  const isComparable = (seen) => seen.ready && seen.roster === roster && seen.round <= round && now - seen.at < 3000;
+  rounds = [...rounds.filter(isComparable), { roster, round, ready: status.ready, at: now }];
   const rate = (1000 * (round - rounds[0].round)) / Math.max(now - rounds[0].at, POLL_MS);
   write("round", round.toLocaleString("en"));
   write("round-rate", `${number(rate)} a second`);
@@ -98,7 +110,7 @@ function drawTiles({ status, round_in_roster: round }) {
 
 function statesOf({ status, slots }) {
   const byAge = (least, most) => (most < 1000 ? "fresh" : most < 10_000 ? "recent" : least >= 10_000 ? "old" : "unsure");
-  const states = slots.map((slot) => (slot.seq ? byAge(slot.age_min_ms, slot.age_ms ?? Infinity) : "empty"));
+  const states = slots.map((slot) => (slot.seq ? byAge(slot.age_min_ms, slot.age_ms ?? Infinity) : slot.seq === null ? "unknown" : "empty"));
   const voided = [...slots.keys()].filter((id) => slots[id].void);
   const { unheard, not_voting: unable, shunned, equivocators, retired } = status;
   const lying = [...equivocators, ...voided];
@@ -111,14 +123,20 @@ function choose(id) {
   isChoiceNew = true;
 }
 
-/** Lists the sites that have every word of the query. One with that number for its slot comes first. */
+/** Lists the sites whose slot, address, host or region is the query. If there are none, those that have each of its words. */
 function search() {
-  const words = $("query").value.toLowerCase().match(/\S+/g) ?? [];
+  const wordsOf = (text) => text.toLowerCase().match(/\S+/g) ?? [];
+  const words = wordsOf($("query").value);
+  const names = ({ address, region }, id) => [`${id}`, `slot ${id}`, `node ${id}`, address, address.replace(/^\[|]?:\d+$/g, ""), region];
+  const isNamed = (id) => names(sites[id], id).some((name) => wordsOf(name).join(" ") === words.join(" "));
+  const hasWords = (id) => words.every((word) => word === String(id) || `${sites[id].address} ${sites[id].region}`.toLowerCase().includes(word));
   const isSlot = (id) => String(id) === words.at(-1);
-  const has = (id) => (word) => word === String(id) || `slot node ${sites[id].join(" ")}`.toLowerCase().includes(word);
-  const found = [...sites.keys()].filter((id) => words.every(has(id))).sort((a, b) => isSlot(b) - isSlot(a));
+  const named = words.length ? [...sites.keys()].filter(isNamed) : [];
+  const found = named.length ? named : [...sites.keys()].filter(hasWords);
+  found.sort((a, b) => isSlot(b) - isSlot(a) || sites[a].isRetired - sites[b].isRetired);
   cells.forEach((cell, id) => cell.classList.toggle("unwanted", !found.includes(id)));
-  const item = (id) => element("li", {}, element("button", { onclick: () => choose(id) }, `${id} · ${sites[id][0]}`));
+  const label = (id) => [id, sites[id].address, sites[id].region, ...(sites[id].isRetired ? ["retired"] : [])].join(" · ");
+  const item = (id) => element("li", {}, element("button", { onclick: () => choose(id) }, label(id)));
   $("found").replaceChildren(...found.slice(0, words.length ? FOUND_MAX : 0).map(item));
   write("found-note", words.length ? `${found.length} of ${sites.length} found` : "");
 }
@@ -135,7 +153,7 @@ function layOut(slots) {
 }
 
 function drawMap(slots, states) {
-  sites = slots.map((slot) => [slot.address, slot.region]);
+  sites = slots.map(({ address, region }, id) => ({ address, region, isRetired: states[id] === "retired" }));
   const wanted = JSON.stringify(sites);
   if (layout !== wanted) layOut(slots);
   layout = wanted;
@@ -176,7 +194,7 @@ function indented(text) {
 function readable(base64) {
   const bytes = Uint8Array.from(atob(base64), (byte) => byte.charCodeAt(0));
   try {
-    const text = indented(new TextDecoder("utf-8", { fatal: true }).decode(bytes));
+    const text = indented(new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes));
     return text.replace(/(?![\n\t]|\r\n)[\p{Cc}\p{Cf}]/gu, (odd) => `\\u{${odd.codePointAt(0).toString(16)}}`);
   } catch {
     const hex = Array.from(bytes.subarray(0, 256), (byte) => byte.toString(16).padStart(2, "0"));
@@ -184,18 +202,24 @@ function readable(base64) {
   }
 }
 
-function drawSlot({ status, slots, chosen: { slot: id, value } }, states) {
+function drawSlot({ status, slots, chosen: shown }, states, id) {
   const slot = slots[id];
+  const isKnown = slot.seq !== null;
   const heard = ["unheard", "unable", "shunned", "lying", "retired"].includes(states[id]) ? STATES[states[id]] : "Heard";
   const least = span(slot.age_min_ms ?? 0);
-  const age = slot.age_ms === null ? `Unknown, but at least ${least} ago` : `Between ${least} and ${span(slot.age_ms)} ago`;
-  write("slot-name", `Slot ${id}${id === status.slot ? " · this node" : ""}`);
+  const between = (most) => (most === least ? `About ${most} ago` : `Between ${least} and ${most} ago`);
+  const age = slot.age_ms === null ? `Unknown, but at least ${least} ago` : between(span(slot.age_ms));
+  const name = `Slot ${id}${id === status.slot ? " · this node" : ""}`;
+  if ($("slot-name").textContent !== name) $("slot-value").scrollTo(0, 0);
+  write("slot-name", name);
   write("slot-state", heard);
-  write("slot-age", slot.seq ? age : "Never");
-  write("slot-seq", slot.seq.toLocaleString("en"));
-  write("slot-size", slot.void ? "Void: its key signed two values for one seq" : `${number(slot.bytes)} bytes`);
+  write("slot-age", slot.seq ? age : isKnown ? "Never" : STATES.unknown);
+  write("slot-seq", slot.seq?.toLocaleString("en") ?? "–");
+  const size = isKnown ? `${number(slot.bytes)} ${slot.bytes === 1 ? "byte" : "bytes"}` : "–";
+  write("slot-size", slot.void ? "Void: its key signed two values for one seq" : size);
   write("slot-address", slot.address);
-  write("slot-value", readable(value ?? ""));
+  write("slot-region", slot.region);
+  write("slot-value", readable(shown?.value ?? ""));
   // On a phone it lies below the map.
   if (isChoiceNew && id === chosen) {
     isChoiceNew = false;
@@ -203,7 +227,7 @@ function drawSlot({ status, slots, chosen: { slot: id, value } }, states) {
   }
 }
 
-function draw(overview) {
+function draw(overview, asked) {
   const { status, state } = overview;
   const tone = state !== "serving" ? "bad" : status.warnings.length ? "warn" : "good";
   drawHeader(HEADLINES[state], tone, status.summary);
@@ -214,28 +238,33 @@ function draw(overview) {
   $("warnings").replaceChildren(...status.warnings.map((warning) => element("li", {}, warning)));
   $("calm").hidden = status.warnings.length > 0;
   const states = statesOf(overview);
-  if (overview.chosen) drawSlot(overview, states);
+  if (overview.slots[asked]) drawSlot(overview, states, asked);
   else chosen = status.slot;
   drawMap(overview.slots, states);
 }
 
 const ask = (path) => fetch(path, { headers: token ? { Authorization: `Bearer ${token}` } : {}, signal: AbortSignal.timeout(5000) });
 
+const drawSilent = () => drawStale("No answer", "the node does not answer.");
+const drawPaused = () => drawStale("Paused", "a hidden tab asks for nothing.");
+
 async function refresh() {
-  const shown = token;
-  const response = await ask(`/v1/overview${chosen === null ? "" : `?slot=${chosen}`}`);
+  const [shown, asked] = [token, chosen];
+  const response = await ask(`/v1/overview${asked === null ? "" : `?slot=${asked}`}`);
   const body = await response.json();
   // The answer says nothing about a token that was typed meanwhile.
   if (shown !== token) return;
+  clearTimeout(staleTimer);
   $("login").hidden = response.status !== 401;
   $("metrics-link").hidden = response.status === 401;
   if (response.status === 401) {
     main.hidden = true;
     return drawHeader("Locked", "warn", token ? "That token is wrong." : "");
   }
-  if (!response.ok) throw new Error(body.message);
+  if (!response.ok) return drawStale("No answer", body.message);
   main.classList.remove("lost");
-  draw(body);
+  draw(body, asked);
+  staleTimer = setTimeout(() => (document.hidden ? drawPaused() : drawSilent()), STALE_MS);
 }
 
 $("login").onsubmit = (event) => {
@@ -250,19 +279,17 @@ $("search").onsubmit = (event) => {
 };
 
 // A link cannot carry the token.
-$("metrics-link").onclick = async (event) => {
-  if (!token) return;
+$("metrics-link").onclick = $("metrics-link").onauxclick = async (event) => {
+  if (!token || event.button > 1) return;
   event.preventDefault();
   write("metrics-text", await ask("/metrics").then((response) => response.text()).catch((error) => error.message));
   $("metrics").showModal();
 };
 
+// A hidden tab's timers may be minutes late.
+document.onvisibilitychange = () => document.hidden && drawPaused();
+
 for (;;) {
-  if (!document.hidden) {
-    await refresh().catch((error) => {
-      main.classList.add("lost");
-      drawHeader("No answer", "bad", `What is shown is out of date: ${error.message}`);
-    });
-  }
+  if (!document.hidden) await refresh().catch(drawSilent);
   await new Promise((resume) => setTimeout(resume, POLL_MS));
 }

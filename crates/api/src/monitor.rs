@@ -59,13 +59,14 @@ pub(crate) struct Overview {
     /// The newest round, counted from the first of the roster.
     round_in_roster: u64,
     slots: Vec<Outline>,
-    /// The slot that was asked for, if there is one.
+    /// The slot that was asked for, if there is one and this node holds a view.
     chosen: Option<Slot>,
 }
 
 #[derive(Serialize, ToSchema)]
 struct Outline {
-    seq: u64,
+    /// Null while this node holds no view, which says nothing of whether the slot was written.
+    seq: Option<u64>,
     bytes: usize,
     /// The slot was written, but has no value.
     void: bool,
@@ -108,7 +109,7 @@ pub(crate) async fn overview(
     let outlines = members.map(|(Row { slot, seq, value, void, .. }, member)| {
         let [least, most] = newest.ages.bounds(slot);
         Outline {
-            seq,
+            seq: newest.is_known().then_some(seq),
             bytes: value.map_or(0, |value| value.len()),
             void,
             age_ms: most.map(|age| age.as_micros().div_ceil(1000) as u64),
@@ -117,7 +118,7 @@ pub(crate) async fn overview(
             region: member.region.clone(),
         }
     });
-    let chosen = shown.slots().find(|row| Some(row.slot) == query.slot);
+    let chosen = shown.slots().find(|row| newest.is_known() && Some(row.slot) == query.slot);
     let chosen = chosen.map(|Row { slot, seq, value, equivocated, void }| Slot {
         slot,
         seq,

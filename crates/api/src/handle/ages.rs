@@ -23,16 +23,23 @@ struct Change {
     seen_at: Time,
 }
 
-/// The fresh view whose request began last, and when that was. Scans note it without a lock. If two
-/// threads race, the older view may stay, which only widens a bound.
+/// When a request began, and the fresh view that answered it.
+type Sighting = (Time, Arc<Snapshot>);
+
+/// The sighting that began last, and the last of an earlier round: a view can answer a request
+/// before it is noted as the newest. Scans note theirs without a lock. If two threads race, the
+/// older view may stay, which only widens a bound.
 #[derive(Clone, Default)]
-pub(crate) struct Fresh(Arc<ArcSwapOption<(Time, Arc<Snapshot>)>>);
+pub(crate) struct Fresh(Arc<ArcSwapOption<(Sighting, Option<Sighting>)>>);
 
 impl Fresh {
     pub fn note(&self, began: Time, snapshot: &Arc<Snapshot>) {
-        if self.0.load().as_deref().is_none_or(|(at, _)| *at < began) {
-            self.0.store(Some(Arc::new((began, snapshot.clone()))));
-        }
+        let earlier = match self.0.load().as_deref() {
+            Some(((at, _), _)) if *at >= began => return,
+            Some((last, _)) if last.1.round() < snapshot.round() => Some(last.clone()),
+            held => held.and_then(|(_, earlier)| earlier.clone()),
+        };
+        self.0.store(Some(Arc::new(((began, snapshot.clone()), earlier))));
     }
 }
 
@@ -47,7 +54,8 @@ impl Ages {
         self.changes.resize(snapshot.values.len(), Change::default());
         for ((slot, seq, _), change) in snapshot.slots().zip(&mut self.changes) {
             if seq != change.seq {
-                let lacking = fresh.as_deref().filter(|(_, fresh)| fresh.view.seq(slot) < seq);
+                let lacking = (fresh.iter().flat_map(|it| [&it.0].into_iter().chain(&it.1)))
+                    .find(|(_, fresh)| fresh.view.seq(slot) < seq);
                 let absent_at = lacking.map(|(began, _)| *began).max(change.absent_at);
                 *change = Change { seq, absent_at, seen_at };
             }
