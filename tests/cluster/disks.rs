@@ -125,6 +125,7 @@ async fn records_that_make_no_sense_are_reported_and_kept() {
         assert_eq!(cluster.scan(3).await[3], "intact");
         let copy = fs::read(data.join("log.damaged")).unwrap();
         assert_eq!(recover(&copy).unwrap().records, records);
+        fs::remove_file(data.join("log.damaged")).unwrap();
         cluster.kill(3);
     }
     fs::remove_dir_all(&data).unwrap();

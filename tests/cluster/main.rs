@@ -8,6 +8,7 @@ mod datagrams;
 mod disasters;
 mod disks;
 mod evidence;
+mod files;
 mod formats;
 mod last_release;
 mod mistakes;

@@ -69,10 +69,7 @@ impl Folder {
 
     /// Makes the folder, with new keys, and with settings unless it has some.
     pub fn create(&self, api_listen: SocketAddr) -> Result<PublicKeys> {
-        if !self.0.is_dir() {
-            (fs::create_dir_all(&self.0).and_then(|()| text::sync_name(&self.0)))
-                .with_context(|| format!("cannot create {}", self.0.display()))?;
-        }
+        text::create_folder(&self.0)?;
         for path in [self.secret_key(), self.public_key(), self.data()] {
             ensure!(!path.exists(), "{} exists, and will not be overwritten", path.display());
         }
@@ -82,6 +79,13 @@ impl Folder {
             Settings::create(&self.settings(), api_listen)?;
         }
         Ok(public)
+    }
+
+    /// Gives the folder the file `roster` under a second name, since 2,000 copies would take 2 GB.
+    /// It becomes a file of its own when the folder is copied.
+    pub fn link_roster(&self, roster: &Path) -> Result<()> {
+        (fs::hard_link(roster, self.roster()).and_then(|()| text::sync_name(&self.roster())))
+            .with_context(|| format!("cannot create {}", self.roster().display()))
     }
 
     /// Notes that the proofs in `roster` are good, which spares later starts the check. If the

@@ -19,8 +19,13 @@ pub fn random<const N: usize>() -> [u8; N] {
 /// Makes new keys and saves their seed where only its owner can read it.
 pub fn create_secret(path: &Path) -> Result<SecretKeys> {
     let seed = random();
-    text::create(path, &(hex::encode(seed) + "\n"), text::PRIVATE)?;
+    write_secret(path, &seed)?;
     Ok(SecretKeys::from_seed(&seed))
+}
+
+/// Refuses to overwrite a file.
+pub fn write_secret(path: &Path, seed: &[u8; 32]) -> Result<()> {
+    text::create(path, &(hex::encode(seed) + "\n"), text::PRIVATE)
 }
 
 pub fn read_secret(path: &Path) -> Result<SecretKeys> {

@@ -17,4 +17,4 @@ pub use roster::{
     replace_roster, write_roster,
 };
 pub use settings::{ApiSettings, Settings};
-pub use text::replace as replace_text;
+pub use text::{create_folder, replace as replace_text};

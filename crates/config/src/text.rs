@@ -1,9 +1,9 @@
 //! Reads and writes small text files.
 
-use std::fs::{File, OpenOptions};
+use std::fs::{File, OpenOptions, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
@@ -32,17 +32,37 @@ pub fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
     write().with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Puts a new file in the old one's place, atomically.
+/// Puts a new file in the old one's place, atomically, by way of a name that nothing has.
 pub fn replace(path: &Path, text: &str) -> Result<()> {
-    let new = path.with_extension("new");
-    std::fs::remove_file(&new).ok();
-    create(&new, text, PUBLIC)?;
-    std::fs::rename(&new, path)
-        .and_then(|()| sync_name(path))
-        .with_context(|| format!("cannot replace {}", path.display()))
+    let write = || {
+        let mut new = tempfile::Builder::new()
+            .prefix(".stillframe-")
+            .permissions(Permissions::from_mode(PUBLIC))
+            .tempfile_in(folder_of(path)?)?;
+        new.as_file_mut().write_all(text.as_bytes())?;
+        new.as_file().sync_all()?;
+        new.persist(path)?;
+        sync_name(path)
+    };
+    write().with_context(|| format!("cannot replace {}", path.display()))
+}
+
+/// Makes a folder and any that it lacks above it, and syncs the name of each.
+pub fn create_folder(path: &Path) -> Result<()> {
+    let make = || {
+        let path = std::path::absolute(path)?;
+        let missing: Vec<_> = path.ancestors().take_while(|it| !it.exists()).collect();
+        std::fs::create_dir_all(&path)?;
+        missing.into_iter().try_for_each(sync_name)
+    };
+    make().with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// A name that was made or moved lasts only once its folder is synced.
 pub fn sync_name(path: &Path) -> io::Result<()> {
-    File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+    File::open(folder_of(path)?)?.sync_all()
+}
+
+fn folder_of(path: &Path) -> io::Result<PathBuf> {
+    Ok(std::path::absolute(path)?.with_file_name("."))
 }

@@ -2,21 +2,22 @@
 
 use std::collections::HashSet;
 use std::fmt::Write;
-use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use stillframe_config::hosts::Place;
 use stillframe_config::keys::{create_secret, random};
-use stillframe_config::{Config, Folder, OPERATOR_KEY_FILE, ROSTER_FILE, read_proof, write_roster};
+use stillframe_config::{
+    Config, Folder, OPERATOR_KEY_FILE, ROSTER_FILE, read_proof, replace_text, write_roster,
+};
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{RestartError, restart_record};
 use stillframe_core::roster::{Listing, Member, most_faults};
 use stillframe_core::{Node, Roster, Snapshot};
 
 use crate::store::format::Identity;
-use crate::store::{Found, Locked, Log};
+use crate::store::{Held, Locked, Log};
 
 /// Makes a folder with new keys, for a member of a cluster that may have no roster yet.
 pub fn create_member(folder: &Folder, api_listen: SocketAddr) -> Result<PublicKeys> {
@@ -37,15 +38,20 @@ pub fn begin_restart(config: &Config, from: Option<&Snapshot>) -> Result<bool> {
     let (folder, roster) = (&config.folder, &config.roster);
     let member = config.keys.public().signing;
     let identity = Identity { cluster: roster.listing().cluster, member };
-    let (mut log, found) = Log::open(Locked::take(&folder.data())?, identity)?;
-    let records = match found {
-        Found::Records(records) => records,
-        Found::Damage => Vec::new(),
+    let data = Locked::take(&folder.data())?;
+    let mut held = data.read(identity)?;
+    let records = match &mut held {
+        Held::Whole(found, _) => std::mem::take(&mut found.records),
+        Held::Nothing | Held::Damaged(_) => Vec::new(),
     };
     let cause = match restart_record(roster, from, records, read_proof(folder)) {
         Ok(record) => {
-            log.copy_to("log.before-restart")?;
-            return log.commit(true, &[&record]).map(|_| true);
+            match held {
+                Held::Whole(..) => _ = data.keep_copy("log.before-restart")?,
+                Held::Damaged(_) => _ = data.set_aside()?,
+                Held::Nothing => {}
+            }
+            return Log::create(data, identity, &[&record]).map(|_| true);
         }
         Err(RestartError::Begun) => return Ok(false),
         Err(RestartError::NoRestart) => {
@@ -77,8 +83,9 @@ fn assemble_as(cluster: [u8; 16], members: Vec<Member>, operator: &SecretKeys) -
 pub fn create_cluster(dir: &Path, places: &[Place], api_port: u16) -> Result<Roster> {
     let folders: Vec<_> = (0..places.len()).map(|slot| Folder::of(dir, slot)).collect();
     let (roster_path, key_path) = (dir.join(ROSTER_FILE), dir.join(OPERATOR_KEY_FILE));
-    for path in [&roster_path, &key_path].into_iter().chain(folders.iter().map(|folder| &folder.0))
-    {
+    let table_path = dir.join("nodes.csv");
+    let files = [&roster_path, &key_path, &table_path];
+    for path in files.into_iter().chain(folders.iter().map(|folder| &folder.0)) {
         ensure!(
             !path.exists(),
             "{} already exists, and a cluster is never overwritten: choose another folder",
@@ -103,12 +110,10 @@ pub fn create_cluster(dir: &Path, places: &[Place], api_port: u16) -> Result<Ros
     let members = places.iter().zip(keys).map(|(place, keys)| Ok(place.member(keys?)));
     let members = members.collect::<Result<_>>()?;
     let roster = assemble_as(cluster, members, &create_secret(&key_path)?)?;
-    fs::write(dir.join("nodes.csv"), table)?;
+    replace_text(&table_path, &table)?;
     write_roster(&roster_path, &roster)?;
     for folder in &folders {
-        // Links, since 2,000 copies would take 2 GB. Each becomes a file when its folder is copied.
-        fs::hard_link(&roster_path, folder.roster())
-            .with_context(|| format!("cannot create {}", folder.roster().display()))?;
+        folder.link_roster(&roster_path)?;
         folder.note_checked(&roster);
     }
     Ok(roster)

@@ -108,8 +108,9 @@ pub fn run(command: &Command) -> Result<()> {
         path.display()
     );
 
-    let mut remarks = String::new();
-    let signed = roster.propose(edits(command, &roster, &mut remarks)?).sign(&operator);
+    let (mut remarks, mut new_seed) = (String::new(), None);
+    let signed =
+        roster.propose(edits(command, &roster, &mut remarks, &mut new_seed)?).sign(&operator);
     let count = signed.change.edits.len();
     ensure!(
         encode(&signed).len() <= VALUE_BYTES_MAX,
@@ -123,6 +124,9 @@ pub fn run(command: &Command) -> Result<()> {
     if signing.dry_run {
         println!("Nothing was written.");
     } else {
+        if let (Command::Operator { new_key, .. }, Some(seed)) = (command, new_seed) {
+            keys::write_secret(new_key, &seed)?;
+        }
         replace_roster(path, &next)?;
         // The key may be on a medium that is read-only.
         if let Err(error) = note.record(&next, &summary) {
@@ -139,8 +143,14 @@ pub fn run(command: &Command) -> Result<()> {
     Ok(())
 }
 
-/// `remarks` gets lines for the summary, on what the members' listing does not show.
-fn edits(command: &Command, roster: &Roster, remarks: &mut String) -> Result<Vec<Edit>> {
+/// `remarks` gets lines for the summary, on what the members' listing does not show. `new_seed`
+/// gets that of an operator key that has no file yet.
+fn edits(
+    command: &Command,
+    roster: &Roster,
+    remarks: &mut String,
+    new_seed: &mut Option<[u8; 32]>,
+) -> Result<Vec<Edit>> {
     let replace = |slot: NodeId, address: &Option<Address>, edit: &dyn Fn(&mut Member)| {
         roster.keys(slot).ok_or(RosterError::NoMember(slot))?;
         let old = &roster.listing().members[usize::from(slot)];
@@ -173,8 +183,8 @@ fn edits(command: &Command, roster: &Roster, remarks: &mut String) -> Result<Vec
                 region.iter().for_each(|region| member.region.clone_from(region));
             })
         }
-        Command::Operator { new_key, signing } => {
-            let key = new_operator(new_key, signing.dry_run)?;
+        Command::Operator { new_key, .. } => {
+            let key = new_operator(new_key, new_seed)?;
             let was = |it: &Edit| *it == Edit::Operator(key);
             let is_spent = roster.first_operator() == Some(key)
                 || roster.changes().iter().flat_map(|it| &it.change.edits).any(was)
@@ -193,11 +203,11 @@ fn edits(command: &Command, roster: &Roster, remarks: &mut String) -> Result<Vec
 }
 
 /// It takes the secret, so that no cluster is handed to a key that nobody holds.
-fn new_operator(path: &Path, dry_run: bool) -> Result<OperatorKey> {
-    let secret = match (path.exists(), dry_run) {
-        (true, _) => keys::read_secret(path)?,
-        (false, true) => SecretKeys::from_seed(&keys::random()),
-        (false, false) => keys::create_secret(path)?,
+fn new_operator(path: &Path, new_seed: &mut Option<[u8; 32]>) -> Result<OperatorKey> {
+    let secret = if path.exists() {
+        keys::read_secret(path)?
+    } else {
+        SecretKeys::from_seed(new_seed.insert(keys::random()))
     };
     Ok(secret.public().signing)
 }

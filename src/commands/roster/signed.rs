@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use stillframe_config::{create_folder, replace_text};
 use stillframe_core::Roster;
 
 /// A note of the change that was made of one roster. Its first line is the digest of the result.
@@ -36,9 +37,8 @@ impl Signed {
 
     pub fn record(&self, next: &Roster, summary: &str) -> Result<()> {
         let note = format!("{}\n{summary}", hex::encode(next.digest().0));
-        let made = self.0.parent().map_or(Ok(()), fs::create_dir_all);
-        made.and_then(|()| fs::write(&self.0, note))
-            .with_context(|| format!("cannot create {}", self.0.display()))
+        self.0.parent().map_or(Ok(()), create_folder)?;
+        replace_text(&self.0, &note)
     }
 
     /// Returns whether there was a note.

@@ -1,5 +1,6 @@
 //! Keeps the core's records on disk, on a thread of its own, so that a slow disk delays only votes.
 
+mod folder;
 pub mod format;
 mod log;
 mod receipt;
@@ -15,7 +16,8 @@ use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use stillframe_core::io::Write;
 
-pub use self::log::{Found, Locked, Log};
+pub use self::folder::{Held, Locked};
+pub use self::log::{Found, Log};
 use crate::daemon::lower_priority;
 use crate::metrics::DiskMetrics;
 

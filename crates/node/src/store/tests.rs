@@ -230,6 +230,22 @@ fn a_damaged_log_is_set_aside_for_good() {
 }
 
 #[test]
+fn a_kept_log_is_never_replaced_or_kept_twice() {
+    let folder = tempfile::tempdir().unwrap();
+    let read = |name| fs::read(folder.path().join(name)).unwrap();
+    for damaged in ["first", "second"] {
+        fs::write(folder.path().join("log"), damaged).unwrap();
+        assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Damage);
+    }
+    for _ in 0..2 {
+        open(folder.path(), IDENTITY).unwrap().0.keep_unusable().unwrap();
+    }
+    assert_eq!([read("log.damaged"), read("log.damaged.2")], [&b"first"[..], b"second"]);
+    assert_eq!(recover(&read("log.damaged.3")), recover(&read("log")));
+    assert!(!folder.path().join("log.damaged.4").exists());
+}
+
+#[test]
 fn foreign_data_is_refused_untouched() {
     let header = |identity| Header { identity, salt: [7; 16] };
     for (bytes, cause) in [

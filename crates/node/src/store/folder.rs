@@ -1,0 +1,191 @@
+//! The log's files in `data/`. Every call blocks.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+use stillframe_config::keys::random;
+
+use super::format::{Header, Identity, Recovered, Unreadable, recover};
+use super::receipt::Receipt;
+use super::tail::Tail;
+
+const LOG: &str = "log";
+/// The log before the last checkpoint, which the next one is written over.
+const NEXT: &str = "log.next";
+pub(super) const DAMAGED: &str = "log.damaged";
+/// A copy that is not whole yet.
+const PARTIAL: &str = "log.partial";
+
+/// A `data/` folder that no other process can use while this lives.
+pub struct Locked {
+    path: PathBuf,
+    handle: File,
+    pub(super) receipt: Receipt,
+}
+
+/// What a folder has for a log.
+pub enum Held {
+    Nothing,
+    /// With the cause.
+    Damaged(String),
+    /// With the file's bytes.
+    Whole(Recovered, Vec<u8>),
+}
+
+impl Locked {
+    pub fn take(path: &Path) -> Result<Self> {
+        let shown = path.display();
+        let open = || {
+            fs::create_dir_all(path)?;
+            match File::open(path.join(".."))?.sync_all() {
+                // It is on a read-only file system, which has nothing to lose.
+                Err(error)
+                    if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::ROFS)) => {
+                }
+                outcome => outcome?,
+            }
+            io::Result::Ok((File::open(path)?, Receipt::open(path)?))
+        };
+        let (handle, receipt) = open().with_context(|| format!("cannot open {shown}"))?;
+        match handle.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), handle, receipt }),
+            Err(TryLockError::WouldBlock) => {
+                bail!("another process is using {shown}: stop it, or give this node its own folder")
+            }
+            Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {shown}")),
+        }
+    }
+
+    /// Changes nothing, and refuses a log that is another's or in an unknown format.
+    pub fn read(&self, identity: Identity) -> Result<Held> {
+        let path = self.log();
+        let shown = path.display();
+        // A crash may have come between a checkpoint's renaming and the sync of its folder.
+        self.handle.sync_all().with_context(|| self.failure())?;
+        let mut bytes = Vec::new();
+        let read_error = match File::open(&path).and_then(|mut file| file.read_to_end(&mut bytes)) {
+            Ok(_) => None,
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Held::Nothing),
+            Err(error) if is_damage(&error) => Some(error.to_string()),
+            Err(error) => return Err(error).context(format!("cannot read {shown}")),
+        };
+        match self.recover(&bytes) {
+            Ok(found) => {
+                check_identity(found.header.identity, identity, &self.path)?;
+                Ok(read_error.map_or(Held::Whole(found, bytes), Held::Damaged))
+            }
+            Err(cause @ Unreadable::Version(_)) => {
+                bail!("cannot use {shown}: {cause}: run the version that wrote it, or a newer one")
+            }
+            Err(cause) => {
+                if let Unreadable::Damaged { identity: found, .. } = cause {
+                    check_identity(found, identity, &self.path)?;
+                }
+                Ok(Held::Damaged(read_error.unwrap_or(cause.to_string())))
+            }
+        }
+    }
+
+    fn recover(&self, bytes: &[u8]) -> Result<Recovered, Unreadable> {
+        let found = recover(bytes)?;
+        if (found.end as u64) < self.receipt.read(&found.header) {
+            return Err(Unreadable::Damaged { identity: found.header.identity, offset: found.end });
+        }
+        Ok(found)
+    }
+
+    /// Makes a log of `records` and puts it in the old one's place, atomically.
+    pub(super) fn replace(&self, identity: Identity, records: &[&[u8]]) -> io::Result<Tail> {
+        let (next, log) = (self.path.join(NEXT), self.path.join(LOG));
+        let mut options = OpenOptions::new();
+        let file = options.write(true).create(true).truncate(false).mode(0o600).open(&next)?;
+        let mut tail = Tail::new(file, Header { identity, salt: random() })?;
+        tail.put(&tail.header.encode(), 0)?;
+        tail.commit(records)?;
+        // There may be no log yet, and some file systems cannot exchange names.
+        renameat_with(CWD, &next, CWD, &log, RenameFlags::EXCHANGE)
+            .or_else(|_| fs::rename(&next, &log))?;
+        self.handle.sync_all()?;
+        Ok(tail)
+    }
+
+    /// Renames a damaged log, and returns its new name.
+    pub fn set_aside(&self) -> Result<String> {
+        self.keep(LOG, DAMAGED).with_context(|| self.failure())
+    }
+
+    /// Keeps a copy of the log beside it, unless there is one already, and returns its name.
+    pub fn keep_copy(&self, name: &str) -> Result<String> {
+        let copy = || {
+            let bytes = fs::read(self.log())?;
+            let mut kept =
+                numbered(name).map_while(|it| Some((fs::read(self.path.join(&it)).ok()?, it)));
+            if let Some((_, name)) = kept.find(|(kept, _)| *kept == bytes) {
+                return Ok(name);
+            }
+            fs::copy(self.log(), self.path.join(PARTIAL))?;
+            File::open(self.path.join(PARTIAL))?.sync_all()?;
+            self.keep(PARTIAL, name)
+        };
+        copy().with_context(|| self.failure())
+    }
+
+    /// Gives `file` the first free name of `name`, `name.2` and so on. A kept log may be the last
+    /// copy of a view, so none is ever replaced.
+    fn keep(&self, file: &str, name: &str) -> io::Result<String> {
+        let is_free = |name: &String| self.path.join(name).symlink_metadata().is_err();
+        let name = numbered(name).find(is_free).expect("the names never end");
+        fs::rename(self.path.join(file), self.path.join(&name))?;
+        self.handle.sync_all()?;
+        Ok(name)
+    }
+
+    pub(super) fn log(&self) -> PathBuf {
+        self.path.join(LOG)
+    }
+
+    /// The size of the file that the next checkpoint will use.
+    pub(super) fn spare_bytes(&self) -> u64 {
+        fs::metadata(self.path.join(NEXT)).map_or(0, |next| next.len())
+    }
+
+    pub(super) fn failure(&self) -> String {
+        format!("cannot save to {}, so this node stops: check the disk", self.path.display())
+    }
+}
+
+fn numbered(name: &str) -> impl Iterator<Item = String> {
+    std::iter::once(name.into()).chain((2u64..).map(move |number| format!("{name}.{number}")))
+}
+
+/// Whether a read failed for a bad block, a bad checksum or a corrupt file system. A lack of
+/// permission or of memory must not cost a good log.
+fn is_damage(error: &io::Error) -> bool {
+    let causes = [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN];
+    Errno::from_io_error(error).is_some_and(|cause| causes.contains(&cause))
+}
+
+fn check_identity(found: Identity, expected: Identity, folder: &Path) -> Result<()> {
+    let advice = "put back this node's own data, or move the folder away to catch up from peers";
+    ensure!(
+        [expected.cluster, Identity::NO_CLUSTER].contains(&found.cluster),
+        "{} holds the data of another cluster: {}, not the roster's {}. Nothing was changed. \
+         First compare roster.toml with another member's. Only if they agree, {advice}",
+        folder.display(),
+        hex::encode(found.cluster),
+        hex::encode(expected.cluster)
+    );
+    ensure!(
+        found.member == expected.member,
+        "{} holds the data of another member, whose key begins {}. Nothing was changed. If \
+         secret.key is this node's, {advice}",
+        folder.display(),
+        hex::encode(&found.member[..8])
+    );
+    Ok(())
+}

@@ -1,0 +1,113 @@
+//! A command syncs what it makes, and replaces no file but its own.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use stillframe_config::{keys, read_roster};
+
+use crate::common::{Cluster, PROGRAM, succeed};
+use crate::rosters::assert_says;
+
+fn all_under(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| [all_under(&path), vec![path]].concat()).collect()
+}
+
+#[test]
+fn all_that_a_command_makes_is_synced_before_it_ends() {
+    let (aside, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (library, notes) = (aside.path().join("synced.so"), aside.path().join("notes"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/synced.c");
+    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    for args in [
+        "init --nodes=2 --dir=a/b/fleet",
+        "keygen --dir=c/d/site",
+        "roster operator --roster=a/b/fleet/roster.toml --new-key=c/new.key",
+    ] {
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(&disk).env("LD_PRELOAD", &library).env("SYNCED", &notes);
+        succeed(command.args(args.split(' ')));
+        let synced = fs::read_to_string(&notes).unwrap();
+        let is_synced = |note: String| synced.lines().any(|line| line == note);
+        for path in all_under(disk.path()) {
+            let (name, about) = (path.file_name().unwrap(), path.metadata().unwrap());
+            // That one only saves time.
+            if name != "roster.checked" {
+                let folder = path.parent().unwrap().metadata().unwrap().ino();
+                assert!(is_synced(format!("{folder}/{}", name.display())), "the name {path:?}");
+                let has_bytes = about.is_file() && about.len() > 0;
+                assert!(
+                    !has_bytes || is_synced(format!("{} {}", about.ino(), about.len())),
+                    "{path:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_new_operator_key_is_kept_whatever_its_name() {
+    let cluster = Cluster::init(1);
+    cluster.operate("roster operator --new-key=roster.new").unwrap();
+    let key = keys::read_secret(&cluster.dir.path().join("roster.new")).unwrap();
+    let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
+    assert_eq!(roster.operator(), Some(key.public().signing));
+}
+
+#[test]
+fn a_refused_change_makes_no_operator_key() {
+    let cluster = Cluster::init(4);
+    cluster.copy("roster.toml", "copy.toml");
+    cluster.operate("roster move 1 --region=west --roster=copy.toml").unwrap();
+    let refusal = cluster.operate("roster operator --new-key=new.key").unwrap_err();
+    assert_says(refusal, "Nothing was changed");
+    assert!(!cluster.dir.path().join("new.key").exists());
+}
+
+#[test]
+fn the_manuals_steps_keep_the_operator_key_when_submit_fails() {
+    let manual = include_str!("../../docs/roster.md");
+    let section = manual.split_once("## Replace the operator's key").unwrap().1;
+    let steps = section.split_once("```sh").unwrap().1.split_once("```").unwrap().0;
+    let cluster = Cluster::init(1);
+    let key = |name| fs::read(cluster.dir.path().join(name)).unwrap();
+    let before = key("operator.key");
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &format!("stillframe() {{ \"$0\" \"$@\"; }}; {steps}"), PROGRAM]);
+    shell.env("STILLFRAME_NODE", format!("http://127.0.0.1:{}", cluster.ports.api(0)));
+    assert!(!shell.current_dir(&cluster.dir).output().unwrap().status.success());
+    assert!(key("operator.key") == before && key("new.key") != before);
+}
+
+#[test]
+fn init_keeps_a_host_list_that_has_the_name_of_its_table() {
+    let cluster = Cluster::empty(1);
+    let list = cluster.dir.path().join("nodes.csv");
+    fs::write(&list, "192.0.2.1\n").unwrap();
+    assert_says(cluster.operate("init --hosts=nodes.csv --dir=.").unwrap_err(), "already exists");
+    assert_eq!(fs::read_to_string(list).unwrap(), "192.0.2.1\n");
+}
+
+#[test]
+fn each_begin_keeps_the_log_that_it_replaces() {
+    let cluster = Cluster::init(1);
+    let mut logs = Vec::new();
+    for _ in 0..3 {
+        logs.push(fs::read(cluster.log_file(0)).unwrap());
+        cluster.operate("roster restart --empty").unwrap();
+        cluster.copy("roster.toml", "node-0/roster.toml");
+        cluster.operate("roster begin --dir=node-0").unwrap();
+    }
+    let kept = |end| cluster.folder(0).join(format!("data/log.before-restart{end}"));
+    assert!(logs == ["", ".2", ".3"].map(|end| fs::read(kept(end)).unwrap()));
+}
+
+#[test]
+fn a_refused_begin_leaves_a_damaged_log_where_it_is() {
+    let cluster = Cluster::init(1);
+    fs::write(cluster.log_file(0), "damaged").unwrap();
+    assert_says(cluster.operate("roster begin --dir=node-0").unwrap_err(), "was not changed");
+    assert_eq!(fs::read(cluster.log_file(0)).unwrap(), b"damaged");
+}
