@@ -121,6 +121,8 @@ impl Rebuild {
         }
         self.certified.retain(|coded| coded.id != id);
         self.locked.retain(|coded| coded.id != id);
+        // Batches of equal values have one root, so the next must not seem to have its shards already.
+        self.shards = Default::default();
         Some(true)
     }
 
