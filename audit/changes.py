@@ -233,10 +233,13 @@ class Changes(Faults):
         self.fleet.start(self.all)
 
     async def withdrawn(self) -> None:
-        """A change is signed and taken back, and another takes its number."""
+        """A change is signed and taken back, and one that changes nothing takes its number."""
         node = self.rng.choice(self.correct)
         self.fleet.run("roster", "move", node, "--region", "withdrawn", "--roster", self.fleet.roster)
+        self.number += 1
+        self.out.event("roster", self.number, self.slots, sorted(self.retired), [], now())
         await self.operate("withdraw", self.correct)
+        self.out.event("in-force", self.number, now())
         await self.retire()
 
     async def rival(self) -> None:

@@ -257,7 +257,13 @@ async fn a_rival_is_signed_only_once_the_first_change_is_withdrawn() {
     assert_says(refusal, "slot 1 is retired");
 
     assert_says(withdraw(&other, "roster.toml").unwrap_err(), "is not from roster 0 of");
-    assert_says(withdraw(&cluster, "roster.toml").unwrap(), "ends at roster 0");
+    cluster.copy("roster.toml", "withdrawn.toml");
+    assert_says(withdraw(&cluster, "roster.toml").unwrap(), "ends at roster 1");
+    assert_says(cluster.submit(0, "withdrawn.toml").unwrap_err(), "was not made from");
+    // As after a run that timed out.
+    cluster.copy("withdrawn.toml", "resumed.toml");
+    assert_says(withdraw(&cluster, "resumed.toml").unwrap(), "ends at roster 1");
+    assert_eq!(cluster.last_change("resumed.toml"), cluster.last_change("roster.toml"));
     cluster.operate("roster retire 2").unwrap();
     cluster.submit_once_all_are_heard(0).await;
     assert_eq!(cluster.client(1).scan().await.unwrap().retired, [2]);
@@ -293,6 +299,37 @@ async fn of_rivals_that_are_submitted_at_once_one_comes_into_force() {
     assert!(answers.iter().any(Result::is_ok), "{answers:?}");
     cluster.update(2, "after").await;
     assert_eq!(cluster.scan(3).await, ["", "before", "after", ""]);
+}
+
+/// A node may hold the change from a `submit` that timed out, and bid for it at any time.
+#[tokio::test]
+async fn a_withdrawn_change_never_comes_into_force() {
+    let cluster = Cluster::running(4).await;
+    cluster.operate("roster retire 3").unwrap();
+    let change = cluster.last_change("roster.toml");
+    let node = format!("--node=http://127.0.0.1:{}", cluster.ports.api(1));
+    let client = cluster.client(1);
+    until("all are heard", async || client.status().await.unwrap().unheard.is_empty()).await;
+    cluster.operate(&format!("roster withdraw {node} --timeout-ms=30000")).unwrap();
+    assert_eq!(cluster.refusal(1, change).await, (409, "wrong_roster".into()));
+    assert!(cluster.client(3).scan().await.unwrap().retired.is_empty());
+}
+
+#[tokio::test]
+async fn a_scan_of_one_roster_proves_nothing_of_its_rival() {
+    let cluster = Cluster::running(4).await;
+    cluster.copy("roster.toml", "rival.toml");
+    cluster.sign_with_a_copy_of_the_key("move 2 --region=east --roster=rival.toml");
+    cluster.operate("roster move 1 --region=west").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    let node = format!("--node=http://127.0.0.1:{} --timeout-ms=30000", cluster.ports.api(0));
+    let saved = cluster.operate(&format!("scan --proof {node}")).unwrap();
+    fs::write(cluster.dir.path().join("scan.json"), saved).unwrap();
+    cluster.operate("verify scan.json --roster=roster.toml").unwrap();
+    let refusal = cluster.operate("verify scan.json --roster=rival.toml").unwrap_err();
+    assert_says(refusal, "another roster number 1");
+    let withdrawal = cluster.operate(&format!("roster withdraw {node} --roster=rival.toml"));
+    assert_says(withdrawal.unwrap_err(), "is not from roster 1 of rival.toml");
 }
 
 /// The change would otherwise come into force after the healing, when the operator has given it up.

@@ -12,7 +12,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 pub use crate::connection::Connection;
-pub use crate::verify::{read_verified, signers_of};
+pub use crate::verify::{certificate_of, read_verified};
 
 /// Flatten this into the program's own subcommands.
 #[derive(Debug, clap::Subcommand)]

@@ -30,8 +30,10 @@ impl Verify {
         let view = read(&self.scan)?;
         let roster = stillframe_config::read_roster(&self.roster)?;
         let roster = earlier_for(&view, &roster).unwrap_or(roster);
-        let check = || anyhow::Ok((signers_of(&view, &roster)?, equivocations(&view, &roster)?));
-        let (signers, caught) = check().with_context(|| format!("{name} is NOT verified"))?;
+        let check =
+            || anyhow::Ok((certificate_of(&view, &roster)?, equivocations(&view, &roster)?));
+        let (certificate, caught) = check().with_context(|| format!("{name} is NOT verified"))?;
+        let signers = certificate.votes.signers.len();
         let (round, slots, quorum) = (view.round, view.slots.len(), roster.quorum());
         let (cluster, number) = (hex::encode(roster.listing().cluster), roster.number());
         if self.json {
@@ -85,12 +87,8 @@ fn parse(saved: Bytes) -> Result<View> {
     Ok(answer.view)
 }
 
-/// How many members signed `view`, if they are a quorum of `roster`.
-pub fn signers_of(view: &View, roster: &Roster) -> Result<usize> {
-    Ok(certificate_of(view, roster)?.votes.signers.len())
-}
-
-fn certificate_of(view: &View, roster: &Roster) -> Result<Certificate> {
+/// The certificate of `view`, if a quorum of `roster` made it.
+pub fn certificate_of(view: &View, roster: &Roster) -> Result<Certificate> {
     let proof = view.proof.as_ref().context("it has no proof: save it with `scan --proof`")?;
     let number = roster.number();
     ensure!(
@@ -117,7 +115,8 @@ fn certificate_of(view: &View, roster: &Roster) -> Result<Certificate> {
     ensure!(signers >= quorum, "it has {signers} signers, and a quorum is {quorum}");
     ensure!(
         certificate.is_valid(roster),
-        "this roster's members did not sign it: it is forged, or comes from another cluster"
+        "this roster's members did not sign it: it is forged, or comes from another cluster or \
+         another roster number {number}"
     );
     Ok(certificate)
 }

@@ -198,7 +198,8 @@ impl Kernel {
             return Err(NoVote::NotYet);
         }
         let contents = Contents::join(&acceptor.snapshot, acceptor.live());
-        let ballot = Ballot::new(round, contents.hash, contents.view.weight(), acceptor.closed_for);
+        let ballot = Ballot::new(round, contents.hash, contents.view.weight(), acceptor.closed_for)
+            .under(&self.roster);
         if acceptor.last_ballot == Some(ballot) {
             return Err(NoVote::Repeated);
         }

@@ -11,8 +11,9 @@ use prometheus_client::registry::Registry;
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
-use stillframe_config::Config;
 use stillframe_config::keys::random;
+use stillframe_config::{Config, read_proof};
+use stillframe_core::handover::Listed;
 use stillframe_core::nat::Router;
 use stillframe_core::{Machine, Reader, Site, Time};
 use tokio::sync::oneshot;
@@ -79,7 +80,8 @@ fn serve<P: Machine>(
         Found::Damage => (Vec::new(), true),
     };
     let Config { roster, me, keys, tuning, api, peer_listen, .. } = config.clone();
-    let site = Site::new(roster.clone(), me, keys, tuning, records, random(), Time::ZERO);
+    let listed = Listed { roster: roster.clone(), proof: read_proof(&config.folder) };
+    let site = Site::new(listed, me, keys, tuning, records, random(), Time::ZERO);
     if site.has_dropped_records() {
         log.keep_unusable()?;
     }

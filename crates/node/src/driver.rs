@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use stillframe_api::Command;
-use stillframe_config::{Config, read_proof};
+use stillframe_config::Config;
 use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::lattice::Equivocation;
 use stillframe_core::message::Lane;
@@ -63,9 +63,6 @@ pub struct Driver<P> {
 impl<P: Machine> Driver<P> {
     /// Call this before any peer is met, so that it is told what the disk says.
     pub fn start(&mut self) -> Result<()> {
-        if let Some(proof) = read_proof(&self.config.folder) {
-            self.core.handle_message(self.epoch.elapsed(), self.config.me, proof.into());
-        }
         self.carry_out()
     }
 

@@ -48,12 +48,13 @@ impl RosterFile {
     }
 }
 
-/// One certificate of a roster is as good as another.
+/// One certificate that names a roster is as good as another.
 fn keep(folder: &Folder, proof: &Note) {
-    let is_kept = matches!(
-        (read_proof(folder), proof),
-        (Some(Note::InForce { changes: kept, .. }), Note::InForce { changes, .. }) if kept == *changes
-    );
+    let gist = |note: &Note| match note {
+        Note::InForce { changes, proof } => Some((changes.clone(), proof.ballot.challenge)),
+        _ => None,
+    };
+    let is_kept = read_proof(folder).is_some_and(|kept| gist(&kept) == gist(proof));
     if !is_kept && let Err(error) = replace_proof(folder, proof) {
         tracing::warn!("cannot note that the roster is in force: {error:#}");
     }

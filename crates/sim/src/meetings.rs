@@ -10,7 +10,7 @@ use crate::{World, ms, wire};
 
 impl World {
     /// Gives process `pid` a note from its own driver.
-    pub(crate) fn hand_note(&mut self, pid: Pid, note: Note) {
+    pub fn hand_note(&mut self, pid: Pid, note: Note) {
         let (from, message) = (self.processes[pid].id, Message::from(note));
         let (kind, lane) = (wire::kind(&message), message.lane());
         self.feed(pid, Input::Message(Arc::new(Parcel { from, kind, lane, bytes: 0, message })));

@@ -1,8 +1,14 @@
 //! Takes back the signed changes that the cluster has not taken up.
+//!
+//! Any node may hold one, and bid for it later. So this puts a rival in force that changes nothing.
 
 use anyhow::{Context, Result, ensure};
-use stillframe_cli::Connection;
-use stillframe_config::{read_roster, replace_roster};
+use stillframe_cli::{Connection, certificate_of};
+use stillframe_client::{Client, View};
+use stillframe_config::{keys, read_roster, replace_roster};
+use stillframe_core::Roster;
+use stillframe_core::crypto::encode;
+use stillframe_core::lattice::Certificate;
 use stillframe_core::roster::number_at;
 
 use super::Operator;
@@ -18,32 +24,69 @@ pub struct Args {
 }
 
 pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
-    let path = &operator.file.roster;
+    let (path, key_path) = (&operator.file.roster, operator.key_path());
     let (roster, shown) = (read_roster(path)?, path.display());
-    // H1: those who answer a scan have not closed, and they are a quorum. A change that is still
-    // being chosen (H5) goes unseen, and may yet win.
-    let scanned = connection.client()?.with_proofs(true).scan().await;
-    let view = scanned.context("only a scan can show that no change is under way")?;
+    let (key, client) = (keys::read_secret(&key_path)?, connection.client()?.with_proofs(true));
+    let blank_after = |last: &Roster| last.follow(&[last.propose(Vec::new()).sign(&key)]);
+
+    let view = scan(&client).await?;
     let number = number_at(view.round);
-    let in_force = roster.earlier(number).with_context(|| {
+    // An earlier run may have ended before its change came into force.
+    let resumed = (number.checked_sub(1).and_then(|last| roster.earlier(last)))
+        .and_then(|last| blank_after(&last).ok())
+        .filter(|blank| proof_of(&view, blank).is_ok());
+    let mut in_force = resumed.or_else(|| roster.earlier(number)).with_context(|| {
         format!("{shown} is old: take roster {number}, which is in force, from any node's folder")
     })?;
-    stillframe_cli::signers_of(&view, &in_force)
-        .with_context(|| format!("the node's scan is not from roster {number} of {shown}"))?;
+    proof_of(&view, &in_force).with_context(|| {
+        format!(
+            "the node's scan is not from roster {number} of {shown}: take the roster that is in \
+             force from any node's folder"
+        )
+    })?;
 
-    let mut was_signed = false;
-    for earlier in (number..=roster.number()).flat_map(|number| roster.earlier(number)) {
-        was_signed |= Signed::after(&earlier, &operator.key_path()).forget()?;
+    let blank = blank_after(&in_force).with_context(|| {
+        format!("{} is not the operator key of roster {number}", key_path.display())
+    })?;
+    let is_ahead = roster.number() > number && roster.descends_from(&in_force);
+    if is_ahead || Signed::after(&in_force, &key_path).check(&blank).is_err() {
+        let advice = || format!("roster {} is NOT withdrawn, and {shown} was kept", number + 1);
+        client
+            .submit_roster(encode(&blank.changes()[number as usize]))
+            .await
+            .with_context(advice)?;
+        proof_of(&scan(&client).await.with_context(advice)?, &blank).with_context(advice)?;
+        in_force = blank;
     }
     ensure!(
-        was_signed || number < roster.number(),
+        in_force.digest() != roster.digest(),
         "roster {number} is in force, and nothing has been signed after it"
     );
+
+    let number = in_force.number();
     replace_roster(path, &in_force)?;
+    let later = (number..=roster.number()).flat_map(|number| roster.earlier(number));
+    for withdrawn in later.filter(|it| !in_force.descends_from(it)) {
+        Signed::after(&withdrawn, &key_path).forget()?;
+    }
     if connection.json {
         println!("{}", serde_json::json!({ "roster": number }));
     } else {
-        println!("{shown} ends at roster {number}, which is in force. Delete any later copies.");
+        println!(
+            "{shown} ends at roster {number}, which is in force and changes nothing. No withdrawn \
+             change can come into force now. Replace every copy of the file that has one."
+        );
     }
     Ok(())
+}
+
+async fn scan(client: &Client) -> Result<View> {
+    client.scan().await.context("only a scan can show which roster is in force")
+}
+
+/// The view's certificate, if it is of `roster` and can be of no rival (H9).
+fn proof_of(view: &View, roster: &Roster) -> Result<Certificate> {
+    let certificate = certificate_of(view, roster)?;
+    ensure!(certificate.ballot.names(roster), "the node is of an earlier release: upgrade it");
+    Ok(certificate)
 }

@@ -1,4 +1,4 @@
-//! Moves a site from one roster to the next. The rules (H1 to H8) are in `docs/roster.md`.
+//! Moves a site from one roster to the next. The rules (H1 to H9) are in `docs/roster.md`.
 //!
 //! The members first **choose** one of the changes that the operator has signed, and serve meanwhile.
 //! A voter that sees the decision **closes**: from then on it answers no scan, and votes only to
@@ -11,6 +11,7 @@ mod choice;
 mod doubt;
 mod fetch;
 mod header;
+mod listed;
 mod news;
 mod node;
 mod note;
@@ -20,6 +21,7 @@ mod tidings;
 
 pub use crate::crypto::Rank;
 pub use choice::{Bid, Decision, Pledge};
+pub use listed::Listed;
 pub use note::{Enclosed, Note};
 pub use restart::{RestartError, restart_edit, restart_record};
 pub use site::Site;

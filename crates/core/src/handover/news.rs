@@ -41,6 +41,8 @@ pub(super) struct News {
     later: BTreeMap<Digest, SignedChange>,
     /// How far each peer has been sent a history that takes several notes.
     told_up_to: BTreeMap<NodeId, u32>,
+    /// The roster that each peer has said is in force, by a certificate that names none (H9).
+    claims: BTreeMap<NodeId, Digest>,
     allowed_at: BTreeMap<(NodeId, Favour), Time>,
     pub gossip_at: Time,
 }
@@ -244,7 +246,9 @@ impl Site {
         }
         let Some(roster) = self.build(changes) else { return self.node.base.ban(from) };
         if proof.is_made_under(&roster) {
-            self.enter(roster, Ground::Certificate(from, proof));
+            if proof.ballot.names(&roster) || self.is_borne_out(from, &roster) {
+                self.enter(roster, Ground::Certificate(from, proof));
+            }
         } else if self.fetch.knows(&proof, &roster) || proof.is_hand_over_to(&roster) {
             self.on_hand_over(from, roster, proof);
             if let [next] = changes
@@ -259,6 +263,15 @@ impl Site {
         } else {
             self.node.base.ban(from);
         }
+    }
+
+    /// H9: whether a certificate that names no roster is of `roster`, as `from` says, and of no rival.
+    /// A fleet that has only such may need this node to make a better one.
+    fn is_borne_out(&mut self, from: NodeId, roster: &Roster) -> bool {
+        self.news.claims.insert(from, roster.digest());
+        let claims = self.news.claims.values().filter(|it| **it == roster.digest());
+        claims.count() > roster.faults().max(self.roster().faults())
+            || self.node.base.kernel.closed_for() == Some(roster.digest())
     }
 
     pub(super) fn advance_news(&mut self) {

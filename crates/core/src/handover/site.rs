@@ -10,6 +10,7 @@ use super::choice::{Choice, Choosing};
 use super::doubt::Doubt;
 use super::fetch::Fetch;
 use super::header::Header;
+use super::listed::Listed;
 use super::news::News;
 use super::node::Whole;
 use super::tidings::Progress;
@@ -63,11 +64,11 @@ pub(super) enum Ground {
 }
 
 impl Site {
-    /// `listed` is the roster in the site's folder. The store may be under another, which the first
+    /// The store may be under another roster than the one that `folder` lists, which the first
     /// output then names. `records` are what the store holds: its last checkpoint and all that follows.
     /// Pass none if it is empty or damaged. `entropy` must be fresh at every start.
     pub fn new(
-        listed: Arc<Roster>,
+        folder: impl Into<Listed>,
         me: NodeId,
         keys: SecretKeys,
         tuning: Tuning,
@@ -75,6 +76,8 @@ impl Site {
         entropy: [u8; 32],
         now: Time,
     ) -> Self {
+        let folder = folder.into();
+        let listed = folder.roster.clone();
         let (public, had_records) = (keys.public(), !records.is_empty());
         let header = Header::take_from(&mut records).unwrap_or_else(|| {
             // Records with no header have never left the roster in which their key arrived.
@@ -110,7 +113,7 @@ impl Site {
         let doubt = (listed.number() > roster.number()).then(|| Doubt::new(&listed));
         node.restart.is_in_doubt = doubt.is_some();
         let reader = Reader::new(node.board.clone(), me, tuning, node.base.cx.entropy(), now);
-        Self {
+        let mut site = Self {
             has_dropped_records: had_records && !node.base.kernel.has_read_records(),
             reader: Some(reader),
             node,
@@ -126,7 +129,9 @@ impl Site {
             writes_before: 0,
             writes: 0,
             outputs,
-        }
+        };
+        site.follow_folder(folder);
+        site
     }
 
     /// Whether the records given to [`Site::new`] were of no use, so that it began as on an empty

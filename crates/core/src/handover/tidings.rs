@@ -33,7 +33,7 @@ impl Progress {
 #[derive(Clone, Debug)]
 pub struct Tidings {
     pub progress: Progress,
-    /// The newest roster but the first that the site holds a certificate of.
+    /// The newest roster but the first that the site holds a certificate of, which names it (H9).
     pub in_force: Option<(Arc<Roster>, Certificate)>,
 }
 
@@ -77,7 +77,8 @@ impl Site {
 
     /// The tidings, if they have changed. They go out before any vote that would belie the last.
     pub(super) fn take_tidings(&mut self) -> Option<Output> {
-        let (progress, in_force) = (self.progress(), self.in_force());
+        let progress = self.progress();
+        let in_force = self.in_force().filter(|(roster, proof)| proof.ballot.names(roster));
         let gist = Some((progress, in_force.is_some()));
         if gist == self.told {
             return None;
@@ -87,15 +88,29 @@ impl Site {
         Some(Output::Tidings(Box::new(Tidings { progress, in_force })))
     }
 
+    /// The later roster that `changes` lead to, if a quorum of its keys made `proof`.
+    pub(super) fn made_by(
+        &mut self,
+        changes: &[SignedChange],
+        proof: &Certificate,
+    ) -> Option<Arc<Roster>> {
+        let number = self.roster().number();
+        let changes = &changes[changes.partition_point(|it| it.change.number <= number)..];
+        changes.first()?;
+        self.build(changes).filter(|roster| proof.is_made_under(roster))
+    }
+
     /// Anyone may have brought this, so a false one is no member's fault.
     pub(super) fn on_proof(&mut self, changes: &[SignedChange], proof: Certificate) {
         let (me, number) = (self.node.base.cx.me, self.roster().number());
-        let changes = &changes[changes.partition_point(|it| it.change.number <= number)..];
+        let is_news = changes.last().is_some_and(|it| it.change.number > number);
         let is_told = self.retirement.as_ref().is_some_and(|it| it.certificate.is_some());
-        if changes.is_empty() || is_told || !self.allows(me, Favour::CheckProof) {
+        if !is_news || is_told || !self.allows(me, Favour::CheckProof) {
             return;
         }
-        let Some(roster) = self.build(changes).filter(|it| proof.is_made_under(it)) else { return };
+        let Some(roster) = self.made_by(changes, &proof).filter(|it| proof.ballot.names(it)) else {
+            return;
+        };
         match &mut self.retirement {
             Some(retirement) if roster.number() < retirement.roster.number() => {}
             Some(retirement) => (retirement.roster, retirement.certificate) = (roster, Some(proof)),

@@ -7,6 +7,9 @@ use crate::crypto::{Digest, MultiSignature, Statement};
 use crate::roster::Edit;
 use crate::{NodeId, Roster};
 
+/// In place of a proposer, it says that a ballot's `challenge` is its roster's digest. No slot has it.
+const NAMES_ROSTER: NodeId = NodeId::MAX;
+
 /// What a voter signs (R7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ballot {
@@ -15,7 +18,8 @@ pub struct Ballot {
     pub view: Digest,
     /// [`View::weight`] of the proposed view.
     pub weight: u64,
-    /// These three are zero in every new ballot. Stored certificates and saved proofs sign others.
+    /// These three only [name the roster](Ballot::under) in a new ballot. Stored certificates and
+    /// saved proofs sign others.
     pub challenge: Digest,
     pub term: u64,
     pub proposer: NodeId,
@@ -45,6 +49,20 @@ pub struct Height {
 impl Ballot {
     pub fn new(round: Round, view: Digest, weight: u64, successor: Option<Digest>) -> Self {
         Self { round, view, weight, challenge: Digest::default(), term: 0, proposer: 0, successor }
+    }
+
+    /// H9: this ballot, for `roster` and its history alone. A cluster has only one first roster, and
+    /// every signature names the cluster.
+    pub fn under(self, roster: &Roster) -> Self {
+        match roster.number() {
+            0 => self,
+            _ => Self { challenge: roster.digest(), proposer: NAMES_ROSTER, ..self },
+        }
+    }
+
+    /// One from before disk format 4 gives only its roster's number, which a rival has too.
+    pub fn names(&self, roster: &Roster) -> bool {
+        *self == self.under(roster)
     }
 
     pub fn height(&self) -> Height {
@@ -87,6 +105,11 @@ impl Certificate {
         self.ballot.round > roster.first_round() && self.is_valid(roster)
     }
 
+    /// The same, and it can be of no rival of `roster` (H9).
+    pub fn proves(&self, roster: &Roster) -> bool {
+        self.ballot.names(roster) && self.is_made_under(roster)
+    }
+
     /// Whether the roster before `roster` handed this view over to it.
     pub fn is_hand_over_to(&self, roster: &Roster) -> bool {
         self.ballot.successor == Some(roster.digest())
@@ -95,7 +118,8 @@ impl Certificate {
 
     fn has_quorum(&self, roster: &Roster) -> bool {
         let topic = Statement::Vote(&self.ballot).topic(roster);
-        roster.is_multi_signed(topic, &self.votes, roster.quorum())
+        let is_a_rivals = self.ballot.proposer == NAMES_ROSTER && !self.ballot.names(roster);
+        !is_a_rivals && roster.is_multi_signed(topic, &self.votes, roster.quorum())
     }
 
     pub fn height(&self) -> Height {

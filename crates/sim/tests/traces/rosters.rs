@@ -1,14 +1,14 @@
-//! Changes of roster (H1 to H7).
+//! Changes of roster (H1 to H9).
 
 use std::sync::Arc;
 
 use stillframe_core::crypto::{Digest, SecretKeys, Statement, encode};
-use stillframe_core::handover::{Bid, Decision, Note, Pledge, Progress};
+use stillframe_core::handover::{Bid, Decision, Listed, Note, Pledge, Progress};
 use stillframe_core::io::Standing;
-use stillframe_core::lattice::{Certificate, Published, Seal, Warrant};
+use stillframe_core::lattice::{Ballot, Certificate, Published, Seal, Warrant};
 use stillframe_core::message::Read;
 use stillframe_core::roster::{Change, number_at};
-use stillframe_core::{Message, NodeId, Roster};
+use stillframe_core::{Message, NodeId, Roster, Site, Time};
 use stillframe_sim::changes::Step;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
@@ -235,6 +235,77 @@ fn rivals_that_each_reach_half_of_the_members_stall_nothing() {
     let scan = script.scan(z);
     assert_eq!(script.answer(scan).view.seq(x as NodeId), seq);
     script.finish(&[b, x, y, z]);
+}
+
+/// A quorum of `roster` shows it in force. Its ballot names no roster, as before disk format 4, or `named`.
+fn shown_in_force(script: &Script, roster: &Roster, named: Option<&Roster>) -> Note {
+    let Ballot { view, weight, .. } = script.snapshot().certificate.ballot;
+    let bare = Ballot::new(roster.first_round() + 1, view, weight, None);
+    let ballot = named.map_or(bare, |named| bare.under(named));
+    let topic = Statement::Vote(&ballot).topic(roster);
+    let shares = [0, 1, 2].map(|id: NodeId| script.keys[usize::from(id)].share(id, topic));
+    let proof = Certificate { ballot, votes: roster.add_up(shares.iter()) };
+    Note::InForce { changes: roster.changes().to_vec(), proof }
+}
+
+#[test]
+fn a_certificate_puts_no_rival_of_its_roster_in_force() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.watch.dishonest.insert(b as NodeId);
+    let [chosen, rival] = rivals(&script);
+    script.block(Verdict::Drop, move |_, to, it| {
+        let is_lie = matches!(note_in(it), Some(Note::InForce { changes, .. }) if changes == rival.changes());
+        to == z && !is_lie
+    });
+    script.submit(x, &chosen);
+    script.until("it is in force", |world| world.roster_in_force() == 1);
+    script.wait(ms(100));
+    let [_, rival] = rivals(&script);
+    let proof = script.status(x).unwrap().snapshot.certificate.clone();
+    assert!(proof.proves(&chosen) && !proof.is_valid(&rival));
+    let lie = Note::InForce { changes: rival.changes().to_vec(), proof };
+    for lie in [shown_in_force(&script, &rival, None), lie] {
+        // As a visitor brings it, and then as a member does.
+        script.hand_note(z, lie.clone());
+        script.wait(ms(100));
+        script.send(b, &[z as NodeId], lie.into());
+        script.wait(ms(100));
+        assert!(is_under(&script, z, 0));
+    }
+    script.unblock();
+    script.finish(&[x, y, z]);
+    assert_eq!(script.processes[z].roster.digest(), chosen.digest());
+}
+
+#[test]
+fn a_certificate_that_names_no_roster_is_followed_on_the_word_of_more_than_f() {
+    let (mut script, [b, x, _, z]) = cluster();
+    let next = renewal(&script);
+    let word = Message::from(shown_in_force(&script, &next, None));
+    script.block(Verdict::Drop, move |from, _, _| from == z);
+    for (teller, number) in [(b, 0), (b, 0), (x, 1)] {
+        script.send(teller, &[z as NodeId], word.clone());
+        script.wait(ms(100));
+        assert!(is_under(&script, z, number));
+    }
+}
+
+#[test]
+fn a_folders_proof_that_names_no_roster_is_followed_unless_the_file_has_a_rival() {
+    let (script, [.., z]) = cluster();
+    let [one, other] = rivals(&script);
+    let start = |file: &Arc<Roster>, named| {
+        let proof = Some(shown_in_force(&script, &one, named));
+        let records = script.processes[z].disk.durable.iter().map(|it| it.to_vec()).collect();
+        let (keys, tuning) = (script.keys[z].clone(), script.setup.tuning.clone());
+        let folder = Listed { proof, ..file.clone().into() };
+        Site::new(folder, z as NodeId, keys, tuning, records, [0; 32], Time::ZERO).roster().digest()
+    };
+    assert_eq!(start(&script.roster, None), one.digest());
+    assert_eq!(start(&one, None), one.digest());
+    assert_eq!(start(&other, None), script.roster.digest());
+    assert_eq!(start(&other, Some(&one)), one.digest());
+    assert_eq!(start(&one, Some(&other)), script.roster.digest());
 }
 
 #[test]
