@@ -278,8 +278,8 @@ def test_its_own_slot_has_an_age_while_it_writes(cluster: Cluster, page: Page) -
     cluster.call(0, "/v1/scan")
     cluster.call(0, "/v1/slot", "\ufeffmarked".encode())
     page.goto(cluster.url(0))
-    expect(page.locator("#slot-value")).to_have_text("\\u{feff}marked")
     expect(page.locator("#slot-age")).to_have_text(re.compile("^(Between|About)"))
+    expect(page.locator("#slot-value")).to_have_text("\\u{feff}marked")
 
 
 def test_another_value_opens_at_its_top(cluster: Cluster, page: Page) -> None:
