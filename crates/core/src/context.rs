@@ -164,38 +164,3 @@ impl Budget {
         is_ready
     }
 }
-
-/// The last few measurements of something that liars can stretch at most a third of.
-#[derive(Clone, Default)]
-pub(crate) struct Samples<const KEPT: usize>(VecDeque<Duration>, Duration);
-
-impl<const KEPT: usize> Samples<KEPT> {
-    pub fn add(&mut self, sample: Duration) {
-        self.0.truncate(KEPT - 1);
-        self.0.push_front(sample.min(Duration::from_secs(2)));
-        let mut sorted = Vec::from(self.0.clone());
-        sorted.sort_unstable();
-        self.1 = sorted[(sorted.len() - 1) * 2 / 5];
-    }
-
-    /// A little below the median, or zero if there are none.
-    pub fn usual(&self) -> Duration {
-        self.1
-    }
-
-    pub fn least(&self) -> Duration {
-        self.0.iter().copied().min().unwrap_or_default()
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.0.len() == KEPT
-    }
-}

@@ -32,6 +32,7 @@ mod node;
 mod publisher;
 mod read;
 mod restart;
+mod samples;
 mod spread;
 
 pub use base::Order;

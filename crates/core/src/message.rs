@@ -80,6 +80,8 @@ pub enum Message {
     },
     /// It queues behind the sender's bulk, and the recipient returns it as an echo.
     Tracer(u64),
+    /// Is echoed like a tracer, but goes with the small messages.
+    Pilot(u64),
     Echo(u64),
 }
 
@@ -300,7 +302,7 @@ impl Message {
             Self::Bundle(_) => "bundle",
             Self::Subscribe { .. } => "subscribe",
             Self::Skipping => SKIPPING,
-            Self::Slow { .. } | Self::Tracer(_) | Self::Echo(_) => "slow",
+            Self::Slow { .. } | Self::Tracer(_) | Self::Pilot(_) | Self::Echo(_) => "slow",
             Self::Plea(_) => "plea",
             Self::Probe { .. } | Self::Lacking { .. } => "probe",
             Self::Cut(_) => "cut",

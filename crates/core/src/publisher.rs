@@ -10,8 +10,9 @@ use stillframe_kernel::{Held, Standing};
 use self::gauge::Gauge;
 use crate::agree::{Recaps, Stock};
 use crate::base::Base;
-use crate::context::{Samples, doubled};
+use crate::context::doubled;
 use crate::lattice::{LIVE_ROUNDS, Round, may_cut};
+use crate::samples::{SAMPLE_MAX, Samples};
 use crate::spread::{Relay, is_own_turn};
 use crate::{Message, Time};
 
@@ -79,8 +80,14 @@ impl Publisher {
         (!is_too_old && self.repeat(base, stock, relay)) || is_below_floor
     }
 
+    pub fn age(&mut self, base: &mut Base) {
+        self.to_cover.age(base.cx.now, base.pace.harmless());
+        self.gauge.age(base);
+    }
+
+    /// An entry that waits this long makes the next measurement, so the wait must not outgrow one.
     fn patience(&self, base: &Base) -> Duration {
-        base.pace.patience().max(self.to_cover.usual() * 3)
+        base.pace.patience().max((self.to_cover.usual() * 3).min(SAMPLE_MAX))
     }
 
     fn has_reason(&self, base: &mut Base) -> bool {

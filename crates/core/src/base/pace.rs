@@ -2,13 +2,14 @@
 //!
 //! They follow pings, this node's own disk, and how long its shares usually take to come back as
 //! seals and certificates. That is up to the quickest correct collector, so liars can stretch it only
-//! to what a quorum would take without them.
+//! to what a quorum would take without them. A fault can stretch it further, so measurements lapse.
 
 use std::time::Duration;
 
 use crate::Time;
-use crate::context::{Context, Samples};
+use crate::context::Context;
 use crate::read::RoundTrips;
+use crate::samples::Samples;
 
 /// After a sign of liars, cutters check entries and ask who holds them, for this long.
 const TROUBLED_FOR: Duration = Duration::from_secs(20);
@@ -45,6 +46,18 @@ impl Pace {
             patience_min: cx.tuning.patience_min,
             troubled_until: Time::ZERO,
         }
+    }
+
+    pub fn age(&mut self, now: Time) {
+        let harmless = self.harmless();
+        for samples in [&mut self.sync, &mut self.to_seal, &mut self.to_certify] {
+            samples.age(now, harmless);
+        }
+    }
+
+    /// What a measurement may count for once it has lapsed. Pings never stop, so they do not lapse.
+    pub fn harmless(&self) -> Duration {
+        self.patience_min / 2 + self.trips.far * 2
     }
 
     /// How long to wait for something that set out together with what has come.

@@ -10,6 +10,8 @@ use crate::{NodeId, Order, Status, Time};
 
 /// A member or a quorum counts as heard for this long. Polls look for both about once a second.
 const HEARD_WITHIN: Duration = Duration::from_millis(2500);
+/// Pongs that waited out a pause must not make a lost quorum show later than this.
+const SILENCE_MAX: Duration = Duration::from_millis(4500);
 /// A fleet of up to this many can afford a hub for each member, and then loses no poll to a dead one.
 const EXCUSED_FREELY: usize = 100;
 
@@ -26,6 +28,8 @@ impl Node {
         }
         if self.base.cx.is_due(self.look_at) {
             self.look_at = self.base.cx.after(LOOK_EVERY);
+            self.base.pace.age(now);
+            self.publisher.age(&mut self.base);
             let is_absent = |id: &NodeId| {
                 let is_recent = notices.heard_at[usize::from(*id)]
                     .is_some_and(|at| now < at + self.silence_max());
@@ -33,6 +37,7 @@ impl Node {
             };
             let (roster, absent) =
                 (&self.base.cx.roster, Members::from_iter(self.base.cx.others().filter(is_absent)));
+            self.stock.fetcher.backlog.age(&self.base.cx, &absent);
             // If too many seem absent, it is this node that cannot tell.
             let is_known = absent.len() + roster.quorum() <= roster.voters().len();
             let peers = &self.base.peers;
@@ -50,7 +55,7 @@ impl Node {
     }
 
     pub(crate) fn silence_max(&self) -> Duration {
-        HEARD_WITHIN + self.base.pace.trips.far * 4
+        (HEARD_WITHIN + self.base.pace.trips.far * 4).min(SILENCE_MAX)
     }
 
     fn disk_hangs(&self, now: Time) -> bool {

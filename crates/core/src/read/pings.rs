@@ -6,8 +6,9 @@ use std::time::Duration;
 use rand_chacha::rand_core::Rng;
 
 use super::RoundTrips;
-use crate::context::{Context, Samples};
+use crate::context::Context;
 use crate::message::Read;
+use crate::samples::Samples;
 use crate::{NodeId, Time};
 
 const PING_EVERY: Duration = Duration::from_millis(500);

@@ -10,10 +10,11 @@ use super::hub::POLLS_PER_SECOND_MAX;
 use super::poll::Poll;
 use super::rota::Rota;
 use super::{Board, RoundTrips, gap, tick_length};
-use crate::context::{Budget, Context, Samples};
+use crate::context::{Budget, Context};
 use crate::io::ScanStages;
 use crate::members::Members;
 use crate::message::{Nonce, Report, Request};
+use crate::samples::Samples;
 use crate::{NodeId, Output, RequestId, Time};
 
 /// A poll asks for every voter's answer this often, scan or no scan, to see who is there.

@@ -17,14 +17,17 @@ const BUSY_WITHIN_ROUNDS: Round = 64;
 
 /// Whether this node may sign a value of this size now.
 pub(crate) fn is_own_turn(base: &mut Base, wave: &Wave, bytes: usize) -> bool {
-    // When rounds have stopped there is no one to wait for.
+    // When rounds have stopped, or come only now and then, there is no one to wait for.
+    let span = base.pace.patience() * 4 / 3;
     is_turn(base, base.cx.me, base.round(), bytes)
-        || base.cx.is_due(wave.starts_at + base.pace.patience() * 4 / 3)
+        || wave.idle() > span
+        || base.cx.is_due(wave.starts_at + span)
 }
 
 /// An owner that is refused in error pleads.
 pub(crate) fn may_spread(base: &Base, wave: &Wave, slot: NodeId, seq: Seq, bytes: usize) -> bool {
-    is_turn(base, slot, round_of(seq), bytes) || base.cx.now > wave.starts_at + base.pace.patience()
+    let idle = wave.idle().max(base.cx.now.saturating_sub(wave.starts_at));
+    is_turn(base, slot, round_of(seq), bytes) || idle > base.pace.patience()
 }
 
 fn is_turn(base: &Base, slot: NodeId, round: Round, bytes: usize) -> bool {

@@ -25,6 +25,8 @@ pub(crate) struct Wave {
     next_at: Option<Time>,
     /// The periods of the last few waves, newest first.
     periods: [Duration; 4],
+    /// How long the last sixteen or so waves went without an entry after their start.
+    idle: Duration,
     /// Owners that have lately been in time for their round's cut.
     awaited: Members,
 }
@@ -44,6 +46,10 @@ impl Wave {
     /// That of the fullest recent wave.
     pub fn period(&self) -> Duration {
         self.periods.into_iter().max().unwrap_or_default()
+    }
+
+    pub fn idle(&self) -> Duration {
+        self.idle
     }
 
     pub fn note_entry(&mut self, base: &Base, seq: Seq) {
@@ -97,6 +103,8 @@ impl Wave {
             changed().count(),
             if new.round() == old.round() + 1 { bytes } else { 0 },
         );
+        let gap = self.first_entry_at.unwrap_or_default().saturating_sub(self.starts_at);
+        self.idle = self.idle * 15 / 16 + gap.min(base.pace.patience() / 2);
         self.periods.rotate_right(1);
         self.periods[0] = period;
         let wanted = self.next_at.take().unwrap_or(self.starts_at + period);

@@ -36,8 +36,7 @@ fn catch_up_among_cuts(batch: impl Fn(u128) -> Digest) {
         fleet.wait(ms(1));
     }
     fleet.lose(|_, _| false);
-    let scan = fleet.scan(VICTIM.into());
-    fleet.finish(&[scan], lie);
+    fleet.judge(VICTIM, lie);
 }
 
 #[test]
