@@ -111,3 +111,17 @@ fn a_refused_begin_leaves_a_damaged_log_where_it_is() {
     assert_says(cluster.operate("roster begin --dir=node-0").unwrap_err(), "was not changed");
     assert_eq!(fs::read(cluster.log_file(0)).unwrap(), b"damaged");
 }
+
+#[test]
+fn changes_that_are_signed_at_once_all_reach_the_file() {
+    let cluster = Cluster::init(10);
+    std::thread::scope(|scope| {
+        for slot in 1..=6 {
+            let mut retire = Command::new(PROGRAM);
+            retire.current_dir(cluster.dir.path()).args(["roster", "retire", &slot.to_string()]);
+            scope.spawn(move || succeed(&mut retire));
+        }
+    });
+    let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
+    assert_eq!((roster.number(), roster.voters().len()), (6, 4));
+}

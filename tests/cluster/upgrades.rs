@@ -31,6 +31,7 @@ async fn armed_sites_switch_at_the_time_and_a_cancelled_one_does_not() {
     let new = cluster.dir.path().join("new");
     fs::write(&new, format!("#!/bin/sh\nexec '{PROGRAM}' \"$@\"\n")).unwrap();
     assert_says(cluster.upgrade(0, &["stage", "/bin/false"]).unwrap_err(), "does not run here");
+    assert_says(cluster.upgrade(0, &["stage", "/dev/null"]).unwrap_err(), "does not run here");
     assert_says(cluster.upgrade(0, &["arm", "99"]).unwrap_err(), "nothing is staged");
     for node in 0..4 {
         symlink(PROGRAM, cluster.folder(node).join("program")).unwrap();

@@ -98,6 +98,7 @@ pub fn run(command: &Command) -> Result<()> {
     | Command::Operator { signing, .. }
     | Command::Restart { signing, .. }) = command;
     let (path, key_path) = (&signing.operator.file.roster, signing.operator.key_path());
+    let _turn = signing.operator.take_turn()?;
     let roster = read_roster(path)?;
     let public = roster.operator().ok_or(RosterError::NoOperator)?;
     let operator = keys::read_secret(&key_path)?;

@@ -11,7 +11,7 @@ mod withdraw;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use stillframe_config::{OPERATOR_KEY_FILE, ROSTER_FILE, read_roster};
 
 use super::describe;
@@ -62,6 +62,13 @@ struct Operator {
 impl Operator {
     fn key_path(&self) -> PathBuf {
         self.operator_key.clone().unwrap_or(self.file.roster.with_file_name(OPERATOR_KEY_FILE))
+    }
+
+    /// Waits until no other command works with this key. If there is no key, nothing can be signed.
+    fn take_turn(&self) -> Result<Option<std::fs::File>> {
+        let key = std::fs::File::open(self.key_path()).ok();
+        key.iter().try_for_each(std::fs::File::lock).context("cannot lock the operator's key")?;
+        Ok(key)
     }
 }
 
