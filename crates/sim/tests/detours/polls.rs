@@ -111,6 +111,19 @@ fn hubs_that_are_slow_but_never_late_are_left() {
 }
 
 #[test]
+fn one_slow_hub_in_each_block_leaves_nine_scans_in_ten_as_quick() {
+    let (mut fleet, calm) = scanning(2);
+    fleet.watch(1000);
+    for block in 0..fleet.grid.blocks() {
+        fleet.world.network.lag[usize::from(fleet.grid.block_members(block)[0])] = ms(8);
+    }
+    fleet.watch(4000);
+    let waits = fleet.scans(3000);
+    let p90 = waits[waits.len() * 9 / 10];
+    assert!(p90 <= calm, "{p90:?} against {calm:?}");
+}
+
+#[test]
 fn scanners_whose_hubs_no_voter_answers_turn_to_others() {
     let (mut fleet, _) = scanning(2);
     let hubs = fleet.hubs();
@@ -214,8 +227,8 @@ fn cutters_that_stifle_their_rounds_make_no_update_overdue() {
     fleet.finish();
 }
 
-#[test]
-fn a_scanner_from_which_the_nearest_collectors_keep_certificates_gets_them_from_others() {
+/// X's longest scan while the nearest collectors keep certificates from it, and the longest before.
+fn without_near_certificates() -> (Duration, Duration) {
     let (mut fleet, calm) = scanning(2);
     let is_near = |id: NodeId| usize::from(id) > MEMBERS / 2;
     fleet.drop_if(move |from, to, it| to == X && is_near(from) && it.kind() == "certificate");
@@ -225,8 +238,21 @@ fn a_scanner_from_which_the_nearest_collectors_keep_certificates_gets_them_from_
     let scans = fleet.world.clients.operations[first..].iter();
     let scans = scans.filter(|op| op.node == X && op.value.is_none());
     let longest = scans.filter_map(|op| Some(op.answer.as_ref()?.at - op.start)).max().unwrap();
+    (longest, calm)
+}
+
+#[test]
+fn a_scanner_from_which_the_nearest_collectors_keep_certificates_gets_them_from_others() {
+    let (longest, calm) = without_near_certificates();
     // By way of another region, a certificate takes one round trip more, and no timeout.
     assert!(longest < calm + ms(20), "{longest:?} against {calm:?}");
+}
+
+#[test]
+#[should_panic(expected = "against")]
+fn known_issue_withheld_certificates_slow_a_scanner_by_over_half() {
+    let (longest, calm) = without_near_certificates();
+    assert!(longest < calm * 3 / 2, "{longest:?} against {calm:?}");
 }
 
 #[test]
