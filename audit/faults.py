@@ -178,7 +178,9 @@ class Faults:
         self.stop(nodes := await self.pick(self.spare))
         for node in nodes:
             data = bytearray((log := self.fleet.site(node) / "data/log").read_bytes())
-            data[self.rng.randrange(used_bytes(bytes(data)))] ^= 1 << self.rng.randrange(8)
+            # Each write begins a new block, and the sectors between writes are not in use.
+            stamped = [at for at in range(512, len(data), 512) if data.startswith(data[64:72], at)]
+            data[self.rng.choice([0, *stamped]) + self.rng.randrange(512)] ^= 1 << self.rng.randrange(8)
             log.write_bytes(data)
         self.fleet.start(nodes)
 

@@ -51,7 +51,11 @@ async fn a_file_that_cannot_be_read_is_repaired() {
 
 #[tokio::test]
 async fn a_full_disk_or_a_failed_fsync_stops_the_node_before_it_votes() {
-    for (fault, cause) in [("full", "No space left on device"), ("fsync", "fsync failed")] {
+    for (fault, cause) in [
+        ("full", "No space left on device"),
+        ("fsync", "fsync failed"),
+        ("unsynced", "fsync failed"),
+    ] {
         let (mut cluster, faults) = with_faulty_disk(3).await;
         // From here on, every quorum needs the faulty node.
         cluster.kill(2);
@@ -66,6 +70,31 @@ async fn a_full_disk_or_a_failed_fsync_stops_the_node_before_it_votes() {
         assert_eq!(cluster.scan(3).await[0], "saved");
         assert_eq!(cluster.metric(3, "stillframe_disk_damaged").await, 0.0);
     }
+}
+
+#[tokio::test]
+async fn a_disk_that_refuses_direct_writes_is_written_through_the_page_cache() {
+    let (mut cluster, faults) = with_faulty_disk(3).await;
+    cluster.kill(2);
+    fs::write(faults.join("align"), "").unwrap();
+    cluster.update(0, "rests on that disk").await;
+    cluster.kill(3);
+    start_faulty(&mut cluster, 3);
+    cluster.ready(3).await;
+    assert_eq!(cluster.scan(3).await[0], "rests on that disk");
+}
+
+#[tokio::test]
+async fn a_write_that_left_its_block_unreadable_is_a_torn_tail() {
+    let (mut cluster, faults) = with_faulty_disk(3).await;
+    cluster.kill(2);
+    cluster.update(0, "saved").await;
+    cluster.kill(3);
+    let end = recover(&fs::read(cluster.log_file(3)).unwrap()).unwrap().end;
+    fs::write(faults.join("log"), vec![0; end.next_multiple_of(4096)]).unwrap();
+    start_faulty(&mut cluster, 3);
+    cluster.ready(3).await;
+    assert_eq!(cluster.metric(3, "stillframe_disk_damaged").await, 0.0);
 }
 
 #[tokio::test]
@@ -89,8 +118,8 @@ async fn a_flipped_bit_is_repaired_from_peers() {
     cluster.update(3, "intact").await;
     cluster.kill(3);
     let mut log = fs::read(cluster.log_file(3)).unwrap();
-    let at = log.iter().rposition(|byte| *byte != 0).unwrap() / 2;
-    log[at] ^= 4;
+    // In the first record. Halfway through the file may be between two groups.
+    log[130] ^= 4;
     fs::write(cluster.log_file(3), log).unwrap();
 
     cluster.start_all().await;

@@ -10,7 +10,8 @@ use stillframe_core::Message;
 use stillframe_core::members::Members;
 use stillframe_history::{Assumptions, History, check};
 use stillframe_node::provision::create_cluster;
-use stillframe_node::store::format::{Header, Identity, recover};
+use stillframe_node::store::format::{Identity, recover_beside};
+use stillframe_node::store::{Locked, Log};
 
 use crate::nodes::Testbed;
 use crate::script::Script;
@@ -28,30 +29,30 @@ pub fn message(input: &[u8]) {
 
 /// A damaged log yields some first records exactly as they were written, or nothing.
 pub fn store(input: &[u8]) {
-    const MASK: u8 = 0xb7;
-    static LOG: LazyLock<(Vec<Vec<u8>>, Vec<u8>)> = LazyLock::new(|| {
-        let header =
-            Header { identity: Identity { cluster: [1; 16], member: [2; 32] }, salt: [3; 16] };
-        let mut log = header.encode();
-        for at in 0..6 {
-            let record = vec![at + 1; usize::from(at) * 90];
-            let bytes = [header.prefix(log.len() as u64, &record), record].concat();
-            log.extend(bytes.iter().map(|byte| byte ^ MASK));
-            log.extend(header.salt.iter().filter(|_| at % 2 == 1));
-        }
-        for sector in [512, 1024, 1536] {
-            log.splice(sector..sector, header.stamp().iter().copied());
-        }
-        log.extend([0; 600]);
-        let records = recover(&log).expect("it is sound").records;
-        assert_eq!(records.len(), 6);
-        (records, log)
+    static LOG: LazyLock<(Vec<Vec<u8>>, [Vec<u8>; 3])> = LazyLock::new(|| {
+        let folder = tempfile::tempdir().expect("there is a folder for temporary files");
+        let read = |name| std::fs::read(folder.path().join(name)).expect("it was written");
+        let records = Vec::from_iter((0..6).map(|at| vec![at + 1; usize::from(at) * 90]));
+        let identity = Identity { cluster: [1; 16], member: [2; 32] };
+        let create = |data| Log::create(data, identity, &[&records[0], &records[1]]);
+        let mut log = Locked::take(folder.path()).and_then(create).expect("the disk has room");
+        let receipts = [2, 4].map(|at| {
+            log.commit(false, &[&records[at], &records[at + 1]]).expect("the disk has room");
+            read("receipt")
+        });
+        let [earlier, receipt] = receipts;
+        assert_eq!(recover_beside(&read("log"), &receipt).expect("it is sound").records, records);
+        (records, [read("log"), earlier, receipt])
     });
-    let (records, log) = &*LOG;
+    let (records, [log, earlier, receipt]) = &*LOG;
     let bytes = Script(input).damaged(&[log]);
-    if let Ok(found) = recover(&bytes) {
-        assert_eq!(found.records, records[..found.records.len()]);
-        assert!(found.synced <= found.end && found.end <= bytes.len());
+    for receipt in [&Vec::new(), earlier, receipt] {
+        if let Ok(found) = recover_beside(&bytes, receipt) {
+            assert_eq!(found.records, records[..found.records.len()]);
+            assert!(
+                found.confirmed.is_none_or(|it| it.end <= found.end) && found.end <= bytes.len()
+            );
+        }
     }
 }
 

@@ -41,13 +41,13 @@ pub fn begin_restart(config: &Config, from: Option<&Snapshot>) -> Result<bool> {
     let data = Locked::take(&folder.data())?;
     let mut held = data.read(identity)?;
     let records = match &mut held {
-        Held::Whole(found, _) => std::mem::take(&mut found.records),
+        Held::Whole(found) => std::mem::take(&mut found.records),
         Held::Nothing | Held::Damaged(_) => Vec::new(),
     };
     let cause = match restart_record(roster, from, records, read_proof(folder)) {
         Ok(record) => {
             match held {
-                Held::Whole(..) => _ = data.keep_copy("log.before-restart")?,
+                Held::Whole(_) => _ = data.keep_copy("log.before-restart")?,
                 Held::Damaged(_) => _ = data.set_aside()?,
                 Held::Nothing => {}
             }

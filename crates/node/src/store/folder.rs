@@ -10,7 +10,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use stillframe_config::keys::random;
 
-use super::format::{Header, Identity, Recovered, Unreadable, recover};
+use super::format::{Header, Identity, Recovered, Unreadable, recover_beside};
 use super::receipt::Receipt;
 use super::tail::Tail;
 
@@ -33,13 +33,13 @@ pub enum Held {
     Nothing,
     /// With the cause.
     Damaged(String),
-    /// With the file's bytes.
-    Whole(Recovered, Vec<u8>),
+    Whole(Recovered),
 }
 
 impl Locked {
     pub fn take(path: &Path) -> Result<Self> {
         let shown = path.display();
+        let shut = || format!("cannot open {shown}");
         let open = || {
             fs::create_dir_all(path)?;
             match File::open(path.join(".."))?.sync_all() {
@@ -49,11 +49,15 @@ impl Locked {
                 }
                 outcome => outcome?,
             }
-            io::Result::Ok((File::open(path)?, Receipt::open(path)?))
+            File::open(path)
         };
-        let (handle, receipt) = open().with_context(|| format!("cannot open {shown}"))?;
+        let handle = open().with_context(shut)?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), handle, receipt }),
+            Ok(()) => Ok(Self {
+                path: path.into(),
+                handle,
+                receipt: Receipt::open(path).with_context(shut)?,
+            }),
             Err(TryLockError::WouldBlock) => {
                 bail!("another process is using {shown}: stop it, or give this node its own folder")
             }
@@ -74,10 +78,12 @@ impl Locked {
             Err(error) if is_damage(&error) => Some(error.to_string()),
             Err(error) => return Err(error).context(format!("cannot read {shown}")),
         };
-        match self.recover(&bytes) {
+        match recover_beside(&bytes, &self.receipt.found) {
             Ok(found) => {
                 check_identity(found.header.identity, identity, &self.path)?;
-                Ok(read_error.map_or(Held::Whole(found, bytes), Held::Damaged))
+                // A sector that was being written when the power went may be unreadable.
+                let is_whole = found.confirmed.is_some();
+                Ok(read_error.filter(|_| !is_whole).map_or(Held::Whole(found), Held::Damaged))
             }
             Err(cause @ Unreadable::Version(_)) => {
                 bail!("cannot use {shown}: {cause}: run the version that wrote it, or a newer one")
@@ -89,14 +95,6 @@ impl Locked {
                 Ok(Held::Damaged(read_error.unwrap_or(cause.to_string())))
             }
         }
-    }
-
-    fn recover(&self, bytes: &[u8]) -> Result<Recovered, Unreadable> {
-        let found = recover(bytes)?;
-        if (found.end as u64) < self.receipt.read(&found.header) {
-            return Err(Unreadable::Damaged { identity: found.header.identity, offset: found.end });
-        }
-        Ok(found)
     }
 
     /// Makes a log of `records` and puts it in the old one's place, atomically.

@@ -1,44 +1,49 @@
 //! The log's bytes, and how they are read back after a crash.
 //!
 //! ```text
-//! log    = header group+ zero*, with a stamp:8 at the start of each sector but the first
+//! log    = header group (gap group)* zero*, with a stamp:8 at the start of each sector but the first
 //! header = magic version:u32 cluster:16 member:32 salt:16 checksum:16
 //! group  = record* salt
 //! record = length:u64 checksum:16 bytes
+//! gap    = anything, up to the next block
 //!
 //! receipt = synced:u64 checksum:16
 //! ```
 //!
-//! A group is what one sync covers, and the next is begun only after that sync. The salt, which
-//! marks a group's end, is random for each file and never leaves it, so no client's value can pass
-//! for it. A file gets its name only once its first group is durable.
+//! A group is what one sync covers. It has blocks of its own, so a write that a power cut spoils
+//! takes nothing older with it. The salt, which marks a group's end, is random for each file and
+//! never leaves it, so no client's value can pass for it. A file gets its name only once its first
+//! group is durable.
 //!
 //! A log is written over an older one. The stamp is a part of the salt, and a sector without it
-//! counts as zeros. Format 2 has no stamps, and is otherwise the same.
+//! counts as zeros. Records are masked so that they do not look like that themselves.
 //!
-//! A power cut may keep any of the last group's sectors, and the others read as zeros. Records are
-//! masked so that they do not look like that themselves. At the first thing that does not parse:
+//! Once a group is synced the receipt is, and only then does anything rest on the group, or the next
+//! begin. So a power cut can spoil one of the two, in any way. At the first thing that does not parse:
 //!
-//! | Where it is                                   | Cause         | Action                |
-//! |-----------------------------------------------|---------------|-----------------------|
-//! | The header or the first group                 | damage        | trust nothing         |
-//! | A group with no end mark                      | torn or none  | keep what precedes it |
-//! | The last group, which lacks a sector          | torn          | keep what precedes it |
-//! | The last group, which has all of its sectors  | damage        | trust nothing         |
-//! | A group that anything follows                 | damage        | trust nothing         |
+//! | Where it is                                    | Cause         | Action                |
+//! |------------------------------------------------|---------------|-----------------------|
+//! | The header, the first group, or what the receipt covers | damage | trust nothing       |
+//! | After a whole group, and only zeros follow     | none          | keep what precedes it |
+//! | The last group, if the receipt names the one before | torn     | keep what precedes it |
+//! | Anywhere else                                  | damage        | trust nothing         |
 //!
-//! Whatever it looks like, a log that ends before its receipt says is damaged too.
+//! Formats 2 and 3 have no gaps, and format 2 has no stamps. Their receipts were never synced and may
+//! say too little, so their last group is torn if it lacks its end mark or a whole sector.
 
 const MAGIC: &[u8; 12] = b"stillframe\0\n";
 
 /// Every version keeps the header's layout, so that a newer file is never mistaken for damage.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
+const GAPLESS_VERSION: u32 = 3;
 const UNSTAMPED_VERSION: u32 = 2;
 
 const HEADER_BYTES: usize = 96;
 const CHECKSUM_BYTES: usize = 16;
 pub(super) const RECEIPT_BYTES: usize = size_of::<u64>() + CHECKSUM_BYTES;
 pub(super) const SECTOR_BYTES: usize = 512;
+/// The most that a disk spoils around a sector that it is writing, whatever size it reports.
+pub(super) const BLOCK_BYTES: usize = 4096;
 pub(super) const STAMP_BYTES: usize = 8;
 /// A stamp with this many bits wrong still counts, so that a flip cannot pass for a lost sector.
 const STAMP_FLIPS_MAX: u32 = 4;
@@ -64,6 +69,11 @@ impl Layout {
 
     pub fn content_bytes(self, file: usize) -> usize {
         file - file.saturating_sub(1) / SECTOR_BYTES * self.stamp_bytes
+    }
+
+    /// Where in the contents the first block begins that holds none of their first `end` bytes.
+    fn next_block(self, end: usize) -> usize {
+        self.content_bytes(self.file_bytes(end).next_multiple_of(BLOCK_BYTES))
     }
 
     fn contents(self, file: &[u8], stamp: &[u8]) -> Vec<u8> {
@@ -144,9 +154,9 @@ impl Header {
         [&synced[..], &checksum(&[b"receipt", &self.salt, &synced])].concat()
     }
 
-    pub(super) fn decode_receipt(&self, bytes: &[u8]) -> Option<u64> {
+    fn decode_receipt(&self, bytes: &[u8]) -> Option<u64> {
         let synced = u64::from_le_bytes(*bytes.first_chunk()?);
-        (bytes == self.encode_receipt(synced)).then_some(synced)
+        bytes.starts_with(&self.encode_receipt(synced)).then_some(synced)
     }
 
     /// The intact record at `offset`, and where it ends.
@@ -160,11 +170,11 @@ impl Header {
         is_intact.then_some((record, offset + prefix.len() + length))
     }
 
-    /// Whether the group that begins at `start` could be the last, and only partly written.
+    /// Whether the group that begins at `start`, in a log with no gaps, could be the last, and only
+    /// partly written.
     fn is_torn(&self, bytes: &[u8], start: usize, layout: Layout) -> bool {
         let Some(length) = memchr::memmem::find(&bytes[start..], &self.salt) else { return true };
         let (group, rest) = bytes[start..].split_at(length);
-        let is_blank = |bytes: &[u8]| bytes.iter().all(|byte| *byte == 0);
         // The group's first sector also holds the end of the one before, which stays either way.
         let first_byte = layout.file_bytes(start + 1) - 1;
         let (first, others) = group.split_at(length.min(SECTOR_BYTES - first_byte % SECTOR_BYTES));
@@ -178,59 +188,87 @@ pub struct Recovered {
     pub version: u32,
     pub header: Header,
     pub records: Vec<Vec<u8>>,
-    /// The bytes before this offset are known to have been synced.
-    pub synced: usize,
     /// The bytes from this offset on are unused or a torn tail.
     pub end: usize,
-    /// Whether a group's end mark is the last thing before `end`.
-    pub ends_in_mark: bool,
     pub has_torn_tail: bool,
+    /// `None` if the receipt is of no use, or is more than a group behind.
+    pub confirmed: Option<Confirmed>,
+}
+
+/// The part of a log that its receipt covers. Nothing rests on what follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Confirmed {
+    pub end: usize,
+    pub records: usize,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unreadable {
     #[error("its header is damaged")]
     Header,
-    #[error("it is in format {0}, and this program reads only format {VERSION} and format 2")]
+    #[error(
+        "it is in format {0}, and this program reads only format {VERSION} and formats 2 and 3"
+    )]
     Version(u32),
     #[error("synced data at byte {offset} fails its checksum")]
     Damaged { identity: Identity, offset: usize },
 }
 
-/// Reads a whole log.
+/// Reads a whole log that has no receipt.
 pub fn recover(file: &[u8]) -> Result<Recovered, Unreadable> {
+    recover_beside(file, &[])
+}
+
+/// Reads a whole log. A receipt that is garbled, or is for another log, says nothing.
+pub fn recover_beside(file: &[u8], receipt: &[u8]) -> Result<Recovered, Unreadable> {
     let (version, header) = Header::decode(file).ok_or(Unreadable::Header)?;
     let layout = match version {
-        VERSION => Layout::STAMPED,
+        VERSION | GAPLESS_VERSION => Layout::STAMPED,
         UNSTAMPED_VERSION => Layout { stamp_bytes: 0 },
         _ => return Err(Unreadable::Version(version)),
     };
+    let (has_gaps, receipt) = (version == VERSION, header.decode_receipt(receipt));
     let bytes = &layout.contents(file, header.stamp())[..];
+    let after_gap = |end| match has_gaps {
+        true => layout.next_block(end).min(bytes.len()),
+        false => end,
+    };
+    // Where each whole group ends, where the one after them begins, and how much of that is intact.
+    let (mut groups, mut start, mut at) = (Vec::new(), HEADER_BYTES, HEADER_BYTES);
     let (mut records, mut end) = (Vec::new(), HEADER_BYTES);
-    // Where the last whole group begins, and where the one after it does.
-    let (mut synced, mut start) = (end, end);
     loop {
-        if bytes[end..].starts_with(&header.salt) {
-            end += header.salt.len();
-            (synced, start) = (start, end);
-        } else if let Some((record, next)) = header.record(bytes, end) {
+        if bytes[at..].starts_with(&header.salt) {
+            end = at + header.salt.len();
+            groups.push(Confirmed { end: layout.file_bytes(end), records: records.len() });
+            start = after_gap(end);
+            at = start;
+        } else if let Some((record, next)) = header.record(bytes, at) {
             records.push(record);
-            end = next;
-        } else if start > HEADER_BYTES && header.is_torn(bytes, start, layout) {
-            // The first group was durable before the file had its name.
-            let synced = if synced == HEADER_BYTES { start } else { synced };
-            return Ok(Recovered {
-                version,
-                header,
-                records,
-                synced: layout.file_bytes(synced),
-                end: layout.file_bytes(end),
-                ends_in_mark: end == start,
-                has_torn_tail: bytes[end..].iter().any(|byte| *byte != 0),
-            });
+            (at, end) = (next, next);
         } else {
-            let offset = layout.file_bytes(end);
-            return Err(Unreadable::Damaged { identity: header.identity, offset });
+            break;
         }
     }
+
+    let (end, has_torn_tail) = (layout.file_bytes(end), !is_blank(&bytes[start..]));
+    let unconfirmed_max = usize::from(!has_torn_tail);
+    let mut last = groups.iter().rev().take(1 + unconfirmed_max);
+    let confirmed = last.find(|group| has_gaps && Some(group.end as u64) == receipt).copied();
+    let is_tail_harmless = || match has_gaps {
+        true if !has_torn_tail => true,
+        true => {
+            let mark = memchr::memmem::find(&bytes[start..], &header.salt);
+            let is_last = |mark| is_blank(&bytes[after_gap(start + mark + header.salt.len())..]);
+            confirmed.is_some() && mark.is_none_or(is_last)
+        }
+        false => header.is_torn(bytes, start, layout),
+    };
+    if groups.is_empty() || receipt.is_some_and(|it| it > end as u64) || !is_tail_harmless() {
+        return Err(Unreadable::Damaged { identity: header.identity, offset: end });
+    }
+    Ok(Recovered { version, header, records, end, has_torn_tail, confirmed })
+}
+
+fn is_blank(bytes: &[u8]) -> bool {
+    bytes.iter().all(|byte| *byte == 0)
 }

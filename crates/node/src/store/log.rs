@@ -1,9 +1,11 @@
 //! The log of a running node. Every call blocks.
 
+use std::io;
+
 use anyhow::{Context, Result};
 
 use super::folder::{DAMAGED, Held, Locked};
-use super::format::{Identity, VERSION};
+use super::format::Identity;
 use super::tail::Tail;
 
 /// After any error, the log must not be used again.
@@ -23,12 +25,23 @@ pub enum Found {
 impl Log {
     pub fn create(folder: Locked, identity: Identity, records: &[&[u8]]) -> Result<Self> {
         let tail = folder.replace(identity, records).with_context(|| folder.failure())?;
-        Ok(Self { folder, tail })
+        Self::begin(folder, tail)
+    }
+
+    fn begin(folder: Locked, tail: Tail) -> Result<Self> {
+        let mut log = Self { folder, tail };
+        log.confirm().with_context(|| log.folder.failure())?;
+        Ok(log)
+    }
+
+    fn confirm(&mut self) -> io::Result<()> {
+        self.tail.written += self.folder.receipt.write(&self.tail.header, self.tail.end)?;
+        Ok(())
     }
 
     pub fn open(folder: Locked, identity: Identity) -> Result<(Self, Found)> {
-        let (found, bytes) = match folder.read(identity)? {
-            Held::Whole(found, bytes) => (found, bytes),
+        let found = match folder.read(identity)? {
+            Held::Whole(found) => found,
             Held::Nothing => {
                 return Ok((Self::create(folder, identity, &[])?, Found::Records(Vec::new())));
             }
@@ -45,13 +58,15 @@ impl Log {
         if found.has_torn_tail {
             tracing::info!("dropped the end of the log, which a crash left unsynced");
         }
-        let tail = if found.header.identity == identity && found.version == VERSION {
-            Tail::resume(&folder.log(), &bytes, &found)
+        let tail = if let Some(confirmed) = found.confirmed
+            && found.header.identity == identity
+        {
+            Tail::resume(&folder.log(), &found, confirmed)
         } else {
             folder.replace(identity, &found.records.iter().map(Vec::as_slice).collect::<Vec<_>>())
         };
         let tail = tail.with_context(|| folder.failure())?;
-        Ok((Self { folder, tail }, Found::Records(found.records)))
+        Ok((Self::begin(folder, tail)?, Found::Records(found.records)))
     }
 
     /// Reports a log whose records the core cannot use, and copies it. The log itself stays until
@@ -67,7 +82,7 @@ impl Log {
         Ok(())
     }
 
-    /// Makes `records` durable with one sync: after all earlier ones or, as a checkpoint, in their
+    /// Makes `records` durable as one group: after all earlier ones or, as a checkpoint, in their
     /// place. Returns the number of bytes written.
     pub fn commit(&mut self, checkpoint: bool, records: &[&[u8]]) -> Result<u64> {
         let outcome = if checkpoint {
@@ -76,8 +91,7 @@ impl Log {
         } else {
             self.tail.commit(records)
         };
-        let note = |()| self.folder.receipt.write(&self.tail.header, self.tail.end());
-        outcome.and_then(note).with_context(|| self.folder.failure())?;
+        outcome.and_then(|()| self.confirm()).with_context(|| self.folder.failure())?;
         Ok(std::mem::take(&mut self.tail.written))
     }
 

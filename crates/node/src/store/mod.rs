@@ -1,5 +1,6 @@
 //! Keeps the core's records on disk, on a thread of its own, so that a slow disk delays only votes.
 
+mod direct;
 mod folder;
 pub mod format;
 mod log;
@@ -88,7 +89,7 @@ impl Drop for Store {
     }
 }
 
-/// Commits all that is waiting with one sync, over and over, until the first failure.
+/// Commits all that is waiting as one group, over and over, until the first failure.
 fn commit_all(mut log: Log, shared: &Shared, metrics: &DiskMetrics, waker: &Waker) {
     loop {
         let mut mailbox = shared.mailbox.lock();

@@ -1,41 +1,44 @@
 //! Remembers how far the log was synced, so that a synced group that has lost a sector cannot pass
-//! for a torn one.
-//!
-//! The receipt is written after each sync and is never synced itself. So it can say too little, as
-//! after a power cut, but never too much.
+//! for a torn one. It is synced after each group, before anything rests on that.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use super::format::{Header, RECEIPT_BYTES};
+use super::direct::{Direct, aligned};
+use super::format::{BLOCK_BYTES, Header, RECEIPT_BYTES};
 
 const NAME: &str = "receipt";
 
-pub struct Receipt(File);
+pub struct Receipt {
+    disk: Direct,
+    is_written: bool,
+    /// What it held when it was opened.
+    pub found: [u8; RECEIPT_BYTES],
+}
 
 impl Receipt {
     pub fn open(folder: &Path) -> io::Result<Self> {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let file = options.open(folder.join(NAME))?;
+        let (file, mut found) = (options.open(folder.join(NAME))?, [0; RECEIPT_BYTES]);
         // The kernel must read a block to change a part of it, so a bad one would fail every write.
-        if file.read_at(&mut [0], 0).is_err() {
+        if file.read_exact_at(&mut found, 0).is_err() {
             file.set_len(0)?;
         }
-        Ok(Self(file))
+        Ok(Self { disk: Direct::new(file), is_written: false, found })
     }
 
-    /// How many bytes of the log with that header were synced. A receipt that is unreadable, or is
-    /// for another log, says nothing.
-    pub fn read(&self, header: &Header) -> u64 {
-        let mut bytes = [0; RECEIPT_BYTES];
-        let is_read = self.0.read_exact_at(&mut bytes, 0).is_ok();
-        header.decode_receipt(&bytes).filter(|_| is_read).unwrap_or(0)
-    }
-
-    pub fn write(&self, header: &Header, synced: u64) -> io::Result<()> {
-        self.0.write_all_at(&header.encode_receipt(synced), 0)
+    /// Returns the number of bytes written.
+    pub fn write(&mut self, header: &Header, synced: u64) -> io::Result<u64> {
+        let mut memory = [0; 2 * BLOCK_BYTES];
+        // ext4 pads each write at a file's end to a whole block, so the file is made that long.
+        let length = if self.is_written { self.disk.unit_bytes } else { BLOCK_BYTES };
+        let bytes = &mut aligned(&mut memory)[..length];
+        bytes[..RECEIPT_BYTES].copy_from_slice(&header.encode_receipt(synced));
+        self.disk.write(bytes, 0)?;
+        self.is_written = true;
+        self.disk.sync().map(|()| bytes.len() as u64)
     }
 }

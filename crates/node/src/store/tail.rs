@@ -1,28 +1,24 @@
-//! Appends groups to a log file, in whole blocks, past the page cache and over blocks that have been
-//! written before. A sync then leaves the file system nothing to journal: see `journal/store.md`.
+//! Appends groups to a log file, each from a new block, and over blocks that have been written
+//! before. A sync then leaves the file system nothing to journal: see `journal/store.md`.
 
 use std::fs::{File, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_setfl, statx};
+use super::direct::{Direct, aligned};
+use super::format::{BLOCK_BYTES, Confirmed, Header, Layout, MASK, Recovered, SECTOR_BYTES};
 
-use super::format::{Header, Layout, MASK, Recovered, SECTOR_BYTES};
-
-/// Direct writes must be aligned, in the file and in memory, and this suits every disk.
-const BLOCK_BYTES_MAX: usize = 4096;
 const BUFFER_BYTES: usize = 256 << 10;
 
 pub struct Tail {
-    file: File,
+    disk: Direct,
     pub header: Header,
-    block_bytes: usize,
     /// Has an aligned stretch that holds `filled` bytes, which belong at `offset` in the file.
-    /// The last block is written again as it fills up.
     memory: Vec<u8>,
     filled: usize,
     offset: u64,
+    /// Where the last group ends.
+    pub end: u64,
     pub size: u64,
     /// Counts the bytes given to the disk.
     pub written: u64,
@@ -30,44 +26,34 @@ pub struct Tail {
 
 impl Tail {
     pub fn new(file: File, header: Header) -> io::Result<Self> {
-        // These are only for speed and wear, and some file systems do not have them.
-        fcntl_setfl(&file, OFlags::DIRECT).ok();
-        let block_bytes = match statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN) {
-            Ok(told) if told.stx_dio_offset_align as usize == SECTOR_BYTES => SECTOR_BYTES,
-            _ => BLOCK_BYTES_MAX,
-        };
-        let (memory, size) = (vec![0; BUFFER_BYTES + BLOCK_BYTES_MAX], file.metadata()?.len());
-        Ok(Self { file, header, block_bytes, memory, filled: 0, offset: 0, size, written: 0 })
+        let (memory, size) = (vec![0; BUFFER_BYTES + BLOCK_BYTES], file.metadata()?.len());
+        let disk = Direct::new(file);
+        Ok(Self { disk, header, memory, filled: 0, offset: 0, end: 0, size, written: 0 })
     }
 
-    /// Carries on where `found` ends in `bytes`.
-    pub fn resume(path: &Path, bytes: &[u8], found: &Recovered) -> io::Result<Self> {
+    /// Carries on after `found`, and writes to no block of the part that is `confirmed`.
+    pub fn resume(path: &Path, found: &Recovered, confirmed: Confirmed) -> io::Result<Self> {
         let file = OpenOptions::new().write(true).open(path)?;
-        file.set_len(found.end as u64)?;
-        let mut tail = Self::new(file, found.header)?;
+        let offset = confirmed.end.next_multiple_of(BLOCK_BYTES) as u64;
+        file.set_len(offset)?;
+        let mut tail = Self { offset, end: confirmed.end as u64, ..Self::new(file, found.header)? };
         // The torn tail must be gone for good before anything takes its place.
-        tail.sync()?;
+        tail.disk.sync()?;
         // After a failed fsync the kernel may show bytes that it will never write. Writing them
         // again is the only way to be sure of them.
-        let start = found.synced - found.synced % tail.block_bytes;
-        tail.offset = start as u64;
-        for sector in bytes[start..found.end].chunks(SECTOR_BYTES) {
-            tail.put_in_sector(sector, 0)?;
+        let rest = Vec::from_iter(found.records[confirmed.records..].iter().map(Vec::as_slice));
+        if !rest.is_empty() {
+            tail.commit(&rest)?;
         }
-        if !found.ends_in_mark {
-            tail.put(&found.header.salt, 0)?;
-        }
-        tail.write_out()?;
-        tail.sync()?;
         Ok(tail)
     }
 
     /// Gives back the room that a log as long as this one would not need.
     pub fn retire(self) -> io::Result<()> {
-        self.file.set_len(self.size.min((2 * self.end()).next_multiple_of(BLOCK_BYTES_MAX as u64)))
+        self.disk.file.set_len(self.size.min((2 * self.end).next_multiple_of(BLOCK_BYTES as u64)))
     }
 
-    pub fn end(&self) -> u64 {
+    fn position(&self) -> u64 {
         self.offset + self.filled as u64
     }
 
@@ -75,26 +61,27 @@ impl Tail {
     pub fn commit(&mut self, records: &[&[u8]]) -> io::Result<()> {
         let (header, size) = (self.header, self.size);
         for record in records {
-            let offset = Layout::STAMPED.content_bytes(self.end() as usize);
+            let offset = Layout::STAMPED.content_bytes(self.position() as usize);
             self.put(&header.prefix(offset as u64, record), MASK)?;
             self.put(record, MASK)?;
         }
         self.put(&header.salt, 0)?;
+        self.end = self.position();
         self.write_out()?;
         if self.size > size {
             self.grow();
         }
-        self.sync()
+        self.disk.sync()
     }
 
     /// Writes zeros for the next groups to replace. If it cannot, their writes will say why.
     fn grow(&mut self) {
         // Logs fill at one rate, and a quorum must not wait for this at once.
-        let step = fastrand::usize(BUFFER_BYTES / 2..BUFFER_BYTES - BLOCK_BYTES_MAX);
+        let step = fastrand::usize(BUFFER_BYTES / 2..BUFFER_BYTES - BLOCK_BYTES);
         let size = self.size + (self.size / 2).min(step as u64);
-        let more = size.next_multiple_of(BLOCK_BYTES_MAX as u64) - self.size;
+        let more = size.next_multiple_of(BLOCK_BYTES as u64) - self.size;
         let mut zeros = vec![0; self.memory.len()];
-        if self.file.write_all_at(&aligned(&mut zeros)[..more as usize], self.size).is_ok() {
+        if self.disk.write(&aligned(&mut zeros)[..more as usize], self.size).is_ok() {
             self.size += more;
             self.written += more;
         }
@@ -103,7 +90,7 @@ impl Tail {
     pub fn put(&mut self, mut bytes: &[u8], mask: u8) -> io::Result<()> {
         let header = self.header;
         while !bytes.is_empty() {
-            if self.filled.is_multiple_of(SECTOR_BYTES) && self.end() > 0 {
+            if self.filled.is_multiple_of(SECTOR_BYTES) && self.position() > 0 {
                 self.put_in_sector(header.stamp(), 0)?;
             }
             let count = bytes.len().min(SECTOR_BYTES - self.filled % SECTOR_BYTES);
@@ -123,29 +110,16 @@ impl Tail {
         Ok(())
     }
 
-    /// Writes the buffer, and keeps the part of a block that it ends with.
+    /// Writes the buffer, and moves on to the next block.
     fn write_out(&mut self) -> io::Result<()> {
-        let blocks =
-            &mut aligned(&mut self.memory)[..self.filled.next_multiple_of(self.block_bytes)];
-        blocks[self.filled..].fill(0);
-        self.file.write_all_at(blocks, self.offset)?;
-        self.written += blocks.len() as u64;
-        self.size = self.size.max(self.offset + blocks.len() as u64);
-        let whole = self.filled - self.filled % self.block_bytes;
-        blocks.copy_within(whole..self.filled, 0);
-        self.offset += whole as u64;
-        self.filled -= whole;
+        let length = self.filled.next_multiple_of(self.disk.unit_bytes);
+        let sectors = &mut aligned(&mut self.memory)[..length];
+        sectors[self.filled..].fill(0);
+        self.disk.write(sectors, self.offset)?;
+        self.written += length as u64;
+        self.size = self.size.max(self.offset + length as u64);
+        self.offset += length.next_multiple_of(BLOCK_BYTES) as u64;
+        self.filled = 0;
         Ok(())
     }
-
-    fn sync(&self) -> io::Result<()> {
-        let name =
-            |error: io::Error| io::Error::new(error.kind(), format!("fsync failed: {error}"));
-        self.file.sync_data().map_err(name)
-    }
-}
-
-fn aligned(memory: &mut [u8]) -> &mut [u8] {
-    let skip = memory.as_ptr().align_offset(BLOCK_BYTES_MAX);
-    &mut memory[skip..][..BUFFER_BYTES]
 }

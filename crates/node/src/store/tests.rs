@@ -5,7 +5,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use super::format::{Header, Identity, SECTOR_BYTES, STAMP_BYTES, recover};
+use super::format::{
+    BLOCK_BYTES, Header, Identity, SECTOR_BYTES, STAMP_BYTES, VERSION, recover, recover_beside,
+};
 use super::{Found, Locked, Log};
 
 const IDENTITY: Identity = Identity { cluster: [1; 16], member: [2; 32] };
@@ -25,6 +27,10 @@ enum Tear {
     Junk,
     /// Any of its bytes are lost, and so is its end mark.
     BytesAndMark,
+    /// Any of its bytes are wrong, with the stamps and the end mark in place.
+    Flips,
+    /// Any block that it touches is junk.
+    Blocks,
 }
 
 fn open(folder: &Path, identity: Identity) -> anyhow::Result<(Log, Found)> {
@@ -56,12 +62,13 @@ fn groups() -> impl Strategy<Value = Vec<Records>> {
     vec(vec(record, 1..3), 2..5)
 }
 
-/// Whether a node would find `log` damaged, beside the receipt in `folder`.
-fn is_damage(log: &[u8], folder: &Path) -> bool {
-    let copy = tempfile::tempdir().unwrap();
-    fs::write(copy.path().join("log"), log).unwrap();
-    fs::copy(folder.join("receipt"), copy.path().join("receipt")).unwrap();
-    open(copy.path(), IDENTITY).unwrap().1 == Found::Damage
+fn read(folder: &tempfile::TempDir, name: &str) -> Vec<u8> {
+    fs::read(folder.path().join(name)).unwrap()
+}
+
+/// Where the group after one that ends at `end` begins.
+fn after(end: usize) -> usize {
+    end.next_multiple_of(BLOCK_BYTES)
 }
 
 proptest! {
@@ -70,9 +77,10 @@ proptest! {
     #[test]
     fn a_cut_anywhere_keeps_every_group_before_it(groups in groups()) {
         let (_folder, bytes, ends) = written(&groups);
-        let all = groups.concat();
+        let (all, header) = (groups.concat(), recover(&bytes).unwrap().header);
         for cut in ends[0]..=ends[ends.len() - 1] {
-            let found = recover(&bytes[..cut]).unwrap();
+            let synced = ends.iter().rfind(|end| **end <= cut).unwrap();
+            let found = recover_beside(&bytes[..cut], &header.encode_receipt(*synced as u64)).unwrap();
             let whole = ends.iter().filter(|end| **end - MARK_BYTES <= cut).count();
             prop_assert!(found.records.len() >= groups[..whole].concat().len());
             prop_assert_eq!(&found.records, &all[..found.records.len()]);
@@ -82,22 +90,37 @@ proptest! {
     #[test]
     fn a_flipped_bit_is_damage_or_loses_nothing(groups in groups(), bit in 0..8u8) {
         let (folder, mut bytes, ends) = written(&groups);
-        let is_stamp = |at: &usize| *at >= SECTOR_BYTES && at % SECTOR_BYTES < STAMP_BYTES;
-        let mut contents = (0..ends[ends.len() - 1]).filter(|at| !is_stamp(at));
-        let last_mark = contents.nth_back(MARK_BYTES - 1).unwrap();
-        for at in 0..bytes.len().min(last_mark + 100) {
-            bytes[at] ^= 1u8 << bit;
-            let found = recover(&bytes);
-            if at < last_mark && !is_stamp(&at) {
-                // A flip that blanks the last group's only byte in a sector is just what a tear leaves.
-                let could_be_torn = at == ends[ends.len() - 2] && (at + 1) % SECTOR_BYTES == 0 && bytes[at] == 0;
-                let is_noticed = found.is_err() || (could_be_torn && is_damage(&bytes, folder.path()));
-                prop_assert!(is_noticed, "a flip at byte {at} went unnoticed");
-            } else {
-                prop_assert_eq!(found.unwrap().records, groups.concat());
+        let is_stamp = |at: usize| at >= SECTOR_BYTES && at % SECTOR_BYTES < STAMP_BYTES;
+        let (receipt, mut start) = (read(&folder, "receipt"), 0);
+        for end in ends {
+            for at in start..after(end).min(end + 100) {
+                bytes[at] ^= 1u8 << bit;
+                for found in [recover(&bytes), recover_beside(&bytes, &receipt)] {
+                    if at < end && !is_stamp(at) {
+                        prop_assert!(found.is_err(), "a flip at byte {at} went unnoticed");
+                    } else {
+                        prop_assert_eq!(found.unwrap().records, groups.concat());
+                    }
+                }
+                bytes[at] ^= 1u8 << bit;
             }
-            bytes[at] ^= 1u8 << bit;
+            start = after(end);
         }
+    }
+
+    #[test]
+    fn no_write_touches_a_block_that_holds_synced_bytes(groups in groups()) {
+        let (folder, ..) = written(&groups[..1]);
+        for group in &groups[1..] {
+            // What is written again, even with the same bytes, loses this.
+            let mut before = read(&folder, "log");
+            let end = recover(&before).unwrap().end;
+            before[end..after(end)].fill(0x55);
+            fs::write(folder.path().join("log"), &before).unwrap();
+            commit(&mut open(folder.path(), IDENTITY).unwrap().0, false, group);
+            prop_assert!(read(&folder, "log").starts_with(&before[..after(end)]));
+        }
+        prop_assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Records(groups.concat()));
     }
 
     #[test]
@@ -105,9 +128,9 @@ proptest! {
         groups in groups(),
         holes in vec(any::<Index>(), 1..6),
     ) {
-        for tear in [Tear::Sectors, Tear::Junk, Tear::BytesAndMark] {
+        for tear in [Tear::Sectors, Tear::Junk, Tear::BytesAndMark, Tear::Flips, Tear::Blocks] {
             let (folder, mut bytes, ends) = written(&groups);
-            let (start, end) = (ends[ends.len() - 2], ends[ends.len() - 1]);
+            let (start, end) = (after(ends[ends.len() - 2]), ends[ends.len() - 1]);
             for at in holes.iter().map(|hole| start + hole.index(end - start)) {
                 let sector = at - at % SECTOR_BYTES;
                 match tear {
@@ -116,6 +139,10 @@ proptest! {
                     Tear::BytesAndMark => {
                         bytes[at] = 0;
                         bytes[end - MARK_BYTES..].fill(0);
+                    }
+                    Tear::Flips => bytes[at] ^= 0x10,
+                    Tear::Blocks => {
+                        bytes[at - at % BLOCK_BYTES..][..BLOCK_BYTES].fill_with(|| fastrand::u8(..));
                     }
                 }
             }
@@ -144,6 +171,7 @@ proptest! {
         let (last, earlier) = groups.split_last().unwrap();
         earlier.iter().enumerate().for_each(|(at, group)| commit(&mut log, at == 0, group));
         let before = fs::read(folder.path().join("log")).unwrap();
+        let receipt = read(&folder, "receipt");
         commit(&mut log, false, last);
         let mut bytes = fs::read(folder.path().join("log")).unwrap();
         let unused = ends[groups.len() - 1].next_multiple_of(4096)..ends[ends.len() - 1];
@@ -151,12 +179,12 @@ proptest! {
         prop_assert_eq!(recover(&bytes).unwrap().records, groups.concat());
 
         // A power cut leaves any sectors as they were.
-        let (start, end) = (ends[groups.len() - 2], ends[groups.len() - 1]);
+        let (start, end) = (after(ends[groups.len() - 2]), ends[groups.len() - 1]);
         for sector in holes.iter().map(|hole| (start + hole.index(end - start)) / SECTOR_BYTES) {
             let sector = sector * SECTOR_BYTES..(sector + 1) * SECTOR_BYTES;
             bytes[sector.clone()].copy_from_slice(&before[sector]);
         }
-        let kept = recover(&bytes).unwrap().records;
+        let kept = recover_beside(&bytes, &receipt).unwrap().records;
         prop_assert!(kept.starts_with(&earlier.concat()) && groups.concat().starts_with(&kept));
     }
 
@@ -170,7 +198,9 @@ proptest! {
 #[test]
 fn a_lost_sector_before_the_last_group_is_damage() {
     let (_folder, bytes, ends) = written(&vec![vec![vec![1; 1500]]; 4]);
-    for sector in 0..ends[2] / SECTOR_BYTES {
+    let sectors =
+        |end: &usize| (end - end % BLOCK_BYTES) / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES);
+    for sector in ends[..3].iter().flat_map(sectors) {
         let mut bytes = bytes.clone();
         bytes[sector * SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
         assert!(recover(&bytes).is_err(), "sector {sector}");
@@ -181,12 +211,43 @@ fn a_lost_sector_before_the_last_group_is_damage() {
 fn a_lost_sector_or_end_of_the_last_synced_group_is_damage() {
     let groups = vec![vec![vec![1; 1500]]; 3];
     let ends = written(&groups).2;
-    for sector in ends[1] / SECTOR_BYTES..ends[2].div_ceil(SECTOR_BYTES) {
+    for sector in after(ends[1]) / SECTOR_BYTES..ends[2].div_ceil(SECTOR_BYTES) {
         for lost_bytes in [SECTOR_BYTES, usize::MAX] {
             let (folder, mut bytes, _) = written(&groups);
             bytes[sector * SECTOR_BYTES..].iter_mut().take(lost_bytes).for_each(|byte| *byte = 0);
             fs::write(folder.path().join("log"), bytes).unwrap();
             assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Damage, "sector {sector}");
+        }
+    }
+}
+
+#[test]
+fn a_lost_sector_is_damage_even_if_the_receipt_is_lost_or_old() {
+    let (folder, bytes, ends) = written(&vec![vec![vec![1; 1500]]; 3]);
+    let old = recover(&bytes).unwrap().header.encode_receipt(ends[0] as u64);
+    assert!(recover_beside(&bytes, &old).is_ok());
+    for sector in after(ends[1]) / SECTOR_BYTES..ends[2].div_ceil(SECTOR_BYTES) {
+        let mut bytes = bytes.clone();
+        bytes[sector * SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
+        assert!(recover(&bytes).is_err() && recover_beside(&bytes, &old).is_err(), "{sector}");
+        assert!(recover_beside(&bytes, &read(&folder, EARLIER_RECEIPT)).is_ok());
+    }
+}
+
+#[test]
+fn a_released_log_is_converted_whole_even_with_a_torn_tail() {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures");
+    for name in ["disk-2", "disk-3"] {
+        let bytes = fs::read(fixtures.join(name).join("node-0/data/log")).unwrap();
+        let whole = recover(&bytes).unwrap();
+        for (lost_bytes, lost_records) in [(0, 0), (MARK_BYTES + STAMP_BYTES + 1, 1)] {
+            let folder = tempfile::tempdir().unwrap();
+            fs::write(folder.path().join("log"), &bytes[..whole.end - lost_bytes]).unwrap();
+            let kept = Found::Records(whole.records[..whole.records.len() - lost_records].to_vec());
+            for _ in 0..2 {
+                assert!(open(folder.path(), whole.header.identity).unwrap().1 == kept, "{name}");
+                assert_eq!(recover(&read(&folder, "log")).unwrap().version, VERSION);
+            }
         }
     }
 }
@@ -202,6 +263,14 @@ fn a_receipt_that_is_lost_garbled_or_for_another_log_condemns_nothing() {
         fs::write(folder.path().join("receipt"), receipt).unwrap();
         assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Records(groups.concat()));
     }
+}
+
+#[test]
+fn a_group_may_end_anywhere_around_the_end_of_a_block() {
+    let groups = Vec::from_iter((3980..4010).map(|length| vec![vec![1; length]]));
+    let (folder, _, ends) = written(&groups);
+    assert!(ends.iter().any(|end| end % BLOCK_BYTES == 0));
+    assert!(open(folder.path(), IDENTITY).unwrap().1 == Found::Records(groups.concat()));
 }
 
 #[test]
