@@ -15,6 +15,8 @@ const UNSYNCED_MAX: usize = 4;
 /// A value that has rested on shards for this many rounds is written whole. That bounds the
 /// batches that a restarted member must decode.
 const SETTLE_AFTER_ROUNDS: Round = 16;
+/// A store may give each record blocks of its own, so small ones fill it sooner than their bytes say.
+const BLOCK_BYTES: usize = 4096;
 
 /// One record for the store, which treats it as opaque bytes.
 #[derive(Clone, Debug)]
@@ -221,7 +223,7 @@ impl Kernel {
         if checkpoint {
             (log.appended_bytes, log.checkpoint_bytes) = (0, record.len() as u64);
         } else {
-            log.appended_bytes += record.len() as u64;
+            log.appended_bytes += record.len().next_multiple_of(BLOCK_BYTES) as u64;
         }
         log.written += 1;
         log.unsynced.push_back((log.written, self.acceptor.voted));
