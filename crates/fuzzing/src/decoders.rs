@@ -29,7 +29,8 @@ pub fn message(input: &[u8]) {
 
 /// A damaged log yields some first records exactly as they were written, or nothing.
 pub fn store(input: &[u8]) {
-    static LOG: LazyLock<(Vec<Vec<u8>>, [Vec<u8>; 3])> = LazyLock::new(|| {
+    type File = Vec<u8>;
+    static LOG: LazyLock<(Vec<Vec<u8>>, [File; 3])> = LazyLock::new(|| {
         let folder = tempfile::tempdir().expect("there is a folder for temporary files");
         let read = |name| std::fs::read(folder.path().join(name)).expect("it was written");
         let records = Vec::from_iter((0..6).map(|at| vec![at + 1; usize::from(at) * 90]));
