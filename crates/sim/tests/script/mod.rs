@@ -65,6 +65,12 @@ impl Script {
         script
     }
 
+    /// Sends as `pid`, under the script's roster.
+    pub fn send(&mut self, pid: Pid, to: &[NodeId], message: Message) {
+        let message = message.under(self.roster.number());
+        self.world.send(pid, to, message);
+    }
+
     pub fn grid(&self) -> Grid {
         Grid::new(&self.roster, &self.setup.tuning)
     }

@@ -11,4 +11,5 @@ mod pool;
 #[path = "../script/mod.rs"]
 mod script;
 mod seals;
+mod sieges;
 mod views;
