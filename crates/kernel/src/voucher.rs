@@ -14,7 +14,7 @@ const SHARD_BYTES_MAX: usize = 24 << 20;
 pub enum NoVouch {
     /// The member may not vote, its snapshot is behind the cut, or its disk is busy.
     NotYet,
-    /// The cut has lapsed, or holds an entry that the rules forbid.
+    /// The cut has lapsed or holds an entry that the rules forbid, or the member has closed.
     Never,
     /// The root is not that of the values. No correct cutter makes such a cut.
     Miscoded,
@@ -70,6 +70,8 @@ impl Kernel {
         // A round below the roster's first would allow all the seqs that this roster has.
         if cut.round < self.roster.first_round()
             || cut.renewed
+            // H1: a second hand-over could hold an entry that was signed after the roster had ended.
+            || self.closed_for().is_some()
             || !filled
                 .batch()
                 .entries()

@@ -4,6 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use rustc_hash::FxHashSet;
 use stillframe_kernel::lattice::{Entry, Height, Round, Seq};
+use stillframe_kernel::roster::number_at;
 use stillframe_kernel::{Kernel, NodeId, Snapshot};
 
 use crate::member::{Member, Violation, ensure};
@@ -59,7 +60,7 @@ pub struct Bounds {
     pub successors: usize,
     /// It begins with keys that were just made, and not with members that vote.
     pub is_first_start: bool,
-    /// In every state the liar also falls silent, and a round must still end.
+    /// In every state the liar also falls silent, and a round must still end, or the roster if it has a successor.
     pub settles: bool,
     /// The same after a blackout.
     pub settles_after_blackout: bool,
@@ -79,6 +80,8 @@ pub struct State {
     pub votes: Vec<(BallotId, Set)>,
     pub vouches: Vec<(CutId, Set)>,
     pub signed: Vec<Entry>,
+    /// Those that were signed under roster 0 when it had a hand-over already.
+    pub late: Vec<Entry>,
     pub left: Budget,
     pub copies: [MemberId; 3],
     /// The member whose disk was lost, until it has caught up.
@@ -157,6 +160,9 @@ impl Cluster {
                     let rises = state.signed.iter().all(|earlier| earlier.seq < entry.seq);
                     ensure(rises, "P1: an update got no higher a seq than an earlier one")?;
                     state.signed.push(entry);
+                    let has_ended =
+                        number_at(entry.seq) == 0 && !self.certified(state).1.is_empty();
+                    state.late.extend(has_ended.then_some(entry));
                 }
             }
         }
@@ -230,7 +236,7 @@ impl Cluster {
             members,
             ids(&state.votes),
             ids(&state.vouches),
-            &state.signed,
+            (&state.signed, &state.late),
             (state.left, state.is_old),
             scan,
         ))

@@ -55,6 +55,8 @@ impl Cluster {
             ensure(successor(hand_over) == successor(hand_overs[0]), "H1: rival rosters begin")?;
             let is_whole = last.is_none_or(|last| covers(self.view(hand_over), self.view(*last)));
             ensure(is_whole, "H2: a hand-over lacks a certified entry")?;
+            let is_late = state.late.iter().any(|it| self.view(hand_over).holds(it));
+            ensure(!is_late, "H2: a hand-over has an entry that was signed after the first one")?;
         }
         Ok(())
     }
@@ -86,11 +88,31 @@ impl Cluster {
 
     fn check_progress(&mut self, mut state: State, top: BallotId) -> Result<(), Violation> {
         if self.settled.insert((state.members.clone(), top)) {
-            self.settle(&mut state, self.table.height(top).round + 1)?;
-            let reached = self.view(self.known(&state, 0).snapshot);
-            ensure(covers(reached, self.view(top)), "P1: a certified value was lost")?;
+            let reached = if self.bounds.successors > 0 {
+                self.hand_over(&mut state)?
+            } else {
+                self.settle(&mut state, self.table.height(top).round + 1)?;
+                self.known(&state, 0).snapshot
+            };
+            ensure(covers(self.view(reached), self.view(top)), "P1: a certified value was lost")?;
         }
         Ok(())
+    }
+
+    /// The liar is silent. The correct founders close, and tell each other all until they vote alike.
+    fn hand_over(&mut self, state: &mut State) -> Result<BallotId, Violation> {
+        for who in 0..3 {
+            self.give_all(state, who, [Input::Close { rival: false }, Input::Sync])?;
+        }
+        for _ in 0..EXCHANGES_SPARE {
+            self.exchange(state)?;
+            let votes: [_; 3] = std::array::from_fn(|who| self.known(state, who).last_vote);
+            let hands_over = |it: &BallotId| self.table.ballots[*it].0.successor.is_some();
+            if let Some(ballot) = votes[0].filter(|it| votes == [Some(*it); 3] && hands_over(it)) {
+                return Ok(ballot);
+            }
+        }
+        Err("P5: the roster cannot end without the liar")
     }
 
     /// The liar is silent, and keeps what only it has seen. The correct founders tell each other all

@@ -28,6 +28,8 @@ pub enum Sight {
     /// The owner has signed again.
     SecondUpdate,
     TwoHandOvers,
+    /// The owner has signed under a roster that has a hand-over.
+    LateEntry,
     /// A certificate of roster 1 shows an entry of roster 0.
     Inheritance,
 }
@@ -52,6 +54,7 @@ impl Cluster {
             ),
             (Sight::SecondUpdate, state.signed.len() > 1),
             (Sight::TwoHandOvers, hand_overs.len() > 1),
+            (Sight::LateEntry, !state.late.is_empty()),
             (
                 Sight::Inheritance,
                 ballot.round > first_round && view.entries().any(|it| it.seq < first_round),
@@ -123,9 +126,13 @@ fn odds(step: &Step) -> usize {
     }
 }
 
+/// Takes every one of `seeds`, and then up to four times as many more while something is unseen.
 pub fn walk(bounds: Bounds, seeds: std::ops::Range<u64>, expected: &[Sight]) {
-    let (mut sights, mut taken) = (BTreeSet::new(), 0);
-    for seed in seeds.clone() {
+    let (mut sights, mut taken, mut walks) = (BTreeSet::new(), 0, 0);
+    for seed in seeds.start..seeds.end + 4 * (seeds.end - seeds.start) {
+        if seed >= seeds.end && expected.iter().all(|it| sights.contains(it)) {
+            break;
+        }
         let (mut rng, mut path) = (fastrand::Rng::with_seed(seed), Vec::new());
         let (mut cluster, mut state) = Cluster::new(bounds).unwrap();
         let mut steps = cluster.steps(&state);
@@ -151,8 +158,8 @@ pub fn walk(bounds: Bounds, seeds: std::ops::Range<u64>, expected: &[Sight]) {
             cluster.note_sights(&state, &mut sights);
             steps = cluster.steps(&state);
         }
-        taken += path.len();
+        (taken, walks) = (taken + path.len(), walks + 1);
     }
-    println!("{} walks, {taken} steps", seeds.count());
+    println!("{walks} walks, {taken} steps");
     assert_seen(&sights, expected);
 }

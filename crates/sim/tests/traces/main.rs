@@ -8,6 +8,7 @@ mod lapses;
 mod owners;
 mod polls;
 mod restarts;
+mod retirements;
 mod rosters;
 #[path = "../script/mod.rs"]
 mod script;
