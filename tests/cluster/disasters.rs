@@ -26,6 +26,20 @@ impl Cluster {
         self.operate(&format!("roster begin --dir=node-{node}{view}"))
     }
 
+    /// Starts a stopped node, and saves its salvage under its number.
+    async fn salvage_disk(&mut self, node: usize) {
+        self.start(node);
+        self.ready_to_listen(node).await;
+        self.salvage(node, &format!("{node}.json")).unwrap();
+        self.kill(node);
+    }
+
+    fn begin_from_first_two(&mut self) {
+        let summary = self.operate("roster restart 0.json 1.json").unwrap();
+        let named = if summary.contains("from 0.json") { " 0.json" } else { " 1.json" };
+        (0..4).for_each(|node| drop(self.begin(node, named).unwrap()));
+    }
+
     async fn assert_down(&self, node: usize) {
         self.ready_to_listen(node).await;
         let client = self.client(node).with_timeout(Duration::from_secs(1));
@@ -82,6 +96,45 @@ async fn a_fleet_that_lost_too_many_disks_restarts_from_the_newest_view() {
     [2, 3].into_iter().for_each(|node| cluster.lose_data(node));
     [2, 3].into_iter().for_each(|node| cluster.start(node));
     cluster.assert_down(3).await;
+}
+
+#[tokio::test]
+async fn a_restart_keeps_the_last_update_before_a_blackout_from_shards_at_two_sites() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(2, "two").await;
+    cluster.kill(3);
+    let large = "large".repeat(4000);
+    cluster.update(0, &large).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    // The survivors never meet, so neither can decode it.
+    cluster.salvage_disk(0).await;
+    cluster.salvage_disk(1).await;
+    let read = |file| fs::read(cluster.dir.path().join(file)).unwrap();
+    let before = [read("0.json"), read("1.json")];
+    cluster.operate("roster restart --dry-run 0.json 1.json").unwrap();
+    assert!([read("0.json"), read("1.json")] == before);
+    cluster.begin_from_first_two();
+
+    // A site that has begun gives that view to a second restart.
+    cluster.salvage_disk(3).await;
+    cluster.operate("roster restart 3.json").unwrap();
+    (0..4).for_each(|node| drop(cluster.begin(node, " 3.json").unwrap()));
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(3).await, [&large, "", "two", ""]);
+}
+
+#[tokio::test]
+async fn a_restart_after_a_change_of_roster_keeps_every_slot() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(2, "two").await;
+    cluster.operate("roster move 3 --region=north").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.salvage_disk(0).await;
+    cluster.salvage_disk(1).await;
+    cluster.begin_from_first_two();
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(3).await, ["", "", "two", ""]);
 }
 
 #[tokio::test]

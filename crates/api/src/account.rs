@@ -139,6 +139,12 @@ impl Account {
         self.charge(Item::View((Arc::as_ptr(snapshot).addr(), size)))
     }
 
+    /// For what a salvage has beside its view, which may be as large. The `Arc` tells it from others.
+    pub fn charge_beyond(&self, bytes: usize) -> (Charge, Arc<()>) {
+        let name = Arc::new(());
+        (self.charge(Item::View((Arc::as_ptr(&name).addr(), bytes))), name)
+    }
+
     pub fn charge_encoded(&self, encoded: &Arc<Encoded>) -> Charge {
         self.charge(Item::View((Arc::as_ptr(encoded).addr(), encoded.slots.len())))
     }

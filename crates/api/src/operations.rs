@@ -13,6 +13,7 @@ use stillframe_client::wire::{Answer, Problem};
 use stillframe_client::{Ack, Proof};
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::encode;
+use stillframe_core::lattice::Equivocation;
 use stillframe_core::roster::number_at;
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::{IntoParams, ToSchema};
@@ -248,10 +249,13 @@ async fn late(app: &App, what: String) -> Failure {
     Failure::new(StatusCode::GATEWAY_TIMEOUT, code, format!("{what} {why}"))
 }
 
-/// `snapshot` whole, with its certificate.
-pub(crate) fn proven(app: &App, reader: Reader, snapshot: Arc<Snapshot>) -> Response {
-    let query = ScanQuery { timeout_ms: default_timeout(), since: None, proof: true };
-    answer(app, reader, &query, snapshot, None)
+pub(crate) fn proof_of(snapshot: &Snapshot, evidence: &[Equivocation]) -> Proof {
+    Proof {
+        roster: number_at(snapshot.round()),
+        certificate: BASE64.encode_to_string(encode(&snapshot.certificate)),
+        equivocations: evidence.iter().map(|it| BASE64.encode_to_string(encode(it))).collect(),
+        beyond: None,
+    }
 }
 
 fn answer(
@@ -262,17 +266,12 @@ fn answer(
     update: Option<Ack>,
 ) -> Response {
     let since = query.since.map(|id| id.0);
-    let (roster, evidence) =
-        (number_at(snapshot.round()), app.handle.newest().borrow().evidence.clone());
+    let evidence = app.handle.newest().borrow().evidence.clone();
     let shown = Shown::new(snapshot.clone(), &evidence);
     let held = app.sent.exchange(&shown, since);
     let mut preamble = Preamble::of(&snapshot, &app.handle.roster());
     preamble.since = since.filter(|_| held.is_some()).map(|id| hex::encode(id.0));
     preamble.update = update;
-    preamble.proof = query.proof.then(|| Proof {
-        roster,
-        certificate: BASE64.encode_to_string(encode(&snapshot.certificate)),
-        equivocations: evidence.iter().map(|it| BASE64.encode_to_string(encode(it))).collect(),
-    });
+    preamble.proof = query.proof.then(|| proof_of(&snapshot, &evidence));
     reader.answer(&preamble, shown, held.as_ref(), &app.prepared)
 }

@@ -7,18 +7,22 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
+use base64_simd::STANDARD as BASE64;
 use serde::Deserialize;
 use stillframe_client::wire::{Answer, Problem};
-use stillframe_client::{Standing, Status};
+use stillframe_client::{Proof, Standing, Status};
 use stillframe_core::Roster;
 use stillframe_core::roster::{Edit, RosterError, SignedChange};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use utoipa::IntoParams;
 
 use crate::app::App;
+use crate::encode::Preamble;
 use crate::failure::Failure;
-use crate::operations::{default_timeout, proven};
+use crate::monitor::NoQuery;
+use crate::operations::{default_timeout, proof_of};
 use crate::request::{Millis, Params, Upload};
+use crate::shown::Shown;
 use crate::status::diagnosis;
 use crate::stream::Reader;
 
@@ -82,7 +86,7 @@ pub(crate) async fn submit(
     app.status().await.map(Json)
 }
 
-/// Read the newest view that this node holds, however old, as `stillframe roster salvage` does
+/// Read the newest view that this node holds, however old, and all beyond it, as `stillframe roster salvage` does
 #[utoipa::path(
     get,
     path = "/v1/roster/salvage",
@@ -95,14 +99,25 @@ pub(crate) async fn submit(
 )]
 pub(crate) async fn salvage(
     State(app): State<Arc<App>>,
+    _: Params<NoQuery>,
     reader: Reader,
 ) -> Result<Response, Failure> {
-    let snapshot = app.handle.status().await?.status.snapshot;
-    if snapshot.certificate.votes.signers.is_empty() {
+    let status = app.handle.status().await?.status;
+    let gather = move || {
+        let held = Some(status.salvage.needed()).filter(|it| !it.is_empty())?;
+        let snapshot = held.newest().cloned().unwrap_or(status.snapshot);
+        let beyond = held.encode_beyond(&snapshot).map(|it| BASE64.encode_to_string(it));
+        Some((snapshot, beyond))
+    };
+    let gathered = tokio::task::spawn_blocking(gather).await.expect("a panic ends the process");
+    let (snapshot, beyond) = gathered.ok_or_else(|| {
         let message = "this node holds no view that a quorum has certified";
-        return Err(Failure::new(StatusCode::NOT_FOUND, "not_found", message));
-    }
-    Ok(proven(&app, reader, snapshot))
+        Failure::new(StatusCode::NOT_FOUND, "not_found", message)
+    })?;
+    let evidence = app.handle.newest().borrow().evidence.clone();
+    let mut preamble = Preamble::of(&snapshot, &app.handle.roster());
+    preamble.proof = Some(Proof { beyond, ..proof_of(&snapshot, &evidence) });
+    Ok(reader.answer(&preamble, Shown::new(snapshot, &evidence), None, &app.prepared))
 }
 
 fn delay(status: &Status, number: u32) -> String {

@@ -76,6 +76,8 @@ impl Reader {
         held: Option<&Held>,
         prepared: &Prepared,
     ) -> Response {
+        let beyond = preamble.proof.as_ref().and_then(|proof| proof.beyond.as_ref());
+        let charge = beyond.map(|text| self.account.charge_beyond(text.len()));
         let (length, chunks) = match prepared.get(self.format, &shown) {
             Some(encoded) if held.is_none() => {
                 let opening = opening(self.format, preamble, shown.snapshot.values.len());
@@ -87,8 +89,11 @@ impl Reader {
                 (length, chunks.right_stream())
             }
         };
-        let chunks =
-            self.account.turn_to_answer().map(|turn| holding(turn, chunks)).flatten_stream();
+        let chunks = self
+            .account
+            .turn_to_answer()
+            .map(|turn| holding((turn, charge), chunks))
+            .flatten_stream();
         ([(CONTENT_LENGTH, length)], respond(self.format.media_type(), chunks)).into_response()
     }
 

@@ -3,6 +3,7 @@
 mod connection;
 mod display;
 mod read;
+mod saved;
 mod update;
 mod verify;
 
@@ -12,7 +13,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 pub use crate::connection::Connection;
-pub use crate::verify::{certificate_of, read_verified};
+pub use crate::saved::Saved;
+pub use crate::verify::certificate_of;
 
 /// Flatten this into the program's own subcommands.
 #[derive(Debug, clap::Subcommand)]

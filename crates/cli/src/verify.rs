@@ -6,9 +6,9 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use stillframe_client::wire::Answer;
 use stillframe_client::{Format, View};
+use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{self, Certificate, Entry, Equivocation, Version};
-use stillframe_core::{Roster, Snapshot};
 
 use crate::{print, print_json};
 
@@ -56,20 +56,11 @@ impl Verify {
     }
 }
 
-/// A saved scan that a quorum of `roster`, or of one before it, has signed.
-pub fn read_verified(path: &Path, roster: &Roster) -> Result<Snapshot> {
-    let view = read(path)?;
-    let certificate = certificate_of(&view, earlier_for(&view, roster).as_ref().unwrap_or(roster))
-        .with_context(|| format!("{} is NOT verified", path.display()))?;
-    let values = view.slots.iter().map(|slot| slot.value.clone().unwrap_or_default()).collect();
-    Ok(Snapshot { certificate, view: versions(&view)?, values })
-}
-
-fn earlier_for(view: &View, roster: &Roster) -> Option<Roster> {
+pub(crate) fn earlier_for(view: &View, roster: &Roster) -> Option<Roster> {
     roster.earlier(view.proof.as_ref().filter(|proof| proof.roster < roster.number())?.roster)
 }
 
-fn read(path: &Path) -> Result<View> {
+pub(crate) fn read(path: &Path) -> Result<View> {
     let name = path.display();
     let saved = std::fs::read(path).with_context(|| format!("cannot read {name}"))?;
     parse(saved.into()).with_context(|| format!("{name} is not a saved scan"))
@@ -139,11 +130,11 @@ fn equivocations(view: &View, roster: &Roster) -> Result<Vec<Entry>> {
     Ok(caught)
 }
 
-fn decode<T: borsh::BorshDeserialize>(text: &str) -> Option<T> {
+pub(crate) fn decode<T: borsh::BorshDeserialize>(text: &str) -> Option<T> {
     borsh::from_slice(&base64_simd::STANDARD.decode_to_vec(text).ok()?).ok()
 }
 
-fn versions(view: &View) -> Result<lattice::View> {
+pub(crate) fn versions(view: &View) -> Result<lattice::View> {
     let version = |(place, slot): (usize, &stillframe_client::Slot)| {
         ensure!(usize::from(slot.slot) == place, "slot {} is out of order", slot.slot);
         ensure!(

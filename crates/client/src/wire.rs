@@ -97,6 +97,9 @@ pub struct Proof {
     /// encoded like the certificate.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub equivocations: Vec<String>,
+    /// Only in a salvage: what else the node holds, for `roster restart`, encoded like the certificate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub beyond: Option<String>,
 }
 
 /// How far a node has come since it started.

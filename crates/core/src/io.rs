@@ -9,7 +9,7 @@ pub use stillframe_kernel::{Halt, RequestId, Standing, Write};
 use crate::handover::Tidings;
 use crate::lattice::{Equivocation, Round, Seq};
 use crate::members::Members;
-use crate::{Message, NodeId, Roster, Snapshot};
+use crate::{Message, NodeId, Roster, Salvage, Snapshot};
 
 /// Time since any fixed moment, on a clock that never steps. No answer depends on it.
 pub type Time = Duration;
@@ -103,6 +103,8 @@ pub struct Status {
     pub round: Round,
     /// That view, which need not be fresh.
     pub snapshot: Arc<Snapshot>,
+    /// All that the node holds, for a restart after a disaster.
+    pub salvage: Salvage,
     /// The first cutter of the current round.
     pub lead: NodeId,
     /// How long ago this node last saw a new certificate, which takes a quorum.

@@ -43,5 +43,5 @@ pub use node::Node;
 pub use read::Reader;
 pub use stillframe_kernel as kernel;
 pub use stillframe_kernel::{
-    NodeId, Roster, Snapshot, VALUE_BYTES_MAX, crypto, lattice, members, roster,
+    NodeId, Roster, Salvage, Snapshot, VALUE_BYTES_MAX, crypto, lattice, members, roster,
 };

@@ -276,6 +276,9 @@ impl Kernel {
         let snapshot = Arc::new(snapshot);
         self.log.note_certified(&self.acceptor, &snapshot);
         self.shards.forget_for(snapshot.round());
+        if !self.kept.is_empty() {
+            self.kept = self.kept.beyond(&snapshot);
+        }
         self.acceptor.snapshot = snapshot.clone();
         self.acceptor.forget();
         self.publish();

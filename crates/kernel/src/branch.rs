@@ -16,6 +16,7 @@ impl Kernel {
             shards: self.shards.clone(),
             acceptor: self.acceptor.clone(),
             recovery: self.recovery.clone(),
+            kept: self.kept.clone(),
             log: self.log.clone(),
             witness: Arc::new(self.witness.fork()),
             effects: self.effects.clone(),

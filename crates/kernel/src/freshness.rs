@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand_chacha::rand_core::CryptoRng;
 
 use crate::crypto::{SecretKeys, encode};
-use crate::lattice::Height;
+use crate::lattice::{Height, Round};
 use crate::members::Members;
 use crate::waiting::Waiting;
 use crate::{Answer, NodeId, RequestId, Roster, Snapshot};
@@ -271,16 +271,22 @@ impl Freshness {
     /// The height from which a view is fresh for that poll, once a quorum has answered it.
     pub fn fresh_from(&self, nonce: Nonce) -> Option<Height> {
         let poll = self.polls.iter().find(|poll| poll.nonce == nonce)?;
-        poll.answers.fresh_from(self.witness.roster.quorum())
+        self.lowest_for(poll)
+    }
+
+    /// H8: a restart's view has no votes, so a scan waits for the first that a proof can show.
+    fn lowest_for(&self, poll: &Poll) -> Option<Height> {
+        let roster = &self.witness.roster;
+        let round = roster.first_round() + Round::from(roster.number() > 0);
+        Some(poll.answers.fresh_from(roster.quorum())?.max(Height { round, weight: 0 }))
     }
 
     /// The newest poll that the snapshot is fresh for, with that snapshot and the scans that may now
     /// return it.
     pub fn release(&mut self) -> Option<(Nonce, Arc<Snapshot>, Vec<RequestId>)> {
-        let (snapshot, quorum) = (self.witness.snapshot(), self.witness.roster.quorum());
-        let is_fresh = |poll: &&Poll| {
-            poll.answers.fresh_from(quorum).is_some_and(|it| it <= snapshot.height())
-        };
+        let snapshot = self.witness.snapshot();
+        let is_fresh =
+            |poll: &&Poll| self.lowest_for(poll).is_some_and(|it| it <= snapshot.height());
         let poll = self.polls.iter().rfind(is_fresh)?;
         Some((poll.nonce, snapshot, self.waiting.take_up_to(poll.scans).into_values().collect()))
     }

@@ -10,7 +10,7 @@ use crate::log::{self, Log, Stored};
 use crate::owner::Owner;
 use crate::recovery::Recovery;
 use crate::voucher::Shards;
-use crate::{Entrance, NodeId, Nonce, Roster, Share, Snapshot, Witness, Write};
+use crate::{Entrance, NodeId, Nonce, Roster, Salvage, Share, Snapshot, Witness, Write};
 
 /// The driver's name for a client's request. It must not be used twice in a node's life.
 pub type RequestId = u64;
@@ -61,6 +61,8 @@ pub struct Kernel {
     pub(crate) shards: Shards,
     pub(crate) acceptor: Acceptor,
     pub(crate) recovery: Recovery,
+    /// R16: what an earlier roster, or a rebuild that failed, left beyond the snapshot.
+    pub(crate) kept: Salvage,
     pub(crate) log: Log,
     pub(crate) witness: Arc<Witness>,
     pub(crate) effects: VecDeque<Effect>,
@@ -101,6 +103,7 @@ impl Kernel {
             shards: Shards::new(stored.shards),
             acceptor: Acceptor::new(snapshot, stored.voted, stored.closed_for),
             recovery: Recovery::new(stored.sound, stored.rebuild, stored.best, nonce),
+            kept: stored.kept,
             log: Log::new(checkpoint_after_bytes, me),
             effects: VecDeque::new(),
             roster,
@@ -110,7 +113,8 @@ impl Kernel {
     }
 
     /// The kernel that this process goes on with under `roster`, a later one that lists its key (H3).
-    /// It takes on the updates that wait, and the store. Its first write is a checkpoint, and is number 1.
+    /// It takes on the updates that wait, the store, and what that held (R16). Its first write is a
+    /// checkpoint, and is number 1.
     ///
     /// # Panics
     /// If `entrance` is not to `roster`, or this kernel has retired.
@@ -130,7 +134,7 @@ impl Kernel {
         self.retire();
         self.give_up_store();
         // A sound disk would have been under `roster` already, had the member ever voted there.
-        let stored = Stored::genesis(&roster, self.is_sound());
+        let stored = Stored { kept: self.salvage(), ..Stored::genesis(&roster, self.is_sound()) };
         let (keys, after_bytes) = (self.keys.clone(), self.log.checkpoint_after_bytes);
         let mut next = Self::resume(roster, self.me, keys, stored, after_bytes, nonce);
         next.owner = self.owner.take_updates();

@@ -14,6 +14,7 @@
 //! | `acceptor` | the snapshot, the seals, the last vote | votes |
 //! | `freshness` | nonces and answers | which scans may return which view |
 //! | `recovery` | the steps of a restart | the floor, the right to vote |
+//! | `salvage` | what no later view on disk covers | all that a restart can begin from |
 //! | `log` | write numbers | records. It alone releases a share, once that is synced |
 
 #![cfg_attr(not(test), deny(clippy::unwrap_used))]
@@ -32,6 +33,7 @@ mod owner;
 mod rebuild;
 mod recovery;
 pub mod roster;
+mod salvage;
 mod share;
 mod verified;
 mod voucher;
@@ -45,6 +47,7 @@ pub use lattice::{Snapshot, VALUE_BYTES_MAX};
 pub use log::Write;
 pub use recovery::{Answer, Standing};
 pub use roster::{NodeId, Roster};
+pub use salvage::Salvage;
 pub use share::{Share, Subject};
 pub use verified::{Certified, Entrance, Filled, HandOver, Held, Quorate, Sealed};
 pub use voucher::NoVouch;

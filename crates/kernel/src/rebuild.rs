@@ -6,9 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::crypto::Digest;
-use crate::lattice::{Batch, Certificate, Coding, Entry, Height, Seq, SignedEntry, View};
+use crate::lattice::{Batch, Certificate, Coding, Entry, Height, Seq, View};
 use crate::log::{CodedBatch, StoredSeal};
-use crate::{Code, Filled, Held, NodeId, Roster, Sealed, Shard, Snapshot};
+use crate::{Code, NodeId, Roster, Salvage, Sealed, Shard, Snapshot};
 
 #[derive(Clone, Debug)]
 struct Coded {
@@ -31,6 +31,22 @@ pub(crate) struct Rebuild {
     values: BTreeMap<Entry, Bytes>,
     /// Those gathered for the batch with this root.
     shards: (Digest, BTreeMap<u16, Shard>),
+    pub progress: Progress,
+}
+
+/// What the records and the rebuild have given so far, in case it never ends (R16).
+#[derive(Clone, Default)]
+pub(crate) struct Progress {
+    pub salvage: Salvage,
+    /// The stored seals that rest on shards, of every vote.
+    pub coded: Vec<StoredSeal>,
+}
+
+/// It decides nothing that the member signs, so it is no part of a fingerprint.
+impl std::fmt::Debug for Progress {
+    fn fmt(&self, to: &mut std::fmt::Formatter) -> std::fmt::Result {
+        to.debug_struct("Progress").finish_non_exhaustive()
+    }
 }
 
 impl Rebuild {
@@ -67,6 +83,7 @@ impl Rebuild {
             lock,
             values,
             shards: Default::default(),
+            progress: Progress::default(),
         })
     }
 
@@ -92,8 +109,8 @@ impl Rebuild {
     }
 
     /// Says whether the shard was of use. `None` if the records turn out to be damaged.
-    pub fn take_shard(&mut self, roster: &Roster, held: &View, shard: Shard) -> Option<bool> {
-        let next = self.next(held).filter(|coded| Some(coded.coding.root) == shard.root());
+    pub fn take_shard(&mut self, roster: &Roster, held: &Snapshot, shard: Shard) -> Option<bool> {
+        let next = self.next(&held.view).filter(|coded| Some(coded.coding.root) == shard.root());
         let Some(Coded { id, coding, places }) = next.cloned() else { return Some(false) };
         if self.shards.0 != coding.root {
             self.shards = (coding.root, BTreeMap::new());
@@ -105,19 +122,23 @@ impl Rebuild {
         }
         // A quorum checked this coding, so only a damaged record can fail here.
         let values = code.decode(shards.values())?;
-        let entry = |(&(slot, seq), value): (&(NodeId, Seq), &Bytes)| Entry {
-            slot,
-            seq,
-            digest: Digest::of(value),
-        };
-        let batch = Batch::new(places.iter().zip(&values).map(entry).collect())?;
+        let batch = Batch::of(&places, &values)?;
         (batch.id() == id).then_some(())?;
         if self.certified.iter().any(|coded| coded.id == id) {
             batch.entries().iter().for_each(|entry| _ = self.view.join(entry));
         }
         self.values.extend(batch.entries().iter().copied().zip(values));
-        for stored in self.lock.iter_mut().filter(|stored| stored.seal.warrant.batch() == id) {
+        let stored = self.lock.iter_mut().chain(&mut self.progress.coded);
+        for stored in stored.filter(|stored| stored.seal.warrant.batch() == id) {
             stored.entries = Some(batch.entries().to_vec());
+        }
+        let Progress { salvage, coded } = &mut self.progress;
+        for stored in coded.extract_if(.., |stored| stored.entries.is_some()) {
+            let find = |entry: &Entry| self.values.get(entry).cloned();
+            salvage.add_seal(roster, stored.restore(roster.digest(), find)?);
+        }
+        if let Some(snapshot) = self.snapshot(held) {
+            self.progress.salvage.extend(&Arc::new(snapshot).into());
         }
         self.certified.retain(|coded| coded.id != id);
         self.locked.retain(|coded| coded.id != id);
@@ -126,40 +147,38 @@ impl Rebuild {
         Some(true)
     }
 
+    fn find(&self, held: &Snapshot, entry: &Entry) -> Option<Bytes> {
+        self.values.get(entry).or_else(|| held.view.value(&held.values, entry)).cloned()
+    }
+
+    /// The snapshot that the member had, if `held` and the rebuilt part add up to it.
+    fn snapshot(&self, held: &Snapshot) -> Option<Snapshot> {
+        let (mut view, certificate) = (self.view.clone(), self.target.clone());
+        held.view.entries().for_each(|entry| _ = view.join(&entry));
+        (view.hash() == certificate.ballot.view).then_some(())?;
+        Some(Snapshot { certificate, values: view.values(|it| self.find(held, it)).ok()?, view })
+    }
+
     /// The snapshot that the member had, if that is above `held`, and its lock. `None` if the records
     /// turn out to be damaged.
     pub fn finish(
-        self,
+        &self,
         roster: &Roster,
         held: &Snapshot,
     ) -> Option<(Option<Snapshot>, Vec<Sealed>)> {
-        let Self { target, mut view, lock, values, .. } = self;
-        let find = |entry: &Entry| {
-            let value = values.get(entry).or_else(|| held.view.value(&held.values, entry));
-            value.cloned().or_else(|| entry.is_void().then(Bytes::new))
-        };
+        let find = |entry: &Entry| self.find(held, entry);
         let mut snapshot = None;
-        if held.height() < target.height() {
-            held.view.entries().for_each(|entry| _ = view.join(&entry));
-            (view.hash() == target.ballot.view).then_some(())?;
-            snapshot =
-                Some(Snapshot { certificate: target, values: view.values(find).ok()?, view });
+        if held.height() < self.target.height() {
+            snapshot = Some(self.snapshot(held)?);
         }
         let mut joined = snapshot.as_ref().unwrap_or(held).view.clone();
         let (mut claimed, mut seals) = (joined.clone(), Vec::new());
-        for StoredSeal { seal, entries, signatures, .. } in lock {
-            // One that was never decoded is covered.
-            let Some(entries) = entries else { continue };
-            let signatures = BTreeMap::from_iter(signatures);
-            let item = |entry: &Entry| {
-                let signature = signatures.get(&entry.slot).copied().unwrap_or([0; 64]);
-                Some(Held::unchecked(SignedEntry { entry: *entry, signature }, find(entry)?))
-            };
-            let items: Vec<_> = entries.iter().flat_map(item).collect();
-            items.iter().for_each(|held| _ = joined.join(held.entry()));
-            entries.iter().for_each(|entry| _ = claimed.join(entry));
-            let filled = Filled::part_of(Arc::new(Batch::new(entries)?), items)?;
-            seals.push(Sealed::trusted(roster.digest(), seal, Arc::new(filled)));
+        // One that was never decoded is covered.
+        for stored in self.lock.iter().filter(|stored| stored.entries.is_some()) {
+            let sealed = stored.restore(roster.digest(), find)?;
+            sealed.filled().items().iter().for_each(|held| _ = joined.join(held.entry()));
+            sealed.filled().batch().entries().iter().for_each(|entry| _ = claimed.join(entry));
+            seals.push(sealed);
         }
         (joined == claimed).then_some((snapshot, seals))
     }

@@ -14,7 +14,7 @@ use stillframe_config::{
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{RestartError, restart_record};
 use stillframe_core::roster::{Listing, Member, most_faults};
-use stillframe_core::{Node, Roster, Snapshot};
+use stillframe_core::{Node, Roster, Salvage};
 
 use crate::store::format::Identity;
 use crate::store::{Held, Locked, Log};
@@ -34,7 +34,7 @@ fn create_in(cluster: [u8; 16], folder: &Folder, api_listen: SocketAddr) -> Resu
 
 /// H8: replaces a stopped node's data with the view that its roster restarts from. False if the
 /// node has been under that roster already, and keeps its data.
-pub fn begin_restart(config: &Config, from: Option<&Snapshot>) -> Result<bool> {
+pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
     let (folder, roster) = (&config.folder, &config.roster);
     let member = config.keys.public().signing;
     let identity = Identity { cluster: roster.listing().cluster, member };

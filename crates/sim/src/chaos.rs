@@ -302,6 +302,13 @@ impl World {
 
     /// Checks all that clients have been told against P1 to P4.
     pub fn check_history(&self) -> Result<(), Violation> {
+        if self.clients.values.have_repeated {
+            let stale = self.clients.first_stale(&self.watch.dishonest);
+            let detail = stale.map(|request| format!("request {request} had a stale answer"));
+            return detail.map_or(Ok(()), |detail| {
+                Err(Violation { kind: "history", at: self.now(), detail })
+            });
+        }
         let history = self.clients.history(&self.watch.dishonest);
         let faulty = self.watch.dishonest.iter().map(u32::from).collect();
         let assumptions = Assumptions { faulty, clock_error: 0, excuses: vec![Excuse::ALWAYS] };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fastrand::Rng;
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{Round, Seq, View};
+use stillframe_core::lattice::{Entry, Round, Seq, View};
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, RequestId, Snapshot, Time};
 use stillframe_history as history;
@@ -49,7 +49,7 @@ pub struct Clients {
     pending: BTreeSet<RequestId>,
     /// Each member's steady load. A change applies at its next request or start.
     pub loads: Vec<Load>,
-    values: Values,
+    pub(crate) values: Values,
     views: BTreeMap<Digest, Arc<View>>,
     ticks: u64,
     rng: Rng,
@@ -84,6 +84,28 @@ impl Clients {
     fn tick(&mut self) -> u64 {
         self.ticks += 1;
         self.ticks
+    }
+
+    /// The checker of histories tells updates by their values, so this stands in where those repeat.
+    /// It gives the first request whose answer lacks its own value, or what an earlier answer showed.
+    pub fn first_stale(&self, dishonest: &Members) -> Option<usize> {
+        let honest = self.operations.iter().enumerate().filter(|it| !dishonest.contains(it.1.node));
+        let answered =
+            Vec::from_iter(honest.flat_map(|(at, op)| Some((at, op, op.answer.as_ref()?))));
+        let mut ends = BTreeMap::from_iter(answered.iter().map(|(.., it)| (it.tick, &it.view)));
+        let mut shown = View::empty(self.loads.len());
+        let is_stale = |(_, op, answer): &&(usize, &Operation, &Answer)| {
+            for (_, view) in ends.extract_if(..op.tick, |_, _| true) {
+                view.entries().for_each(|entry| _ = shown.join(&entry));
+            }
+            let lacks_own =
+                answer.saved.zip(op.value).is_some_and(|((seq, superseded), digest)| {
+                    let is_held = answer.view.holds(&Entry { slot: op.node, seq, digest });
+                    seq <= shown.seq(op.node) || !(superseded || is_held)
+                });
+            lacks_own || shown.entries().any(|entry| answer.view.is_raised_by(&entry))
+        };
+        answered.iter().find(is_stale).map(|(at, ..)| *at)
     }
 
     /// All that was asked of honest members. An acknowledgment's view counts as a scan too.
@@ -131,7 +153,7 @@ impl Clients {
 }
 
 impl World {
-    /// Asks process `pid` to save a value that has never been used.
+    /// Asks process `pid` to save the next value of its load.
     pub fn update(&mut self, pid: Pid) -> RequestId {
         let Clients { operations, values, loads, .. } = &mut self.clients;
         let kind = loads[usize::from(self.processes[pid].id)].values;

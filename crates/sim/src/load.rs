@@ -35,23 +35,30 @@ pub enum ValueKind {
     Random(usize),
     /// About 2 KB of JSON with 100 numeric fields, of which ten change in each update.
     Telemetry,
+    /// One of two values of this many bytes, which are the same for every member.
+    Repeated(usize),
 }
 
 pub(crate) struct Values {
     readings: BTreeMap<Pid, [u32; 100]>,
+    pub have_repeated: bool,
     rng: Rng,
 }
 
 impl Values {
     pub(crate) fn new(rng: Rng) -> Self {
-        Self { readings: BTreeMap::new(), rng }
+        Self { readings: BTreeMap::new(), have_repeated: false, rng }
     }
 
-    /// Every value begins with its request's number, so no two are equal.
+    /// Unless they are to repeat, every value begins with its request's number, so no two are equal.
     pub(crate) fn next(&mut self, pid: Pid, request: RequestId, kind: ValueKind) -> Bytes {
         let mut value = format!("{{\"n\":{request:10}").into_bytes();
         match kind {
             ValueKind::Tiny => {}
+            ValueKind::Repeated(bytes) => {
+                self.have_repeated = true;
+                value = vec![u8::from(self.rng.u8(..8) == 0); bytes];
+            }
             ValueKind::Random(bytes) => {
                 let start = value.len();
                 value.resize(bytes.max(start), 0);

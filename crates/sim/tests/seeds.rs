@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use stillframe_core::Tuning;
 use stillframe_liars::{Choice, Kind};
 use stillframe_sim::chaos::{Ending, Plan};
-use stillframe_sim::load::Load;
+use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::{Fault, ms};
 
 /// Runs the seeds that pick at most 16 members, each with its plan changed by `change`.
@@ -71,6 +71,16 @@ fn the_seeds_reach_every_cap() {
     }
     assert!(asked.len() >= 12);
     assert_eq!(Vec::from_iter(asked.difference(&reached).map(|it| it.to_string())), [""; 0]);
+}
+
+/// Batches then have equal roots, and entries equal digests.
+#[test]
+fn repeated_values_outlast_blackouts() {
+    run(1300..1400, |plan| {
+        plan.load.values = ValueKind::Repeated(plan.setup.seed as usize % 3 * 300);
+        plan.setup.tuning.code_from_bytes = 1;
+        plan.faults.push(Fault::Blackout);
+    });
 }
 
 #[test]

@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use stillframe_config::{Address, check_addresses, keys};
-use stillframe_config::{read_roster, replace_roster};
+use stillframe_config::{read_roster, replace_roster, replace_text};
 use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::roster::{Edit, Member, OperatorKey, RosterError};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
 use super::Operator;
-use super::restart::Views;
+use super::restart::{Choice, Views};
 use super::signed::Signed;
 use super::sites::{Sites, outline, outline_operator};
 
@@ -109,9 +109,10 @@ pub fn run(command: &Command) -> Result<()> {
         path.display()
     );
 
-    let (mut remarks, mut new_seed) = (String::new(), None);
-    let signed =
-        roster.propose(edits(command, &roster, &mut remarks, &mut new_seed)?).sign(&operator);
+    let (mut remarks, mut new_seed, mut joined) = (String::new(), None, None);
+    let signed = roster
+        .propose(edits(command, &roster, &mut remarks, &mut new_seed, &mut joined)?)
+        .sign(&operator);
     let count = signed.change.edits.len();
     ensure!(
         encode(&signed).len() <= VALUE_BYTES_MAX,
@@ -127,6 +128,9 @@ pub fn run(command: &Command) -> Result<()> {
     } else {
         if let (Command::Operator { new_key, .. }, Some(seed)) = (command, new_seed) {
             keys::write_secret(new_key, &seed)?;
+        }
+        if let Some((view, text)) = joined {
+            replace_text(&view, &text).context("nothing was changed")?;
         }
         replace_roster(path, &next)?;
         // The key may be on a medium that is read-only.
@@ -145,12 +149,13 @@ pub fn run(command: &Command) -> Result<()> {
 }
 
 /// `remarks` gets lines for the summary, on what the members' listing does not show. `new_seed`
-/// gets that of an operator key that has no file yet.
+/// gets that of an operator key that has no file yet, and `joined` the new text of a restart's view.
 fn edits(
     command: &Command,
     roster: &Roster,
     remarks: &mut String,
     new_seed: &mut Option<[u8; 32]>,
+    joined: &mut Option<(PathBuf, String)>,
 ) -> Result<Vec<Edit>> {
     let replace = |slot: NodeId, address: &Option<Address>, edit: &dyn Fn(&mut Member)| {
         roster.keys(slot).ok_or(RosterError::NoMember(slot))?;
@@ -197,7 +202,7 @@ fn edits(
         }
         Command::Restart { views, .. } => {
             let edit;
-            (edit, *remarks) = views.choose(roster)?;
+            Choice { edit, remarks: *remarks, joined: *joined } = views.choose(roster)?;
             Ok(vec![edit])
         }
     }

@@ -4,12 +4,12 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use stillframe_cli::{Connection, read_verified};
+use stillframe_cli::{Connection, Saved};
 use stillframe_client::Format;
 use stillframe_config::Folder;
 use stillframe_core::handover::restart_edit;
-use stillframe_core::roster::{Edit, number_at};
-use stillframe_core::{NodeId, Roster, Snapshot};
+use stillframe_core::roster::Edit;
+use stillframe_core::{NodeId, Roster, Salvage};
 use stillframe_node::provision::begin_restart;
 
 use super::overlap;
@@ -41,42 +41,60 @@ pub async fn salvage(connection: &Connection) -> Result<()> {
     Ok(std::io::stdout().write_all(&view)?)
 }
 
+/// What a restart begins from.
+pub struct Choice {
+    pub edit: Edit,
+    /// Lines for the summary: the file that every site needs, and what may be lost.
+    pub remarks: String,
+    /// That file's path and new text, if the others hold something that it lacks.
+    pub joined: Option<(PathBuf, String)>,
+}
+
 impl Views {
-    /// The edit that restarts `roster` from the newest of them, and what that may lose.
-    pub fn choose(&self, roster: &Roster) -> Result<(Edit, String)> {
-        let read = |path| Ok((read(path, roster)?, path));
-        let views = self.views.iter().map(|path| read(path)).collect::<Result<Vec<_>>>()?;
-        let newest = views.iter().max_by_key(|(snapshot, _)| snapshot.height());
-        let shown = newest.map_or(0, |(snapshot, _)| number_at(snapshot.round()));
-        overlap::check(roster, shown, &self.stopped)?;
-        let edit = restart_edit(roster, newest.map(|(snapshot, _)| snapshot));
-        let Some((snapshot, path)) = newest else {
+    /// Joins them all.
+    pub fn choose(&self, roster: &Roster) -> Result<Choice> {
+        let saved = self.views.iter().map(|path| Ok((read(path, roster)?, path)));
+        let saved = saved.collect::<Result<Vec<_>>>()?;
+        let mut all = Salvage::default();
+        saved.iter().for_each(|(it, _)| all.extend(&it.salvage));
+        let all = all.decoded(roster);
+        overlap::check(roster, all.in_force(), &self.stopped)?;
+        let edit = restart_edit(roster, &all);
+        let is_enough = |it: &Saved| restart_edit(roster, &it.salvage) == edit;
+        let rank = |it: &Saved| (is_enough(it), it.snapshot.height());
+        let Some((newest, path)) = saved.iter().max_by_key(|(it, _)| rank(it)) else {
             let text = "  The cluster restarts with every slot empty.\n  \
                         LOST: every update that it has ever acknowledged.\n";
-            return Ok((edit, text.into()));
+            return Ok(Choice { edit, remarks: text.into(), joined: None });
         };
-        let (round, written) = (snapshot.round(), snapshot.view.entries().count());
-        let text = format!(
+        let (round, written) = (newest.snapshot.round(), all.contents(roster).items().count());
+        let mut remarks = format!(
             "  The cluster restarts from {}, the newest of {} view(s): round {round}, with \
              {written} written slot(s).\n  \
-             MAY BE LOST: every update that was acknowledged after round {round}, even if a scan \
-             showed it.\n",
+             MAY BE LOST: every update that was acknowledged after round {round} and is in none of \
+             those files, even if a scan showed it.\n",
             path.display(),
-            views.len()
+            saved.len()
         );
-        Ok((edit, text))
+        let joined = (!is_enough(newest)).then(|| (path.to_path_buf(), newest.text_with(&all)));
+        if joined.is_some() {
+            remarks +=
+                "  What only the other files hold is added to that one, so copy it afresh.\n";
+        }
+        Ok(Choice { edit, remarks, joined })
     }
 }
 
-fn read(path: &Path, roster: &Roster) -> Result<Snapshot> {
-    read_verified(path, roster).context("nothing was changed")
+fn read(path: &Path, roster: &Roster) -> Result<Saved> {
+    Saved::read(path, roster).context("nothing was changed")
 }
 
 pub fn begin(Begin { dir, view }: &Begin) -> Result<()> {
     let config = Folder(dir.clone()).load(&[])?;
-    let snapshot = view.as_deref().map(|path| read(path, &config.roster)).transpose()?;
+    let saved = view.as_deref().map(|path| read(path, &config.roster)).transpose()?;
+    let salvage = saved.map(|it| it.salvage).unwrap_or_default();
     let (dir, number, needed) = (dir.display(), config.roster.number(), config.roster.correct());
-    if begin_restart(&config, snapshot.as_ref())? {
+    if begin_restart(&config, &salvage)? {
         println!(
             "{dir} is under roster {number}, which serves once {needed} sites are. Start the node."
         );

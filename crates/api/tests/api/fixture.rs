@@ -86,6 +86,7 @@ pub fn healthy() -> Status {
         standing: Standing::Voting,
         round: 7,
         snapshot: Snapshot::genesis(&roster(1)).into(),
+        salvage: Default::default(),
         lead: 0,
         quorum_heard_ago: Some(Duration::from_millis(20)),
         ready: true,

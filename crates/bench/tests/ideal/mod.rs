@@ -85,6 +85,7 @@ fn healthy(round: u64) -> Status {
         standing: Standing::Voting,
         round,
         snapshot: Snapshot::genesis(&Roster::stand_in(1, 1).0).into(),
+        salvage: Default::default(),
         lead: 0,
         quorum_heard_ago: Some(ROUND),
         ready: true,

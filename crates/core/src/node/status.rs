@@ -101,6 +101,7 @@ impl Node {
             standing: self.base.kernel.saved_standing(),
             round: self.base.kernel.snapshot().round(),
             snapshot: self.base.kernel.snapshot().clone(),
+            salvage: self.base.kernel.salvage(),
             lead: Order::sparing(self.base.hidden(), layout, self.base.round()).members()[0],
             quorum_heard_ago,
             ready: self.can_vote(now)

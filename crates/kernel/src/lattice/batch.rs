@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 use super::{Entry, Seq};
 use crate::NodeId;
@@ -23,6 +24,16 @@ impl Batch {
     pub fn new(entries: Vec<Entry>) -> Option<Self> {
         let in_order = entries.is_sorted_by(|a, b| a.slot < b.slot);
         in_order.then(|| Self { id: id_of(&entries), entries })
+    }
+
+    /// That of these slots and seqs, with one value each.
+    pub fn of(places: &[(NodeId, Seq)], values: &[Bytes]) -> Option<Self> {
+        let entry = |(&(slot, seq), value): (&(NodeId, Seq), &Bytes)| Entry {
+            slot,
+            seq,
+            digest: Digest::of(value),
+        };
+        Self::new(places.iter().zip(values).map(entry).collect())
     }
 
     pub fn id(&self) -> Digest {

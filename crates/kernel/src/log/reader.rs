@@ -1,13 +1,17 @@
 //! Reads a member's state back from its records.
 
 use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
 
 use super::record::{Record, State};
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Coding, Entry, Height, View};
-use crate::rebuild::Rebuild;
+use crate::rebuild::{Progress, Rebuild};
 use crate::roster::number_at;
-use crate::{NodeId, Roster, Shard, Snapshot};
+use crate::salvage::{Coded, Packed};
+use crate::{NodeId, Roster, Salvage, Shard, Snapshot};
 
 /// A member's state as its store gives it.
 pub(crate) struct Stored {
@@ -21,6 +25,7 @@ pub(crate) struct Stored {
     /// The rest of the snapshot, and the lock.
     pub rebuild: Option<Rebuild>,
     pub closed_for: Option<Digest>,
+    pub kept: Salvage,
 }
 
 impl Stored {
@@ -33,6 +38,7 @@ impl Stored {
             shards: Vec::new(),
             rebuild: None,
             closed_for: None,
+            kept: Salvage::default(),
         }
     }
 }
@@ -46,8 +52,9 @@ pub(crate) fn recover(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Sto
 impl crate::Kernel {
     /// The heights of the last vote and of the snapshot in a record, if it has them.
     pub fn stated_in(record: &[u8]) -> Option<(Height, Height)> {
-        let (Record::State(state) | Record::Checkpoint(state, _)) =
-            borsh::from_slice(record).ok()?
+        let (Record::State(state)
+        | Record::Checkpoint(state, _)
+        | Record::CheckpointAndKept(state, ..)) = borsh::from_slice(record).ok()?
         else {
             return None;
         };
@@ -57,6 +64,7 @@ impl crate::Kernel {
 
 fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
     let (mut states, mut values, mut shards, mut best) = (Vec::new(), Vec::new(), Vec::new(), None);
+    let mut kept = Packed::default();
     for (at, record) in records.iter().enumerate() {
         match (at, borsh::from_slice(record).ok()?) {
             (0, Record::Born) if records.len() == 1 => {
@@ -65,6 +73,9 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
                 return is_new.then(|| Stored::genesis(roster, true));
             }
             (0, Record::Checkpoint(state, held)) => (states, shards) = (vec![*state], held),
+            (0, Record::CheckpointAndKept(state, held, more)) => {
+                (states, shards, kept) = (vec![*state], held, more);
+            }
             (1.., Record::State(state)) => states.push(*state),
             (1.., Record::Shard(coding, shard) | Record::Format2Shard(coding, _, shard)) => {
                 shards.push((coding, shard));
@@ -95,10 +106,41 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
         return None;
     }
     let snapshot = Snapshot { certificate, values: view.values(find).ok()?, view: view.clone() };
+    let (kept, mut whole) = (Salvage::unpack(kept, find)?, whole_in(roster, &states, find));
     states.iter().flat_map(|state| &state.entries).for_each(|entry| _ = view.join(entry));
     let coded = states.iter_mut().flat_map(|state| std::mem::take(&mut state.coded)).collect();
+    let seals = states.iter().flat_map(|state| &state.lock).filter(|it| it.entries.is_none());
+    let seals = Vec::from_iter(seals.cloned());
+    whole.extend(&Coded { seals: seals.clone(), shards: shards.clone() }.into());
+    let progress = Progress { salvage: whole, coded: seals };
     let State { sound, voted, snapshot: target, lock, closed_for, .. } = states.pop()?;
     let best = best.or(Some(target.clone()));
-    let rebuild = Some(Rebuild::new(roster, target, view, coded, lock, find)?);
-    Some(Stored { sound, voted, best, snapshot, shards, rebuild, closed_for })
+    let mut rebuild = Rebuild::new(roster, target, view, coded, lock, find)?;
+    rebuild.progress = progress;
+    Some(Stored { sound, voted, best, snapshot, shards, rebuild: Some(rebuild), closed_for, kept })
+}
+
+/// R16: the last snapshot in `states` that needs no shards, and the seals from there on that need none.
+fn whole_in(roster: &Roster, states: &[State], find: impl Fn(&Entry) -> Option<Bytes>) -> Salvage {
+    let join = |view: &mut View, it: &State| it.entries.iter().for_each(|it| _ = view.join(it));
+    let (mut view, mut last) = (View::empty(roster.slots()), 0);
+    for (at, state) in states.iter().enumerate() {
+        join(&mut view, state);
+        if view.weight() == state.snapshot.ballot.weight {
+            last = at;
+        }
+    }
+    let (mut view, certificate) = (View::empty(roster.slots()), states[last].snapshot.clone());
+    states[..=last].iter().for_each(|state| join(&mut view, state));
+    let mut whole = match view.values(&find) {
+        Ok(values) if view.hash() == certificate.ballot.view => {
+            Arc::new(Snapshot { certificate, view, values }).into()
+        }
+        _ => Salvage::default(),
+    };
+    let seals = states[last..].iter().flat_map(|state| &state.lock);
+    seals
+        .flat_map(|it| it.restore(roster.digest(), &find))
+        .for_each(|it| whole.add_seal(roster, it));
+    whole.needed()
 }

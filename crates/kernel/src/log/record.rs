@@ -1,12 +1,16 @@
 //! The records in a member's store.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::format2;
 use crate::crypto::{Digest, Signature, encode};
-use crate::lattice::{Certificate, Coding, Entry, Height, Places, Seal};
-use crate::{Contents, Kernel, NodeId, Roster, Shard};
+use crate::lattice::{Batch, Certificate, Coding, Entry, Height, Places, Seal, SignedEntry};
+use crate::salvage::Packed;
+use crate::{Contents, Filled, Held, Kernel, NodeId, Roster, Sealed, Shard};
 
 /// The order of the variants is part of the disk format.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -22,6 +26,8 @@ pub(super) enum Record {
     /// Starts the store: a state whose snapshot is whole, and the shards that are still needed.
     Checkpoint(Box<State>, Vec<(Coding, Shard)>),
     State(Box<State>),
+    /// A checkpoint, with what the member holds beyond its snapshot (R16). The state has those values too.
+    CheckpointAndKept(Box<State>, Vec<(Coding, Shard)>, Packed),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -55,6 +61,31 @@ pub(crate) struct StoredSeal {
     pub entries: Option<Vec<Entry>>,
     /// Those of the owners that did not vouch (R4).
     pub signatures: Vec<(NodeId, Signature)>,
+}
+
+impl StoredSeal {
+    pub fn whole(sealed: &Sealed) -> Self {
+        let (seal, batch) = (sealed.seal().clone(), sealed.filled().batch());
+        let entries = Some(batch.entries().to_vec());
+        Self { seal, places: batch.places(), entries, signatures: sealed.signatures() }
+    }
+
+    /// With the values that `find` has, under the roster with that digest. `None` if it rests on shards.
+    pub fn restore(
+        &self,
+        roster: Digest,
+        find: impl Fn(&Entry) -> Option<Bytes>,
+    ) -> Option<Sealed> {
+        let batch = Arc::new(Batch::new(self.entries.clone()?)?);
+        let signatures = BTreeMap::from_iter(self.signatures.iter().copied());
+        let item = |entry: &Entry| {
+            let signature = signatures.get(&entry.slot).copied().unwrap_or([0; 64]);
+            let value = if entry.is_void() { Bytes::new() } else { find(entry)? };
+            Some(Held::unchecked(SignedEntry { entry: *entry, signature }, value))
+        };
+        let items = batch.entries().iter().flat_map(item).collect();
+        Some(Sealed::trusted(roster, self.seal.clone(), Arc::new(Filled::part_of(batch, items)?)))
+    }
 }
 
 pub(crate) fn first_record() -> Vec<u8> {

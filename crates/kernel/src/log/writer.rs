@@ -130,12 +130,8 @@ impl Log {
             let items = filled.items().iter().map(|held| (held.entry().digest, held.value()));
             values.extend(self.unwritten(items));
         }
-        StoredSeal {
-            seal: sealed.seal().clone(),
-            places: filled.batch().places(),
-            entries: (!is_coded).then(|| filled.batch().entries().to_vec()),
-            signatures: sealed.signatures(),
-        }
+        let whole = StoredSeal::whole(sealed);
+        StoredSeal { entries: whole.entries.filter(|_| !is_coded), ..whole }
     }
 
     /// The first write after a start is one too, so that restarts cannot make the store grow.
@@ -208,12 +204,19 @@ impl Kernel {
         let value = |entry: &Entry| (entry.digest, &snapshot.values[usize::from(entry.slot)]);
         let mut values = log.unwritten(entries.iter().map(value));
         let lock = lock.iter().map(|sealed| log.store_seal(sealed, &mut values)).collect();
+        let kept = is_checkpoint.then(|| self.kept.beyond(snapshot)).filter(|it| !it.is_empty());
+        let kept = kept.map(|kept| {
+            let (packed, more) = kept.pack(|digest| log.values.insert(digest));
+            values.extend(more);
+            packed
+        });
         let (voted, snapshot, closed_for) = (*voted, snapshot.certificate.clone(), *closed_for);
         let state =
             Box::new(State { values, sound, voted, snapshot, entries, coded, lock, closed_for });
-        let record = match is_checkpoint {
-            true => Record::Checkpoint(state, self.shards.all()),
-            false => Record::State(state),
+        let record = match kept {
+            Some(kept) => Record::CheckpointAndKept(state, self.shards.all(), kept),
+            None if is_checkpoint => Record::Checkpoint(state, self.shards.all()),
+            None => Record::State(state),
         };
         self.write(is_checkpoint, &record)
     }

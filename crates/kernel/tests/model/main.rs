@@ -2,13 +2,14 @@
 //!
 //! Three members run a [`Kernel`](stillframe_kernel::Kernel). The fourth signs anything, so two
 //! correct shares make a quorum. `steps` has what the adversary can do, `promises` what must hold,
-//! and `searches` the bounds. `refusals` and `misuse` try single calls that no search makes.
+//! and `searches` the bounds. `refusals`, `misuse` and `salvage` try single calls that no search makes.
 
 mod cluster;
 mod member;
 mod misuse;
 mod promises;
 mod refusals;
+mod salvage;
 mod search;
 mod searches;
 mod steps;

@@ -145,8 +145,10 @@ impl Member {
         self.kernel.handle_answer(from, answer);
     }
 
+    /// As in a node, one that the kernel says it has is not asked for.
     pub fn take_shard_from(&mut self, other: &Self) {
-        if let Some(shard) = self.kernel.wanted_shards().and_then(|it| other.kernel.shard(&it.0)) {
+        let Some((coding, held)) = self.kernel.wanted_shards() else { return };
+        if let Some(shard) = other.kernel.shard(&coding).filter(|it| !held.contains(&it.index)) {
             self.kernel.handle_shard(shard.clone());
         }
     }

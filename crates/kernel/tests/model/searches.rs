@@ -130,6 +130,20 @@ fn shards_outlast_a_blackout() {
     search(coded(4, ONE_CUT), &[Renewal]);
 }
 
+/// The owner's first value is 1 as well, so all three batches have one root.
+#[test]
+fn shards_of_equal_values_outlast_a_blackout() {
+    let batches: &[&[Pick]] = &[&[Owners(0)], &[Liars(0, 1)], &[Liars(2, 1)]];
+    let bounds = Bounds { batches, ..coded(1, Budget { updates: 1, ..TWO_CUTS }) };
+    search(bounds, &[OwnersEntry]);
+    let budget = Budget { cuts: 6, updates: 1, crashes: 1, ..NOTHING };
+    walk(
+        Bounds { rounds: [6, 0], cut_rounds: [6, 0], budget, ..bounds },
+        0..20,
+        &[OwnersEntry, Rebuild],
+    );
+}
+
 #[test]
 fn shards_outlast_unsynced_writes() {
     search(coded(1, Budget { slow_writes: 2, crashes: 1, ..ONE_CUT }), &[Rebuild]);

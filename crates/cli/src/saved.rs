@@ -1,0 +1,55 @@
+//! A saved salvage or scan, as a restart after a disaster reads it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use base64_simd::STANDARD as BASE64;
+use stillframe_client::{Proof, View};
+use stillframe_core::lattice::Certificate;
+use stillframe_core::{Roster, Salvage, Snapshot};
+
+use crate::verify::{certificate_of, decode, earlier_for, read, versions};
+
+pub struct Saved {
+    view: View,
+    /// The view that the file lists.
+    pub snapshot: Arc<Snapshot>,
+    /// That, and all that its proof has beyond it.
+    pub salvage: Salvage,
+}
+
+impl Saved {
+    /// Verifies all of it, under `roster` or those before it.
+    pub fn read(path: &Path, roster: &Roster) -> Result<Self> {
+        Self::check(read(path)?, roster)
+            .with_context(|| format!("{} is NOT verified", path.display()))
+    }
+
+    pub(crate) fn check(view: View, roster: &Roster) -> Result<Self> {
+        let proof = view.proof.as_ref();
+        // A restart's view has the operator's signature instead, and an empty one needs none.
+        let unsigned = proof.and_then(|proof| decode::<Certificate>(&proof.certificate));
+        let certificate = match unsigned.filter(|it| it.votes.signers.is_empty()) {
+            Some(certificate) => certificate,
+            None => certificate_of(&view, earlier_for(&view, roster).as_ref().unwrap_or(roster))?,
+        };
+        let values = view.slots.iter().map(|slot| slot.value.clone().unwrap_or_default()).collect();
+        let snapshot = Arc::new(Snapshot { certificate, view: versions(&view)?, values });
+        let beyond = proof.and_then(|proof| proof.beyond.as_ref());
+        let salvage = (beyond.map(|text| BASE64.decode_to_vec(text)).transpose().ok())
+            .and_then(|beyond| Salvage::decode(roster, snapshot.clone(), beyond.as_deref()))
+            .context("part of it is damaged or forged, or is of a roster that this file lacks")?;
+        ensure!(!salvage.needed().is_empty(), "it is the empty view, which no quorum has signed");
+        Ok(Self { view, snapshot, salvage })
+    }
+
+    /// The file as JSON, with `more` added to it.
+    pub fn text_with(&self, more: &Salvage) -> String {
+        let mut salvage = self.salvage.clone();
+        salvage.extend(more);
+        let beyond = salvage.encode_beyond(&self.snapshot).map(|it| BASE64.encode_to_string(it));
+        let proof = self.view.proof.clone().map(|proof| Proof { beyond, ..proof });
+        serde_json::to_string(&View { proof, ..self.view.clone() }).expect("a view can be encoded")
+    }
+}

@@ -1,0 +1,11 @@
+# The first scans after a restart failed `verify`
+
+**Found by** a model tester, whose clients scanned with `proof=true` while a restarted fleet came up. Up to 14 of 48 answers had no signers.
+
+**Cause.** A restart's view counts as certified with no votes, and was fresh as soon as a quorum had mustered.
+
+**Fix.** Under any roster but the first, a scan returns only a view from after that roster's first round, which a quorum has signed.
+
+**Test.** `no_scan_returns_a_view_that_only_the_operator_has_signed`.
+
+**Cost.** Those scans wait for the first round, which the nodes ask for anyway.

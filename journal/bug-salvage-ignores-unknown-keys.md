@@ -1,0 +1,11 @@
+# The salvage route ignored unknown query keys
+
+**Found by** a model tester, who asked every route with `?bogus=1`. This one answered 200.
+
+**Cause.** Its handler did not read the query at all.
+
+**Fix.** It refuses every key by name, as the other routes do.
+
+**Test.** `a_malformed_request_names_its_fault_and_has_no_effect`.
+
+**Cost.** None.
