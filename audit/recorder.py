@@ -177,7 +177,7 @@ class Client:
         """Sends a step, and then an earlier one of the same writer."""
         seqs = [seq for seq, _ in self.held[1][self.slot :]] if self.held else []
         if seqs and await self.single(connection, "stamped", f"&stamp={seqs[0]}.{now()}"):
-            await self.single(connection, "overtaken", f"&stamp={seqs[0]}.0")
+            await self.single(connection, "overtaken", f"&stamp={seqs[0]}.1")
 
     async def single(self, connection: Http1, kind: str, query: str) -> bool:
         """Sends one update, and says whether it was acknowledged."""

@@ -9,6 +9,7 @@ import logging
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import TypeVar
 
 import msgspec
 
@@ -17,6 +18,13 @@ from fleet import PERIODS_AHEAD_MAX, SHELVED_MAX, SITE_KW, Claim, Fleet, Report,
 
 UPDATES_A_SECOND = 20
 SCANS_A_SECOND = 5
+
+RIVAL_SECONDS = 0.5
+"""Another agent that runs at this node writes within this time."""
+
+STAMP_REFUSALS = ("fenced", "writer_forgotten")
+
+T = TypeVar("T")
 
 log = logging.getLogger("agent")
 
@@ -40,20 +48,29 @@ class Agent:
         self._shelved: tuple[Claim, ...] = ()
         self._asked: Claim | None = None
         self._selling = asyncio.Lock()
-        self._steps = itertools.count()
+        self._writer: int | None = None
+        self._reopening = asyncio.Lock()
+        self._steps = itertools.count(1)
         self._states: dict[int, State] = {}
 
     async def open(self) -> None:
         """Takes over the slot, and shuts out every request that an earlier agent left behind."""
         self.slot = (await self.note_liars()).slot
-        await self.scan()
-        own = self.fleet.view.slots[self.slot]
-        # The earlier agent may have sold all that it claimed, or anything if that is lost.
-        report = self.fleet.report(own)
-        self.sold = report.claim if report else Claim(self._horizon(), SITE_KW)
-        self._shelved = report.shelved if report else ()
-        # No earlier writer is above the seq that the scan showed, and the acknowledged one is.
-        self._writer = (await self.node.update(self._value(), stamp=(own.seq, 0))).seq
+        while True:
+            await self.scan()
+            own = self.fleet.view.slots[self.slot]
+            # The earlier agent may have sold all that it claimed, or anything if that is lost.
+            report = self.fleet.report(own)
+            self.sold = report.claim if report else Claim(self._horizon(), SITE_KW)
+            self._shelved = report.shelved if report else ()
+            self._opened_at = own.seq
+            try:
+                self._writer = (await self.node.update(self._value(), stamp=(own.seq, 0))).seq
+                return
+            except stillframe.Refused as refusal:
+                # Something opened since the scan: a rival, or a request that was given up on.
+                if refusal.code not in STAMP_REFUSALS or await self._has_rival():
+                    raise
 
     async def run(self) -> None:
         """Ends only if the node refuses a request, as it does once another agent has opened."""
@@ -82,9 +99,7 @@ class Agent:
             # Telemetry carries the claim from now on, so it may supersede this update.
             self._asked = claim
             try:
-                _, view = await self.node.update_then_scan(
-                    self._value(), stamp=self._stamp(), since=held
-                )
+                _, view = await self._write(self.node.update_then_scan, since=held)
             finally:
                 self._asked = None
             shown = self.fleet.report(view.slots[self.slot])
@@ -95,7 +110,7 @@ class Agent:
 
     async def publish(self) -> None:
         """Sends telemetry, and with it withdraws any claim that led to no sale."""
-        await self.node.update(self._value(), stamp=self._stamp())
+        await self._write(self.node.update)
 
     async def scan(self) -> None:
         began = time.monotonic()
@@ -130,14 +145,58 @@ class Agent:
         self.tally[call.__name__] += 1
         return True
 
+    async def _write(self, update: Callable[..., Awaitable[T]], **options: object) -> T:
+        """Sends the present value, as this agent's next step."""
+        while True:
+            writer = self._writer or await self._reopen()
+            try:
+                return await update(self._value(), stamp=(writer, next(self._steps)), **options)
+            except stillframe.Refused as refusal:
+                if self._writer == writer and not await self._is_forgotten(writer, refusal):
+                    raise
+            if self._writer == writer:
+                self._writer = None
+
+    async def _is_forgotten(self, writer: int, refusal: stillframe.Refused) -> bool:
+        """Whether the node has restarted, or the fleet has, from a view before `writer`."""
+        if refusal.code == "fenced":
+            return (await self._own_slot()).seq < writer or self._writer != writer
+        return refusal.code == "writer_forgotten"
+
+    async def _reopen(self) -> int:
+        """A new writer. The node no longer knows whose the slot is, but the slot's value does."""
+        is_first = not self._reopening.locked()
+        async with self._reopening:
+            # The others share the first one's fate, so no queue grows while there is no quorum.
+            if self._writer is None and not is_first:
+                raise stillframe.Unavailable("reopening", "the agent has not got its slot back yet")
+            while self._writer is None:
+                own = await self._own_slot()
+                report = self.fleet.report(own)
+                if report and self._opened_at < report.opened_at < own.seq:
+                    raise stillframe.Refused("fenced", "another program writes this slot")
+                try:
+                    self._writer = (await self.node.update(self._value(), stamp=(own.seq, 0))).seq
+                except stillframe.Refused as refusal:
+                    if refusal.code not in STAMP_REFUSALS:
+                        raise
+            return self._writer
+
+    async def _has_rival(self) -> bool:
+        before = await self._own_slot()
+        await asyncio.sleep(RIVAL_SECONDS)
+        return (await self._own_slot()).value != before.value
+
+    async def _own_slot(self) -> stillframe.Slot:
+        return (await self.node.scan(since=self.fleet.view)).slots[self.slot]
+
     def _value(self) -> bytes:
         claim = self._asked or self.sold
         telemetry = msgspec.Raw(msgspec.json.encode(self.telemetry()))
-        report = Report(claim.period, claim.kw, self.clock(), telemetry, self._shelved)
+        report = Report(
+            claim.period, claim.kw, self.clock(), telemetry, self._shelved, self._opened_at
+        )
         return msgspec.json.encode(report)
-
-    def _stamp(self) -> tuple[int, int]:
-        return self._writer, next(self._steps)
 
     def _horizon(self) -> int:
         """The last period that can have been sold. A site may boot with its clock years behind."""

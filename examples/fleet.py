@@ -51,6 +51,8 @@ class Report(Claim, frozen=True):
     telemetry: msgspec.Raw = msgspec.Raw(b"null")
     shelved: Annotated[tuple[Claim, ...], msgspec.Meta(max_length=SHELVED_MAX)] = ()
     """Earlier claims that the site took for misdated. Its own clock may have been the wrong one."""
+    opened_at: int = 0
+    """The slot's seq when its agent opened, which tells a later agent from an earlier one."""
 
     def kw_in(self, period: int) -> int:
         return max([self.claim.kw_in(period), *(c.kw_if_dated_right(period) for c in self.shelved)])

@@ -145,17 +145,23 @@ def wait_until_ready(client: stillframe.Client) -> None:
 
 @contextmanager
 def scripted(*replies: bytes) -> Iterator[tuple[str, list[bytes]]]:
-    """A server's URL, and the bodies it gets. It sends each reply in turn, or hangs up on b""."""
+    """A server's URL, and the bodies it gets. It sends each reply in turn, or hangs up on b"".
+
+    It issues tickets by itself.
+    """
     bodies: list[bytes] = []
 
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
         def answer(self) -> None:
+            if self.path == "/v1/ticket":
+                self.wfile.write(reply(200, b'{"ticket": "ab.1"}'))
+                return
             bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
-            reply = replies[len(bodies) - 1]
-            self.wfile.write(reply)
-            self.close_connection = not reply or len(bodies) == len(replies)
+            answer = replies[len(bodies) - 1]
+            self.wfile.write(answer)
+            self.close_connection = not answer or len(bodies) == len(replies)
 
         do_GET = do_PUT = do_POST = answer
 

@@ -108,10 +108,12 @@ def test_without_a_quorum_an_update_is_unknown(cluster: Cluster, node: stillfram
 def test_a_hung_node_meets_the_deadline(cluster: Cluster, node: stillframe.Client) -> None:
     with cluster.paused(0):
         node_hung = "no answer from .* in 1 s"
-        with pytest.raises(OutcomeUnknown, match=node_hung):
-            node.update_then_scan("x", timeout=1)
+        with pytest.raises(Unavailable, match=node_hung):
+            node.update_then_scan("never sent, for want of a ticket", timeout=1)
         with pytest.raises(Unavailable, match=node_hung):
             node.scan(timeout=1)
+    with cluster.client(1) as other:
+        assert other.update_then_scan("a round passes")[1].slots[0].seq == 0
 
 
 def test_a_client_outlives_its_node(cluster: Cluster, node: stillframe.Client) -> None:

@@ -37,6 +37,15 @@ def test_only_the_node_can_rule_out_an_effect(
         node.scan()
 
 
+def test_an_update_that_gets_no_answer_in_time_is_unknown() -> None:
+    with (
+        scripted(ACK[:-5], ACK) as (url, _),
+        stillframe.Client(url) as node,
+        pytest.raises(OutcomeUnknown, match="no answer from"),
+    ):
+        node.update("x", timeout=2)
+
+
 def test_an_update_is_never_sent_twice() -> None:
     with scripted(ACK, b"", ACK) as (url, bodies), stillframe.Client(url) as node:
         node.update("opens the connection")

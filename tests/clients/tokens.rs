@@ -22,6 +22,8 @@ fn curl(node: &Guarded, token: &str, method: &str, path: &str) -> String {
 async fn the_read_only_token_reads_everything_and_changes_nothing() {
     let node = Guarded::running(1).await;
     let (writer, reader) = (node.client(TOKEN), node.client(READ_TOKEN));
+    // A node takes no fence from before its first scan or update.
+    reader.scan().await.unwrap();
     let seq = writer.update("mine").await.unwrap().seq;
     for path in ["/v1/scan", "/v1/status", "/v1/overview", "/metrics", "/readyz"] {
         assert!(curl(&node, READ_TOKEN, "GET", path).ends_with("200"), "{path}");

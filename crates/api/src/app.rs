@@ -17,7 +17,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::failure::Failure;
-use crate::fence::Fence;
+use crate::gate::Gate;
 use crate::prepared::Prepared;
 use crate::probe::{Probe, probe};
 use crate::sent::SentViews;
@@ -29,7 +29,7 @@ const STATUS_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct App {
     pub handle: Handle,
-    pub fence: Fence,
+    pub gate: Gate,
     pub prepared: Prepared,
     pub probe: Probe,
     pub sent: SentViews,
@@ -61,6 +61,7 @@ struct Description;
 
 pub(crate) fn router(handle: Handle) -> Router {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(operations::ticket))
         .routes(routes!(operations::update))
         .routes(routes!(operations::scan))
         .routes(routes!(operations::update_then_scan))
@@ -77,8 +78,8 @@ pub(crate) fn router(handle: Handle) -> Router {
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
     let description = Bytes::from(description.to_json().expect("a description is JSON"));
     let app = Arc::new(App {
+        gate: Gate::new(handle.clone()),
         handle,
-        fence: Fence::default(),
         prepared: Prepared::default(),
         probe: Probe::default(),
         sent: SentViews::default(),

@@ -28,8 +28,8 @@ use tower::ServiceExt;
 use crate::account::{Account, Charge};
 use crate::frames::PREFACE;
 use crate::guard;
+use crate::line::Line;
 use crate::meter::Meter;
-use crate::order::Line;
 use crate::settings::Protection;
 
 /// Further requests on one HTTP/2 connection wait in the client.

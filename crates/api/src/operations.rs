@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use base64_simd::STANDARD as BASE64;
 use serde::Deserialize;
-use stillframe_client::wire::{Answer, Problem};
+use stillframe_client::wire::{Answer, Issued, Problem};
 use stillframe_client::{Ack, Proof};
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::encode;
@@ -21,11 +21,14 @@ use utoipa::{IntoParams, ToSchema};
 use crate::app::App;
 use crate::encode::Preamble;
 use crate::failure::Failure;
-use crate::fence::{Rank, Stamp};
+use crate::gate::Rank;
+use crate::monitor::NoQuery;
 use crate::request::{FenceNumber, Millis, Params, Upload, ViewId};
 use crate::shown::Shown;
+use crate::stamp::Stamp;
 use crate::status::diagnosis;
 use crate::stream::Reader;
+use crate::ticket::Ticket;
 
 /// How long past its deadline an operation may wait for the reason why it missed it.
 const DIAGNOSIS_WAIT: Duration = Duration::from_millis(200);
@@ -42,7 +45,10 @@ pub(crate) struct UpdateQuery {
     #[serde(default = "default_timeout")]
     #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
     timeout_ms: Millis<1>,
-    /// A view's round. Refuses the update unless it is above every fence that the node has taken.
+    /// From `POST /v1/ticket`, with or without `.STEP`. A lower ticket never replaces a higher one.
+    #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{32}(\\.[0-9]{1,19}){1,2}$")]
+    ticket: Option<Ticket>,
+    /// A view's round. Refuses the update unless it is above the fence of every earlier one.
     #[param(value_type = Option<u64>)]
     fence: Option<FenceNumber>,
     /// `WRITER.STEP`. An earlier step is superseded, and an earlier writer is refused.
@@ -72,6 +78,7 @@ pub(crate) struct ScanQuery {
 pub(crate) struct UpdateThenScanQuery {
     #[serde(default = "default_timeout")]
     timeout_ms: Millis<1>,
+    ticket: Option<Ticket>,
     fence: Option<FenceNumber>,
     stamp: Option<Stamp>,
     since: Option<ViewId>,
@@ -94,6 +101,19 @@ pub(crate) struct WatchQuery {
 #[expect(dead_code, reason = "only its schema is used")]
 pub(crate) struct Value(Vec<u8>);
 
+/// Take a ticket for an update that begins now
+#[utoipa::path(
+    post,
+    path = "/v1/ticket",
+    responses(
+        (status = 200, description = "Higher than every earlier ticket", body = Issued),
+        (status = "4XX", description = "Refused", body = Problem),
+    )
+)]
+pub(crate) async fn ticket(State(app): State<Arc<App>>, _: Params<NoQuery>) -> Json<Issued> {
+    Json(app.gate.tickets.issue())
+}
+
 /// Write this node's slot
 #[utoipa::path(
     put,
@@ -112,7 +132,9 @@ pub(crate) async fn update(
     Params(query): Params<UpdateQuery>,
     upload: Upload,
 ) -> Result<Json<Ack>, Failure> {
-    Ok(Json(save(&app, upload, query.timeout_ms.0, query.fence, query.stamp).await?.0))
+    let UpdateQuery { timeout_ms, ticket, fence, stamp } = query;
+    let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp };
+    Ok(Json(save(&app, upload, timeout_ms.0, rank).await?.0))
 }
 
 /// Read every slot at one instant
@@ -133,7 +155,7 @@ pub(crate) async fn scan(
     reader: Reader,
 ) -> Result<Response, Failure> {
     let (start, limit) = (Instant::now(), query.timeout_ms.0);
-    let scan = timeout(limit, app.handle.scan());
+    let scan = timeout(limit, app.gate.scan());
     let scanned = match query.since {
         None => app.prepared.during(&app.handle, reader.format, scan).await,
         Some(_) => scan.await,
@@ -151,6 +173,8 @@ pub(crate) async fn scan(
     path = "/v1/update-then-scan",
     params(
         ScanQuery,
+        ("ticket" = Option<String>, Query, description = "As for an update",
+            pattern = "^[0-9a-fA-F]{32}(\\.[0-9]{1,19}){1,2}$"),
         ("fence" = Option<u64>, Query, description = "As for an update"),
         ("stamp" = Option<String>, Query, description = "As for an update",
             pattern = "^[0-9]{1,19}\\.[0-9]{1,19}$"),
@@ -170,8 +194,9 @@ pub(crate) async fn update_then_scan(
     reader: Reader,
     upload: Upload,
 ) -> Result<Response, Failure> {
-    let UpdateThenScanQuery { timeout_ms, fence, stamp, since, proof } = query;
-    let (ack, snapshot) = save(&app, upload, timeout_ms.0, fence, stamp).await?;
+    let UpdateThenScanQuery { timeout_ms, ticket, fence, stamp, since, proof } = query;
+    let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp };
+    let (ack, snapshot) = save(&app, upload, timeout_ms.0, rank).await?;
     Ok(answer(&app, reader, &ScanQuery { timeout_ms, since, proof }, snapshot, Some(ack)))
 }
 
@@ -198,36 +223,31 @@ async fn save(
     app: &App,
     upload: Upload,
     limit: Duration,
-    fence: Option<FenceNumber>,
-    stamp: Option<Stamp>,
+    rank: Rank,
 ) -> Result<(Ack, Arc<Snapshot>), Failure> {
     let start = Instant::now();
     let deadline = start + limit;
-    let (value, ticket) = timeout_at(deadline, upload.receive()).await.map_err(|_| {
+    let (value, turn) = timeout_at(deadline, upload.receive()).await.map_err(|_| {
         let message =
             format!("the value, or an earlier one on this connection, did not arrive in {limit:?}");
         Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
     })??;
-    let rank = Rank { fence: fence.map(|fence| fence.0), stamp };
-    let Ok(checked) = timeout_at(deadline, rank.check(&app.handle)).await else {
-        drop(ticket);
+    let Ok(admitted) = timeout_at(deadline, app.gate.admit(rank)).await else {
+        drop(turn);
         return Err(late(app, format!("The update was not saved in {limit:?}.")).await);
     };
-    checked?;
-    let queue = app.fence.pass(rank, value, &app.handle);
-    let (pending, passage) = timeout_at(deadline, queue).await.map_err(|_| {
+    let passed = timeout_at(deadline, admitted?.pass(value)).await.map_err(|_| {
         let message = format!("the node's queue stayed full for {limit:?}");
         Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
     })??;
-    drop(ticket);
+    drop(turn);
 
     // From here on the update may take effect, so every failure is a 504.
-    let saved = timeout_at(deadline, pending.answer()).await;
+    let saved = timeout_at(deadline, passed.answer()).await;
     app.updates.record(start.elapsed());
     match saved {
         Ok(Ok(saved)) => {
-            let superseded = passage.is_superseded(&saved, app.handle.slot());
-            let ack = Ack { slot: app.handle.slot(), seq: saved.seq, superseded };
+            let ack = Ack { slot: app.handle.slot(), seq: saved.seq, superseded: saved.superseded };
             Ok((ack, saved.snapshot))
         }
         Ok(Err(stopped)) => {

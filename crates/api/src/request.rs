@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::account::{Account, Charge};
 use crate::connection::Held;
 use crate::failure::Failure;
-use crate::order::Ticket;
+use crate::line::Turn;
 
 const _: () = assert!(VALUE_BYTES_MAX == stillframe_core::VALUE_BYTES_MAX);
 
@@ -86,7 +86,7 @@ impl TryFrom<String> for ViewId {
 pub(crate) struct Upload {
     body: Body,
     account: Account,
-    ticket: Ticket,
+    turn: Turn,
     held: Held,
 }
 
@@ -95,19 +95,19 @@ impl<S: Sync> FromRequest<S> for Upload {
 
     async fn from_request(mut request: Request, _: &S) -> Result<Self, Failure> {
         let extensions = request.extensions_mut();
-        let ((account, ticket), held) = extensions
+        let ((account, turn), held) = extensions
             .remove()
             .zip(extensions.remove())
             .zip(extensions.remove())
             .expect("the server adds them to every request that can write");
-        Ok(Self { body: request.into_body(), account, ticket, held })
+        Ok(Self { body: request.into_body(), account, turn, held })
     }
 }
 
 impl Upload {
-    /// The value, once the connection's earlier updates have gone. Later ones wait for the ticket.
-    pub async fn receive(self) -> Result<(Bytes, (Ticket, Option<Charge>)), Failure> {
-        let Self { mut body, account, ticket, held } = self;
+    /// The value, once the connection's earlier updates have gone. Later ones wait for the turn.
+    pub async fn receive(self) -> Result<(Bytes, (Turn, Option<Charge>)), Failure> {
+        let Self { mut body, account, turn, held } = self;
         let mut value = Vec::new();
         let mut charge = None;
         loop {
@@ -128,8 +128,8 @@ impl Upload {
             value.extend_from_slice(&part);
             charge = Some(account.charge_bytes(value.capacity()));
         }
-        ticket.turn().await;
-        Ok((value.into_boxed_slice().into(), (ticket, charge)))
+        turn.wait().await;
+        Ok((value.into_boxed_slice().into(), (turn, charge)))
     }
 }
 

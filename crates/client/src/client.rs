@@ -10,8 +10,9 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use tokio::time::{Instant, timeout_at};
 
+use crate::order::Order;
 use crate::transport::Transport;
-use crate::wire::{Answer, CBOR_SEQUENCE, JSON, Problem, TIMEOUT_MS_MAX};
+use crate::wire::{Answer, CBOR_SEQUENCE, Issued, JSON, Problem, TIMEOUT_MS_MAX};
 use crate::{Ack, Error, Format, Scanner, Status, View, Watch};
 
 /// The node is told to give up this much before the deadline, so that its reason arrives in time.
@@ -22,10 +23,13 @@ const PREALLOCATED_BYTES_MAX: u64 = 64 << 20;
 
 /// A connection to one node. Clones share it, and any number of calls may be in flight.
 ///
-/// Updates take effect in the order in which their futures were first polled. Nothing is retried.
+/// Updates take effect in the order in which their futures were first polled, whatever happens to
+/// the connection or the node. One that was given up on cannot undo a later one, of any client.
+/// Nothing is retried.
 #[derive(Clone)]
 pub struct Client {
     transport: Arc<Transport>,
+    order: Arc<Order>,
     authorization: Option<HeaderValue>,
     timeout: Duration,
     proofs: bool,
@@ -49,6 +53,7 @@ impl Client {
         let timeout = Duration::from_secs(5);
         Self {
             transport: Arc::new(transport),
+            order: Arc::default(),
             authorization: None,
             timeout,
             proofs: false,
@@ -81,23 +86,23 @@ impl Client {
     }
 
     /// The same connection, for one update that the node refuses unless `fence` is above that of
-    /// every update it has taken. The fence is the round of the caller's newest view. Then a
-    /// request that was given up on cannot undo a later one.
+    /// every earlier one. The fence is the round of the caller's newest view.
     pub fn fenced(&self, fence: u64) -> Self {
         Self { fence: Some(fence), ..self.clone() }
     }
 
-    /// The same connection, for one of a stream of updates that may overlap. `writer` is a seq that
-    /// the slot has had, and `step` counts that writer's updates. An update that a later step has
-    /// overtaken is superseded, and one from an earlier writer is refused.
+    /// The same connection, for an update of a program that must be the slot's only writer. Step 0,
+    /// with the slot's scanned seq, takes the slot over. The seq of its acknowledgment is the
+    /// `writer` of the later steps, until the node restarts. An earlier writer is refused.
     pub fn stamped(&self, writer: u64, step: u64) -> Self {
         Self { stamp: Some((writer, step)), ..self.clone() }
     }
 
     /// Writes this node's slot, and returns once the value, or a newer one, is saved.
     pub async fn update(&self, value: impl Into<Bytes>) -> Result<Ack, Error> {
-        let target = format!("/v1/slot?timeout_ms={}{}", self.node_timeout_ms(), self.order_keys());
-        let body = self.call(Method::PUT, &target, JSON, value.into()).await;
+        let (rest, order) = self.take_ticket().await?;
+        let target = format!("/v1/slot?timeout_ms={}{order}", rest.node_timeout_ms());
+        let body = rest.call(Method::PUT, &target, JSON, value.into()).await;
         body.and_then(|body| serde_json::from_slice(&body).map_err(Error::garbled))
             .map_err(Error::after_update)
     }
@@ -168,9 +173,10 @@ impl Client {
         value: Bytes,
         since: Option<&str>,
     ) -> Result<(Ack, Answer), Error> {
-        let target = self.scan_target("/v1/update-then-scan", since) + &self.order_keys();
+        let (rest, order) = self.take_ticket().await?;
+        let target = rest.scan_target("/v1/update-then-scan", since) + &order;
         let call = async {
-            let answer = self.fetch(Method::POST, &target, value).await?;
+            let answer = rest.fetch(Method::POST, &target, value).await?;
             Ok((answer.update.ok_or_else(|| Error::garbled("it has no acknowledgment"))?, answer))
         };
         call.await.map_err(Error::after_update)
@@ -187,10 +193,17 @@ impl Client {
         format!("{path}?timeout_ms={}{proof}{since}", self.node_timeout_ms())
     }
 
-    fn order_keys(&self) -> String {
+    /// Begins an update. Returns a client with the time that is left, and the keys that order it.
+    async fn take_ticket(&self) -> Result<(Self, String), Error> {
+        let (place, start) = (self.order.begin(), Instant::now());
+        let body = self.call(Method::POST, "/v1/ticket", JSON, Bytes::new()).await?;
+        let issued: Issued = serde_json::from_slice(&body).map_err(Error::garbled)?;
+        let ticket = format!("&ticket={}", place.ticket(&issued.ticket)?);
+        let left = self.timeout.checked_sub(start.elapsed());
+        let rest = self.clone().with_timeout(left.ok_or_else(|| self.transport.timed_out())?);
         let fence = self.fence.map(|fence| format!("&fence={fence}"));
         let stamp = self.stamp.map(|(writer, step)| format!("&stamp={writer}.{step}"));
-        fence.into_iter().chain(stamp).collect()
+        Ok((rest, fence.into_iter().chain(stamp).chain([ticket]).collect()))
     }
 
     fn node_timeout_ms(&self) -> u128 {

@@ -10,6 +10,7 @@
 
 mod client;
 mod error;
+mod order;
 mod scanner;
 mod transport;
 mod watch;

@@ -52,6 +52,14 @@ pub struct Ack {
     pub superseded: bool,
 }
 
+/// The answer to a request for a ticket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Issued {
+    /// `RUN.NUMBER`. The run names the node's process, whose numbers rise.
+    pub ticket: String,
+}
+
 /// A slot that was never written has seq 0 and no value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]

@@ -1,6 +1,7 @@
 """The asyncio client."""
 
 import math
+import time
 from collections.abc import AsyncGenerator
 from contextlib import closing
 from typing import Self
@@ -9,8 +10,9 @@ import aiohttp
 
 from ._errors import Refused, Unavailable
 from ._lines import NewestLine
+from ._order import Order
 from ._transport import SECONDS_MAX, FilePath, Query, Transport, decode
-from ._types import Ack, Answer, Status, UpdatedAnswer, View
+from ._types import Ack, Answer, Issued, Status, UpdatedAnswer, View
 
 VALUE_BYTES_MAX = 65_536
 DEFAULT_URL = "http://127.0.0.1:7400"
@@ -41,6 +43,7 @@ class AsyncClient:
     ) -> None:
         self._transport = Transport(url, token, token_file, ca_file)
         self._timeout = timeout
+        self._order = Order()
 
     async def __aenter__(self) -> Self:
         return self
@@ -61,15 +64,20 @@ class AsyncClient:
     ) -> Ack:
         """Writes this node's slot, and returns once the value is saved. Text is sent as UTF-8.
 
-        Two things keep a late request from undoing a newer one. A `fence` is a view's round, and
-        the node refuses the update unless it is above every fence that it has taken. A `stamp`,
-        `(writer, step)`, is for updates that overlap: one that a later step has overtaken is
-        superseded, and one from an earlier writer is refused. A writer is a seq of the slot.
+        Updates take effect in the order in which their calls began, whatever happens to the
+        connections or the node. One that was given up on cannot undo a later one, of any client.
+
+        A `stamp`, `(writer, step)`, is for a program that must be the slot's only writer. Step 0,
+        with the slot's scanned seq, takes the slot over. The seq of its acknowledgment is the
+        writer of the later steps, until the node restarts. An earlier writer is refused. So is a
+        `fence`, which is a view's round, unless it is above that of every earlier update.
 
         Raises `OutcomeUnknown` if the update may still take effect. So may one that is cancelled.
         """
-        seconds, query = self._seconds(timeout), _query(fence=fence, stamp=stamp)
-        return await self._transport.call(Ack, "PUT", "v1/slot", seconds, query, _bytes(value))
+        data = _bytes(value)
+        ticket, seconds = await self._take_ticket(timeout)
+        query = _query(ticket=ticket, fence=fence, stamp=stamp)
+        return await self._transport.call(Ack, "PUT", "v1/slot", seconds, query, data)
 
     async def scan(
         self, *, timeout: float | None = None, proof: bool = False, since: View | None = None
@@ -94,8 +102,9 @@ class AsyncClient:
         since: View | None = None,
     ) -> tuple[Ack, View]:
         """An `update`, and a scan that follows it, in the time of the update alone."""
-        seconds, data = self._seconds(timeout), _bytes(value)
-        query = _query(fence=fence, stamp=stamp, proof=proof, since=since)
+        data = _bytes(value)
+        ticket, seconds = await self._take_ticket(timeout)
+        query = _query(ticket=ticket, fence=fence, stamp=stamp, proof=proof, since=since)
         answer = await self._transport.call(
             UpdatedAnswer, "POST", "v1/update-then-scan", seconds, query, data
         )
@@ -124,18 +133,30 @@ class AsyncClient:
         """Asks the node which slot it owns and how it is doing. This needs no quorum."""
         return await self._transport.call(Status, "GET", "v1/status", self._seconds(timeout))
 
+    async def _take_ticket(self, timeout: float | None) -> tuple[str, float]:
+        """Begins an update. Returns its ticket, and the seconds that it has left."""
+        seconds, start = self._seconds(timeout), time.monotonic()
+        ticket = await self._order.ticket(
+            lambda: self._transport.call(Issued, "POST", "v1/ticket", seconds)
+        )
+        if (left := seconds - (time.monotonic() - start)) <= 0:
+            raise Unavailable("no_answer", f"no time was left of {seconds:g} s to send the update")
+        return ticket, left
+
     def _seconds(self, timeout: float | None) -> float:
         return self._timeout if timeout is None else timeout
 
 
 def _query(
     *,
+    ticket: str | None = None,
     fence: int | None = None,
     stamp: Stamp | None = None,
     proof: bool = False,
     since: View | None = None,
 ) -> Query:
     query = {
+        "ticket": ticket,
         "fence": fence,
         "stamp": None if stamp is None else "{}.{}".format(*stamp),
         "proof": "true" if proof else None,

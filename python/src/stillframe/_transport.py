@@ -101,7 +101,7 @@ class Transport:
             message = f"cannot reach a node at {self._url}: {error}"
             raise Unavailable("unreachable", message) from error
         except TimeoutError as error:
-            message = f"no answer from {self._url} in {seconds:g} s"
+            message = f"no answer from {self._url} in {seconds:.3g} s"
             raise doubt("no_answer", message) from error
         except (aiohttp.ClientError, _Lost) as error:
             message = f"the connection to {self._url} failed: {error}"

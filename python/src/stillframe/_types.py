@@ -1,5 +1,7 @@
 """What a node answers."""
 
+from typing import Annotated
+
 import msgspec
 
 
@@ -80,6 +82,10 @@ class Answer(View, frozen=True):
 
 class UpdatedAnswer(Answer, frozen=True, kw_only=True):
     update: Ack
+
+
+class Issued(msgspec.Struct):
+    ticket: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]+\.[0-9]{1,20}$")]
 
 
 class Problem(msgspec.Struct):

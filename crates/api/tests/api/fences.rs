@@ -3,31 +3,89 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use stillframe_api::Command;
 use stillframe_client::{Ack, Client, Error};
 use stillframe_core::Snapshot;
 
-use crate::fixture::{Served, ask, healthy};
+use crate::fixture::{Served, ask, healthy, send};
 use crate::snapshots::{after, refilled};
 
-/// A view in which the round and every seq are 9.
+/// A view in which the round and every seq are `number`.
+fn nth(node: &Served, number: u64) -> Arc<Snapshot> {
+    (0..number).fold(Arc::new(node.genesis.clone()), |view, _| refilled(&view, 1))
+}
+
 fn ninth(node: &Served) -> Arc<Snapshot> {
-    (0..9).fold(Arc::new(node.genesis.clone()), |view, _| refilled(&view, 1))
+    nth(node, 9)
+}
+
+/// Its slot had seq `inherited` when it started.
+async fn started_at(inherited: u64) -> Served {
+    let mut node = Served::start(4).await;
+    let (client, view) = (node.client.clone(), nth(&node, inherited));
+    node.showing(&view, client.scan()).await.unwrap();
+    node.inbox.advanced(view);
+    node
 }
 
 async fn in_round_nine() -> Served {
-    let node = Served::start(4).await;
+    let node = started_at(0).await;
     node.inbox.advanced(ninth(&node));
     node
 }
 
+/// Runs `call` at a node whose slot has `seq`, and saves each update at the next. Returns the values
+/// that the driver was given too.
+async fn drive<T>(
+    node: &mut Served,
+    seq: &mut u64,
+    call: impl Future<Output = T>,
+) -> (T, Vec<Bytes>) {
+    let mut queued = Vec::new();
+    let driver = async {
+        loop {
+            node.inbox.advanced(nth(node, *seq));
+            match node.inbox.recv().await.unwrap() {
+                Command::Scan { request } => node.inbox.scanned(request, nth(node, *seq)),
+                Command::Update { request, value } => {
+                    queued.push(value);
+                    *seq += 1;
+                    node.inbox.updated(request, *seq, false, nth(node, *seq));
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = call => outcome,
+        never = driver => never,
+    };
+    (outcome, queued)
+}
+
 /// Sends `value`, and expects the driver to be given `queued`.
 async fn save(node: &mut Served, client: Client, value: &'static str, queued: &str) -> Ack {
-    let saved = async {
-        let (request, value) = node.next_update().await;
-        assert_eq!(value, queued);
-        node.inbox.updated(request, 9, false, ninth(node));
-    };
-    tokio::join!(client.update(value), saved).0.unwrap()
+    let (ack, values) = drive(node, &mut 9, client.update(value)).await;
+    assert!(!values.is_empty() && values.iter().all(|it| it == queued), "{values:?}");
+    ack.unwrap()
+}
+
+/// Expects a 409 with that code and no effect, at a node whose slot has `seq`.
+async fn refuse(node: &mut Served, mut seq: u64, client: Client, code: &str) {
+    let (outcome, queued) = drive(node, &mut seq, client.update("refused")).await;
+    let is_right =
+        matches!(&outcome, Err(Error::Refused { status: 409, code: it, .. }) if it == code);
+    assert!(is_right && queued.is_empty(), "{outcome:?} {queued:?}");
+}
+
+/// The client leaves before the update is saved.
+async fn abandon(node: &mut Served, query: &str) {
+    let head = format!("PUT /v1/slot?timeout_ms=600000&{query}");
+    let connection = send(node.address, &head, b"abandoned").await;
+    node.next_update().await;
+    drop(connection);
+    assert!(matches!(node.inbox.recv().await, Some(Command::Cancel { .. })));
 }
 
 #[track_caller]
@@ -84,16 +142,109 @@ async fn an_overtaken_step_is_superseded_and_only_an_earlier_writer_is_refused()
     let mut node = in_round_nine().await;
     let client = node.client.clone();
     assert!(!save(&mut node, client.stamped(8, 10), "new", "new").await.superseded);
-    for step in [9, 10, 0] {
+    for step in [9, 10, 1] {
         assert!(save(&mut node, client.stamped(8, step), "old", "new").await.superseded);
     }
     save(&mut node, client.clone(), "unstamped", "unstamped").await;
     assert!(save(&mut node, client.stamped(8, 1), "old", "unstamped").await.superseded);
 
     assert!(!save(&mut node, client.stamped(9, 0), "next", "next").await.superseded);
-    assert_fenced(client.stamped(8, 11).update("old").await);
-    assert_fenced(client.stamped(8, 12).scanner().update_then_scan("old").await);
+    refuse(&mut node, 11, client.stamped(8, 11), "fenced").await;
+    let (scanner, view) = (client.stamped(8, 12).scanner(), nth(&node, 11));
+    assert_fenced(node.showing(&view, scanner.update_then_scan("old")).await);
     assert!(node.inbox.try_recv().is_none());
+}
+
+#[tokio::test]
+async fn a_restarted_node_refuses_what_its_last_process_may_have_overruled() {
+    // Seq 20 is of round 8.
+    let mut node = started_at(20).await;
+    let client = node.client.clone();
+    refuse(&mut node, 20, client.fenced(7), "fenced").await;
+    refuse(&mut node, 20, client.stamped(19, u64::MAX), "writer_forgotten").await;
+    for taken in [client.fenced(8), client.stamped(20, 0)] {
+        drive(&mut node, &mut 20, taken.update("new")).await.0.unwrap();
+    }
+
+    // No client need have scanned there.
+    let mut node = Served::start(4).await;
+    node.inbox.advanced(nth(&node, 20));
+    let client = node.client.clone();
+    refuse(&mut node, 20, client.fenced(7), "fenced").await;
+}
+
+#[tokio::test]
+async fn an_update_that_fails_leaves_its_number_to_the_next() {
+    let mut node = in_round_nine().await;
+    let client = node.client.clone();
+    for (query, next) in [("fence=9", client.fenced(9)), ("stamp=9.0", client.stamped(9, 0))] {
+        abandon(&mut node, query).await;
+        assert!(!save(&mut node, next.clone(), "next", "next").await.superseded);
+        refuse(&mut node, 11, next, "fenced").await;
+    }
+}
+
+#[tokio::test]
+async fn an_opening_with_a_number_in_use_is_refused_and_the_next_scan_shows_another() {
+    let (mut node, mut seq) = (in_round_nine().await, 9);
+    let client = node.client.clone();
+    abandon(&mut node, "stamp=9.5").await;
+    let (outcome, queued) = drive(&mut node, &mut seq, client.stamped(9, 0).update("new")).await;
+    assert_fenced(outcome);
+    assert_eq!((seq, queued), (10, vec!["abandoned".into()]));
+    let (ack, _) = drive(&mut node, &mut seq, client.stamped(10, 0).update("new")).await;
+    assert!(!ack.unwrap().superseded);
+}
+
+#[tokio::test]
+async fn of_openings_at_once_one_gets_a_writer() {
+    for scanned in [[9, 9], [8, 9]] {
+        let mut node = in_round_nine().await;
+        let [one, two] = scanned.map(|seq| node.client.stamped(seq, 0));
+        let both = async { tokio::join!(one.update("one"), two.update("two")) };
+        let ((one, two), queued) = drive(&mut node, &mut 9, both).await;
+        assert_ne!(one.is_ok(), two.is_ok());
+        assert_eq!(queued, [if one.is_ok() { "one" } else { "two" }; 2]);
+    }
+}
+
+#[tokio::test]
+async fn the_next_program_shuts_out_one_that_saved_only_its_opening() {
+    let (mut node, mut seq) = (in_round_nine().await, 9);
+    let client = node.client.clone();
+    let (ack, _) = drive(&mut node, &mut seq, client.stamped(9, 0).update("first")).await;
+    let (writer, next) = (ack.unwrap().seq, client.stamped(seq, 0));
+    drive(&mut node, &mut seq, next.update("second")).await.0.unwrap();
+    refuse(&mut node, seq, client.stamped(writer, 1), "fenced").await;
+}
+
+#[tokio::test]
+async fn a_writer_may_count_from_0_and_have_that_step_overtaken() {
+    let mut node = in_round_nine().await;
+    let client = node.client.clone();
+    let writer = save(&mut node, client.stamped(9, 0), "opening", "opening").await.seq;
+    for step in [1, 0] {
+        let stamped = client.stamped(writer, step);
+        let (ack, queued) = drive(&mut node, &mut 12, stamped.update(step.to_string())).await;
+        assert_eq!((ack.unwrap().superseded, &queued[0][..]), (step == 0, &b"1"[..]));
+    }
+}
+
+#[tokio::test]
+async fn a_slot_whose_seq_has_gone_back_can_be_opened() {
+    for restored in [5, 9, 10] {
+        let mut node = in_round_nine().await;
+        let (client, mut seq) = (node.client.clone(), 9);
+        for (writer, step) in [(9, 0), (10, 1)] {
+            drive(&mut node, &mut seq, client.stamped(writer, step).update("lost"))
+                .await
+                .0
+                .unwrap();
+        }
+        let (opening, mut seq) = (client.stamped(restored, 0), restored);
+        let (ack, queued) = drive(&mut node, &mut seq, opening.update("new")).await;
+        assert_eq!((ack.unwrap().superseded, &queued[0][..]), (false, &b"new"[..]));
+    }
 }
 
 #[tokio::test]

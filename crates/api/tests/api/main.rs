@@ -8,3 +8,4 @@ mod operations;
 mod refusals;
 mod snapshots;
 mod stuck;
+mod tickets;

@@ -12,28 +12,28 @@ use tokio::sync::watch;
 pub(crate) struct Line(watch::Sender<BTreeSet<u64>>);
 
 impl Line {
-    pub fn join(&self) -> Ticket {
+    pub fn join(&self) -> Turn {
         let mut number = 0;
         self.0.send_if_modified(|waiting| {
             number = waiting.last().map_or(0, |last| last + 1);
             waiting.insert(number);
             false
         });
-        Ticket(Arc::new(Place { line: self.0.clone(), number }))
+        Turn(Arc::new(Place { line: self.0.clone(), number }))
     }
 }
 
 /// Dropping it lets the next update go.
 #[derive(Clone)]
-pub(crate) struct Ticket(Arc<Place>);
+pub(crate) struct Turn(Arc<Place>);
 
 struct Place {
     line: watch::Sender<BTreeSet<u64>>,
     number: u64,
 }
 
-impl Ticket {
-    pub async fn turn(&self) {
+impl Turn {
+    pub async fn wait(&self) {
         let Place { line, number } = &*self.0;
         line.subscribe().wait_for(|waiting| waiting.first() == Some(number)).await.ok();
     }

@@ -1,0 +1,246 @@
+//! Keeps an update that arrives late from undoing a newer one.
+//!
+//! The core takes the last update that it is given for the newest. So every update passes this
+//! gate, which refuses it, queues it, or queues the newest value again in its place.
+//!
+//! All of this is in memory, and a request can outlive the process. So the gate refuses whatever an
+//! earlier process may have overruled: a ticket of another run, and a fence or a writer from before
+//! the slot's last seq of that time.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use axum::http::StatusCode;
+use bytes::Bytes;
+use stillframe_core::Snapshot;
+use stillframe_core::crypto::{Digest, hash_of};
+use stillframe_core::lattice::{Round, Seq, round_of};
+use tokio::sync::{Mutex, MutexGuard};
+
+use crate::Handle;
+use crate::failure::Failure;
+use crate::fence::{Fence, Fences};
+use crate::handle::{Pending, Saved, Stopped};
+use crate::stamp::{Stamp, Stamps, Verdict};
+use crate::ticket::{Position, Ticket, Tickets};
+
+/// Where an update says that it stands among the others.
+#[derive(Clone, Copy)]
+pub(crate) struct Rank {
+    pub ticket: Option<Ticket>,
+    pub fence: Option<Round>,
+    pub stamp: Option<Stamp>,
+}
+
+pub(crate) struct Gate {
+    handle: Handle,
+    pub tickets: Tickets,
+    fences: Fences,
+    /// A stamped update holds this until it is queued, and an opening until it is answered.
+    stamps: Mutex<Stamps>,
+    /// Held until an update is queued, so that the queue's order is the ranks' order.
+    queued: Mutex<Queued>,
+    /// The slot's lowest seq in any fresh view of this run. All that earlier runs acknowledged is at
+    /// or below it, and had a lower writer and a fence of an earlier round.
+    inherited: AtomicU64,
+}
+
+#[derive(Default)]
+struct Queued {
+    highest: Position,
+    highest_unstamped: Position,
+    value: Bytes,
+    /// The value's digest, once it has been queued again.
+    repeated: Arc<OnceLock<Digest>>,
+}
+
+/// An update that has had no effect yet.
+pub(crate) struct Admitted<'a> {
+    gate: &'a Gate,
+    position: Option<Position>,
+    fence: Option<Round>,
+    stamp: Option<(Stamp, MutexGuard<'a, Stamps>)>,
+}
+
+/// An update that may take effect.
+pub(crate) struct Passed<'a> {
+    gate: &'a Gate,
+    pending: Pending<'a, Saved>,
+    /// Present if its own value was queued.
+    repeated: Option<Arc<OnceLock<Digest>>>,
+    fence: Option<Fence<'a>>,
+    opening: Option<(Stamp, MutexGuard<'a, Stamps>)>,
+}
+
+impl Gate {
+    pub fn new(handle: Handle) -> Self {
+        let (tickets, fences, stamps, queued) = Default::default();
+        Self { handle, tickets, fences, stamps, queued, inherited: AtomicU64::new(Seq::MAX) }
+    }
+
+    /// A fresh scan, whose round and seq are good for a fence and a stamp from then on.
+    pub async fn scan(&self) -> Result<Arc<Snapshot>, Stopped> {
+        self.handle.scan().await.inspect(|snapshot| self.note_fresh(snapshot))
+    }
+
+    fn note_fresh(&self, snapshot: &Snapshot) {
+        self.inherited.fetch_min(self.seq_in(snapshot), Ordering::SeqCst);
+    }
+
+    fn seq_in(&self, snapshot: &Snapshot) -> Seq {
+        snapshot.view.seq(self.handle.slot())
+    }
+
+    /// The checks that may have to wait for other nodes.
+    pub async fn admit(&self, rank: Rank) -> Result<Admitted<'_>, Failure> {
+        let position = rank.ticket.map(|ticket| self.tickets.check(ticket)).transpose()?;
+        let mut stamp = match rank.stamp {
+            Some(stamp) => Some((stamp, self.stamps.lock().await)),
+            None => None,
+        };
+        let is_plain = stamp.as_ref().is_none_or(|(stamp, stamps)| match stamps.judge(*stamp) {
+            Verdict::Newest => true,
+            verdict => verdict == Verdict::Overtaken && !stamp.opens(),
+        });
+        let newest = Arc::clone(&self.handle.newest().borrow().snapshot);
+        if !is_plain || self.within(rank, &newest).is_err() {
+            // The node may know less than its client, or more than still holds.
+            let fresh = self.scan().await?;
+            self.within(rank, &fresh)?;
+            if let Some((stamp, stamps)) = &mut stamp {
+                stamps.observe(self.seq_in(&fresh));
+                self.check_writer(*stamp, stamps, self.seq_in(&fresh)).await?;
+            }
+        }
+        Ok(Admitted { gate: self, position, fence: rank.fence, stamp })
+    }
+
+    /// Refuses a number that an earlier process may have overruled, and one that no scan has shown,
+    /// which would shut out all that scans can show.
+    fn within(&self, rank: Rank, snapshot: &Snapshot) -> Result<(), Failure> {
+        let (round, seq) = (snapshot.round(), self.seq_in(snapshot));
+        let inherited = self.inherited.load(Ordering::SeqCst);
+        match (rank.fence, rank.stamp.map(|stamp| stamp.writer)) {
+            (Some(fence), _) if fence > round => Err(fenced(format!(
+                "fence {fence} is ahead of the node's round, {round}: scan, and use the view's round"
+            ))),
+            (Some(fence), _) if fence < round_of(inherited) => Err(fenced(format!(
+                "fence {fence} is from before the node's first scan since it started: scan, and \
+                 use the new view's round"
+            ))),
+            (_, Some(writer)) if writer > seq => Err(fenced(format!(
+                "writer {writer} is ahead of the slot's seq, {seq}: scan, and use that seq"
+            ))),
+            (_, Some(writer)) if writer < inherited => {
+                let message = format!(
+                    "the node has restarted, and cannot tell whether writer {writer} still has \
+                     the slot: scan, and open again with the slot's seq and step 0"
+                );
+                Err(Failure::new(StatusCode::CONFLICT, "writer_forgotten", message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn check_writer(&self, stamp: Stamp, stamps: &Stamps, seq: Seq) -> Result<(), Failure> {
+        let writer = stamp.writer;
+        match stamps.judge(stamp) {
+            Verdict::Newest | Verdict::Overtaken => Ok(()),
+            Verdict::Replaced(other) => Err(fenced(format!(
+                "writer {other} has taken over from writer {writer}: another program writes this slot"
+            ))),
+            Verdict::Ambiguous => {
+                // The other steps may all have failed, and the next scan must show another seq.
+                if seq == writer {
+                    self.save_again().await?;
+                }
+                Err(fenced(format!("writer {writer} is in use: scan, and use the slot's new seq")))
+            }
+        }
+    }
+
+    async fn save_again(&self) -> Result<Saved, Stopped> {
+        let pending = self.queued.lock().await.repeat(&self.handle).await?;
+        pending.answer().await
+    }
+}
+
+impl Queued {
+    async fn repeat<'a>(&self, handle: &'a Handle) -> Result<Pending<'a, Saved>, Stopped> {
+        self.repeated.get_or_init(|| digest(&self.value));
+        handle.update(self.value.clone()).await
+    }
+}
+
+impl<'a> Admitted<'a> {
+    /// Queues the update. If a later one has overtaken it, the newest value is queued in its place,
+    /// so that its answer too waits until that value is saved.
+    pub async fn pass(self, value: Bytes) -> Result<Passed<'a>, Failure> {
+        let Self { gate, position, fence, mut stamp } = self;
+        let mut queued = gate.queued.lock().await;
+        // An update with no ticket counts as begun now.
+        let position = position.unwrap_or_else(|| gate.tickets.next());
+        if position == queued.highest && value != queued.value {
+            return Err(fenced("another update has used this ticket: take one for each".into()));
+        }
+        let take = |fence| {
+            gate.fences.take(fence).map_err(|highest| {
+                fenced(format!(
+                    "the node has taken an update with fence {highest}, so this one's {fence} is \
+                     out of date: scan, and use the new view's round"
+                ))
+            })
+        };
+        let fence = fence.map(take).transpose()?;
+        // Among stamped updates, the stamps decide.
+        let is_overtaken = match &stamp {
+            Some((stamp, stamps)) => {
+                stamps.judge(*stamp) == Verdict::Overtaken || position < queued.highest_unstamped
+            }
+            None => position < queued.highest,
+        };
+        let (pending, repeated) = if is_overtaken {
+            (queued.repeat(&gate.handle).await?, None)
+        } else {
+            let pending = gate.handle.update(value.clone()).await?;
+            (queued.value, queued.repeated) = (value, Arc::default());
+            (pending, Some(queued.repeated.clone()))
+        };
+        queued.highest = queued.highest.max(position);
+        match &mut stamp {
+            Some((stamp, stamps)) => stamps.take(*stamp),
+            None => queued.highest_unstamped = queued.highest_unstamped.max(position),
+        }
+        let opening = stamp.filter(|(stamp, _)| stamp.opens());
+        Ok(Passed { gate, pending, repeated, fence, opening })
+    }
+}
+
+impl Passed<'_> {
+    pub async fn answer(self) -> Result<Saved, Stopped> {
+        let Self { gate, pending, repeated, fence, opening } = self;
+        let mut saved = pending.answer().await?;
+        gate.note_fresh(&saved.snapshot);
+        if let Some(fence) = fence {
+            fence.use_up();
+        }
+        // The core takes a repeat for a newer update, but a value does not supersede itself.
+        let held = || saved.snapshot.slots().nth(gate.handle.slot().into())?.2.map(digest);
+        saved.superseded = repeated.is_none_or(|repeated| {
+            saved.superseded && repeated.get().is_none_or(|own| held() != Some(*own))
+        });
+        if let Some((stamp, mut stamps)) = opening {
+            stamps.open(stamp, saved.seq);
+            stamps.reach(gate.save_again().await?.seq);
+        }
+        Ok(saved)
+    }
+}
+
+fn digest(value: &Bytes) -> Digest {
+    hash_of("repeat", &value[..])
+}
+
+fn fenced(message: String) -> Failure {
+    Failure::new(StatusCode::CONFLICT, "fenced", message)
+}

@@ -1,0 +1,98 @@
+//! Stamps, with which one program takes a slot over from another.
+//!
+//! A program opens with step 0 and the seq that it scanned. The seq of that acknowledgment is its
+//! writer. Openings are served one at a time, so no two get one writer. Each is saved twice before
+//! it is answered, so the next program scans a seq above that writer.
+
+use serde::Deserialize;
+use stillframe_core::lattice::Seq;
+
+/// Written `WRITER.STEP`. A writer is named by a seq of the slot, and counts its updates.
+#[derive(Clone, Copy, Default, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[serde(try_from = "String")]
+pub(crate) struct Stamp {
+    pub writer: Seq,
+    step: u64,
+}
+
+impl Stamp {
+    pub fn opens(self) -> bool {
+        self.step == 0
+    }
+}
+
+impl TryFrom<String> for Stamp {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let parse = |(writer, step): (&str, &str)| {
+            Some(Self { writer: writer.parse().ok()?, step: step.parse().ok()? })
+        };
+        text.split_once('.').and_then(parse).ok_or("it must be WRITER.STEP, such as 812.5")
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Newest,
+    /// A later step of its writer has been taken.
+    Overtaken,
+    /// This other writer has the slot.
+    Replaced(Seq),
+    /// It opens with a number that is in use, so it may be a new program's or a late step.
+    Ambiguous,
+}
+
+/// The stamps that this process has taken.
+#[derive(Default)]
+pub(crate) struct Stamps {
+    highest: Stamp,
+    /// The last opening that was saved: the seq that it had scanned, and the writer that it got.
+    opened: Option<(Seq, Seq)>,
+    /// The slot has had this seq.
+    reached: Seq,
+}
+
+impl Stamps {
+    pub fn judge(&self, stamp: Stamp) -> Verdict {
+        // Whoever scanned before that opening was saved knows nothing of it.
+        let is_barred = |&(scanned, writer): &(Seq, Seq)| {
+            Stamp { writer: scanned, step: 0 } == stamp
+                || (scanned < stamp.writer && stamp.writer < writer)
+        };
+        if let Some((_, writer)) = self.opened.filter(is_barred) {
+            return Verdict::Replaced(writer);
+        }
+        if stamp.writer < self.highest.writer {
+            return Verdict::Replaced(self.highest.writer);
+        }
+        // An opening that failed leaves its number to the next.
+        if stamp > self.highest || (stamp == self.highest && stamp.opens()) {
+            return Verdict::Newest;
+        }
+        let is_given = self.opened.is_some_and(|(_, writer)| writer == stamp.writer);
+        if stamp.opens() && !is_given { Verdict::Ambiguous } else { Verdict::Overtaken }
+    }
+
+    pub fn take(&mut self, stamp: Stamp) {
+        self.highest = self.highest.max(stamp);
+        self.reach(stamp.writer);
+    }
+
+    pub fn open(&mut self, stamp: Stamp, writer: Seq) {
+        self.opened = Some((stamp.writer, writer));
+        self.reach(writer);
+    }
+
+    pub fn reach(&mut self, seq: Seq) {
+        self.reached = self.reached.max(seq);
+    }
+
+    /// Takes the slot's seq in a fresh scan. A restart after a disaster can set that back, below
+    /// writers that no scan will show again.
+    pub fn observe(&mut self, seq: Seq) {
+        if seq < self.reached {
+            *self = Self { highest: Stamp { writer: seq, step: 0 }, opened: None, reached: seq };
+        }
+    }
+}

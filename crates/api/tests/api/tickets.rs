@@ -1,0 +1,64 @@
+//! Tickets, as any HTTP client uses them.
+
+use serde_json::Value;
+
+use crate::fixture::{Served, ask};
+use crate::snapshots::after;
+
+async fn ticket(node: &Served) -> String {
+    ask(node.address, "POST /v1/ticket", b"").await.1["ticket"].as_str().unwrap().into()
+}
+
+async fn put(node: &Served, query: &str, value: &str) -> (u16, Value) {
+    ask(node.address, &format!("PUT /v1/slot?{query}"), value.as_bytes()).await
+}
+
+/// Sends `value`, and expects the driver to be given `queued`.
+async fn save(node: &mut Served, query: &str, value: &str, queued: &str) {
+    let (address, head) = (node.address, format!("PUT /v1/slot?{query}"));
+    let driver = async {
+        let (request, value) = node.next_update().await;
+        assert_eq!(value, queued);
+        node.inbox.updated(request, 1, false, after(&node.genesis, [(0, value)]));
+    };
+    let ((status, ack), ()) = tokio::join!(ask(address, &head, value.as_bytes()), driver);
+    assert_eq!((status, ack["superseded"].as_bool()), (200, Some(value != queued)));
+}
+
+#[tokio::test]
+async fn a_lower_ticket_is_superseded_and_a_higher_one_never_is() {
+    let mut node = Served::start(4).await;
+    let (first, second, third) = (ticket(&node).await, ticket(&node).await, ticket(&node).await);
+    save(&mut node, &format!("ticket={second}.5"), "second", "second").await;
+    save(&mut node, &format!("ticket={first}.9"), "first", "second").await;
+    save(&mut node, &format!("ticket={second}.4"), "earlier step", "second").await;
+    save(&mut node, &format!("ticket={third}"), "third", "third").await;
+    assert_eq!(put(&node, &format!("ticket={third}"), "another value").await.0, 409);
+}
+
+#[tokio::test]
+async fn an_update_without_a_ticket_counts_as_begun_when_it_arrives() {
+    let mut node = Served::start(4).await;
+    let (client, view) = (node.client.clone(), after(&node.genesis, []));
+    node.showing(&view, client.scan()).await.unwrap();
+    let before = ticket(&node).await;
+    save(&mut node, "", "bare", "bare").await;
+    save(&mut node, &format!("ticket={before}"), "late", "bare").await;
+    save(&mut node, &format!("ticket={before}.1&stamp=0.1"), "late and stamped", "bare").await;
+    let later = ticket(&node).await;
+    save(&mut node, &format!("ticket={later}"), "later", "later").await;
+}
+
+#[tokio::test]
+async fn a_ticket_that_this_run_did_not_issue_has_no_effect() {
+    let (before_restart, mut node) = (Served::start(4).await, Served::start(4).await);
+    let (old, own) = (ticket(&before_restart).await, ticket(&node).await);
+    for ticket in [old, format!("{own}0")] {
+        let (status, problem) = put(&node, &format!("ticket={ticket}"), "stale").await;
+        assert_eq!((status, problem["error"].as_str()), (503, Some("stale_ticket")));
+    }
+    for ticket in ["", "7.1", &format!("{own}.1.1"), &format!("{own}.")] {
+        assert_eq!(put(&node, &format!("ticket={ticket}"), "malformed").await.0, 400);
+    }
+    save(&mut node, &format!("ticket={own}"), "own", "own").await;
+}

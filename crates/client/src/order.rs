@@ -1,0 +1,92 @@
+//! Gives a client's updates tickets that rise in the order in which the updates were begun.
+//!
+//! Each update asks for a ticket, and the answers come in any order. Any ticket that the node issued
+//! after an update began will do for it. So the first answer serves every earlier update that has
+//! none yet, and no update waits for another.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Mutex, MutexGuard};
+
+use crate::Error;
+
+#[derive(Default)]
+pub(crate) struct Order(Mutex<Calls>);
+
+#[derive(Default)]
+struct Calls {
+    steps: u64,
+    /// The steps that have no ticket yet.
+    waiting: BTreeSet<u64>,
+    /// What the others will send, while their own answers are on the way.
+    served: BTreeMap<u64, String>,
+    /// For each run of the node, the highest number that has been used. Only an answer that is on
+    /// its way can be lower.
+    highest: HashMap<String, u64>,
+}
+
+impl Order {
+    pub fn begin(&self) -> Place<'_> {
+        let mut calls = self.calls();
+        calls.steps += 1;
+        let step = calls.steps;
+        calls.waiting.insert(step);
+        Place { order: self, step }
+    }
+
+    fn calls(&self) -> MutexGuard<'_, Calls> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+/// An update that has begun.
+pub(crate) struct Place<'a> {
+    order: &'a Order,
+    step: u64,
+}
+
+impl Place<'_> {
+    /// The update's `ticket`, given one that was asked for after it began.
+    pub fn ticket(self, issued: &str) -> Result<String, Error> {
+        let (run, number) = (issued.split_once('.'))
+            .filter(|(run, _)| run.bytes().all(|byte| byte.is_ascii_hexdigit()))
+            .and_then(|(run, number)| Some((run, number.parse().ok()?)))
+            .ok_or_else(|| Error::garbled("its ticket is malformed"))?;
+        let calls = &mut *self.order.calls();
+        let highest = calls.highest.entry(run.into()).or_default();
+        *highest = u64::max(*highest, number);
+        let later = calls.waiting.split_off(&(self.step + 1));
+        for step in std::mem::replace(&mut calls.waiting, later) {
+            calls.served.insert(step, format!("{run}.{highest}.{step}"));
+        }
+        Ok(calls.served.remove(&self.step).expect("it was waiting or served"))
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let mut calls = self.order.calls();
+        calls.waiting.remove(&self.step);
+        calls.served.remove(&self.step);
+        if calls.waiting.is_empty() {
+            calls.highest.clear();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tickets_rise_with_the_steps_however_the_answers_come() {
+        let order = Order::default();
+        let [first, second, third, fourth, fifth] = [(); 5].map(|()| order.begin());
+        assert_eq!(second.ticket("b.7").unwrap(), "b.7.2");
+        assert_eq!(first.ticket("b.9").unwrap(), "b.7.1");
+        assert_eq!(third.ticket("a.500").unwrap(), "a.500.3");
+        assert_eq!(fourth.ticket("b.6").unwrap(), "b.9.4");
+        assert!(fifth.ticket("b&fence=1.6").is_err());
+        let calls = order.calls();
+        assert!(calls.waiting.is_empty() && calls.served.is_empty() && calls.highest.is_empty());
+    }
+}

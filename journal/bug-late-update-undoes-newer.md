@@ -1,0 +1,25 @@
+# A client's older update replaced its newer, acknowledged one
+
+**Found by** a model tester, in six ways. A request that had timed out arrived later, from Python or from a command. `update --lines` ended on an older line after a pause of
+its node, after a reconnection, and through nginx with no fault at all. Of two overlapping Python calls, the larger won nine times in ten.
+
+**Cause.** The node ordered updates by arrival, and only within one HTTP/2 connection by their beginning. No client said which of its updates was newer unless its caller did.
+
+**Fix.** Each update first takes a ticket: a number from a counter in the node, with a random name for the run of its process. A ticket is issued while its call is under way, so
+the order of tickets agrees with real time for all clients, and needs no identity. The node supersedes an update below the highest that it has taken, and refuses one of another
+run. An update with no ticket is given one as it arrives. Answers to overlapping requests for tickets come in any order, so a client lets each serve all of its earlier calls.
+
+**Tests.** `python/tests/test_order.py` puts a seeded proxy before a node that restarts and is wiped, and drives it with the Python client, the commands and the agent.
+`crates/api/tests/api/tickets.rs` has the node's rules.
+
+**Cost.** Every update of the clients and commands takes one more round trip to its own node, which handles twice as many requests for them. New clients need a node that has
+`POST /v1/ticket`. In return, an update to a node that hangs or is no node now fails with no effect, where its outcome was unknown.
+
+**Dropped,** all on paper:
+
+| Option | Why not |
+|---|---|
+| One ticket for the life of a client | It says nothing about two live clients, so the earlier must be refused and send again. That starves a slow one, and a repeat can pass its own client's later update |
+| A counter for each client | It does not order one run of a command against the next, and the node must remember every client |
+| The client's clock | Sites boot in 1970 |
+| One request for tickets at a time | It keeps the order more simply, but one stuck connection holds up every update |
