@@ -38,12 +38,15 @@ async fn lines_are_published_in_order_and_a_bad_one_stops_nothing() {
     let input: String = (1..=2000).map(|number| line(number) + "\r\n").collect();
     let output =
         with_input(command(&cluster, 1, &["update", "--lines", "--json"]), input.as_bytes());
-    assert_fails(&output, 1, "line 7: a value holds at most");
+    assert_fails(&output, 3, "line 7: a value holds at most");
     let acks = output.stdout.lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap());
     let acks: Vec<Ack> = acks.collect();
     assert_eq!(acks.len(), 1999);
     assert!(acks.is_sorted_by_key(|ack| ack.seq));
     assert_eq!(cluster.scan(2).await[1], "2000");
+
+    let alone = with_input(command(&cluster, 1, &["update", "--lines"]), line(7).as_bytes());
+    assert_fails(&alone, 1, "line 1: a value holds at most");
 }
 
 #[tokio::test]

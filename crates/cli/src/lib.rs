@@ -46,7 +46,7 @@ pub async fn run(command: ClientCommand) -> Result<()> {
 pub fn exit_code(error: &anyhow::Error) -> ExitCode {
     match error.downcast_ref() {
         Some(stillframe_client::Error::OutcomeUnknown(_)) => ExitCode::from(3),
-        _ if error.is::<update::Unreported>() => ExitCode::from(3),
+        _ if error.is::<update::Effect>() => ExitCode::from(3),
         _ => ExitCode::FAILURE,
     }
 }

@@ -1,10 +1,12 @@
 //! `stillframe update`.
 
+use std::cell::Cell;
 use std::ffi::OsString;
 use std::fmt;
 use std::io::{self, BufRead, IsTerminal, Read};
+use std::task::Poll;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
 use stillframe_client::wire::{Answer, VALUE_BYTES_MAX};
 use stillframe_client::{Ack, Client, Error, View};
@@ -18,13 +20,19 @@ const LINES_IN_FLIGHT_MAX: usize = 512;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// Printing failed after an update was sent, so the exit status must not say that it had no effect.
-#[derive(Debug)]
-pub struct Unreported;
+/// The command failed, but its exit status must not say that it had no effect.
+#[derive(Clone, Copy, Debug)]
+pub enum Effect {
+    Unreported,
+    OtherLines,
+}
 
-impl fmt::Display for Unreported {
+impl fmt::Display for Effect {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("an update is saved, but its acknowledgment cannot be printed")
+        f.write_str(match self {
+            Self::Unreported => "an update is saved, but its acknowledgment cannot be printed",
+            Self::OtherLines => "some lines are saved, or may be",
+        })
     }
 }
 
@@ -58,7 +66,7 @@ impl Update {
         } else {
             self.report(client.update(value).await?)
         };
-        until_output_closes(printed).context(Unreported)
+        until_output_closes(printed).context(Effect::Unreported)
     }
 
     fn report_with_view(&self, (ack, view): (Ack, View)) -> Result<()> {
@@ -82,24 +90,34 @@ impl Update {
         let (sender, mut lines) = mpsc::channel(64);
         let reader = std::thread::spawn(move || read_lines(io::stdin().lock(), &sender));
         let publish = async |(number, line): (u64, Vec<u8>)| (number, client.update(line).await);
-        let outcomes = stream::poll_fn(|context| lines.poll_recv(context)).map(publish);
-        let mut outcomes = std::pin::pin!(outcomes.buffered(LINES_IN_FLIGHT_MAX));
-        let (mut failures, mut worst) = (0u64, None);
+        // Lines that are on their way may still be saved, so a refused token only ends the input.
+        let is_barred = Cell::new(false);
+        let input = stream::poll_fn(|context| {
+            if is_barred.get() { Poll::Ready(None) } else { lines.poll_recv(context) }
+        });
+        let mut outcomes = std::pin::pin!(input.map(publish).buffered(LINES_IN_FLIGHT_MAX));
+        let (mut failures, mut has_effect, mut fatal) = (0u64, false, None);
         while let Some((number, outcome)) = outcomes.next().await {
+            has_effect |= matches!(outcome, Ok(_) | Err(Error::OutcomeUnknown(_)));
             match outcome {
-                Ok(ack) => self.report(ack).context(Unreported)?,
-                Err(error @ Error::Refused { status: 401 | 403, .. }) => bail!(error),
+                Ok(ack) => self.report(ack).context(Effect::Unreported)?,
+                Err(error @ Error::Refused { status: 401 | 403, .. }) => {
+                    is_barred.set(true);
+                    fatal = Some(anyhow!(error));
+                }
                 Err(error) => {
                     eprintln!("line {number}: {error}");
                     failures += 1;
-                    if !matches!(worst, Some(Error::OutcomeUnknown(_))) {
-                        worst = Some(error);
-                    }
                 }
             }
         }
-        reader.join().expect("the reader does not panic").context("cannot read standard input")?;
-        worst.map_or(Ok(()), Err).with_context(|| format!("{failures} of the lines failed"))
+        let outcome = fatal.map_or(Ok(()), Err).and_then(|()| {
+            let read = reader.join().expect("the reader does not panic");
+            read.context("cannot read standard input")?;
+            ensure!(failures == 0, "{failures} of the lines failed");
+            Ok(())
+        });
+        if has_effect { outcome.context(Effect::OtherLines) } else { outcome }
     }
 }
 
