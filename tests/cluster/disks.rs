@@ -14,17 +14,19 @@ use crate::common::{Cluster, Process, succeed};
 pub async fn with_faulty_disk(faulty: usize) -> (Cluster, PathBuf) {
     let mut cluster = Cluster::init(4);
     let faults = cluster.dir.path().to_owned();
-    let library = faults.join("faulty_disk.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/faulty_disk.c");
-    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
     start_faulty(&mut cluster, faulty);
     cluster.start_all().await;
     (cluster, faults)
 }
 
-fn start_faulty(cluster: &mut Cluster, node: usize) {
+pub fn start_faulty(cluster: &mut Cluster, node: usize) {
     let (mut command, faults) = (cluster.command(node), cluster.dir.path());
-    command.env("LD_PRELOAD", faults.join("faulty_disk.so")).env("FAULTS", faults);
+    let library = faults.join("faulty_disk.so");
+    if !library.exists() {
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/faulty_disk.c");
+        succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    }
+    command.env("LD_PRELOAD", library).env("FAULTS", faults);
     cluster.nodes[node] = Some(Process::spawn(&mut command));
 }
 

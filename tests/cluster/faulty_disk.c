@@ -1,6 +1,6 @@
 /* Preloaded into a node, this breaks its disk while a file exists in $FAULTS:
  * "full" fails writes, "fsync" fails syncs, and "hang" holds syncs back,
- * each of which makes "hung".
+ * each of which makes "hung". "log.next" holds back only those of a checkpoint.
  * "align" refuses direct writes, as where they need more alignment than 4 KiB.
  * "unsynced" fails syncs of the receipt alone.
  * "log" fails reads of the log past its first sector. "receipt" fails all use of
@@ -64,8 +64,9 @@ ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
 }
 
 int fdatasync(int file) {
-    if (is_set("hang")) close(creat(path_of("hung"), 0600));
-    while (is_set("hang")) usleep(10000);
+    const char *hang = is_bad(file, "log.next") ? "log.next" : "hang";
+    if (is_set(hang)) close(creat(path_of("hung"), 0600));
+    while (is_set(hang)) usleep(10000);
     if (is_set("unsynced") && is_named(file, "receipt")) return fail(EIO);
     if (!is_set("fsync")) return syscall(SYS_fdatasync, file);
     return fail(EIO);

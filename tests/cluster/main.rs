@@ -9,6 +9,7 @@ mod disasters;
 mod disks;
 mod evidence;
 mod files;
+mod first_logs;
 mod formats;
 mod last_release;
 mod mistakes;

@@ -33,6 +33,7 @@ use crate::roster_file::RosterFile;
 use crate::store::format::Identity;
 use crate::store::{Found, Locked, Log, Store};
 use crate::transport::Transport;
+use crate::usage::Usage;
 use crate::volatile;
 
 /// After a blackout, every member may dial one node at once.
@@ -69,7 +70,12 @@ fn serve<P: Machine>(
     let api_listener = listen(config.api.listen, "clients")?;
     let listing = config.roster.listing();
     let member = listing.members[usize::from(config.me)].keys.signing;
-    let (log, found) = Log::open(folder, Identity { cluster: listing.cluster, member })?;
+    let (log, mut found) = Log::open(folder, Identity { cluster: listing.cluster, member })?;
+    let usage = Usage::of(&config);
+    let has_written = match &mut found {
+        Found::Records(records) => usage.vet(records)?,
+        Found::Damage => false,
+    };
 
     let mut registry = Registry::with_prefix("stillframe");
     let (peers, disk) = (PeerMetrics::new(&mut registry), DiskMetrics::new(&mut registry));
@@ -84,7 +90,11 @@ fn serve<P: Machine>(
     let site = Site::new(listed, me, keys, tuning, records, random(), Time::ZERO);
     if site.has_dropped_records() {
         log.keep_unusable()?;
+    } else if has_written {
+        usage.note(site.roster())?;
     }
+    let first_roster = site.roster().clone();
+    let note_use = move || usage.note(&first_roster);
     disk.volatile.set(volatile.is_some().into());
     disk.damaged.set((is_damaged || site.has_dropped_records()).into());
 
@@ -123,7 +133,7 @@ fn serve<P: Machine>(
         epoch,
         allowances: Allowances::new(&config.roster),
         router: Router::new(roster, me, config.keys.clone(), config.tuning.clone(), random()),
-        store: Store::spawn(log, disk, transport.waker(), config.bulk_nice)?,
+        store: Store::spawn(log, note_use, disk, transport.waker(), config.bulk_nice)?,
         post: Post(endpoint.as_ref().map(Endpoint::sender)),
         from_reads,
         to_reads,

@@ -24,6 +24,7 @@ pub mod store;
 #[cfg(test)]
 mod testing;
 mod transport;
+mod usage;
 mod volatile;
 
 pub use clients::interruption;

@@ -18,6 +18,7 @@ use stillframe_core::{Node, Roster, Salvage};
 
 use crate::store::format::Identity;
 use crate::store::{Held, Locked, Log};
+use crate::usage::{Usage, unused_under};
 
 /// Makes a folder with new keys, for a member of a cluster that may have no roster yet.
 pub fn create_member(folder: &Folder, api_listen: SocketAddr) -> Result<PublicKeys> {
@@ -45,13 +46,14 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
         Held::Nothing | Held::Damaged(_) => Vec::new(),
     };
     let cause = match restart_record(roster, from, records, read_proof(folder)) {
+        Ok(_) if Usage::of(config).has_begun(roster)? => return Ok(false),
         Ok(record) => {
             match held {
                 Held::Whole(_) => _ = data.keep_copy("log.before-restart")?,
                 Held::Damaged(_) => _ = data.set_aside()?,
                 Held::Nothing => {}
             }
-            return Log::create(data, identity, &[&record]).map(|_| true);
+            return Log::create(data, identity, &[&record, &unused_under(roster)]).map(|_| true);
         }
         Err(RestartError::Begun) => return Ok(false),
         Err(RestartError::NoRestart) => {

@@ -43,15 +43,22 @@ struct Shared {
 pub(crate) struct Store(Arc<Shared>);
 
 impl Store {
-    /// `waker` is woken whenever [`Store::poll_synced`] has news.
-    pub fn spawn(log: Log, metrics: DiskMetrics, waker: Waker, nice: u8) -> Result<Self> {
+    /// `waker` is woken whenever [`Store::poll_synced`] has news. It tells of no write until
+    /// `after_first` has run, which is once the first is durable.
+    pub fn spawn(
+        log: Log,
+        after_first: impl FnOnce() -> Result<()> + Send + 'static,
+        metrics: DiskMetrics,
+        waker: Waker,
+        nice: u8,
+    ) -> Result<Self> {
         let shared = Arc::new(Shared::default());
         let store = Self(shared.clone());
         metrics.bytes_used.set(log.bytes() as i64);
         let thread = std::thread::Builder::new().name("disk".into());
         thread.spawn(move || {
             lower_priority(nice);
-            commit_all(log, &shared, &metrics, &waker)
+            commit_all(log, Some(after_first), &shared, &metrics, &waker)
         })?;
         Ok(store)
     }
@@ -90,7 +97,13 @@ impl Drop for Store {
 }
 
 /// Commits all that is waiting as one group, over and over, until the first failure.
-fn commit_all(mut log: Log, shared: &Shared, metrics: &DiskMetrics, waker: &Waker) {
+fn commit_all(
+    mut log: Log,
+    mut after_first: Option<impl FnOnce() -> Result<()>>,
+    shared: &Shared,
+    metrics: &DiskMetrics,
+    waker: &Waker,
+) {
     loop {
         let mut mailbox = shared.mailbox.lock();
         shared.work.wait_while(&mut mailbox, |mail| mail.waiting.is_empty() && !mail.closed);
@@ -100,11 +113,12 @@ fn commit_all(mut log: Log, shared: &Shared, metrics: &DiskMetrics, waker: &Wake
         drop(mailbox);
 
         let records: Vec<_> = group.iter().map(|write| &write.record[..]).collect();
-        let outcome = log.commit(first.checkpoint, &records).map(|bytes| {
+        let outcome = log.commit(first.checkpoint, &records).and_then(|bytes| {
+            after_first.take().map_or(Ok(()), |run| run())?;
             metrics.bytes_written.inc_by(bytes);
             metrics.bytes_used.set(log.bytes() as i64);
             metrics.sync_seconds.observe(start.elapsed().as_secs_f64());
-            last.number
+            Ok(last.number)
         });
         let has_failed = outcome.is_err();
 

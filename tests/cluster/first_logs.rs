@@ -1,0 +1,101 @@
+//! A log that a command made says that its key has signed nothing, and is believed only once.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use crate::common::{Cluster, PROGRAM, Process, succeed, until};
+use crate::disks::start_faulty;
+use crate::rosters::assert_says;
+
+impl Cluster {
+    /// As when a volume is made of a copy of `data/`.
+    fn copy_data(&self) {
+        succeed(Command::new("cp").current_dir(&self.dir).args(["-a", "node-0/data", "other"]));
+    }
+
+    /// As when that volume is mounted, or fails to be.
+    fn swap_data(&mut self) {
+        self.kill(0);
+        for (from, to) in [("node-0/data", "aside"), ("other", "node-0/data"), ("aside", "other")] {
+            for name in ["log", "receipt"] {
+                let path = |folder| self.dir.path().join(folder).join(name);
+                fs::create_dir_all(self.dir.path().join(to)).unwrap();
+                fs::rename(path(from), path(to)).unwrap();
+            }
+        }
+    }
+
+    async fn assert_the_copy_is_not_believed(&mut self, start: impl Fn(&mut Self)) {
+        start(self);
+        self.ready(0).await;
+        self.update(0, "saved").await;
+        self.swap_data();
+        // The first start must not make the copy any better for the second.
+        for _ in 0..2 {
+            start(self);
+            self.process(0).logs("this key has been in use").await;
+            self.process(0).logs("its data is empty").await;
+            assert!(!self.client(0).is_ready().await);
+            self.kill(0);
+        }
+        self.swap_data();
+        start(self);
+        self.ready(0).await;
+        assert_eq!(self.scan(0).await, ["saved"]);
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_the_first_log_counts_as_empty_once_the_key_has_been_used() {
+    let mut cluster = Cluster::init(1);
+    cluster.copy_data();
+    cluster.assert_the_copy_is_not_believed(|cluster| cluster.start(0)).await;
+}
+
+#[tokio::test]
+async fn so_it_does_in_a_folder_that_the_node_may_not_write_to() {
+    let mut cluster = Cluster::init(1);
+    let folder = cluster.folder(0);
+    let set_mode = |mode| fs::set_permissions(&folder, fs::Permissions::from_mode(mode)).unwrap();
+    cluster.copy_data();
+    set_mode(0o555);
+    // In a namespace of its own, even root is held to the folder's mode.
+    let start = |cluster: &mut Cluster| {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--user", PROGRAM, "node", "--dir"]).arg(&folder);
+        cluster.nodes[0] = Some(Process::spawn(&mut unshare));
+    };
+    cluster.assert_the_copy_is_not_believed(start).await;
+    assert!(!folder.join("secret.used").exists());
+    set_mode(0o755);
+}
+
+#[tokio::test]
+async fn so_does_a_copy_of_the_log_that_begins_a_restart() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.kill(0);
+    cluster.operate("roster restart --empty").unwrap();
+    cluster.copy("roster.toml", "node-0/roster.toml");
+    cluster.operate("roster begin --dir=node-0").unwrap();
+    cluster.copy_data();
+    cluster.assert_the_copy_is_not_believed(|cluster| cluster.start(0)).await;
+
+    cluster.kill(0);
+    fs::remove_dir_all(cluster.folder(0).join("data")).unwrap();
+    fs::remove_file(cluster.folder(0).join("roster.proof")).ok();
+    assert_says(cluster.operate("roster begin --dir=node-0").unwrap(), "was not changed");
+}
+
+#[tokio::test]
+async fn a_first_start_that_is_cut_short_can_be_repeated() {
+    let mut cluster = Cluster::init(1);
+    let faults = cluster.dir.path().to_owned();
+    // The node's first write is in `log.next`, and has not replaced the first log.
+    fs::write(faults.join("log.next"), "").unwrap();
+    start_faulty(&mut cluster, 0);
+    until("the first write hangs", async || faults.join("hung").exists()).await;
+    cluster.kill(0);
+    cluster.start_all().await;
+    cluster.update(0, "saved").await;
+}
