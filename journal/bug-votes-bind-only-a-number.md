@@ -11,8 +11,8 @@ roster for good. `verify` passed a scan with `retired` edited in, and `withdraw`
 **Fix** (H9). A ballot had three fields that only old certificates use. Under every roster but the first they now hold the roster's digest and a mark, so the encoding
 and the topics stay as they were. A certificate that names one roster is invalid under any other.
 
-An old certificate names none. It still counts as a view, so stores and saved proofs open. It moves a node only with something that tells rivals apart: the node has
-closed for that roster, more than f members name it, or it is in the node's own `roster.proof` and the file has no rival. Nodes pass on to strangers, and report
+An old certificate names none. It still counts as a view, so stores and saved proofs open. It moves a node only with something that tells rivals apart: it comes with
+a hand-over to that roster, the node has closed for it, more than f members name it, or it is in the node's own `roster.proof` and the file has no rival. Nodes pass on to strangers, and report
 to `submit`, only certificates that name their roster. The first round after an upgrade makes one.
 
 **Tests.** The traces `a_certificate_puts_no_rival_of_its_roster_in_force`, `a_certificate_that_names_no_roster_is_followed_on_the_word_of_more_than_f` and
@@ -20,6 +20,10 @@ to `submit`, only certificates that name their roster. The first round after an 
 
 **Cost.** No bytes and no pairings. Old and new nodes vote for different ballots, which the new wire version covers. A proof that an earlier release saved still
 verifies with a rival's file, since nothing in it tells them apart.
+
+**A first try** had no hand-over beside the certificate. A model tester shrank a fleet of 0.2.0 from seven to four while one site was off, upgraded it, and started that
+site in place of another. Too few were left to name the roster, and the fleet stayed down. Those who made a roster's first certificate keep the hand-over that they entered
+on, so they now send it along (`a_certificate_that_names_no_roster_is_followed_on_one_members_hand_over`).
 
 **Not done.**
 

@@ -106,7 +106,10 @@ impl Site {
             Note::WantPledge(rank) => self.on_want_pledge(from, rank),
             Note::Pledge(pledge) => self.on_pledge(from, pledge),
             Note::Chosen(next, decision) => self.on_chosen(from, next, decision),
-            Note::InForce { changes, proof } => self.on_in_force(from, &changes, proof),
+            Note::InForce { changes, proof } => self.on_in_force(from, &changes, proof, None),
+            Note::HandedOver { changes, proof, hand_over } => {
+                self.on_in_force(from, &changes, proof, Some(&hand_over))
+            }
             Note::Values { view, slots } => self.on_values(from, view, slots),
             Note::Changes(changes) => self.on_changes(from, &changes),
         }
@@ -178,9 +181,14 @@ impl Site {
             });
             let changes = rest[..fitting.count().max(1)].to_vec();
             self.charge(peer, Favour::Tell, &changes);
+            let is_unnamed = proof.ballot.successor.is_none() && !proof.ballot.names(&roster);
+            let leads_there = |it: &&Certificate| it.ballot.successor == Some(roster.digest());
+            let hand_over = self.header.proof.as_ref().filter(leads_there).filter(|_| is_unnamed);
             if changes.len() < rest.len() {
                 self.news.told_up_to.insert(peer, first + changes.len() as u32);
                 self.send(vec![peer], Note::Changes(changes));
+            } else if let Some(hand_over) = hand_over.cloned().map(Box::new) {
+                self.send(vec![peer], Note::HandedOver { changes, proof, hand_over });
             } else {
                 self.send(vec![peer], Note::InForce { changes, proof });
             }
@@ -234,7 +242,13 @@ impl Site {
         }
     }
 
-    fn on_in_force(&mut self, from: NodeId, changes: &[SignedChange], proof: Certificate) {
+    fn on_in_force(
+        &mut self,
+        from: NodeId,
+        changes: &[SignedChange],
+        proof: Certificate,
+        hand_over: Option<&Certificate>,
+    ) {
         let number = self.roster().number();
         let changes = &self.lead_up_to(changes)[..];
         let Some(first) = changes.first() else { return };
@@ -246,7 +260,8 @@ impl Site {
         }
         let Some(roster) = self.build(changes) else { return self.node.base.ban(from) };
         if proof.is_made_under(&roster) {
-            if proof.ballot.names(&roster) || self.is_borne_out(from, &roster) {
+            let is_handed_over = || hand_over.is_some_and(|it| it.is_hand_over_to(&roster));
+            if proof.ballot.names(&roster) || is_handed_over() || self.is_borne_out(from, &roster) {
                 self.enter(roster, Ground::Certificate(from, proof));
             }
         } else if self.fetch.knows(&proof, &roster) || proof.is_hand_over_to(&roster) {

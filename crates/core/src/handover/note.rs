@@ -52,6 +52,12 @@ pub enum Note {
     Changes(Vec<SignedChange>),
     /// For the recipient's [`Router`](crate::nat::Router), which is under no roster either.
     Nat(Nat),
+    /// A [`Note::InForce`] whose certificate names no roster, with a hand-over that does (H9).
+    HandedOver {
+        changes: Vec<SignedChange>,
+        proof: Certificate,
+        hand_over: Box<Certificate>,
+    },
 }
 
 impl Note {

@@ -6,7 +6,7 @@ use stillframe_core::crypto::{Digest, SecretKeys, Statement, encode};
 use stillframe_core::handover::{Bid, Decision, Listed, Note, Pledge, Progress};
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Ballot, Certificate, Published, Seal, Warrant};
-use stillframe_core::message::Read;
+use stillframe_core::message::{Read, Subject};
 use stillframe_core::roster::{Change, number_at};
 use stillframe_core::{Message, NodeId, Roster, Site, Time};
 use stillframe_sim::changes::Step;
@@ -285,6 +285,28 @@ fn a_certificate_that_names_no_roster_is_followed_on_the_word_of_more_than_f() {
     script.block(Verdict::Drop, move |from, _, _| from == z);
     for (teller, number) in [(b, 0), (b, 0), (x, 1)] {
         script.send(teller, &[z as NodeId], word.clone());
+        script.wait(ms(100));
+        assert!(is_under(&script, z, number));
+    }
+}
+
+/// X's disk has such a certificate after an upgrade, and the fleet may need Z to make a better one.
+#[test]
+fn a_certificate_that_names_no_roster_is_followed_on_one_members_hand_over() {
+    let (mut script, [b, x, _, z]) = cluster();
+    let [next, rival] = rivals(&script);
+    let hand_over_to = |roster: &Roster| {
+        let Ballot { view, weight, .. } = script.snapshot().certificate.ballot;
+        let ballot = Ballot::new(script.round() + 1, view, weight, Some(roster.digest()));
+        Certificate { ballot, votes: script.forged_sum(&[0, 1, 2], Subject::Ballot(ballot)) }
+    };
+    let Note::InForce { proof, .. } = shown_in_force(&script, &next, None) else { unreachable!() };
+    let hand_over = Box::new(hand_over_to(&next));
+    script.block(Verdict::Drop, move |from, _, _| from == z);
+    for (teller, roster, number) in [(b, rival, 0), (x, next, 1)] {
+        let (changes, proof) = (roster.changes().to_vec(), proof.clone());
+        let word = Note::HandedOver { changes, proof, hand_over: hand_over.clone() };
+        script.send(teller, &[z as NodeId], word.into());
         script.wait(ms(100));
         assert!(is_under(&script, z, number));
     }
