@@ -7,9 +7,9 @@ seemed to have its shards already, nobody asked for them, and each such batch us
 
 **Fix.** The shards are cleared once a batch is decoded. Nothing on disk was wrong, so data that 0.2.0 left in that state opens.
 
-**Tests.** `shards_of_equal_values_outlast_a_blackout` in the model check, and `repeated_values_outlast_blackouts` in the simulator. The model did have equal values, but it handed a member every shard,
+**Tests.** `shards_of_equal_values_outlast_a_blackout` in the model check, and `equal_values_that_are_written_seldom_outlast_blackouts` in the simulator. The model did have equal values, but it handed a member every shard,
 whether or not the kernel said that it had it. It now asks as a node does. The simulator wrote only unique values, since the checker of histories tells updates by them. Runs that repeat values have a simpler check of their own.
 
 **Cost.** Shards of equal batches are fetched once for each.
 
-**Wrong guess.** Repeating the values of the usual seeds did not show the bug. It takes a quiet fleet, in which several slots each rest on a batch of their own.
+**Wrong guess.** Repeating the values of the usual seeds, as `repeated_values_outlast_blackouts` does, did not show the bug. It takes a quiet fleet, in which several slots each rest on a batch of their own.

@@ -5,7 +5,7 @@
 **Cause.** A certificate is written only with the next vote, so a disk is a round behind, with that round's seals in its lock. A salvage gave only the snapshot, and a restart took one view.
 
 **Fix.** A salvage gives the seals, and the restart's view is the join of all the files. A seal shows that each entry's owner wrote it, so joining one that was never certified only completes an update whose outcome was unknown.
-Seals that are dead after the newest certified view, or are of an ended roster, are left out, so a replaced key's entry cannot come back.
+Seals that are dead after the newest certified view, or are of an ended roster, are left out, so a replaced key's entry cannot come back. A hand-over ends a roster for this only if it has all its values: in the first version a liar could strip them, and so hide the others' seals.
 
 If no one file has the whole join, `roster restart` adds the rest to the file that it names. Sites still get one file, and `begin` checks it against the signed hash.
 

@@ -87,7 +87,8 @@ fn repeated_values_outlast_blackouts() {
 #[test]
 fn equal_values_that_are_written_seldom_outlast_blackouts() {
     run(1400..1460, |plan| {
-        plan.load = Load { updates_per_second: 0.5, values: ValueKind::Repeated(300), ..Load::default() };
+        plan.load =
+            Load { updates_per_second: 0.5, values: ValueKind::Repeated(300), ..Load::default() };
         plan.setup.tuning = Tuning { code_from_bytes: 1, ..Tuning::default() };
         (plan.faults, plan.fault_gap, plan.span) = (vec![Fault::Blackout], ms(4000), ms(12_000));
     });

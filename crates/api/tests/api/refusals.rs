@@ -19,6 +19,7 @@ async fn a_malformed_request_names_its_fault_and_has_no_effect() {
         ("GET /v1/scan?fence=1", 400, "unknown field `fence`"),
         ("POST /v1/update-then-scan?fence=-1", 400, "fence"),
         ("GET /v1/status?verbose=1", 400, "verbose"),
+        ("GET /v1/roster/salvage?bogus=1", 400, "bogus"),
         ("POST /v1/slot", 405, "does not take POST"),
         ("GET /v2/scan", 404, "/v2/scan"),
     ];

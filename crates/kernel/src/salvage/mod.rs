@@ -53,6 +53,11 @@ fn is_hand_over(sealed: &Sealed) -> bool {
     matches!(sealed.warrant(), Warrant::HandOver { .. })
 }
 
+/// Only with all its values does a hand-over stand in for the seals of the roster that made it.
+fn is_whole_hand_over(sealed: &Sealed) -> bool {
+    is_hand_over(sealed) && sealed.filled().is_whole()
+}
+
 impl Salvage {
     pub fn is_empty(&self) -> bool {
         self.views.is_empty() && self.seals.is_empty() && self.coded.is_empty()
@@ -80,7 +85,7 @@ impl Salvage {
 
     /// The number of the roster before which every one is shown to have ended.
     pub fn in_force(&self) -> u32 {
-        let handed_over = self.seals.iter().filter(|(_, it)| is_hand_over(it)).map(|it| it.0);
+        let handed_over = self.seals.iter().filter(|(_, it)| is_whole_hand_over(it)).map(|it| it.0);
         handed_over.chain(self.certified().map(|it| number_at(it.round()))).max().unwrap_or(0)
     }
 
@@ -97,7 +102,7 @@ impl Salvage {
         views.extend(certified.cloned());
 
         let is_current = |(number, sealed): &&(u32, Sealed)| match is_hand_over(sealed) {
-            true => *number == in_force && *number > number_at(round),
+            true => *number >= in_force && *number > number_at(round),
             false => *number >= in_force && !sealed.warrant().is_dead_in(round + 1),
         };
         let mut seals = Vec::from_iter(self.seals.iter().filter(is_current).cloned());
@@ -108,7 +113,8 @@ impl Salvage {
         let mut has_hand_over = false;
         seals.retain(|(_, sealed)| {
             let raised = sealed.filled().items().iter().filter(|it| joined.join(it.entry()));
-            let is_first = is_hand_over(sealed) && !std::mem::replace(&mut has_hand_over, true);
+            let is_first =
+                is_whole_hand_over(sealed) && !std::mem::replace(&mut has_hand_over, true);
             raised.count() > 0 || is_first
         });
         let coded = Coded::after(self.coded.iter().map(Arc::as_ref), round, in_force);
@@ -177,6 +183,7 @@ impl Salvage {
     pub fn decode(roster: &Roster, snapshot: Arc<Snapshot>, beyond: Option<&[u8]>) -> Option<Self> {
         let (packed, values): (Packed, Vec<Bytes>) =
             beyond.map_or(Some(Default::default()), |it| borsh::from_slice(it).ok())?;
+        packed.views.iter().all(|(_, view)| view.0.len() <= roster.slots()).then_some(())?;
         let values = values.into_iter().chain(snapshot.values.iter().cloned());
         let values = BTreeMap::from_iter(values.map(|it| (Digest::of(&it), it)));
         let mut all = Self::unpack(packed, |entry| values.get(&entry.digest).cloned())?;

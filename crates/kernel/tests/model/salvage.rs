@@ -132,6 +132,23 @@ fn a_hand_over_is_salvaged_with_the_last_certified_view() {
 }
 
 #[test]
+fn a_liars_hand_over_without_its_values_hides_no_seal() {
+    let (written, mut honest, mut liar) =
+        (entry(OWNER, 14, 1), Member::voting(1, 4), Member::voting(LIAR, 4));
+    honest.vote_for(written, false);
+    let view = view_of(&[written]);
+    let ballot = ballot_for(5, &view, Some(world::roster(1).digest()));
+    liar.enter(&Entrance::HandOver(world::hand_over(ballot, &view).unwrap()));
+    let snapshot = honest.kernel.snapshot();
+    let mut beyond = liar.kernel.salvage().encode_beyond(snapshot).unwrap();
+    // The values come last.
+    *beyond.last_mut().unwrap() ^= 1;
+    let mut all = Salvage::decode(world::roster(1), snapshot.clone(), Some(&beyond)).unwrap();
+    all.extend(&honest.saved());
+    assert_gives(&all, 4, &[written]);
+}
+
+#[test]
 fn a_view_outlasts_its_roster_until_a_later_one_is_on_disk() {
     let entries = [entry(LIAR, 14, 1), entry(OWNER, 16, 2)];
     let mut member = Member::voting(1, 4);
