@@ -3,7 +3,10 @@
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
-use crate::common::{Cluster, PATIENCE, Process};
+use rustix::process::Signal;
+
+use crate::common::{Cluster, PATIENCE, Process, until};
+use crate::disks::start_faulty;
 
 fn expect_notices(manager: &UnixDatagram) {
     manager.set_read_timeout(Some(PATIENCE)).unwrap();
@@ -57,4 +60,24 @@ async fn a_manager_that_does_not_read_stalls_nothing_and_misses_nothing() {
     cluster.update(0, "unannounced").await;
     (0..queued).for_each(|_| _ = manager.recv(&mut []).unwrap());
     expect_notices(&manager);
+}
+
+#[tokio::test]
+async fn a_signal_that_comes_as_the_node_starts_waits_for_it() {
+    for signal in [Signal::HUP, Signal::TERM, Signal::INT] {
+        let mut cluster = Cluster::init(1);
+        let fault = |name| cluster.dir.path().join(name);
+        let (hang, hung) = (fault("hang"), fault("hung"));
+        std::fs::write(&hang, "").unwrap();
+        start_faulty(&mut cluster, 0);
+        until("it listens, and is opening its log", async || hung.exists()).await;
+        let mut node = cluster.nodes[0].take().unwrap();
+        node.signal(signal);
+        std::fs::remove_file(hang).unwrap();
+        if signal == Signal::HUP {
+            node.logs("reloaded the tokens").await;
+        } else {
+            assert!(node.exit().await.success());
+        }
+    }
 }

@@ -1,11 +1,13 @@
 //! The thread that serves clients, and that hears the signals to stop and to reload.
 
 use std::net::TcpListener;
+use std::pin::Pin;
 
 use anyhow::Result;
 use stillframe_api::{Handle, Server, TlsFiles};
 use stillframe_config::ApiSettings;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
 
 pub fn protection(api: ApiSettings) -> stillframe_api::Settings {
@@ -17,15 +19,32 @@ pub fn protection(api: ApiSettings) -> stillframe_api::Settings {
     }
 }
 
+/// The signals that have come since this was made, which would otherwise end the process.
+pub struct Signals {
+    runtime: Runtime,
+    hangups: Signal,
+    interruption: Pin<Box<dyn Future<Output = ()> + Send>>,
+}
+
+impl Signals {
+    pub fn catch() -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let entered = runtime.enter();
+        let (hangups, interruption) = (signal(SignalKind::hangup())?, Box::pin(interruption()?));
+        drop(entered);
+        Ok(Self { runtime, hangups, interruption })
+    }
+}
+
 /// Returning drops every [`Handle`], which is what stops the driver.
 pub fn serve(
     listener: TcpListener,
     handle: Handle,
     settings: stillframe_api::Settings,
+    Signals { runtime, mut hangups, interruption }: Signals,
     stopped: oneshot::Receiver<()>,
 ) -> Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let mut hangups = signal(SignalKind::hangup())?;
+    runtime.block_on(async {
         let server = Server::new(tokio::net::TcpListener::from_std(listener)?, handle, settings)?;
         let reloads = async {
             while hangups.recv().await.is_some() {
@@ -37,7 +56,7 @@ pub fn serve(
         };
         tokio::select! {
             (never, ()) = async { tokio::join!(server.run(), reloads) } => match never {},
-            () = interruption()? => Ok(()),
+            () = interruption => Ok(()),
             _ = stopped => Ok(()),
         }
     })

@@ -61,6 +61,7 @@ fn serve<P: Machine>(
     split: impl FnOnce(Site) -> (P, Option<Reader>),
 ) -> Result<()> {
     let span = tracing::error_span!("node", slot = config.me).entered();
+    let signals = clients::Signals::catch()?;
     let protection = clients::protection(config.api.clone());
     protection.check(config.api.listen)?;
     let folder = Locked::take(&config.folder.data())?;
@@ -157,7 +158,7 @@ fn serve<P: Machine>(
     let reads = Builder::new().name("reads".into()).spawn(move || span.in_scope(|| reads.run()))?;
     let server = Builder::new()
         .name("clients".into())
-        .spawn(move || clients::serve(api_listener, handle, protection, stopped))?;
+        .spawn(move || clients::serve(api_listener, handle, protection, signals, stopped))?;
     lower_priority(driver.config.bulk_nice);
     let outcome = driver.run();
     reads.join().expect("a panic ends the process");
