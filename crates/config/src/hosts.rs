@@ -12,6 +12,8 @@ use crate::{Address, text};
 
 const REGION_DEFAULT: &str = "default";
 const SEPARATORS: [u8; 5] = *b"\t;,| ";
+const NO_HOSTS: [&str; 9] =
+    ["total", "totals", "subtotal", "sum", "tbd", "tba", "todo", "none", "unknown"];
 
 /// One row of the list.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -182,12 +184,46 @@ pub fn parse(text: &str) -> Result<HostList> {
         check_first_row(&rows)?;
     }
     let body = rows[heading.map_or(0, |at| at + 1)..].iter();
-    let hosts = body
-        .filter(|(_, cells)| heading.is_none_or(|at| *cells != rows[at].1))
+    let body =
+        Vec::from_iter(body.filter(|(_, cells)| heading.is_none_or(|at| *cells != rows[at].1)));
+    let hosts = (body.iter())
         .map(|(line, cells)| host(&columns, cells).with_context(|| format!("line {line}")))
         .collect::<Result<Vec<_>>>()?;
     ensure!(!hosts.is_empty(), "it lists no host");
+    // A column of ports may be filled down over any row, so only the host's own cell vouches for it.
+    let column = columns.iter().position(|it| *it == Some(Column::Host)).unwrap_or(0);
+    if let Some(at) = odd_ones(&hosts).find(|at| !is_full(&body[*at].1[column])) {
+        bail!(
+            "line {}: {:?} looks like a row of totals or a placeholder: remove it, or give the \
+             host's full name, or write it as HOST:PORT",
+            body[at].0,
+            hosts[at].name
+        );
+    }
     Ok(HostList { hosts, ignored })
+}
+
+fn is_full(name: &str) -> bool {
+    name.trim_end_matches('.').contains(['.', ':']) || name == "localhost"
+}
+
+/// The rows that may name no host. No list of words is complete, so each is judged against the others.
+fn odd_ones(hosts: &[Host]) -> impl Iterator<Item = usize> {
+    let is_numbered = |host: &Host| host.name.contains(|c: char| c.is_ascii_digit());
+    let are_most = |count: usize| count >= 2 && 2 * count >= hosts.len();
+    let are_full = are_most(hosts.iter().filter(|host| is_full(&host.name)).count());
+    let are_numbered = are_most(hosts.iter().filter(|host| is_numbered(host)).count());
+    let has_region = |host: &Host| host.region != REGION_DEFAULT;
+    let have_regions = are_most(hosts.iter().filter(|host| has_region(host)).count());
+    let mut nodes_above = 0;
+    hosts.iter().enumerate().filter_map(move |(at, host)| {
+        let is_sum = at >= 2 && at + 1 == hosts.len() && host.nodes == nodes_above;
+        nodes_above += host.nodes;
+        let lacks_region = have_regions && !has_region(host);
+        let is_odd_word = are_numbered || lacks_region || (is_sum && !has_region(host));
+        let is_odd = are_full || (!is_numbered(host) && is_odd_word);
+        (is_odd || NO_HOSTS.contains(&host.name.as_str())).then_some(at)
+    })
 }
 
 /// In a list with no heading for its hosts, the first row must be unmistakably a host's: its name is more
@@ -195,10 +231,9 @@ pub fn parse(text: &str) -> Result<HostList> {
 fn check_first_row(rows: &[Row]) -> Result<()> {
     let Some(((line, cells), rest)) = rows.split_first() else { return Ok(()) };
     let (name, others) = (&cells[0], || rest.iter().map(|(_, cells)| &cells[0]));
-    let is_full =
-        |name: &String| name.trim_end_matches('.').contains(['.', ':']) || name == "localhost";
     let has_capital = |name: &String| name.contains(char::is_uppercase);
-    let stands_out = others().all(is_full) || (has_capital(name) && !others().any(has_capital));
+    let stands_out =
+        others().all(|name| is_full(name)) || (has_capital(name) && !others().any(has_capital));
     let is_words = !name.contains(|c: char| c.is_ascii_digit());
     let is_plain = !is_full(name) && (is_words || (stands_out && !rest.is_empty()));
     ensure!(
@@ -227,10 +262,6 @@ fn host(columns: &[Option<Column>], cells: &[String]) -> Result<Host> {
         cell(column).map(parse).transpose()
     };
     let (name, port) = Address::split(cell(Column::Host).context("the host is missing")?)?;
-    ensure!(
-        !["total", "sum", "subtotal"].contains(&name.as_str()),
-        "{name:?} looks like a row of totals: remove it, or give the host's full name"
-    );
     let region = cell(Column::Region).map_or(REGION_DEFAULT, String::as_str);
     ensure!(
         !region.contains(char::REPLACEMENT_CHARACTER),

@@ -81,3 +81,25 @@ fn an_unknown_heading_never_becomes_a_member() {
         assert_eq!(read(text).unwrap().len(), 2, "{text:?}");
     }
 }
+
+#[test]
+fn a_row_that_stands_out_never_becomes_a_member() {
+    for (names, row) in [
+        (["quay.example", "mill.example", "dune.example"], "Summe;;3"),
+        (["quay.example", "mill.example", "dune.example"], "offen2;south;1"),
+        (["10.0.0.1", "10.0.0.2", "fe80::1"], "folgt;south;1;7"),
+        (["site1", "site2", "site3"], "folgt;south;1"),
+        (["quay", "mill", "dune"], "Totaal;;3"),
+        (["quay", "mill", "dune"], "TBD;south;1"),
+    ] {
+        let list = format!("host;region;nodes;port\n{};north;1\n", names.join(";north;1\n"));
+        let error = format!("{:#}", read(&format!("{list}{row}")).unwrap_err());
+        assert!(error.contains("line 5") && error.contains("a placeholder"), "{row}: {error}");
+        assert_eq!(read(&format!("{list}weir:7;south;1")).unwrap().len(), 4);
+    }
+    assert!(read("host,nodes\nquay,2\nmill,3\nGesamt,5").is_err());
+    assert_eq!(
+        read("host,region,nodes\nquay,north,1\nmill,north,1\nweir,south,2").unwrap().len(),
+        4
+    );
+}
