@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use stillframe_config::{keys, read_roster};
+use stillframe_config::{Folder, keys, read_roster};
 
 use crate::common::{Cluster, PROGRAM, succeed};
 use crate::rosters::assert_says;
@@ -15,20 +15,54 @@ fn all_under(folder: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| [all_under(&path), vec![path]].concat()).collect()
 }
 
+/// Makes commands that run under `synced.c`, with its notes in `aside`.
+fn watched(aside: &Path) -> impl Fn(&Path, &str) -> Command {
+    let (library, notes) = (aside.join("synced.so"), aside.join("notes"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/synced.c");
+    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    move |folder, args| {
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(folder).env("LD_PRELOAD", &library).env("SYNCED", &notes);
+        command.args(args.split(' '));
+        command
+    }
+}
+
+#[test]
+fn an_init_that_is_killed_at_any_step_can_be_repeated_with_or_without_links() {
+    let aside = tempfile::tempdir().unwrap();
+    let (command, args) = (watched(aside.path()), "init --nodes=2 --dir=.");
+    for step in 1.. {
+        let disk = tempfile::tempdir().unwrap();
+        let mut init = command(disk.path(), args);
+        let first = init.env("NO_LINKS", "1").env("DIE_AT", step.to_string()).output().unwrap();
+        let was_killed = first.status.code().is_none();
+        if was_killed {
+            assert!(!disk.path().join("roster.toml").exists());
+            succeed(&mut command(disk.path(), args));
+        }
+        let roster = read_roster(&disk.path().join("roster.toml")).unwrap();
+        for slot in 0..2 {
+            let config = Folder::of(disk.path(), slot).load(&[]).unwrap();
+            assert_eq!((config.roster.digest(), usize::from(config.me)), (roster.digest(), slot));
+        }
+        assert_eq!(fs::read_dir(&disk).unwrap().count(), 5);
+        if !was_killed {
+            return assert!(first.status.success() && step > 5);
+        }
+    }
+}
+
 #[test]
 fn all_that_a_command_makes_is_synced_before_it_ends() {
     let (aside, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let (library, notes) = (aside.path().join("synced.so"), aside.path().join("notes"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/synced.c");
-    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    let (command, notes) = (watched(aside.path()), aside.path().join("notes"));
     for args in [
         "init --nodes=2 --dir=a/b/fleet",
         "keygen --dir=c/d/site",
         "roster operator --roster=a/b/fleet/roster.toml --new-key=c/new.key",
     ] {
-        let mut command = Command::new(PROGRAM);
-        command.current_dir(&disk).env("LD_PRELOAD", &library).env("SYNCED", &notes);
-        succeed(command.args(args.split(' ')));
+        succeed(&mut command(disk.path(), args));
         let synced = fs::read_to_string(&notes).unwrap();
         let is_synced = |note: String| synced.lines().any(|line| line == note);
         for path in all_under(disk.path()) {

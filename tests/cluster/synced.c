@@ -1,11 +1,16 @@
 /* Preloaded into a command, this notes in $SYNCED what each fsync makes durable:
- * "INODE SIZE" for a file's bytes, and "INODE/NAME" for each name in a folder. */
+ * "INODE SIZE" for a file's bytes, and "INODE/NAME" for each name in a folder.
+ * With $DIE_AT, the command is killed at that rename, counted from 1. With $NO_LINKS, links fail. */
 #define _GNU_SOURCE
 #include <dirent.h>
+#include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 int fsync(int file) {
     FILE *notes = fopen(getenv("SYNCED"), "a");
@@ -22,3 +27,15 @@ int fsync(int file) {
 }
 
 int fdatasync(int file) { return fsync(file); }
+
+int rename(const char *from, const char *to) {
+    static int count;
+    if (getenv("DIE_AT") && ++count == atoi(getenv("DIE_AT"))) raise(SIGKILL);
+    return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+
+int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
+    if (!getenv("NO_LINKS")) return syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
+    errno = EPERM;
+    return -1;
+}

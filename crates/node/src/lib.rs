@@ -20,6 +20,7 @@ mod reads;
 mod report;
 mod requests;
 mod roster_file;
+mod staging;
 pub mod store;
 #[cfg(test)]
 mod testing;

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::fmt::Write;
+use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 
@@ -9,16 +10,20 @@ use anyhow::{Result, bail, ensure};
 use stillframe_config::hosts::Place;
 use stillframe_config::keys::{create_secret, random};
 use stillframe_config::{
-    Config, Folder, OPERATOR_KEY_FILE, ROSTER_FILE, read_proof, replace_text, write_roster,
+    Config, Folder, OPERATOR_KEY_FILE, ROSTER_FILE, read_proof, read_roster, replace_text,
+    write_roster,
 };
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{RestartError, restart_record};
 use stillframe_core::roster::{Listing, Member, most_faults};
 use stillframe_core::{Node, Roster, Salvage};
 
+use crate::staging::Stage;
 use crate::store::format::Identity;
 use crate::store::{Held, Locked, Log};
 use crate::usage::{Usage, unused_under};
+
+const TABLE_FILE: &str = "nodes.csv";
 
 /// Makes a folder with new keys, for a member of a cluster that may have no roster yet.
 pub fn create_member(folder: &Folder, api_listen: SocketAddr) -> Result<PublicKeys> {
@@ -83,17 +88,6 @@ fn assemble_as(cluster: [u8; 16], members: Vec<Member>, operator: &SecretKeys) -
 /// Makes a whole cluster in `dir`: its roster and operator key, a folder for each node, and `nodes.csv`, which says
 /// where each folder belongs.
 pub fn create_cluster(dir: &Path, places: &[Place], api_port: u16) -> Result<Roster> {
-    let folders: Vec<_> = (0..places.len()).map(|slot| Folder::of(dir, slot)).collect();
-    let (roster_path, key_path) = (dir.join(ROSTER_FILE), dir.join(OPERATOR_KEY_FILE));
-    let table_path = dir.join("nodes.csv");
-    let files = [&roster_path, &key_path, &table_path];
-    for path in files.into_iter().chain(folders.iter().map(|folder| &folder.0)) {
-        ensure!(
-            !path.exists(),
-            "{} already exists, and a cluster is never overwritten: choose another folder",
-            path.display()
-        );
-    }
     let apis = places.iter().map(|place| place.api(api_port)).collect::<Result<Vec<_>>>()?;
     let peers: HashSet<_> = places.iter().map(|at| (&at.address.host, at.address.port)).collect();
     let mut table = String::from("folder,host,peer_port,api\n");
@@ -107,15 +101,37 @@ pub fn create_cluster(dir: &Path, places: &[Place], api_port: u16) -> Result<Ros
         writeln!(table, "node-{slot},{},{},{api}", address.host, address.port)?;
     }
 
+    let stage = Stage::take(dir)?;
+    // An earlier run may have been stopped as it moved this very cluster into place.
+    if stage.finish()? && fs::read_to_string(dir.join(TABLE_FILE)).is_ok_and(|it| it == table) {
+        return read_roster(&dir.join(ROSTER_FILE));
+    }
+    let files = [ROSTER_FILE, OPERATOR_KEY_FILE, TABLE_FILE].map(|name| dir.join(name));
+    for path in files.into_iter().chain((0..places.len()).map(|slot| Folder::of(dir, slot).0)) {
+        ensure!(
+            path.symlink_metadata().is_err(),
+            "{} already exists, and a cluster is never overwritten: choose another folder",
+            path.display()
+        );
+    }
+    stage.fill(|dir| {
+        replace_text(&dir.join(TABLE_FILE), &table)?;
+        create_members(dir, places, apis)
+    })
+}
+
+fn create_members(dir: &Path, places: &[Place], apis: Vec<SocketAddr>) -> Result<Roster> {
+    let folders: Vec<_> = (0..places.len()).map(|slot| Folder::of(dir, slot)).collect();
+    let (roster_path, key_path) = (dir.join(ROSTER_FILE), dir.join(OPERATOR_KEY_FILE));
     let cluster = random();
     let keys = folders.iter().zip(apis).map(|(folder, api)| create_in(cluster, folder, api));
     let members = places.iter().zip(keys).map(|(place, keys)| Ok(place.member(keys?)));
     let members = members.collect::<Result<_>>()?;
     let roster = assemble_as(cluster, members, &create_secret(&key_path)?)?;
-    replace_text(&table_path, &table)?;
     write_roster(&roster_path, &roster)?;
     for folder in &folders {
-        folder.link_roster(&roster_path)?;
+        // Some file systems have no links.
+        folder.link_roster(&roster_path).or_else(|_| write_roster(&folder.roster(), &roster))?;
         folder.note_checked(&roster);
     }
     Ok(roster)
