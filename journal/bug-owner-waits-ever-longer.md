@@ -4,7 +4,7 @@
 
 **Cause.** It waited three times what its last entries took, and an entry that had to wait made the next measurement.
 
-**Fix.** That wait is at most 2 s, which is the most that a measurement can be, so it cannot outgrow one. The measurements [lapse](bug-slow-rounds-stretch-later-waits.md) too.
+**Fix.** Unless [the links are full](bug-staggered-boot-stalls.md), that wait is at most 2 s, which is the most that a measurement can be, so it cannot outgrow one. The measurements [lapse](bug-slow-rounds-stretch-later-waits.md) too.
 
 **Test.** `an_owner_whose_updates_met_outages_soon_repeats_a_lost_entry`: 6.06 s without the fix. Its first version waited for the acknowledgment, and passed without the fix, since the owner cut its own entry.
 

@@ -31,6 +31,7 @@ pub(crate) struct Publisher {
     certified: u64,
     /// How long that has lately lasted. Values may queue for the link while small messages pass them.
     to_cover: Samples<5>,
+    are_links_full: bool,
     /// How often it has sent an entry again since then, and when it last did.
     repeats: u32,
     repeated_at: Time,
@@ -80,14 +81,18 @@ impl Publisher {
         (!is_too_old && self.repeat(base, stock, relay)) || is_below_floor
     }
 
-    pub fn age(&mut self, base: &mut Base) {
-        self.to_cover.age(base.cx.now, base.pace.harmless());
+    pub fn age(&mut self, base: &mut Base, are_links_full: bool) {
+        self.are_links_full = are_links_full;
+        if !are_links_full {
+            self.to_cover.age(base.cx.now, base.pace.harmless());
+        }
         self.gauge.age(base);
     }
 
-    /// An entry that waits this long makes the next measurement, so the wait must not outgrow one.
+    /// An entry that waits this long makes the next measurement, so only full links let the wait outgrow one.
     fn patience(&self, base: &Base) -> Duration {
-        base.pace.patience().max((self.to_cover.usual() * 3).min(SAMPLE_MAX))
+        let most = if self.are_links_full { Duration::MAX } else { SAMPLE_MAX };
+        base.pace.patience().max((self.to_cover.usual() * 3).min(most))
     }
 
     fn has_reason(&self, base: &mut Base) -> bool {

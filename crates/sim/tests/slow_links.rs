@@ -121,9 +121,30 @@ fn with_a_slow_third(seed: u64) -> (World, Vec<usize>) {
     (world, pids)
 }
 
+/// A round of these values takes seconds, so no measurement is recent, and none may lapse.
+#[test]
+fn sixteen_members_on_full_links_finish_their_updates() {
+    let flags = "--regions 1 --warm-up 5s --span 20s --drain 60s --link-mbit 2 --value-bytes 16000";
+    let line = format!("measure -n 16 {flags}");
+    let report =
+        measure::run(&Arguments::parse_from(line.split_whitespace()).options, None).unwrap();
+    assert!(figures(&report, "update", 2)[0] < 15_000.0, "{report}");
+    assert!(figures(&report, "update", 5)[0].is_finite(), "{report}");
+}
+
 #[test]
 fn a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips() {
-    for seed in 0..4 {
+    assert_few_slow_round_trips(0..4);
+}
+
+#[test]
+#[should_panic(expected = "at member")]
+fn known_issue_a_quorum_that_needs_slow_members_stalls_on_some_seeds() {
+    assert_few_slow_round_trips(4..24);
+}
+
+fn assert_few_slow_round_trips(seeds: std::ops::Range<u64>) {
+    for seed in seeds {
         let (mut world, pids) = with_a_slow_third(seed);
         let paused = &pids[5..10];
         paused.iter().for_each(|pid| world.set_paused(*pid, true));

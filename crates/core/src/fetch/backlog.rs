@@ -43,9 +43,9 @@ impl Backlog {
     }
 
     /// The time for which a peer is away says nothing about its link.
-    pub fn age(&mut self, cx: &Context, absent: &Members) {
+    pub fn age(&mut self, cx: &Context, absent: &Members, are_links_full: bool) {
         self.owed_since.retain(|peer, _| !absent.contains(*peer));
-        if cx.now > self.confirmed_at + LAPSE_AFTER.max(self.delay) {
+        if !are_links_full && cx.now > self.confirmed_at + LAPSE_AFTER.max(self.delay) {
             (self.took, self.delay) = Default::default();
         }
     }

@@ -29,7 +29,8 @@ impl Node {
         if self.base.cx.is_due(self.look_at) {
             self.look_at = self.base.cx.after(LOOK_EVERY);
             self.base.pace.age(now);
-            self.publisher.age(&mut self.base);
+            let are_links_full = self.stock.wave.are_links_full(now);
+            self.publisher.age(&mut self.base, are_links_full);
             let is_absent = |id: &NodeId| {
                 let is_recent = notices.heard_at[usize::from(*id)]
                     .is_some_and(|at| now < at + self.silence_max());
@@ -37,7 +38,7 @@ impl Node {
             };
             let (roster, absent) =
                 (&self.base.cx.roster, Members::from_iter(self.base.cx.others().filter(is_absent)));
-            self.stock.fetcher.backlog.age(&self.base.cx, &absent);
+            self.stock.fetcher.backlog.age(&self.base.cx, &absent, are_links_full);
             // If too many seem absent, it is this node that cannot tell.
             let is_known = absent.len() + roster.quorum() <= roster.voters().len();
             let peers = &self.base.peers;

@@ -9,10 +9,13 @@ use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::context::Context;
 use crate::lattice::{Round, Seq, round_of, seq_of};
 use crate::members::Members;
+use crate::samples::LAPSE_AFTER;
 use crate::{Snapshot, Time};
 
 /// An owner is awaited until it has sat out this many rounds.
 const AWAITED_FOR_ROUNDS: Round = 3;
+/// Values that arrive this long after their wave began have queued.
+const QUEUED_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Wave {
@@ -27,6 +30,8 @@ pub(crate) struct Wave {
     periods: [Duration; 4],
     /// How long the last sixteen or so waves went without an entry after their start.
     idle: Duration,
+    /// Until when the links count as full.
+    full_until: Time,
     /// Owners that have lately been in time for their round's cut.
     awaited: Members,
 }
@@ -50,6 +55,18 @@ impl Wave {
 
     pub fn idle(&self) -> Duration {
         self.idle
+    }
+
+    /// Values have arrived.
+    pub fn note_bulk(&mut self, now: Time) {
+        if self.first_entry_at.or(self.cut_at).is_some_and(|at| now > at + QUEUED_AFTER) {
+            self.full_until = now + LAPSE_AFTER;
+        }
+    }
+
+    /// Then what has been measured of queues stands, however rarely it can be measured again.
+    pub fn are_links_full(&self, now: Time) -> bool {
+        now < self.full_until
     }
 
     pub fn note_entry(&mut self, base: &Base, seq: Seq) {

@@ -1,0 +1,76 @@
+//! Open bugs that the simulator shows. Each test is expected to fail, and the README lists it.
+
+use clap::Parser;
+use stillframe_core::nat::{Errand, Nat, Router};
+use stillframe_core::{Message, NodeId, Time};
+use stillframe_sim::chaos::Plan;
+use stillframe_sim::{Setup, World, measure, ms};
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: measure::Options,
+}
+
+/// In milliseconds. It is infinite if one did not finish.
+fn longest_update(flags: &str) -> f64 {
+    let options = Arguments::parse_from(format!("measure {flags}").split_whitespace()).options;
+    let report = measure::run(&options, None).unwrap();
+    let row = report.lines().find(|line| line.starts_with(" update")).unwrap();
+    row.split_whitespace().nth(5).unwrap().parse().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "after the healing")]
+fn some_seeds_stall_with_no_liar() {
+    for seed in [1711, 756, 1571, 261] {
+        let plan = Plan { lies: None, ..Plan::new(seed, None) };
+        let waited = plan.run(None).unwrap().longest_wait;
+        assert!(waited < ms(10_000), "seed {seed} waited {waited:?} after the healing");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an update took")]
+fn largest_values_on_full_links_never_finish() {
+    let longest = longest_update(
+        "-n 16 --regions 1 --link-mbit 2 --value-bytes 65536 --span 5s --drain 60s --updates 2",
+    );
+    assert!(longest.is_finite(), "an update took over a minute");
+}
+
+#[test]
+#[should_panic(expected = "an update took")]
+fn full_processors_finish_nothing() {
+    let longest = longest_update("-n 40 --work 30 --nodes-a-machine 8 --span 2s --drain 40s");
+    assert!(longest.is_finite(), "an update took over 40 s");
+}
+
+#[test]
+#[should_panic(expected = "an update took")]
+fn liars_that_cut_first_leave_an_owner_out() {
+    let longest =
+        longest_update("-n 49 --lie censor-slot --cutter-rounds 100000000 --span 6s --drain 30s");
+    assert!(longest < 1500.0, "an update took {longest} ms");
+}
+
+#[test]
+#[should_panic(expected = "taken twice")]
+fn a_relay_can_repeat_a_forwarded_message() {
+    let world = World::new(Setup::new(4));
+    let router = |id: NodeId| {
+        let (keys, tuning) = (world.keys[usize::from(id)].clone(), world.setup.tuning.clone());
+        Router::new(world.roster.clone(), id, keys, tuning, [0; 32])
+    };
+    let sent = |router: &mut Router| match router.poll_errand() {
+        Some(Errand::Send(_, message)) => Nat::of(message).unwrap(),
+        other => unreachable!("{other:?}"),
+    };
+    let (mut writer, mut relay, mut reader) = (router(0), router(1), router(2));
+    writer.handle_message(Time::ZERO, 1, Nat::Open(None));
+    writer.forward(&[2], &Message::Skipping, |_| false);
+    relay.handle_message(Time::ZERO, 0, sent(&mut writer));
+    let forwarded = sent(&mut relay);
+    assert!(reader.handle_message(Time::ZERO, 1, forwarded.clone()).is_some());
+    assert!(reader.handle_message(ms(60_000), 1, forwarded).is_none(), "it was taken twice");
+}
