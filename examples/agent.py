@@ -63,6 +63,9 @@ class Agent:
             report = self.fleet.report(own)
             self.sold = report.claim if report else Claim(self._horizon(), SITE_KW)
             self._shelved = report.shelved if report else ()
+            # It may also have seen every retirement, which tells how long ago they were.
+            if report and report.retired[0] == len(self.fleet.view.retired):
+                self.fleet.note_retired(report.retired[1])
             self._opened_at = own.seq
             try:
                 self._writer = (await self.node.update(self._value(), stamp=(own.seq, 0))).seq
@@ -96,6 +99,9 @@ class Agent:
             # This first look only spares the others a hopeless claim. The second one decides.
             if period > self._horizon() or not self.fleet.fits(self.slot, claim, held):
                 return False
+            # If the new date turns out to be wrong, the old claim must not go with it.
+            if period > self.sold.period + PERIODS_AHEAD_MAX and self.sold.kw:
+                self._shelve()
             # Telemetry carries the claim from now on, so it may supersede this update.
             self._asked = claim
             try:
@@ -119,7 +125,7 @@ class Agent:
         # A thief or a wrong clock dated this claim, which would stop the site until that date. Or
         # the clocks are wrong now, so it goes on counting around that date.
         if self.sold.period > horizon:
-            self._shelved = tuple(sorted({*self._shelved, self.sold})[-SHELVED_MAX:])
+            self._shelve()
             self.sold = Claim(horizon, SITE_KW)
         for slot in self.fleet.view.slots:
             state = self.fleet.state(slot)
@@ -190,12 +196,15 @@ class Agent:
     async def _own_slot(self) -> stillframe.Slot:
         return (await self.node.scan(since=self.fleet.view)).slots[self.slot]
 
+    def _shelve(self) -> None:
+        others = (claim for claim in self._shelved if claim != self.sold)
+        self._shelved = (*others, self.sold)[-SHELVED_MAX:]
+
     def _value(self) -> bytes:
         claim = self._asked or self.sold
         telemetry = msgspec.Raw(msgspec.json.encode(self.telemetry()))
-        report = Report(
-            claim.period, claim.kw, self.clock(), telemetry, self._shelved, self._opened_at
-        )
+        notes = self._shelved, self._opened_at, self.fleet.retired()
+        report = Report(claim.period, claim.kw, self.clock(), telemetry, *notes)
         return msgspec.json.encode(report)
 
     def _horizon(self) -> int:

@@ -26,7 +26,7 @@ SILENT_SECONDS = 2.0
 State = Literal["live", "silent", "invalid", "lying", "retired"]
 
 
-class Claim(msgspec.Struct, frozen=True, order=True):
+class Claim(msgspec.Struct, frozen=True):
     """This site has sold at most `kw` for `period`, and nothing for later ones."""
 
     period: int
@@ -50,9 +50,11 @@ class Report(Claim, frozen=True):
     time: float = 0.0
     telemetry: msgspec.Raw = msgspec.Raw(b"null")
     shelved: Annotated[tuple[Claim, ...], msgspec.Meta(max_length=SHELVED_MAX)] = ()
-    """Earlier claims that the site took for misdated. Its own clock may have been the wrong one."""
+    """Earlier claims with distant dates, oldest first. Any of its clocks may have been wrong."""
     opened_at: int = 0
     """The slot's seq when its agent opened, which tells a later agent from an earlier one."""
+    retired: tuple[int, int] = (0, 0)
+    """How many slots the site has seen retired, and the last period that any can have sold."""
 
     def kw_in(self, period: int) -> int:
         return max([self.claim.kw_in(period), *(c.kw_if_dated_right(period) for c in self.shelved)])
@@ -86,6 +88,10 @@ class Fleet:
         """No site that the view lists as retired can have sold a period after `horizon`."""
         for slot in self.view.retired:
             self._sold_until[slot] = min(horizon, self._sold_until.get(slot, horizon))
+
+    def retired(self) -> tuple[int, int]:
+        """For `Report.retired`."""
+        return len(self._sold_until), max(self._sold_until.values(), default=0)
 
     def report(self, slot: stillframe.Slot) -> Report | None:
         """`None` if the slot cannot be believed. A compromised site can write anything."""

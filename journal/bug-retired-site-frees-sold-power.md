@@ -11,7 +11,10 @@ claim counts only in its own period and the two before. That second rule needs n
 **Tests.** `test_a_retired_site_counts_in_every_period_that_it_can_have_sold` and `test_a_retired_site_counts_although_every_clock_was_wrong`. They replace
 `test_a_retired_site_counts_only_in_its_last_period`.
 
-**Cost.** An agent keeps no disk. So after each of its starts, a retired slot that is void, invalid or dated far ahead holds back 600 kW for three periods, at that agent alone.
+**A bug of the first fix.** An agent keeps no disk, so each start counted every retired liar for three more periods, and two of them stopped the site. A second model tester found that.
+The report now notes how many retirements the site has seen, and their horizon (`test_a_restarted_agent_knows_how_long_ago_a_liar_was_retired`).
+
+**Cost.** At a new site, and at one whose agent was off during a retirement, each retired slot that is void, invalid or dated far ahead holds back 600 kW for three periods.
 
 **Dropped.** Dating the retirement by the first bid after it needs no clock, but holds power back at a site that bids long afterwards. The second rule alone
 frees what a site had sold before a thief or a fast clock overwrote its claim.

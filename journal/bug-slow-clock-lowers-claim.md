@@ -15,7 +15,10 @@ claims, and sell again once their clocks are set. No rule on clocks can, since a
 
 **Tests.** `test_a_boot_in_1970_beside_a_faulty_site_keeps_the_claim` and `test_a_claim_counts_although_every_site_boots_in_1970`.
 
-**Cost.** A misdated claim stops its site a second time, for three periods, when its date comes. A report grows by 13 bytes, and agents of 0.2.0 ignore the new field.
+**Cost.** A misdated claim stops its site a second time, for three periods, when its date comes. A report grows by up to 170 bytes, and agents of 0.2.0 ignore the new field.
 
 **Dropped.** Replacing a claim only while n−f agents are live leaves a robbed site stopped in a fleet that runs few agents, and fails when all are live in 1970.
-One shelved claim is too few: a second boot in 1970 shelves a claim that the first one dated. The four latest are kept.
+One shelved claim is too few: a second boot in 1970 shelves a claim that the first one dated.
+
+**Two bugs of the first fix,** from a second model tester. It kept the four claims with the latest dates, so four from a fast clock crowded out a true one. It now keeps the four that were shelved last. And a sale
+was lost if a fast clock replaced its claim before the boot in 1970. A claim is now also shelved when the next is over two periods later (`test_a_sale_outlasts_clocks_that_were_fast_and_then_slow`).

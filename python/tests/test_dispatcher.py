@@ -10,7 +10,7 @@ import msgspec
 import pytest
 from agent import Agent
 from dispatcher import NaiveAgent
-from fleet import LINE_KW, PERIODS_AHEAD_MAX, SILENT_SECONDS, SITE_KW, Claim, Report
+from fleet import LINE_KW, PERIODS_AHEAD_MAX, SHELVED_MAX, SILENT_SECONDS, SITE_KW, Claim, Report
 from harness import PATIENCE, Cluster
 
 import stillframe
@@ -329,3 +329,30 @@ async def test_a_retired_site_counts_although_every_clock_was_wrong(sites: Sites
     agent = await opened(sites[0], now=0)
     agent.clock = lambda: NOW
     await assert_room(agent, NOW, LINE_KW - SITE_KW)
+
+
+async def test_a_restarted_agent_knows_how_long_ago_a_liar_was_retired(sites: Sites) -> None:
+    await sites[3].update("nonsense")
+    retire(sites[0], 3)
+    await opened(sites[0])
+    for period, room in (PERIOD + PERIODS_AHEAD_MAX, 400), (PERIOD + PERIODS_AHEAD_MAX + 1, 600):
+        await assert_room(await opened(sites[0], now=period), period, room)
+
+
+@pytest.mark.parametrize("sold_first", [False, True])
+async def test_a_sale_outlasts_clocks_that_were_fast_and_then_slow(
+    sites: Sites, sold_first: bool
+) -> None:
+    agent = await opened(sites[0], now=NOW)
+    assert not sold_first or await sells(agent, NOW, 600)
+    for wrong in range(1, 2 if sold_first else SHELVED_MAX + 1):
+        assert await sells(await opened(sites[0], now=NOW * 2 + wrong * 9), NOW * 2 + wrong * 9, 1)
+        if not sold_first:
+            agent = await opened(sites[0], now=NOW - 9)
+            await agent.scan()
+            await agent.publish()
+    assert sold_first or await sells(await opened(sites[0], now=NOW), NOW, 600)
+    agent = await opened(sites[0], now=0)
+    await agent.scan()
+    await agent.publish()
+    await assert_room(await opened(sites[1], now=NOW), NOW, 400)
