@@ -68,10 +68,12 @@ impl Held {
         let next = |(old, sliced): (&Slot, &bool)| match changes.next_if(|new| new.slot == old.slot)
         {
             Some(new) => (new, true),
-            None if *sliced => {
-                (Slot { value: old.value.as_deref().map(Bytes::copy_from_slice), ..*old }, false)
+            None => {
+                let keep =
+                    |it: &Bytes| if *sliced { Bytes::copy_from_slice(it) } else { it.clone() };
+                // A node always lists a slot that it marks, and does not know what marks we hold.
+                (Slot { value: old.value.as_ref().map(keep), equivocated: false, ..*old }, false)
             }
-            None => (old.clone(), false),
         };
         let merged = self.slots.iter().zip(&self.sliced).map(next).collect();
         match changes.next() {

@@ -26,11 +26,13 @@ class Slot(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """The slot was written, but its value is `None`. Its site may have promised anything."""
 
 
-class Proof(msgspec.Struct, frozen=True):
+class Proof(msgspec.Struct, frozen=True, omit_defaults=True):
     """A quorum's signature on a view."""
 
     roster: int
     certificate: bytes
+    equivocations: tuple[bytes, ...] = ()
+    """For each slot that is marked `equivocated`, two entries that its key signed for one seq."""
 
 
 class View(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -74,10 +76,15 @@ class Answer(View, frozen=True):
             if held is None or held.id != self.since:
                 raise msgspec.ValidationError("it builds on an unknown view")
             changed = {slot.slot: slot for slot in self.slots}
-            slots = tuple(changed.pop(slot.slot, slot) for slot in held.slots)
+            slots = tuple(changed.pop(slot.slot, None) or _unmarked(slot) for slot in held.slots)
             if changed:
                 raise msgspec.ValidationError(f"slot {min(changed)} is out of place")
         return View(self.round, self.id, slots, self.proof, self.retired)
+
+
+def _unmarked(slot: Slot) -> Slot:
+    """A node always lists a slot that it marks, and does not know what marks its client holds."""
+    return msgspec.structs.replace(slot, equivocated=False) if slot.equivocated else slot
 
 
 class UpdatedAnswer(Answer, frozen=True, kw_only=True):
