@@ -23,3 +23,6 @@ run. An update with no ticket is given one as it arrives. Answers to overlapping
 | A counter for each client | It does not order one run of a command against the next, and the node must remember every client |
 | The client's clock | Sites boot in 1970 |
 | One request for tickets at a time | It keeps the order more simply, but one stuck connection holds up every update |
+
+At first the Rust client sent each update as soon as it had its ticket. The slot was right, but `update --lines` could print a lower seq after a higher one, since an
+overtaken line is answered last. Its updates now also leave in order. Each runs as a task, so that a future which is polled once and then left holds up no other.

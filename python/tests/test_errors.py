@@ -19,6 +19,7 @@ PROBLEM = b'{"error": "code", "message": "cause"}'
     [
         (reply(400, PROBLEM), Refused, Refused),
         (reply(408, PROBLEM), Unavailable, Unavailable),
+        (reply(409, PROBLEM.replace(b"code", b"stale_ticket")), Unavailable, Unavailable),
         (reply(503, PROBLEM), Unavailable, Unavailable),
         (reply(504, PROBLEM), OutcomeUnknown, Unavailable),
         (reply(503, b"<html>a proxy's page</html>"), OutcomeUnknown, Unavailable),
@@ -80,6 +81,22 @@ def test_a_slot_keeps_its_marks() -> None:
     marks = [(slot.equivocated, slot.void) for slot in view.slots]
     assert marks == [(False, False), (True, True), (True, False)]
     assert json.loads(view.to_json()) == answer
+
+
+def test_a_slot_that_is_not_listed_has_lost_its_mark() -> None:
+    held = stillframe.View(1, "held", (stillframe.Slot(0, 3, None, equivocated=True, void=True),))
+    body = b'{"round": 2, "id": "held", "since": "held", "slots": []}'
+    with scripted(reply(200, body)) as (url, _), stillframe.Client(url) as node:
+        assert node.scan(since=held).slots == (stillframe.Slot(0, 3, None, void=True),)
+
+
+@pytest.mark.parametrize("evidence", [{}, {"equivocations": ["AQI=", "AwQ="]}])
+def test_a_saved_view_keeps_all_of_its_proof(evidence: dict[str, list[str]]) -> None:
+    proof = {"roster": 0, "certificate": "aGk=", **evidence}
+    answer = {"round": 9, "id": "ab", "slots": [], "proof": proof}
+    body = json.dumps(answer).encode()
+    with scripted(reply(200, body)) as (url, _), stillframe.Client(url) as node:
+        assert json.loads(node.scan(proof=True).to_json()) == answer
 
 
 def test_bad_arguments_send_nothing() -> None:

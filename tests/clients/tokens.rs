@@ -70,6 +70,8 @@ async fn sighup_replaces_tokens_and_the_certificate_or_nothing() {
     let (writer, reader) = (node.client(TOKEN), node.client(READ_TOKEN));
     let mut kept = writer.watch(Duration::ZERO).await.unwrap();
     let mut revoked = reader.watch(Duration::ZERO).await.unwrap();
+    // A watch has a connection of its own.
+    writer.status().await.unwrap();
     kept.next().await.unwrap();
     revoked.next().await.unwrap();
 

@@ -73,6 +73,6 @@ impl Tickets {
         }
         let message = "the node has restarted since this update took its ticket, or never issued \
                        that ticket, so a newer update may be saved: try again with a new one";
-        Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "stale_ticket", message))
+        Err(Failure::new(StatusCode::CONFLICT, "stale_ticket", message))
     }
 }

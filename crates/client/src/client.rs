@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join;
 use http::header::{ACCEPT, AUTHORIZATION};
 use http::{HeaderValue, Method, Request};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use crate::order::Order;
@@ -100,11 +102,9 @@ impl Client {
 
     /// Writes this node's slot, and returns once the value, or a newer one, is saved.
     pub async fn update(&self, value: impl Into<Bytes>) -> Result<Ack, Error> {
-        let (rest, order) = self.take_ticket().await?;
-        let target = format!("/v1/slot?timeout_ms={}{order}", rest.node_timeout_ms());
-        let body = rest.call(Method::PUT, &target, JSON, value.into()).await;
-        body.and_then(|body| serde_json::from_slice(&body).map_err(Error::garbled))
-            .map_err(Error::after_update)
+        let target = |rest: &Self| format!("/v1/slot?timeout_ms={}", rest.node_timeout_ms());
+        let body = self.send_update(Method::PUT, target, JSON, value.into()).await?;
+        serde_json::from_slice(&body).map_err(|error| Error::garbled(error).after_update())
     }
 
     /// A view that shows every update acknowledged before the call began.
@@ -133,7 +133,9 @@ impl Client {
     pub async fn watch(&self, interval: Duration) -> Result<Watch, Error> {
         let target = format!("/v1/watch?interval_ms={}", interval.as_millis());
         let deadline = Instant::now() + self.timeout;
-        let body = self.open(Method::GET, &target, CBOR_SEQUENCE, Bytes::new(), deadline).await?;
+        // Views that are not read fill their connection's window.
+        let alone = Self { transport: Arc::new(self.transport.another()), ..self.clone() };
+        let body = alone.open(Method::GET, &target, CBOR_SEQUENCE, Bytes::new(), deadline).await?;
         Ok(Watch::new(body))
     }
 
@@ -165,7 +167,8 @@ impl Client {
 
     pub(crate) async fn scan_since(&self, since: Option<&str>) -> Result<Answer, Error> {
         let target = self.scan_target("/v1/scan", since);
-        self.fetch(Method::GET, &target, Bytes::new()).await
+        let body = self.call(Method::GET, &target, self.format.media_type(), Bytes::new()).await?;
+        Answer::decode(self.format, &body)
     }
 
     pub(crate) async fn update_then_scan_since(
@@ -173,18 +176,12 @@ impl Client {
         value: Bytes,
         since: Option<&str>,
     ) -> Result<(Ack, Answer), Error> {
-        let (rest, order) = self.take_ticket().await?;
-        let target = rest.scan_target("/v1/update-then-scan", since) + &order;
-        let call = async {
-            let answer = rest.fetch(Method::POST, &target, value).await?;
-            Ok((answer.update.ok_or_else(|| Error::garbled("it has no acknowledgment"))?, answer))
-        };
-        call.await.map_err(Error::after_update)
-    }
-
-    async fn fetch(&self, method: Method, target: &str, body: Bytes) -> Result<Answer, Error> {
-        let answer = self.call(method, target, self.format.media_type(), body).await?;
-        Answer::decode(self.format, &answer)
+        let since = since.map(str::to_owned);
+        let target = move |rest: &Self| rest.scan_target("/v1/update-then-scan", since.as_deref());
+        let body = self.send_update(Method::POST, target, self.format.media_type(), value).await?;
+        let answer = Answer::decode(self.format, &body).map_err(Error::after_update)?;
+        let lacking = || Error::garbled("it has no acknowledgment").after_update();
+        Ok((answer.update.ok_or_else(lacking)?, answer))
     }
 
     fn scan_target(&self, path: &str, since: Option<&str>) -> String {
@@ -193,17 +190,42 @@ impl Client {
         format!("{path}?timeout_ms={}{proof}{since}", self.node_timeout_ms())
     }
 
-    /// Begins an update. Returns a client with the time that is left, and the keys that order it.
-    async fn take_ticket(&self) -> Result<(Self, String), Error> {
-        let (place, start) = (self.order.begin(), Instant::now());
-        let body = self.call(Method::POST, "/v1/ticket", JSON, Bytes::new()).await?;
-        let issued: Issued = serde_json::from_slice(&body).map_err(Error::garbled)?;
-        let ticket = format!("&ticket={}", place.ticket(&issued.ticket)?);
-        let left = self.timeout.checked_sub(start.elapsed());
-        let rest = self.clone().with_timeout(left.ok_or_else(|| self.transport.timed_out())?);
+    /// Takes a ticket, and sends `value` with it. `target` is given a client with the time that is left.
+    async fn send_update(
+        &self,
+        method: Method,
+        target: impl FnOnce(&Self) -> String + Send + 'static,
+        accept: &'static str,
+        value: Bytes,
+    ) -> Result<Bytes, Error> {
+        let (place, mut turn) = self.order.begin();
+        let (client, deadline) = (self.clone(), Instant::now() + self.timeout);
+        // Later updates wait for this one to leave, though its caller may not poll it meanwhile.
+        let mut task = JoinSet::new();
+        task.spawn(async move {
+            let issued = client.open(Method::POST, "/v1/ticket", JSON, Bytes::new(), deadline);
+            let issued = client.read(issued.await?, deadline).await?;
+            let issued: Issued = serde_json::from_slice(&issued).map_err(Error::garbled)?;
+            let keys = client.order_keys(&place.ticket(&issued.ticket)?);
+            timeout_at(deadline, turn.wait()).await.ok();
+            let left = deadline.saturating_duration_since(Instant::now());
+            if left.is_zero() {
+                return Err(client.transport.timed_out());
+            }
+            let rest = client.with_timeout(left);
+            let target = target(&rest) + &keys;
+            // The call joins the connection's queue when it is first polled.
+            let call = join(rest.call(method, &target, accept, value), async { drop(turn) });
+            call.await.0.map_err(Error::after_update)
+        });
+        let ended = task.join_next().await.expect("it has one task");
+        ended.map_err(|error| Error::OutcomeUnknown(error.to_string()))?
+    }
+
+    fn order_keys(&self, ticket: &str) -> String {
         let fence = self.fence.map(|fence| format!("&fence={fence}"));
         let stamp = self.stamp.map(|(writer, step)| format!("&stamp={writer}.{step}"));
-        Ok((rest, fence.into_iter().chain(stamp).chain([ticket]).collect()))
+        fence.into_iter().chain(stamp).chain([format!("&ticket={ticket}")]).collect()
     }
 
     fn node_timeout_ms(&self) -> u128 {

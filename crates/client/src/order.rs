@@ -2,10 +2,14 @@
 //!
 //! Each update asks for a ticket, and the answers come in any order. Any ticket that the node issued
 //! after an update began will do for it. So the first answer serves every earlier update that has
-//! none yet, and no update waits for another.
+//! none yet.
+//!
+//! Updates also leave in that order, so that their acknowledgments' seqs do not fall.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tokio::sync::oneshot;
 
 use crate::Error;
 
@@ -22,15 +26,18 @@ struct Calls {
     /// For each run of the node, the highest number that has been used. Only an answer that is on
     /// its way can be lower.
     highest: HashMap<String, u64>,
+    /// Ends once the last update has left or failed.
+    last: Option<oneshot::Receiver<()>>,
 }
 
 impl Order {
-    pub fn begin(&self) -> Place<'_> {
+    pub fn begin(self: &Arc<Self>) -> (Place, Turn) {
         let mut calls = self.calls();
         calls.steps += 1;
         let step = calls.steps;
         calls.waiting.insert(step);
-        Place { order: self, step }
+        let (_own, left) = oneshot::channel();
+        (Place { order: self.clone(), step }, Turn { previous: calls.last.replace(left), _own })
     }
 
     fn calls(&self) -> MutexGuard<'_, Calls> {
@@ -38,13 +45,27 @@ impl Order {
     }
 }
 
+/// Dropping it lets the next update leave.
+pub(crate) struct Turn {
+    previous: Option<oneshot::Receiver<()>>,
+    _own: oneshot::Sender<()>,
+}
+
+impl Turn {
+    pub async fn wait(&mut self) {
+        if let Some(previous) = self.previous.take() {
+            previous.await.ok();
+        }
+    }
+}
+
 /// An update that has begun.
-pub(crate) struct Place<'a> {
-    order: &'a Order,
+pub(crate) struct Place {
+    order: Arc<Order>,
     step: u64,
 }
 
-impl Place<'_> {
+impl Place {
     /// The update's `ticket`, given one that was asked for after it began.
     pub fn ticket(self, issued: &str) -> Result<String, Error> {
         let (run, number) = (issued.split_once('.'))
@@ -62,7 +83,7 @@ impl Place<'_> {
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for Place {
     fn drop(&mut self) {
         let mut calls = self.order.calls();
         calls.waiting.remove(&self.step);
@@ -79,8 +100,8 @@ mod tests {
 
     #[test]
     fn tickets_rise_with_the_steps_however_the_answers_come() {
-        let order = Order::default();
-        let [first, second, third, fourth, fifth] = [(); 5].map(|()| order.begin());
+        let order = Arc::<Order>::default();
+        let [first, second, third, fourth, fifth] = [(); 5].map(|()| order.begin().0);
         assert_eq!(second.ticket("b.7").unwrap(), "b.7.2");
         assert_eq!(first.ticket("b.9").unwrap(), "b.7.1");
         assert_eq!(third.ticket("a.500").unwrap(), "a.500.3");

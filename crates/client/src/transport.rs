@@ -37,6 +37,9 @@ const PING_GAP: Duration = Duration::from_secs(10);
 const DIAL_GAP: Duration = Duration::from_millis(50);
 const DIALS_MAX: u32 = 16;
 
+const ADVICE: &str = "check that the node is running, that the URL has its client port and the \
+    right one of http and https, and that any proxy there speaks HTTP/2, as nginx does with `http2`";
+
 pub(crate) struct Transport {
     origin: String,
     authority: Authority,
@@ -69,6 +72,13 @@ impl Transport {
         Ok(Self { origin, authority, tls, connection: Mutex::new(None) })
     }
 
+    /// Another connection to the same node.
+    pub fn another(&self) -> Self {
+        let Self { origin, authority, tls, .. } = self;
+        let (origin, authority, tls) = (origin.clone(), authority.clone(), tls.clone());
+        Self { origin, authority, tls, connection: Mutex::new(None) }
+    }
+
     pub fn origin(&self) -> &str {
         &self.origin
     }
@@ -95,10 +105,11 @@ impl Transport {
             .map_err(|failure| unreachable(causes(&*failure)))?;
         match timeout_at(deadline, response).await.map_err(|_| self.timed_out())? {
             Ok(response) => Ok(response),
-            Err(unsent) if unsent.message().is_some() => Err(unreachable(causes(unsent.error()))),
+            Err(unsent) if unsent.message().is_some() => {
+                Err(unreachable(format!("{}: {ADVICE}", causes(unsent.error()))))
+            }
             Err(failure) => Err(Error::Broken(format!(
-                "the connection to {} failed ({}): check that the node is running, and that the \
-                 URL has its client port and the right one of http and https",
+                "the connection to {} failed ({}): {ADVICE}",
                 self.origin,
                 causes(failure.error())
             ))),
@@ -147,6 +158,7 @@ fn explain_tls(error: std::io::Error) -> Failure {
     let advice = [
         ("CaUsedAsEndEntity", "make the node's certificate with basicConstraints=CA:FALSE"),
         ("certificate", "it must name this host and be trusted, as with --ca-file"),
+        ("NoApplicationProtocol", "a proxy there must speak HTTP/2, as nginx does with `http2`"),
         ("InvalidContentType", "the port does not use TLS, so try http"),
     ];
     let cause = error.to_string();

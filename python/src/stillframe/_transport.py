@@ -156,7 +156,8 @@ def _failure(status: int, body: bytes, doubt: type[StillframeError]) -> Stillfra
     except msgspec.DecodeError:
         # Not the node's word, so its status proves nothing about an update.
         return doubt("bad_answer", f"HTTP {status} from something that is not a Stillframe node")
-    if status in (408, 503):
+    # Another call takes another ticket.
+    if status in (408, 503) or problem.error == "stale_ticket":
         return Unavailable(problem.error, problem.message)
     return (Refused if 400 <= status < 500 else doubt)(problem.error, problem.message)
 

@@ -1,5 +1,6 @@
-//! Tickets, as any HTTP client uses them.
+//! Tickets, as any HTTP client uses them, and as the Rust client does.
 
+use futures_util::FutureExt;
 use serde_json::Value;
 
 use crate::fixture::{Served, ask};
@@ -55,10 +56,21 @@ async fn a_ticket_that_this_run_did_not_issue_has_no_effect() {
     let (old, own) = (ticket(&before_restart).await, ticket(&node).await);
     for ticket in [old, format!("{own}0")] {
         let (status, problem) = put(&node, &format!("ticket={ticket}"), "stale").await;
-        assert_eq!((status, problem["error"].as_str()), (503, Some("stale_ticket")));
+        assert_eq!((status, problem["error"].as_str()), (409, Some("stale_ticket")));
     }
     for ticket in ["", "7.1", &format!("{own}.1.1"), &format!("{own}.")] {
         assert_eq!(put(&node, &format!("ticket={ticket}"), "malformed").await.0, 400);
     }
     save(&mut node, &format!("ticket={own}"), "own", "own").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn updates_leave_in_the_order_in_which_they_were_first_polled() {
+    let mut node = Served::start(4).await;
+    let client = node.client.clone();
+    let mut calls = Vec::from_iter((0..500).map(|it| client.update(it.to_string()).boxed()));
+    assert!(calls.iter_mut().all(|call| call.now_or_never().is_none()));
+    for number in 0..500 {
+        assert_eq!(node.next_update().await.1, number.to_string());
+    }
 }
