@@ -1,30 +1,42 @@
 //! A stream of views.
 
-use bytes::{Buf, BytesMut};
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
 use futures_util::FutureExt;
+use futures_util::future::{Either, select};
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
+use hyper::body::{Frame, Incoming};
+use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use crate::wire::Answer;
 use crate::{Error, Format, View};
 
 /// A heartbeat.
 const CBOR_NULL: u8 = 0xf6;
+/// Three of the node's heartbeats.
+const SILENT_SECONDS_MAX: u32 = 15;
 
 /// A node's certified views, each covering the last. They are not fresh scans: a node that is cut
-/// off just stops sending.
+/// off just stops sending. A watch has a connection of its own, so an unread one holds up nothing.
 pub struct Watch {
     body: Incoming,
     unread: BytesMut,
+    /// Ticks only while `next` waits, so a reader or a runtime that was busy is not taken for silence.
+    seconds: Interval,
+    silent_seconds: u32,
 }
 
 impl Watch {
     pub(crate) fn new(body: Incoming) -> Self {
-        Self { body, unread: BytesMut::new() }
+        let mut seconds = interval(Duration::from_secs(1));
+        seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self { body, unread: BytesMut::new(), seconds, silent_seconds: 0 }
     }
 
     /// Waits for a view, and skips to the newest that has arrived. The stream ends only by an
-    /// error. Safe to cancel.
+    /// error, as when the node has sent not even a heartbeat for 15 s. Safe to cancel.
     pub async fn next(&mut self) -> Result<View, Error> {
         let mut newest = None;
         loop {
@@ -36,7 +48,7 @@ impl Watch {
                 }
             }
             let frame = match &newest {
-                None => self.body.frame().await,
+                None => self.frame().await?,
                 Some(item) => match tokio::task::unconstrained(self.body.frame()).now_or_never() {
                     Some(frame @ Some(Ok(_))) => frame,
                     _ => return Ok(Answer::decode(Format::Cbor, item)?.view),
@@ -45,6 +57,20 @@ impl Watch {
             let frame = frame.ok_or_else(|| Error::Broken("the node has stopped".into()))?;
             let data = frame.map_err(Error::broken)?.into_data().unwrap_or_default();
             self.unread.extend_from_slice(&data);
+            self.silent_seconds = 0;
+        }
+    }
+
+    async fn frame(&mut self) -> Result<Option<Result<Frame<Bytes>, hyper::Error>>, Error> {
+        loop {
+            match select(self.body.frame(), pin!(self.seconds.tick())).await {
+                Either::Left((frame, _)) => return Ok(frame),
+                Either::Right(_) => self.silent_seconds += 1,
+            }
+            if self.silent_seconds > SILENT_SECONDS_MAX {
+                let message = format!("the node has sent nothing for {SILENT_SECONDS_MAX} s");
+                return Err(Error::TimedOut(message));
+            }
         }
     }
 

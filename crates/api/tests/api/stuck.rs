@@ -1,7 +1,11 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
-use stillframe_client::{Client, Format};
+use stillframe_client::{Client, Error, Format};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::{Served, assert_shows, send};
 use crate::snapshots::refilled;
@@ -20,6 +24,91 @@ async fn clients_that_never_read_hold_few_views_and_hinder_nobody() {
     }
     let held = views.iter().filter(|view| view.strong_count() > 0).count();
     assert!((2..=33).contains(&held), "{held} views of 2 MiB are held");
+}
+
+#[tokio::test]
+async fn watches_that_are_not_read_hold_up_no_other_call_of_their_client() {
+    let mut node = Served::start(16).await;
+    let client = node.client.clone();
+    let unread = join_all((0..5).map(|_| client.watch(Duration::ZERO))).await;
+    assert!(unread.iter().all(Result::is_ok));
+    // Each view has 1 MiB, and a connection's window 32.
+    let mut snapshot = refilled(&node.genesis, 0);
+    for _ in 0..30 {
+        snapshot = refilled(&snapshot, 65_536);
+        node.inbox.advanced(snapshot.clone());
+        assert_shows(&node.showing(&snapshot, client.scan()).await.unwrap(), &snapshot);
+    }
+}
+
+#[tokio::test]
+async fn a_watch_ends_when_its_node_is_silent_but_not_when_it_is_quiet_or_unread() {
+    let node = Served::start(4).await;
+    let first = refilled(&node.genesis, 8);
+    node.inbox.advanced(first.clone());
+    let line = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = line.local_addr().unwrap().to_string();
+    let mut ends = None;
+    let mut cut = tokio::select! {
+        watch = async {
+            let client = Client::new(&url).unwrap().with_timeout(Duration::from_secs(60));
+            let mut watch = client.watch(Duration::ZERO).await.unwrap();
+            watch.next().await.unwrap();
+            watch
+        } => watch,
+        _ = async {
+            let near = line.accept().await.unwrap().0;
+            let (near, far) = ends.insert((near, TcpStream::connect(node.address).await.unwrap()));
+            tokio::io::copy_bidirectional(near, far).await
+        } => panic!("the line closed"),
+    };
+    let mut quiet = node.client.watch(Duration::ZERO).await.unwrap();
+    let mut unread = node.client.watch(Duration::ZERO).await.unwrap();
+    quiet.next().await.unwrap();
+
+    // The line stays open and carries nothing. The reader gives up on `next` again and again.
+    let silence = async {
+        loop {
+            if let Ok(outcome) = timeout(Duration::from_millis(300), cut.next()).await {
+                sleep(Duration::from_secs(1)).await;
+                break outcome;
+            }
+        }
+    };
+    tokio::select! {
+        outcome = timeout(Duration::from_secs(120), silence) => {
+            assert!(matches!(outcome, Ok(Err(Error::TimedOut(_)))), "{outcome:?}");
+        }
+        outcome = quiet.next() => panic!("{outcome:?}"),
+    }
+    assert_shows(&unread.next().await.unwrap(), &first);
+    let second = refilled(&first, 8);
+    node.inbox.advanced(second.clone());
+    for watch in [&mut quiet, &mut unread] {
+        assert_shows(&watch.next().await.unwrap(), &second);
+    }
+}
+
+#[tokio::test]
+async fn a_proxy_without_http2_is_named_and_gets_no_update() {
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&proxy.local_addr().unwrap().to_string()).unwrap();
+    let client = client.with_timeout(Duration::from_secs(60));
+    let refuse = async {
+        let (mut stream, mut received) = (proxy.accept().await.unwrap().0, Vec::new());
+        while !received.ends_with(b"SM\r\n\r\n") {
+            received.push(stream.read_u8().await.unwrap());
+        }
+        stream.read_buf(&mut received).await.unwrap();
+        stream.write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n").await.unwrap();
+        stream.read_to_end(&mut received).await.ok();
+        received
+    };
+    let (outcome, received) = tokio::join!(client.update("the value"), refuse);
+    let error = outcome.unwrap_err();
+    assert!(!matches!(error, Error::OutcomeUnknown(_)), "{error}");
+    assert!(error.to_string().contains("HTTP/2"), "{error}");
+    assert!(!String::from_utf8_lossy(&received).contains("the value"));
 }
 
 /// Answers a scan from each of `clients` at one instant, and checks that none is taken for stuck.
