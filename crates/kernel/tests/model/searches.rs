@@ -180,6 +180,20 @@ fn a_roster_ends_with_a_crash() {
     search(Bounds { successors: 1, ..plain(1, Budget { crashes: 1, ..ONE_CUT }) }, &[TwoHandOvers]);
 }
 
+/// The fourth member may also keep every rule, so this covers runs with no liar.
+#[test]
+fn a_roster_that_has_ended_takes_no_later_entry() {
+    let budget = Budget { updates: 1, slow_cuts: 1, ..ONE_CUT };
+    let bounds = Bounds { batches: &[&[Owners(0)]], successors: 1, ..plain(1, budget) };
+    search(Bounds { settles: true, ..bounds }, &[LateEntry, OwnersEntry, TwoHandOvers]);
+}
+
+#[test]
+fn walks_to_the_end_of_a_roster() {
+    let bounds = Bounds { cut_rounds: [6, 0], batches: ANY_BATCH, ..plain(8, EVERYTHING) };
+    walk(Bounds { successors: 1, settles: true, ..bounds }, 0..100, &[LateEntry, Renewal]);
+}
+
 #[test]
 fn a_roster_begins_with_a_new_site() {
     let bounds = Bounds { cut_rounds: [1, 1], ..plain(1, ONE_CUT) };
