@@ -184,14 +184,21 @@ pub struct Recap {
     pub height: Height,
     /// The ids of the seals that it holds.
     pub seals: Vec<Digest>,
-    /// Those against whom it holds a proof.
-    pub convicted: Members,
+    pub convicted: Convicted,
     /// It needs a certificate of this round, even an empty one, or 0.
     pub wanted_round: Round,
     /// It stands in for the round's collectors, and wants the recipient's shares.
     pub collects: bool,
     /// It answers a recap, and gets none in return.
     pub is_reply: bool,
+}
+
+/// Those against whom a node holds a proof, by its kind. One kind says nothing of the other.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Convicted {
+    pub equivocators: Members,
+    /// Those who have signed a bad share.
+    pub spoilers: Members,
 }
 
 /// What convicts a member in everyone's eyes.

@@ -37,8 +37,35 @@ fn held(lies: &str, seconds: u64) -> usize {
     change.bytes_deallocated - change.bytes_allocated
 }
 
+/// The same for the victim of one liar, in a fleet that makes no round. With `has_quorum` it is only idle.
+fn held_at_rest(lie: &str, has_quorum: bool, seconds: u64) -> usize {
+    let mut world = World::new(Setup { grain: ms(2), ..Setup::new(4) });
+    world.start_all();
+    let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
+    let plot =
+        Plot { waits_for_load: true, ..Plot::new(roster, tuning, &lie.parse().unwrap(), 1, 0) };
+    let (id, told) = (plot.liars().iter().next().unwrap(), Told::default());
+    let keys = world.keys[usize::from(id)].clone();
+    world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told.clone())));
+    world.run_for(ms(2000)).unwrap();
+    plot.dupes()[1..].iter().filter(|_| !has_quorum).for_each(|id| world.crash((*id).into()));
+    let (round, signal) = (world.watch.height().round, world.update(id.into()));
+    world.cancel(signal);
+    world.run_for(ms(seconds * 1000)).unwrap();
+    assert!(told.count() > 100 && world.watch.height().round == round);
+    let region = Region::new(ALLOCATOR);
+    world.crash(plot.dupes()[0].into());
+    let change = region.change();
+    change.bytes_deallocated - change.bytes_allocated
+}
+
 #[test]
 fn no_flood_makes_a_node_grow() {
+    for has_quorum in [true, false] {
+        let [early, late] = [60, 240].map(|seconds| held_at_rest("amass", has_quorum, seconds));
+        println!("amass: {early} bytes, then {late}");
+        assert!(late < early * 5 / 4, "amass: {early} bytes grew to {late}");
+    }
     for lies in [
         "flood-fetches+flood-asks+flood-pleas+flood-calls",
         "flood-entries+flood-polls+replay+rival",

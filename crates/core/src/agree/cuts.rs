@@ -5,11 +5,11 @@
 //! slowest quorum can vote on them. A cut that adds little waits for the wave's, which would take it in.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use stillframe_kernel::{Filled, NoVouch};
 
+use super::vouched::Vouched;
 use super::{Pleas, Stock, Voter};
 use crate::base::{Base, stagger};
 use crate::context::doubled;
@@ -17,6 +17,7 @@ use crate::fetch::Need;
 use crate::lattice::{Cut, Places, Round};
 use crate::members::Members;
 use crate::message::Proposal;
+use crate::spread::Evidence;
 use crate::{Message, NodeId, Time};
 
 /// The values of this many cuts are gathered at a time.
@@ -37,6 +38,15 @@ fn leap(rank: u32) -> (u32, bool) {
 pub(super) fn wait_of(rank: u32, step: Duration) -> Duration {
     let (steps, lands) = leap(rank);
     stagger(if lands { steps } else { rank }, step)
+}
+
+/// R5: a key that has equivocated writes no more. If the batch has such an entry, its cutter is sent the proof.
+fn has_a_liars_entry(base: &mut Base, cutter: NodeId, filled: &Filled) -> bool {
+    let slots = filled.batch().entries().iter().map(|entry| entry.slot);
+    let proofs = Evidence::equivocations_of(base, slots);
+    let has_any = !proofs.is_empty();
+    has_any.then(|| base.cx.send(cutter, Message::Proofs(proofs)));
+    has_any
 }
 
 struct Offer {
@@ -98,8 +108,7 @@ pub(crate) struct Foremost {
 #[derive(Default)]
 pub(crate) struct Cuts {
     offers: BTreeMap<NodeId, Offer>,
-    /// Those that were vouched for. Their seals will need the values, which may be nowhere else.
-    vouched: Vec<(Cut, Arc<Filled>)>,
+    vouched: Vouched,
     /// The first cutter's cut, and when it arrived. Any other waits for steps, so its time would feed on itself.
     timed: Option<(Cut, Time)>,
     round: Round,
@@ -172,7 +181,7 @@ impl Cuts {
         voter: &mut Voter,
     ) {
         self.forget(base, stock);
-        self.vouched.iter().for_each(|(.., filled)| stock.batches.hold(filled));
+        self.vouched.batches().for_each(|filled| stock.batches.hold(filled));
         if self.offers.is_empty() {
             return;
         }
@@ -227,7 +236,7 @@ impl Cuts {
         let seals = base.kernel.seals();
         let is_sealed = |cut: &Cut| seals.iter().any(|sealed| sealed.warrant().cut() == Some(cut));
         self.offers.retain(|_, offer| !is_sealed(&offer.proposal.cut));
-        self.vouched.retain(|(cut, _)| !is_sealed(cut));
+        self.vouched.retain(|cut| !is_sealed(cut));
         if let Some((_, at)) = self.timed.take_if(|(cut, _)| is_sealed(cut)) {
             base.pace.to_seal.add(now.saturating_sub(at));
         }
@@ -243,7 +252,7 @@ impl Cuts {
         if std::mem::replace(&mut self.round, round) != round {
             self.offers
                 .retain(|_, it| it.proposal.cut.round > round || it.proposal.cut.is_live_in(round));
-            self.vouched.retain(|(cut, ..)| cut.is_live_in(round));
+            self.vouched.retain(|cut| cut.is_live_in(round));
             self.turns = self
                 .offers
                 .iter()
@@ -251,7 +260,7 @@ impl Cuts {
                 .map(|(id, _)| (*id, 1))
                 .collect();
             // A cut that is still open keeps its head start, so that liars cannot hurry it out of its rounds.
-            self.vouches = self.vouched.iter().any(|(cut, ..)| cut.round + 1 == round).into();
+            self.vouches = self.vouched.cuts().any(|cut| cut.round + 1 == round).into();
             (self.evictions, self.visits, self.first, self.timed) = Default::default();
             self.has_wave = false;
         }
@@ -315,7 +324,7 @@ impl Cuts {
         base: &mut Base,
         stock: &mut Stock,
         pleas: &Pleas,
-        voter: &Voter,
+        voter: &mut Voter,
         cutter: NodeId,
         is_first: bool,
     ) {
@@ -327,9 +336,13 @@ impl Cuts {
             return;
         };
         self.first.iter_mut().for_each(|first| first.is_filled |= first.cut == cut);
-        let is_repeated = self.vouched.iter().any(|(vouched, ..)| *vouched == cut);
+        let is_repeated = self.vouched.cuts().any(|vouched| *vouched == cut);
         let is_needless = cut.round < self.round && !filled.raises(&base.kernel.joined_view());
-        if is_repeated || is_needless || pleas.objects_to(base, cutter, &cut, &filled) {
+        if is_repeated
+            || is_needless
+            || has_a_liars_entry(base, cutter, &filled)
+            || pleas.objects_to(base, cutter, &cut, &filled)
+        {
             self.offers.remove(&cutter);
             return;
         }
@@ -351,7 +364,7 @@ impl Cuts {
             Err(NoVouch::Miscoded) => base.ban(cutter),
             Ok(()) => {
                 (self.vouches, self.vouched_at) = (self.vouches + 1, base.cx.now);
-                self.vouched.push((cut, filled));
+                voter.forget_vouches(&self.vouched.push(cutter, cut, filled));
                 self.has_wave |= is_wave;
             }
         }

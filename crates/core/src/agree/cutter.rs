@@ -53,6 +53,12 @@ fn is_stuck(base: &Base, cuts: &Cuts) -> bool {
     cuts.first.is_some_and(|it| base.cx.now > it.admitted_at + base.pace.step() * CODED_FOR_STEPS)
 }
 
+/// Whether voters may refuse the batch, for a plea that it lacks or for a proven liar's entry.
+fn is_objected_to(base: &Base, pleas: &Pleas, filled: &Filled) -> bool {
+    pleas.required(base).is_some_and(|plea| is_left_out(plea, filled))
+        || base.peers.equivocations.keys().any(|slot| filled.item(*slot).is_some())
+}
+
 impl Cutter {
     pub fn handle_lacking(&mut self, from: NodeId, salt: u64, slots: &Members) {
         self.probe.iter_mut().for_each(|(probe, ..)| probe.handle_lacking(from, salt, slots));
@@ -142,7 +148,7 @@ impl Cutter {
         Held::check_all(&base.cx.roster, filled.items(), &mut base.cx.rng);
         let is_flawed = filled.items().iter().any(|held| held.verdict() == Some(false))
             || (proposal.cut.root.is_some() && is_stuck(base, state.cuts))
-            || state.pleas.required(base).is_some_and(|plea| is_left_out(plea, filled));
+            || is_objected_to(base, state.pleas, filled);
         !self.acts.is_power_of_two() || !(is_flawed || self.acts >= REPEATS_MIN)
     }
 
@@ -164,12 +170,12 @@ impl Cutter {
         }
     }
 
-    /// Cuts once more if voters have sent a plea that its cut lacks. The next stand-in would lack it too.
+    /// Cuts once more if voters have sent a plea or a proof against its cut. The next stand-in would lack that too.
     fn meet_objections(&mut self, base: &mut Base, stock: &mut Stock, state: &RoundState) {
         let Some((proposal, filled)) = &self.own else { return };
         let is_refused = proposal.cut.round == self.round
             && state.voter.first_vote_at.is_none()
-            && state.pleas.required(base).is_some_and(|plea| is_left_out(plea, filled));
+            && is_objected_to(base, state.pleas, filled);
         if is_refused && self.objected_at.is_some_and(|at| base.cx.is_due(at)) {
             self.cut(base, stock, state, filled.items().to_vec());
             self.objected_at = None;
@@ -257,6 +263,7 @@ impl Cutter {
         for forged in entries.extract_if(.., |held| held.verdict() == Some(false)) {
             stock.pool.drop_forged(base, forged.entry().slot);
         }
+        entries.retain(|held| !base.peers.is_equivocator(held.entry().slot));
         if let Some(plea) = state.pleas.required(base) {
             match entries.binary_search_by_key(&plea.entry().slot, |held| held.entry().slot) {
                 Ok(at) if entries[at].entry().seq >= plea.entry().seq => {}

@@ -16,6 +16,7 @@ mod ripening;
 mod seals;
 mod tally;
 mod voter;
+mod vouched;
 
 pub(crate) use collector::{Collector, Outcome};
 pub(crate) use cuts::Cuts;

@@ -40,7 +40,7 @@ pub(crate) struct Recaps {
 }
 
 fn recap(base: &Base, wanted_round: Round, collects: bool, is_reply: bool) -> Message {
-    let (height, convicted) = (base.kernel.snapshot().height(), base.peers.convicted());
+    let (height, convicted) = (base.kernel.snapshot().height(), base.peers.convicted_by_kind());
     let seals = base.kernel.seals().iter().map(|sealed| sealed.id()).collect();
     Message::Recap(Box::new(Recap { height, seals, convicted, wanted_round, collects, is_reply }))
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::lattice::Equivocation;
 use crate::members::Members;
-use crate::message::{Proof, Share};
+use crate::message::{Convicted, Proof, Share};
 use crate::{NodeId, Time};
 
 /// Long enough that a liar gains little by lying again; short enough that a repaired site returns.
@@ -108,6 +108,13 @@ impl Peers {
 
     pub fn convicted(&self) -> Members {
         self.equivocations.keys().chain(self.bad_shares.keys()).copied().collect()
+    }
+
+    pub fn convicted_by_kind(&self) -> Convicted {
+        Convicted {
+            equivocators: self.equivocations.keys().copied().collect(),
+            spoilers: self.bad_shares.keys().copied().collect(),
+        }
     }
 
     pub fn is_caught(&self, id: NodeId, now: Time) -> bool {

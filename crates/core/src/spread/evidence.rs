@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::Relay;
 use crate::base::Base;
 use crate::members::Members;
-use crate::message::Proof;
+use crate::message::{Convicted, Proof};
 use crate::{Message, NodeId, Output, Time};
 
 const PROOFS_PER_MESSAGE_MAX: usize = 64;
@@ -38,11 +38,19 @@ impl Evidence {
         self.unchecked.values().flatten().flat_map(accused).collect()
     }
 
-    /// The proofs against members other than `known`.
-    pub fn proofs_beyond(base: &Base, known: &Members) -> Vec<Proof> {
-        let equivocations = base.peers.equivocations.iter().filter(|(id, _)| !known.contains(**id));
-        let shares = base.peers.bad_shares.iter().filter(|(id, _)| !known.contains(**id));
-        (equivocations.map(|(_, pair)| Proof::Equivocation(*pair)))
+    /// The proofs that the owners of any of `slots` have equivocated, as far as they fit in a message.
+    pub fn equivocations_of(base: &Base, slots: impl Iterator<Item = NodeId>) -> Vec<Proof> {
+        let pairs = slots.flat_map(|slot| base.peers.equivocations.get(&slot));
+        pairs.map(|pair| Proof::Equivocation(*pair)).take(PROOFS_PER_MESSAGE_MAX).collect()
+    }
+
+    /// The proofs other than those that are `known`.
+    pub fn proofs_beyond(base: &Base, known: &Convicted) -> Vec<Proof> {
+        let equivocators =
+            base.peers.equivocations.keys().filter(|id| !known.equivocators.contains(**id));
+        let shares = base.peers.bad_shares.iter().filter(|(id, _)| !known.spoilers.contains(**id));
+        Self::equivocations_of(base, equivocators.copied())
+            .into_iter()
             .chain(shares.map(|(_, share)| Proof::BadShare(share.clone())))
             .take(PROOFS_PER_MESSAGE_MAX)
             .collect()

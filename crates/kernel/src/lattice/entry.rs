@@ -74,8 +74,8 @@ impl Published {
 pub struct Equivocation(pub SignedEntry, pub SignedEntry);
 
 impl Equivocation {
-    /// Whether it convicts the key that `roster` gives the slot. So a proof that was made under the
-    /// roster that its seq belongs to holds under later ones, until that key is replaced.
+    /// Whether it convicts the key that `roster` gives the slot. A proof holds under the roster that it
+    /// was made under and all later ones, until that key is replaced. A false one costs a check for each roster.
     pub fn is_valid(&self, roster: &Roster) -> bool {
         let (a, b) = (self.0.entry, self.1.entry);
         let is_signed_under = |number| {
@@ -84,9 +84,11 @@ impl Equivocation {
                 roster.is_signed(entry.slot, topic, signature)
             })
         };
-        let (now, then) = (roster.number(), number_at(a.seq));
+        // A liar can sign any roster's seq, so that is only the likeliest.
+        let (now, likeliest) = (roster.number(), number_at(a.seq).min(roster.number()));
+        let others = (0..=now).rev().filter(|number| *number != likeliest);
         (a.slot, a.seq) == (b.slot, b.seq)
             && a.digest != b.digest
-            && (is_signed_under(now) || (then < now && is_signed_under(then)))
+            && [likeliest].into_iter().chain(others).any(is_signed_under)
     }
 }

@@ -7,6 +7,7 @@ mod cutters;
 mod lapses;
 mod owners;
 mod polls;
+mod proofs;
 mod restarts;
 mod retirements;
 mod rosters;

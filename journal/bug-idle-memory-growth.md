@@ -1,0 +1,14 @@
+# One liar made an idle node's memory grow without bound
+
+A model tester found it with the lie `amass`.
+
+**How it showed.** In an idle fleet of 16, the victim grew from 25 MiB to between 153 and 183 in a minute.
+
+**Cause.** A voter kept every batch that it had vouched for until the seal came or the cut lapsed. A cut of an old round opens no round, so neither happened. The same held during an outage. Vouches were only paced.
+
+**Fix.** Such batches may take 24 MiB, or be the newest three. Beyond that, the cutter that has most loses its oldest, and the voter forgets that vouch. No round waits for a seal that no correct voter has joined,
+a correct cutter supplies its own batch, and shards are kept apart from this (R15). Refusing to vouch instead would have let liars use up the room that a correct cutter needs to end the round.
+
+**Test.** `crates/fuzzing/tests/memory.rs` weighs the victim after 60 s and 240 s, in an idle fleet and with no quorum.
+
+**Cost.** The seal of a batch that was dropped needs its values fetched again.
