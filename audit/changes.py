@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import re
 import shutil
 import signal
 from collections.abc import Sequence
@@ -298,8 +299,12 @@ class Changes(Faults):
         self.compare_files()
 
     def compare_files(self) -> None:
+        def contents(path: Path) -> bytes:
+            """Two certificates of one roster may differ in their round and signers."""
+            return re.sub(rb'(?m)^certificate = "[0-9a-f]+"$', b"certificate", path.read_bytes())
+
         for node in self.correct:
-            if (self.fleet.site(node) / "roster.toml").read_bytes() != self.fleet.roster.read_bytes():
+            if contents(self.fleet.site(node) / "roster.toml") != contents(self.fleet.roster):
                 self.out.event("complaint", node, "roster", f"its file is not roster {self.number}")
 
 

@@ -4,6 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use stillframe_config::{read_roster, read_roster_and_fate, replace_roster};
+use stillframe_core::handover::Fate;
 
 use crate::common::{Cluster, until};
 use crate::rosters::assert_says;
@@ -57,6 +59,12 @@ impl Cluster {
         until(&format!("node {node} is under roster {roster}"), is_there).await;
     }
 
+    /// As an earlier release wrote it, or a `submit` that timed out left it.
+    fn copy_without_fate(&self, from: &str, to: &str) {
+        let roster = read_roster(&self.dir.path().join(from)).unwrap();
+        replace_roster(&self.dir.path().join(to), &roster, &Fate::default()).unwrap();
+    }
+
     fn edit_roster(&self, node: usize, from: &str, to: &str) {
         let path = self.folder(node).join("roster.toml");
         let text = fs::read_to_string(&path).unwrap();
@@ -71,7 +79,8 @@ impl Cluster {
 async fn old_disks_that_start_first_after_a_blackout_wait_for_the_rest() {
     let mut cluster = Cluster::grown_from_four().await;
     cluster.blackout();
-    (0..3).for_each(|node| cluster.restore(node, "roster.toml"));
+    cluster.copy_without_fate("roster.toml", "unproven.toml");
+    (0..3).for_each(|node| cluster.restore(node, "unproven.toml"));
     (0..3).for_each(|node| cluster.start(node));
     cluster.assert_serves_nothing(1).await;
     cluster.process(1).logs("data/ is under roster 0").await;
@@ -137,13 +146,13 @@ async fn a_retired_key_is_told_so() {
 }
 
 #[tokio::test]
-async fn changes_that_were_never_submitted_stall_no_recovery() {
+async fn changes_that_may_have_been_submitted_are_ruled_out_by_their_members() {
     let mut cluster = Cluster::running(4).await;
     cluster.update(0, "kept").await;
     let restart_with_roster = |cluster: &mut Cluster, count: usize| {
         cluster.blackout();
         for node in 0..count {
-            cluster.copy("roster.toml", &format!("node-{node}/roster.toml"));
+            cluster.copy_without_fate("roster.toml", &format!("node-{node}/roster.toml"));
             cluster.start(node);
         }
     };
@@ -159,6 +168,72 @@ async fn changes_that_were_never_submitted_stall_no_recovery() {
     restart_with_roster(&mut cluster, 10);
     cluster.ready(0).await;
     assert_eq!(cluster.scan(0).await, ["kept", "", "", ""]);
+}
+
+#[tokio::test]
+async fn changes_that_were_never_submitted_stall_no_recovery() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(0, "kept").await;
+    for _ in 0..6 {
+        let (_, site) = cluster.new_site();
+        cluster.operate(&format!("roster add {site}")).unwrap();
+    }
+    cluster.blackout();
+    fs::remove_dir_all(cluster.folder(3).join("data")).unwrap();
+    for node in 0..4 {
+        cluster.copy("roster.toml", &format!("node-{node}/roster.toml"));
+        cluster.start(node);
+    }
+    cluster.ready(3).await;
+    assert_eq!(cluster.scan(3).await, ["kept", "", "", ""]);
+}
+
+#[tokio::test]
+async fn an_old_disk_with_the_current_file_joins_no_quorum_of_an_earlier_roster() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.back_up().await;
+    cluster.copy("roster.toml", "first.toml");
+    cluster.operate("roster move 0 --region=north").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    until("its file is current", async || cluster.has_the_operators_file(3)).await;
+    for current in ["roster.toml", "node-3/roster.toml"] {
+        cluster.blackout();
+        cluster.restore(0, current);
+        cluster.start(0);
+        cluster.reaches(0, 1).await;
+    }
+    // It shows the others that their roster has ended.
+    cluster.restore(1, "first.toml");
+    cluster.start(1);
+    cluster.reaches(1, 1).await;
+}
+
+#[tokio::test]
+async fn a_site_that_began_a_withdrawn_restart_returns_with_the_right_file() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(3, "kept").await;
+    cluster.operate("roster restart --empty").unwrap();
+    cluster.kill(3);
+    cluster.copy("roster.toml", "node-3/roster.toml");
+    cluster.operate("roster begin --dir=node-3").unwrap();
+    let node = format!("--node=http://127.0.0.1:{}", cluster.ports.api(0));
+    cluster.operate(&format!("roster withdraw {node} --timeout-ms=30000")).unwrap();
+    cluster.start_with_roster(3).await;
+    assert_eq!(cluster.scan(3).await[3], "kept");
+    assert!(cluster.has_the_operators_file(3));
+}
+
+#[tokio::test]
+async fn a_file_with_a_rivals_certificate_is_refused() {
+    let cluster = Cluster::running(1).await;
+    cluster.copy("roster.toml", "rival.toml");
+    cluster.sign_with_a_copy_of_the_key("move 0 --region=rival --roster=rival.toml");
+    cluster.operate("roster move 0 --region=north").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    let [ours, rival] = ["roster.toml", "rival.toml"].map(|file| cluster.dir.path().join(file));
+    let (_, fate) = read_roster_and_fate(&ours).unwrap();
+    replace_roster(&rival, &read_roster(&rival).unwrap(), &fate).unwrap();
+    assert_says(cluster.operate("roster show --roster=rival.toml").unwrap_err(), "has been edited");
 }
 
 #[tokio::test]
@@ -255,13 +330,11 @@ async fn a_node_that_was_given_a_withdrawn_change_returns_with_the_right_file() 
     cluster.start_all().await;
     cluster.operate("roster move 0 --region=north").unwrap();
     cluster.submit_once_all_are_heard(0).await;
-    let (ours, theirs) =
-        (cluster.dir.path().join("roster.toml"), cluster.folder(3).join("roster.toml"));
-    until("it drops the rival", async || fs::read(&ours).ok() == fs::read(&theirs).ok()).await;
+    until("it drops the rival", async || cluster.has_the_operators_file(3)).await;
 
     cluster.kill(3);
     fs::remove_dir_all(cluster.folder(3).join("data")).unwrap();
-    cluster.copy("rival.toml", "node-3/roster.toml");
+    cluster.copy_without_fate("rival.toml", "node-3/roster.toml");
     cluster.start(3);
     cluster.process(3).logs("change 1").await;
     cluster.kill(3);

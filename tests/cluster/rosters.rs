@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use stillframe_client::Error;
-use stillframe_config::read_roster;
+use stillframe_config::{read_roster, read_roster_and_fate};
 use stillframe_core::crypto::encode;
 
 use crate::common::{Cluster, PROGRAM, Process, stillframe, succeed, until};
@@ -56,6 +56,15 @@ impl Cluster {
 
     pub fn last_change(&self, file: &str) -> Vec<u8> {
         encode(read_roster(&self.dir.path().join(file)).unwrap().changes().last().unwrap())
+    }
+
+    /// Two certificates of one roster may differ in their round and signers.
+    pub fn has_the_operators_file(&self, node: usize) -> bool {
+        let read = |folder: &Path| {
+            let (roster, fate) = read_roster_and_fate(&folder.join("roster.toml")).unwrap();
+            (roster.digest(), fate.unsubmitted, fate.in_force())
+        };
+        read(self.dir.path()) == read(&self.folder(node))
     }
 
     /// Makes a folder with a new key, and returns its number and the flags that describe it.
@@ -178,10 +187,7 @@ async fn a_node_that_was_off_or_lost_its_data_catches_up_unaided() {
         assert_eq!(cluster.scan(node).await[..2], ["before", "between"]);
         cluster.update(node, "after").await;
     }
-    let (ours, theirs) =
-        (cluster.dir.path().join("roster.toml"), cluster.folder(6).join("roster.toml"));
-    until("its folder has the new roster", async || fs::read(&ours).ok() == fs::read(&theirs).ok())
-        .await;
+    until("its folder has the new roster", async || cluster.has_the_operators_file(6)).await;
 }
 
 #[tokio::test]

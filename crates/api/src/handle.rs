@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use stillframe_core::crypto::PublicKeys;
-use stillframe_core::lattice::{Equivocation, Seq};
+use stillframe_core::lattice::{Certificate, Equivocation, Seq};
 use stillframe_core::members::Members;
 use stillframe_core::roster::{SignedChange, number_at};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
@@ -113,7 +113,7 @@ pub fn channel(
     });
     let halted = Arc::<OnceLock<String>>::default();
     let (keys, listed) = (roster.keys(slot).cloned(), roster.number());
-    let (roster, in_force) = (watch::Sender::new(roster), watch::Sender::new(0));
+    let (roster, in_force) = (watch::Sender::new(roster), watch::Sender::new(None));
     let handle = Handle(Arc::new(Shared {
         slot,
         keys,
@@ -141,7 +141,7 @@ pub struct Inbox {
     newest: watch::Sender<Newest>,
     halted: Arc<OnceLock<String>>,
     roster: watch::Sender<Arc<Roster>>,
-    in_force: watch::Sender<u32>,
+    in_force: watch::Sender<Option<Certificate>>,
     findings: Findings,
     fresh: Fresh,
 }
@@ -237,9 +237,9 @@ impl Inbox {
         self.roster.send_replace(roster);
     }
 
-    /// The node has seen a certificate of the roster with that number.
-    pub fn set_in_force(&self, number: u32) {
-        self.in_force.send_replace(number);
+    /// It proves the newest roster that the node has seen in force.
+    pub fn set_in_force(&self, certificate: Certificate) {
+        self.in_force.send_replace(Some(certificate));
     }
 }
 
@@ -261,7 +261,7 @@ struct Shared {
     newest: watch::Receiver<Newest>,
     halted: Arc<OnceLock<String>>,
     roster: watch::Receiver<Arc<Roster>>,
-    in_force: watch::Receiver<u32>,
+    in_force: watch::Receiver<Option<Certificate>>,
     metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
 
@@ -353,12 +353,18 @@ impl Handle {
         let (slot, keys) = (self.0.slot, self.0.keys.as_ref());
         let holds = |newest: &Newest| number_at(newest.snapshot.round()) >= number;
         let drops = |roster: &Arc<Roster>| roster.keys(slot) != keys;
-        let is_certified = self.0.in_force.clone().wait_for(|it| *it >= number).await.is_ok();
+        let proves =
+            |it: &Option<Certificate>| it.iter().any(|it| number_at(it.ballot.round) >= number);
+        let is_certified = self.0.in_force.clone().wait_for(proves).await.is_ok();
         tokio::select! {
             true = async { newest.wait_for(holds).await.is_ok() }, if is_certified => {}
             true = async { roster.wait_for(drops).await.is_ok() }, if is_certified => {}
             else => std::future::pending().await,
         }
+    }
+
+    pub(crate) fn in_force(&self) -> Option<Certificate> {
+        self.0.in_force.borrow().clone()
     }
 
     /// Why the node serves no client, if a roster has dropped its key.
@@ -373,9 +379,9 @@ impl Handle {
         let (listed, own) = (self.0.listed, self.0.roster.borrow().number());
         (listed > own).then(|| {
             format!(
-                "Its roster.toml ends at roster {listed} and its data at roster {own}, so it also \
-                 needs word from members of the later rosters: start them, or give it the file \
-                 that ends at the roster in force."
+                "Its roster.toml ends at roster {listed} and its data at roster {own}. If those \
+                 changes have been submitted, it also needs word from members of the later rosters: \
+                 start them, or give it the file that ends at the roster in force."
             )
         })
     }

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use stillframe_client::wire::{Answer, Problem};
 use stillframe_client::{Proof, Standing, Status};
 use stillframe_core::Roster;
+use stillframe_core::crypto::encode;
 use stillframe_core::roster::{Edit, RosterError, SignedChange};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use utoipa::IntoParams;
@@ -83,7 +84,8 @@ pub(crate) async fn submit(
     if !app.handle.roster().changes().contains(&signed) {
         return Err(conflict(format!("another roster number {number} came into force first")));
     }
-    app.status().await.map(Json)
+    let certificate = app.handle.in_force().map(|it| hex::encode(encode(&it)));
+    Ok(Json(Status { certificate, ..app.status().await? }))
 }
 
 /// Read the newest view that this node holds, however old, and all beyond it, as `stillframe roster salvage` does

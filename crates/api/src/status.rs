@@ -53,6 +53,7 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         round_trip_ms: millis(status.round_trip),
         scans: None,
         updates: None,
+        certificate: None,
     };
     (report.summary, report.warnings) = (summary(&report), warnings(&report));
     report.warnings.extend(findings.volatile.clone());

@@ -193,6 +193,9 @@ pub struct Status {
     pub round_trip_ms: f64,
     pub scans: Option<Latency>,
     pub updates: Option<Latency>,
+    /// Only in the answer to a submitted roster: what proves it in force, as `roster.toml` holds it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certificate: Option<String>,
 }
 
 impl Status {

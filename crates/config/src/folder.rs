@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
+use stillframe_core::handover::Fate;
 use stillframe_core::{NodeId, Roster, Tuning};
 
 use crate::{Address, ApiSettings, ROSTER_FILE, Settings, keys, roster, text};
@@ -20,6 +21,7 @@ pub struct Folder(pub PathBuf);
 #[derive(Clone)]
 pub struct Config {
     pub roster: Arc<Roster>,
+    pub fate: Fate,
     pub me: NodeId,
     pub keys: SecretKeys,
     pub tuning: Tuning,
@@ -108,7 +110,7 @@ impl Folder {
     pub fn load(&self, overrides: &[String]) -> Result<Config> {
         let settings = self.read_settings(overrides)?;
         let keys = keys::read_secret(&self.secret_key())?;
-        let roster = roster::read_unproven(&self.roster())?;
+        let (roster, fate) = roster::read_unproven(&self.roster())?;
         if fs::read_to_string(self.checked()).ok() != Some(fingerprint(&roster)) {
             roster::check_proofs(&roster, &self.roster())?;
             self.note_checked(&roster);
@@ -138,6 +140,7 @@ impl Folder {
             routes: HashMap::new(),
             folder: self.clone(),
             roster: Arc::new(roster),
+            fate,
         })
     }
 }

@@ -6,7 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use stillframe_core::crypto::{Digest, Signature, encode};
-use stillframe_core::handover::Note;
+use stillframe_core::handover::{Fate, Note};
+use stillframe_core::lattice::Certificate;
 use stillframe_core::roster::{
     Change, Edit, Listing, Member, OperatorKey, RosterError, SignedChange,
 };
@@ -30,6 +31,9 @@ struct File {
     cluster: [u8; 16],
     /// That of the last roster, so that a file that has lost its end is noticed.
     number: u32,
+    /// These two are its [`Fate`].
+    unsubmitted: Option<u32>,
+    certificate: Option<String>,
     faults: u16,
     operator: Option<Operator>,
     member: Vec<Row>,
@@ -90,9 +94,13 @@ enum EditTable {
 
 /// Reads a roster and makes every check on it, at about a millisecond a member.
 pub fn read_roster(path: &Path) -> Result<Roster> {
-    let roster = read_unproven(path)?;
+    Ok(read_roster_and_fate(path)?.0)
+}
+
+pub fn read_roster_and_fate(path: &Path) -> Result<(Roster, Fate)> {
+    let (roster, fate) = read_unproven(path)?;
     check_proofs(&roster, path)?;
-    Ok(roster)
+    Ok((roster, fate))
 }
 
 pub(crate) fn check_proofs(roster: &Roster, path: &Path) -> Result<()> {
@@ -100,7 +108,7 @@ pub(crate) fn check_proofs(roster: &Roster, path: &Path) -> Result<()> {
 }
 
 /// Makes every check but [`check_proofs`].
-pub(crate) fn read_unproven(path: &Path) -> Result<Roster> {
+pub(crate) fn read_unproven(path: &Path) -> Result<(Roster, Fate)> {
     parse(text::read_toml(path)?).with_context(|| format!("{} is unusable", path.display()))
 }
 
@@ -122,7 +130,9 @@ fn member(address: &str, region: String, key: &str) -> Result<Member> {
     Ok(Member { keys: keys::parse_public(key)?, address, region })
 }
 
-fn parse(File { cluster, number, faults, operator, member: rows, change }: File) -> Result<Roster> {
+fn parse(file: File) -> Result<(Roster, Fate)> {
+    let File { cluster, number, unsubmitted, certificate, faults, operator, member: rows, change } =
+        file;
     let mut members = Vec::new();
     for (place, Row { slot, address, region, key }) in rows.into_iter().enumerate() {
         ensure!(slot == place, "slots must be listed in order: found {slot} in place of {place}");
@@ -139,7 +149,27 @@ fn parse(File { cluster, number, faults, operator, member: rows, change }: File)
         roster => roster?,
     };
     check_addresses(&roster)?;
-    Ok(roster)
+    let fate = parse_fate(&roster, unsubmitted.unwrap_or(0), certificate).context(
+        "its `certificate` or `unsubmitted` does not fit its changes, so the file has been edited: \
+         take the copy in any node's folder",
+    )?;
+    Ok((roster, fate))
+}
+
+fn parse_fate(roster: &Roster, unsubmitted: u32, certificate: Option<String>) -> Option<Fate> {
+    let certificate = certificate.map_or(Some(None), |text| parse_certificate(&text).map(Some))?;
+    let fate = Fate { unsubmitted, certificate };
+    let number = fate.in_force();
+    let is_true = fate.certificate.iter().all(|certificate| match number == roster.number() {
+        true => certificate.proves(roster),
+        false => roster.earlier(number).is_some_and(|earlier| certificate.proves(&earlier)),
+    });
+    (is_true && number <= roster.number().checked_sub(unsubmitted)?).then_some(fate)
+}
+
+/// Reads one in hexadecimal, as a roster file and the answer to a `submit` have it.
+pub fn parse_certificate(text: &str) -> Option<Certificate> {
+    borsh::from_slice(&hex::decode(text).ok()?).ok()
 }
 
 fn parse_change(table: ChangeTable) -> Result<SignedChange> {
@@ -160,7 +190,7 @@ fn parse_change(table: ChangeTable) -> Result<SignedChange> {
     Ok(SignedChange { change, signature })
 }
 
-fn format(roster: &Roster) -> Result<String> {
+fn format(roster: &Roster, fate: &Fate) -> Result<String> {
     let Listing { cluster, faults, members, .. } = roster.first().clone();
     let row = |(slot, Member { keys, address, region })| Row {
         slot,
@@ -171,6 +201,8 @@ fn format(roster: &Roster) -> Result<String> {
     let file = File {
         cluster,
         number: roster.number(),
+        unsubmitted: Some(fate.unsubmitted).filter(|count| *count > 0),
+        certificate: fate.certificate.as_ref().map(|it| hex::encode(encode(it))),
         faults,
         operator: roster.first_operator().map(Operator),
         member: members.into_iter().enumerate().map(row).collect(),
@@ -200,12 +232,30 @@ fn format_change(SignedChange { change, signature }: SignedChange) -> ChangeTabl
 
 /// Refuses to overwrite a file.
 pub fn write_roster(path: &Path, roster: &Roster) -> Result<()> {
-    text::create(path, &format(roster)?, text::PUBLIC)
+    text::create(path, &format(roster, &Fate::default())?, text::PUBLIC)
 }
 
 /// Puts `roster` in the place of an earlier one, whole or not at all.
-pub fn replace_roster(path: &Path, roster: &Roster) -> Result<()> {
-    text::replace(path, &format(roster)?)
+pub fn replace_roster(path: &Path, roster: &Roster, fate: &Fate) -> Result<()> {
+    text::replace(path, &format(roster, fate)?)
+}
+
+/// If the file lists `roster`, it comes to say that this may be in force, or by `certificate` that it is.
+pub fn note_submitted(
+    path: &Path,
+    roster: &Roster,
+    certificate: Option<&Certificate>,
+) -> Result<()> {
+    let (listed, old) = read_unproven(path)?;
+    if !listed.descends_from(roster) {
+        return Ok(());
+    }
+    let newer = certificate.filter(|_| old.in_force() < roster.number());
+    let fate = Fate {
+        unsubmitted: old.unsubmitted.min(listed.number() - roster.number()),
+        certificate: newer.or(old.certificate.as_ref()).cloned(),
+    };
+    if fate == old { Ok(()) } else { replace_roster(path, &listed, &fate) }
 }
 
 /// What shows the newest roster that the folder's node has seen in force. It lies outside `data/`,

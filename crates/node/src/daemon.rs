@@ -86,8 +86,8 @@ fn serve<P: Machine>(
         Found::Records(records) => (records, false),
         Found::Damage => (Vec::new(), true),
     };
-    let Config { roster, me, keys, tuning, api, peer_listen, .. } = config.clone();
-    let listed = Listed { roster: roster.clone(), proof: read_proof(&config.folder) };
+    let Config { roster, fate, me, keys, tuning, api, peer_listen, .. } = config.clone();
+    let listed = Listed { roster: roster.clone(), fate, proof: read_proof(&config.folder) };
     let site = Site::new(listed, me, keys, tuning, records, random(), Time::ZERO);
     if site.has_dropped_records() {
         log.keep_unusable()?;
@@ -142,7 +142,7 @@ fn serve<P: Machine>(
         requests: Requests::new(inbox, requests, transport.waker()),
         reporter: Reporter::start(status),
         metrics: peers.clone(),
-        roster_file: RosterFile::spawn(config.folder.clone(), config.roster.clone())?,
+        roster_file: RosterFile::spawn(&config)?,
         evidence,
         transport,
         config,

@@ -231,9 +231,9 @@ impl<P: Machine> Driver<P> {
     }
 
     fn set_tidings(&mut self, tidings: Tidings) {
-        if let Some(((roster, _), proof)) = tidings.in_force.as_ref().zip(tidings.proof_for(0)) {
-            self.roster_file.save_proof(proof);
-            self.requests.inbox.set_in_force(roster.number());
+        if let Some((roster, certificate)) = &tidings.in_force {
+            self.roster_file.save_proof(roster.clone(), certificate.clone());
+            self.requests.inbox.set_in_force(certificate.clone());
         }
         self.transport.set_tidings(tidings);
     }
@@ -255,9 +255,9 @@ impl<P: Machine> Driver<P> {
         let listed = self.config.roster.number();
         if number < listed {
             tracing::warn!(
-                "roster.toml ends at roster {listed}, but data/ is under roster {number}: this node \
-                 votes only once enough members have said which is in force. If those changes are \
-                 not meant to be, give it the file without them"
+                "roster.toml ends at roster {listed}, but data/ is under roster {number}: if those \
+                 changes have been submitted, this node votes only under the roster in force, or once \
+                 enough members have said that none of them is"
             );
         }
         tracing::info!(number, members = roster.voters().len(), "under another roster");

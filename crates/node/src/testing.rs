@@ -24,6 +24,7 @@ pub fn configs(addresses: &[SocketAddr]) -> Vec<Config> {
     );
     let config = |id: usize| Config {
         roster: roster.clone(),
+        fate: Default::default(),
         me: id as NodeId,
         keys: keys(id),
         tuning: Tuning::default(),

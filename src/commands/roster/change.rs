@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use stillframe_config::{Address, check_addresses, keys};
-use stillframe_config::{read_roster, replace_roster, replace_text};
+use stillframe_config::{read_roster_and_fate, replace_roster, replace_text};
 use stillframe_core::crypto::{SecretKeys, encode};
+use stillframe_core::handover::Fate;
 use stillframe_core::roster::{Edit, Member, OperatorKey, RosterError};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
@@ -99,7 +100,7 @@ pub fn run(command: &Command) -> Result<()> {
     | Command::Restart { signing, .. }) = command;
     let (path, key_path) = (&signing.operator.file.roster, signing.operator.key_path());
     let _turn = signing.operator.take_turn()?;
-    let roster = read_roster(path)?;
+    let (roster, mut fate) = read_roster_and_fate(path)?;
     let public = roster.operator().ok_or(RosterError::NoOperator)?;
     let operator = keys::read_secret(&key_path)?;
     ensure!(
@@ -111,7 +112,7 @@ pub fn run(command: &Command) -> Result<()> {
 
     let (mut remarks, mut new_seed, mut joined) = (String::new(), None, None);
     let signed = roster
-        .propose(edits(command, &roster, &mut remarks, &mut new_seed, &mut joined)?)
+        .propose(edits(command, &roster, &fate, &mut remarks, &mut new_seed, &mut joined)?)
         .sign(&operator);
     let count = signed.change.edits.len();
     ensure!(
@@ -132,7 +133,10 @@ pub fn run(command: &Command) -> Result<()> {
         if let Some((view, text)) = joined {
             replace_text(&view, &text).context("nothing was changed")?;
         }
-        replace_roster(path, &next)?;
+        // Nothing tells the file when a restart is carried out.
+        let is_restart = matches!(command, Command::Restart { .. });
+        fate.unsubmitted = if is_restart { 0 } else { fate.unsubmitted + 1 };
+        replace_roster(path, &next, &fate)?;
         // The key may be on a medium that is read-only.
         if let Err(error) = note.record(&next, &summary) {
             eprintln!("warning: nothing will stop this key from signing a rival: {error:#}");
@@ -153,6 +157,7 @@ pub fn run(command: &Command) -> Result<()> {
 fn edits(
     command: &Command,
     roster: &Roster,
+    fate: &Fate,
     remarks: &mut String,
     new_seed: &mut Option<[u8; 32]>,
     joined: &mut Option<(PathBuf, String)>,
@@ -202,7 +207,8 @@ fn edits(
         }
         Command::Restart { views, .. } => {
             let edit;
-            Choice { edit, remarks: *remarks, joined: *joined } = views.choose(roster)?;
+            Choice { edit, remarks: *remarks, joined: *joined } =
+                views.choose(roster, fate.in_force())?;
             Ok(vec![edit])
         }
     }

@@ -51,14 +51,14 @@ pub struct Choice {
 }
 
 impl Views {
-    /// Joins them all.
-    pub fn choose(&self, roster: &Roster) -> Result<Choice> {
+    /// Joins them all. `proven` is the number of the roster that the file has a certificate of.
+    pub fn choose(&self, roster: &Roster, proven: u32) -> Result<Choice> {
         let saved = self.views.iter().map(|path| Ok((read(path, roster)?, path)));
         let saved = saved.collect::<Result<Vec<_>>>()?;
         let mut all = Salvage::default();
         saved.iter().for_each(|(it, _)| all.extend(&it.salvage));
         let all = all.decoded(roster);
-        overlap::check(roster, all.in_force(), &self.stopped)?;
+        overlap::check(roster, all.in_force().max(proven), &self.stopped)?;
         let edit = restart_edit(roster, &all);
         let is_enough = |it: &Saved| restart_edit(roster, &it.salvage) == edit;
         let rank = |it: &Saved| (is_enough(it), it.snapshot.height());

@@ -1,11 +1,14 @@
 //! Hands a node the changes that its cluster lacks, one at a time.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use stillframe_cli::Connection;
-use stillframe_config::read_roster;
+use stillframe_config::{note_submitted, parse_certificate, read_roster};
+use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
+use stillframe_core::lattice::Certificate;
+use stillframe_core::roster::number_at;
 
-use super::File;
+use super::{File, Operator};
 
 #[derive(clap::Args)]
 #[group(id = "submit")]
@@ -24,13 +27,38 @@ pub async fn run(Args { file, connection }: &Args) -> Result<()> {
     // The node is always shown the last one, so that it can say why that is not the one in force.
     let first = last.min(client.status().await?.roster as usize);
     for signed in &roster.changes()[first..] {
+        let number = signed.change.number;
+        let next = roster.earlier(number).expect("it leads to the file's last");
+        file.note(&next, None);
         let status = client.submit_roster(encode(signed)).await?;
+        let certificate = status.certificate.as_deref().and_then(parse_certificate);
+        // Another change may have followed at once.
+        if let Some(certificate) = certificate.filter(|it| number_at(it.ballot.round) == number) {
+            ensure!(
+                certificate.proves(&next),
+                "the node's certificate is not of this roster {number}"
+            );
+            file.note(&next, Some(&certificate));
+        }
         if connection.json {
             println!("{}", serde_json::to_string(&status)?);
         } else {
             // Not the summary: for a second, the node has heard too few members under the new roster.
-            println!("Roster {} is in force.", signed.change.number);
+            println!("Roster {number} is in force.");
         }
     }
     Ok(())
+}
+
+impl File {
+    /// The file may be on a medium that is read-only.
+    fn note(&self, roster: &Roster, certificate: Option<&Certificate>) {
+        let signer = Operator { file: Self { roster: self.roster.clone() }, operator_key: None };
+        let note = |_turn| note_submitted(&self.roster, roster, certificate);
+        if let Err(error) = signer.take_turn().and_then(note) {
+            eprintln!(
+                "warning: this copy will not be current, so give sites a member's: {error:#}"
+            );
+        }
+    }
 }

@@ -8,6 +8,7 @@ use stillframe_client::{Client, View};
 use stillframe_config::{keys, read_roster, replace_roster};
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
+use stillframe_core::handover::Fate;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::roster::number_at;
 
@@ -25,6 +26,7 @@ pub struct Args {
 
 pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
     let (path, key_path) = (&operator.file.roster, operator.key_path());
+    let _turn = operator.take_turn()?;
     let (roster, shown) = (read_roster(path)?, path.display());
     let (key, client) = (keys::read_secret(&key_path)?, connection.client()?.with_proofs(true));
     let blank_after = |last: &Roster| last.follow(&[last.propose(Vec::new()).sign(&key)]);
@@ -38,7 +40,7 @@ pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
     let mut in_force = resumed.or_else(|| roster.earlier(number)).with_context(|| {
         format!("{shown} is old: take roster {number}, which is in force, from any node's folder")
     })?;
-    proof_of(&view, &in_force).with_context(|| {
+    let mut certificate = proof_of(&view, &in_force).with_context(|| {
         format!(
             "the node's scan is not from roster {number} of {shown}: take the roster that is in \
              force from any node's folder"
@@ -55,7 +57,8 @@ pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
             .submit_roster(encode(&blank.changes()[number as usize]))
             .await
             .with_context(advice)?;
-        proof_of(&scan(&client).await.with_context(advice)?, &blank).with_context(advice)?;
+        let view = scan(&client).await.with_context(advice)?;
+        certificate = proof_of(&view, &blank).with_context(advice)?;
         in_force = blank;
     }
     ensure!(
@@ -64,7 +67,7 @@ pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
     );
 
     let number = in_force.number();
-    replace_roster(path, &in_force)?;
+    replace_roster(path, &in_force, &Fate { unsubmitted: 0, certificate: Some(certificate) })?;
     let later = (number..=roster.number()).flat_map(|number| roster.earlier(number));
     for withdrawn in later.filter(|it| !in_force.descends_from(it)) {
         Signed::after(&withdrawn, &key_path).forget()?;

@@ -1,14 +1,14 @@
 //! Keeps a node from voting on a disk that may be older than the roster in force (H6).
 //!
-//! The folder lists changes that the disk has not seen. They may have come into force, or never
-//! have been submitted, and only other members can say which.
+//! The folder lists changes that the disk has not seen, and that may have been submitted. Only other
+//! members can say whether they have come into force.
 
 use std::collections::BTreeMap;
 
 use super::tidings::Progress;
-use super::{Note, Site};
+use super::{Listed, Note, Site};
+use crate::Time;
 use crate::roster::{Past, SigningKey};
-use crate::{Roster, Time};
 
 pub(super) struct Doubt {
     /// That of the folder's roster.
@@ -20,8 +20,10 @@ pub(super) struct Doubt {
 }
 
 impl Doubt {
-    pub fn new(listed: &Roster) -> Self {
-        Self { past: listed.past(), witnesses: BTreeMap::new(), is_weighed: false, ask_at: None }
+    pub fn new(listed: &Listed) -> Self {
+        let mut past = listed.roster.past();
+        past.sizes.truncate(listed.submitted() as usize + 1);
+        Self { past, witnesses: BTreeMap::new(), is_weighed: false, ask_at: None }
     }
 
     pub fn hear(&mut self, key: SigningKey, progress: Progress) {

@@ -21,7 +21,7 @@ mod tidings;
 
 pub use crate::crypto::Rank;
 pub use choice::{Bid, Decision, Pledge};
-pub use listed::Listed;
+pub use listed::{Fate, Listed};
 pub use note::{Enclosed, Note};
 pub use restart::{RestartError, restart_edit, restart_record};
 pub use site::Site;

@@ -82,7 +82,8 @@ impl Site {
         let header = Header::take_from(&mut records).unwrap_or_else(|| {
             // Records with no header have never left the roster in which their key arrived.
             let arrival = listed.arrival_of(&public).filter(|_| !records.is_empty());
-            let changes = listed.changes()[..arrival.unwrap_or(listed.number()) as usize].to_vec();
+            let number = arrival.unwrap_or_else(|| folder.awaited_by(&public).number());
+            let changes = listed.changes()[..number as usize].to_vec();
             Header { changes, ..Header::default() }
         });
         let start = |roster: Arc<Roster>, records, closed_for| {
@@ -96,11 +97,20 @@ impl Site {
         let stored = header.roster(&listed).filter(|stored| stored.keys(me) == Some(&public));
         // If only an earlier file put the store under its roster, the present one counts instead.
         let resumed = stored.map(|stored| start(stored, records, closed_for)).filter(|node| {
-            listed.descends_from(&node.base.cx.roster) || header.proof.is_some() || node.has_begun()
+            let (roster, kernel) = (&node.base.cx.roster, &node.base.kernel);
+            let held = header.proof.iter().chain(kernel.stored_certificate());
+            let is_proven = (held.chain(node.certificate()))
+                .any(|it| it.ballot.names(roster) || it.ballot.successor == Some(roster.digest()));
+            // A restart may have been called off, and an old certificate may be a rival's (H9).
+            let is_entered = header.proof.is_some() || node.has_begun();
+            listed.descends_from(roster) || is_entered && (is_proven || !folder.rules_out(roster))
         });
         let (mut node, mut header) = match resumed {
             Some(node) => (node, header),
-            None => (start(listed.clone(), Vec::new(), None), Header::under(&listed)),
+            None => {
+                let awaited = folder.awaited_by(&public);
+                (start(awaited.clone(), Vec::new(), None), Header::under(&awaited))
+            }
         };
         let roster = node.base.cx.roster.clone();
         // A bid that was taken under a wrong file would look like a lie to the other members.
@@ -110,7 +120,7 @@ impl Site {
         let mut outputs = VecDeque::new();
         outputs
             .extend((roster.digest() != listed.digest()).then(|| Output::Roster(roster.clone())));
-        let doubt = (listed.number() > roster.number()).then(|| Doubt::new(&listed));
+        let doubt = (folder.submitted() > roster.number()).then(|| Doubt::new(&folder));
         node.restart.is_in_doubt = doubt.is_some();
         let reader = Reader::new(node.board.clone(), me, tuning, node.base.cx.entropy(), now);
         let mut site = Self {
