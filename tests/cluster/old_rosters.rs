@@ -350,8 +350,11 @@ async fn a_cluster_of_one_grows() {
     cluster.submit_once_all_are_heard(0).await;
     let (new, site) = cluster.new_site();
     cluster.operate(&format!("roster add {site}")).unwrap();
+    assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "a pair needs both");
+    cluster.update(0, "alone").await;
     cluster.copy("roster.toml", &format!("node-{new}/roster.toml"));
     cluster.start(new);
+    cluster.ready_to_listen(new).await;
     cluster.submit_once_all_are_heard(0).await;
     cluster.update(new, "second").await;
     assert_eq!(cluster.scan(0).await, ["alone", "second"]);

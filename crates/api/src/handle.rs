@@ -11,7 +11,7 @@ use bytes::Bytes;
 use stillframe_core::crypto::PublicKeys;
 use stillframe_core::lattice::{Certificate, Equivocation, Seq};
 use stillframe_core::members::Members;
-use stillframe_core::roster::{SignedChange, number_at};
+use stillframe_core::roster::{SignedChange, SigningKey, number_at};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
@@ -23,6 +23,9 @@ use crate::shown::Shown;
 const REQUESTS_MAX: usize = 16_384;
 /// Caps the values that the driver has not taken yet.
 const QUEUED_BYTES_MAX: usize = 4 << 20;
+
+/// A site that is turned away dials again well within this time.
+const CALLS_WITHIN: Time = Time::from_secs(5);
 
 /// What clients ask of the driver, in order of arrival.
 #[derive(Debug)]
@@ -114,6 +117,7 @@ pub fn channel(
     let halted = Arc::<OnceLock<String>>::default();
     let (keys, listed) = (roster.keys(slot).cloned(), roster.number());
     let (roster, in_force) = (watch::Sender::new(roster), watch::Sender::new(None));
+    let caller = watch::Sender::new(None);
     let handle = Handle(Arc::new(Shared {
         slot,
         keys,
@@ -127,11 +131,12 @@ pub fn channel(
         newest: newest.subscribe(),
         roster: roster.subscribe(),
         in_force: in_force.subscribe(),
+        caller: caller.subscribe(),
         metrics: Box::new(metrics),
         halted: halted.clone(),
     }));
     let (waiters, findings, fresh) = Default::default();
-    (handle, Inbox { letters, waiters, newest, roster, in_force, halted, findings, fresh })
+    (handle, Inbox { letters, waiters, newest, roster, in_force, caller, halted, findings, fresh })
 }
 
 /// The driver's end. Dropping it fails every request, now and later.
@@ -142,6 +147,7 @@ pub struct Inbox {
     halted: Arc<OnceLock<String>>,
     roster: watch::Sender<Arc<Roster>>,
     in_force: watch::Sender<Option<Certificate>>,
+    caller: watch::Sender<Option<(SigningKey, Time)>>,
     findings: Findings,
     fresh: Fresh,
 }
@@ -237,6 +243,11 @@ impl Inbox {
         self.roster.send_replace(roster);
     }
 
+    /// The holder of this key, which the roster does not list, has connected with a file that agrees.
+    pub fn note_caller(&self, key: SigningKey) {
+        self.caller.send_replace(Some((key, ages::now())));
+    }
+
     /// It proves the newest roster that the node has seen in force.
     pub fn set_in_force(&self, certificate: Certificate) {
         self.in_force.send_replace(Some(certificate));
@@ -262,6 +273,7 @@ struct Shared {
     halted: Arc<OnceLock<String>>,
     roster: watch::Receiver<Arc<Roster>>,
     in_force: watch::Receiver<Option<Certificate>>,
+    caller: watch::Receiver<Option<(SigningKey, Time)>>,
     metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
 
@@ -361,6 +373,10 @@ impl Handle {
             true = async { roster.wait_for(drops).await.is_ok() }, if is_certified => {}
             else => std::future::pending().await,
         }
+    }
+
+    pub(crate) fn was_called_by(&self, key: &SigningKey) -> bool {
+        self.0.caller.borrow().is_some_and(|(by, at)| by == *key && ages::now() < at + CALLS_WITHIN)
     }
 
     pub(crate) fn in_force(&self) -> Option<Certificate> {

@@ -1,7 +1,8 @@
 //! Takes the operator's next roster, and gives out the view that a restart may begin from.
 
+mod prospects;
+
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -14,9 +15,10 @@ use stillframe_client::{Proof, Standing, Status};
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
 use stillframe_core::roster::{Edit, RosterError, SignedChange};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use utoipa::IntoParams;
 
+use self::prospects::await_quorum;
 use crate::app::App;
 use crate::encode::Preamble;
 use crate::failure::Failure;
@@ -26,10 +28,6 @@ use crate::request::{Millis, Params, Upload};
 use crate::shown::Shown;
 use crate::status::diagnosis;
 use crate::stream::Reader;
-
-/// A node's status learns within this time that a member can vote again.
-const STATUS_LAG: Duration = Duration::from_millis(1500);
-const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -163,39 +161,5 @@ async fn check_open(app: &App, number: u32, deadline: Instant) -> Result<(), Fai
             );
             Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "no_quorum", message))
         }
-    }
-}
-
-/// Refuses only once the status has had the time to be right.
-async fn await_quorum(app: &App, next: &Roster, deadline: Instant) -> Result<(), Failure> {
-    let last_look_at = deadline.min(Instant::now() + STATUS_LAG);
-    loop {
-        let outcome = check_quorum(&app.status().await?, next);
-        if outcome.is_ok() || Instant::now() + LOOK_EVERY >= last_look_at {
-            return outcome;
-        }
-        sleep(LOOK_EVERY).await;
-    }
-}
-
-/// A roster that has closed never opens again, so the next must be able to start at once.
-fn check_quorum(status: &Status, next: &Roster) -> Result<(), Failure> {
-    let refuse = |code, message| Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, code, message));
-    let is_live = |id: &u16| status.has_vote_of(*id);
-    let (live, needed) = (next.staying().iter().filter(is_live).count(), next.staying_needed());
-    if !status.is_serving() {
-        let (code, why) = diagnosis(status);
-        refuse(code, format!("Only a node that is in touch with a quorum takes a roster. {why}"))
-    } else if live < needed {
-        let (number, warnings) = (next.number(), status.warnings.join(" "));
-        refuse(
-            "no_quorum",
-            format!(
-                "Roster {number} could not form a quorum: it takes {needed} of the members that \
-                 stay, and {live} of them are running. {warnings}"
-            ),
-        )
-    } else {
-        Ok(())
     }
 }

@@ -116,9 +116,9 @@ impl<P: Machine> Driver<P> {
     fn receive(&mut self, now: Time) {
         let Self { core, router, allowances, metrics, transport, .. } = self;
         let to_reads = (!self.has_reader).then_some(&mut self.to_reads);
-        let (me, skippers) = (self.config.me, Vec::new());
+        let (me, skippers, met) = (self.config.me, Vec::new(), Vec::new());
         let mut delivery =
-            Delivery { core, router, allowances, to_reads, skippers, metrics, me, now };
+            Delivery { core, router, allowances, to_reads, skippers, met, metrics, me, now };
         for (from, news) in std::iter::from_fn(|| self.from_reads.take()).take(CROSSED_MAX) {
             match news {
                 // The slot may have been given to another key since.
@@ -139,6 +139,12 @@ impl<P: Machine> Driver<P> {
         }
         transport.receive(&mut delivery);
         delivery.skippers.into_iter().for_each(|peer| transport.handle_skipping(peer));
+        let roster = &self.config.roster;
+        if roster.voters().len() <= 2
+            && let Some(key) = delivery.met.into_iter().find(|key| !roster.has_ever_listed(key))
+        {
+            self.requests.inbox.note_caller(key);
+        }
         self.to_reads.flush();
     }
 
@@ -279,6 +285,8 @@ struct Delivery<'a, P> {
     to_reads: Option<&'a mut Giver<ForReads>>,
     /// The peers that have said that they skip.
     skippers: Vec<NodeId>,
+    /// The keys of those that have connected. One may be the site that a pair is to have.
+    met: Vec<SigningKey>,
     metrics: &'a PeerMetrics,
     me: NodeId,
     now: Time,
@@ -322,6 +330,9 @@ impl<P: Machine> Sink for Delivery<'_, P> {
     }
 
     fn handle_note(&mut self, note: Note) {
+        if let Note::Met(key, _) = note {
+            self.met.push(key);
+        }
         self.core.handle_message(self.now, self.me, note.into());
     }
 }

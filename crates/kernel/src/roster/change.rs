@@ -131,7 +131,7 @@ impl Edition {
 
     /// H4: those who stay are a quorum by themselves, so every muster has a correct one among them
     /// and no change waits for a new site. A pair can only need both, and tolerates no fault.
-    pub fn staying_needed(&self) -> usize {
+    fn staying_needed(&self) -> usize {
         let voters = self.voters.len();
         if voters == 2 { 1 } else { quorum_of(voters, self.listing.faults.into()) }
     }

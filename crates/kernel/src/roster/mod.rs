@@ -16,7 +16,7 @@ pub use self::change::{Change, Edit, NUMBER_MAX, OperatorKey, SignedChange};
 pub use self::past::Past;
 pub use self::past::SigningKey;
 use crate::crypto::{Digest, KeyFault, PublicKeys, Verifier};
-use crate::lattice::Round;
+use crate::lattice::{Round, View};
 use crate::members::Members;
 
 /// A member's number, which is also the number of its slot.
@@ -251,11 +251,6 @@ impl Roster {
         &self.edition.staying
     }
 
-    /// How many of [`Roster::staying`] the roster cannot begin without.
-    pub fn staying_needed(&self) -> usize {
-        self.edition.staying_needed()
-    }
-
     /// The keys of the slot's member, unless it is retired.
     pub fn keys(&self, slot: NodeId) -> Option<&PublicKeys> {
         self.voters().contains(slot).then(|| &self.listing().members[usize::from(slot)].keys)
@@ -303,6 +298,20 @@ impl Roster {
     /// n - f: the most voters that one can wait for.
     pub fn correct(&self) -> usize {
         self.voters().len() - self.faults()
+    }
+
+    /// R12: how many members a muster takes, if it has those that are `present`. That is n - f, but it
+    /// waits for no site that a change brought and that has written nothing in `view`, as one that
+    /// has never run. It is never less than a quorum.
+    pub fn muster_size(&self, present: &Members, view: &View) -> usize {
+        let is_untried = |slot: &NodeId| {
+            let arrival = self.keys(*slot).and_then(|keys| self.arrival_of(keys));
+            arrival > Some(number_at(view.seq(*slot)))
+        };
+        // With fewer than a quorum the answer makes no difference, and it takes time.
+        let absent = self.voters().iter().filter(|slot| !present.contains(*slot));
+        let excused = absent.filter(|_| present.len() >= self.quorum()).filter(is_untried).count();
+        self.correct().saturating_sub(excused).max(self.quorum())
     }
 }
 

@@ -1,6 +1,6 @@
 use super::*;
 use crate::crypto::SecretKeys;
-use crate::lattice::{Certificate, View};
+use crate::lattice::{Certificate, Version, View};
 
 #[test]
 fn a_replaced_operator_key_signs_nothing_more() {
@@ -13,6 +13,25 @@ fn a_replaced_operator_key_signs_nothing_more() {
     assert_eq!(second.follow(&[retire.clone().sign(&old)]).unwrap_err(), RosterError::NotSigned(2));
     let third = second.follow(&[retire.sign(&new)]).unwrap();
     assert_eq!(third.earlier(0).unwrap().digest(), first.digest());
+}
+
+#[test]
+fn a_muster_does_without_only_new_sites_that_have_never_written() {
+    let operator = SecretKeys::from_seed(&[0; 32]);
+    let first = Roster::stand_in(4, 1).0;
+    let add = |id| {
+        let keys = SecretKeys::stand_in(id, 1).public();
+        Edit::Add(Member { keys, address: String::new(), region: String::new() })
+    };
+    let second = first.follow(&[first.propose(vec![add(4), add(5)]).sign(&operator)]).unwrap();
+    let size = |present: [NodeId; 4], view: &View| {
+        second.muster_size(&present.into_iter().collect(), view)
+    };
+    let mut view = View::empty(6);
+    assert_eq!(size([0, 1, 2, 3], &view), 4);
+    assert_eq!(size([0, 1, 4, 5], &view), 5);
+    view.0[4..].fill(Version { seq: second.first_round() + 1, digest: Digest::of(b"") });
+    assert_eq!(size([0, 1, 2, 3], &view), 5);
 }
 
 #[test]

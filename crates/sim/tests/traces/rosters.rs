@@ -428,6 +428,22 @@ fn a_change_finishes_after_a_blackout_at_any_step_though_every_file_lists_it() {
 }
 
 #[test]
+fn a_restart_waits_for_no_added_site_that_has_never_run() {
+    let (mut world, founders) = (World::new(Setup { spare: 2, ..Setup::new(6) }), [0, 1, 2, 3]);
+    world.start_all();
+    world.serve(&founders).unwrap();
+    let next = world.sign(&world.roster, &[Step::Add, Step::Add]).unwrap();
+    world.submit(0, &next);
+    assert!(world.run_until(ms(9000), |it| it.roster_in_force() == 1).unwrap());
+    for restarted in [&founders[1..2], &founders] {
+        restarted.iter().for_each(|pid| world.crash(*pid));
+        restarted.iter().for_each(|pid| world.start(*pid));
+        world.serve(&founders).unwrap();
+    }
+    world.check_history().unwrap();
+}
+
+#[test]
 fn no_member_can_speak_for_another_to_a_node_in_doubt() {
     let (mut script, [b, x, y, z]) = cluster();
     script.watch.dishonest.insert(b as NodeId);

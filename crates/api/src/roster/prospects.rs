@@ -1,0 +1,112 @@
+//! Whether the sites that run could serve under the next roster.
+//!
+//! A roster that has closed never opens again, so the next must be able to start at once.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use stillframe_core::lattice::View;
+use stillframe_core::members::Members;
+use stillframe_core::{NodeId, Roster};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::app::App;
+use crate::failure::Failure;
+use crate::status::diagnosis;
+
+/// A node's status learns within this time that a member can vote again.
+const STATUS_LAG: Duration = Duration::from_millis(1500);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// Refuses only once the status has had the time to be right.
+pub(super) async fn await_quorum(
+    app: &App,
+    next: &Roster,
+    deadline: Instant,
+) -> Result<(), Failure> {
+    let refuse = |code, message| Failure::new(StatusCode::SERVICE_UNAVAILABLE, code, message);
+    let last_look_at = deadline.min(Instant::now() + STATUS_LAG);
+    loop {
+        let has_partner = meets_partner(app, next, last_look_at).await;
+        let (status, snapshot) =
+            (app.status().await?, app.handle.newest().borrow().snapshot.clone());
+        let refusal = if status.is_serving() {
+            let voters = next.previous().into_iter().flat_map(|current| current.voters().iter());
+            let live = voters.filter(|id| status.has_vote_of(*id)).collect();
+            let Some(why) = lack(&live, &status.hidden, &snapshot.view, next, has_partner) else {
+                return Ok(());
+            };
+            let (number, warnings) = (next.number(), status.warnings.join(" "));
+            refuse(
+                "no_quorum",
+                format!("Roster {number} could not form a quorum: {why}. {warnings}"),
+            )
+        } else {
+            let (code, why) = diagnosis(&status);
+            refuse(
+                code,
+                format!("Only a node that is in touch with a quorum takes a roster. {why}"),
+            )
+        };
+        if Instant::now() + LOOK_EVERY >= last_look_at {
+            return Err(refusal);
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// A pair needs both, and one may be new (H4). Says whether that one has called, or takes a call.
+async fn meets_partner(app: &App, next: &Roster, deadline: Instant) -> bool {
+    let partner = next.voters().iter().find(|slot| !next.staying().contains(*slot));
+    let Some(slot) = partner.filter(|_| next.voters().len() == 2) else { return false };
+    let member = &next.listing().members[usize::from(slot)];
+    app.handle.was_called_by(&member.keys.signing)
+        || matches!(timeout_at(deadline, TcpStream::connect(&member.address)).await, Ok(Ok(_)))
+}
+
+/// Why `next` could not serve, or could not after a restart of one site.
+fn lack(
+    live: &Members,
+    hidden: &[NodeId],
+    view: &View,
+    next: &Roster,
+    has_partner: bool,
+) -> Option<String> {
+    let current = next.previous()?;
+    let live_where = |holds: &dyn Fn(NodeId) -> bool| -> Members {
+        live.iter().filter(|id| next.voters().contains(*id) && holds(*id)).collect()
+    };
+    let address = |roster: &Roster, id| roster.listing().members[usize::from(id)].address.clone();
+    let keeps_key = |id| current.keys(id) == next.keys(id);
+    // One of a pair can move, or change its key in place, only by stopping.
+    let is_pair = next.voters().len() == 2;
+    let ready = live_where(&|id| {
+        next.staying().contains(id)
+            || is_pair && (keeps_key(id) || address(current, id) == address(next, id))
+    });
+    let (running, needed) = (ready.len() + usize::from(has_partner), next.quorum());
+    let has_public = |members: &Members| members.iter().any(|id| !hidden.contains(&id));
+    let may_muster = |roster: &Roster, it: &Members| it.len() >= roster.muster_size(it, view);
+
+    if running < needed && is_pair {
+        Some("a pair needs both its sites, and one is not running or cannot be reached".into())
+    } else if running < needed {
+        Some(format!(
+            "it takes {needed} of the members that stay, and {running} of them are running"
+        ))
+    } else if needed > 1 && has_public(live) && !has_public(&ready) && !has_partner {
+        Some("the running members that stay can only dial out, so add a public site first".into())
+    } else if !is_pair && may_muster(current, live) && !may_muster(next, &live_where(&keeps_key)) {
+        let faults = next.faults();
+        Some(format!(
+            "more than {faults} of its members are down, so it would not outlast a restart of \
+             another. Retire those first, or in the same change"
+        ))
+    } else {
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests;
