@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use stillframe_client::Error;
 use stillframe_config::{read_roster, read_roster_and_fate};
 use stillframe_core::crypto::encode;
+use tokio::time::timeout;
 
 use crate::common::{Cluster, PROGRAM, Process, stillframe, succeed, until};
 
@@ -137,6 +138,23 @@ async fn sites_come_and_go_and_no_value_is_lost() {
     assert_says(cluster.operate("verify cut.json --roster=roster.toml").unwrap_err(), "retired");
     assert_says(cluster.operate("verify old.json --roster=roster.toml").unwrap(), "number 0");
     assert_says(cluster.operate("verify new.json --roster=roster.toml").unwrap(), "number 3");
+}
+
+#[tokio::test]
+async fn a_watch_shows_a_retirement_and_ends_at_the_retired_node() {
+    let cluster = Cluster::running(5).await;
+    cluster.update(0, "quiet").await;
+    let watch = async |node| cluster.client(node).watch(Duration::ZERO).await;
+    let (mut staying, mut leaving) = (watch(0).await.unwrap(), watch(4).await.unwrap());
+    assert!(staying.next().await.unwrap().retired.is_empty());
+    cluster.operate("roster retire 4").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    let shown = async { while staying.next().await.unwrap().retired != [4] {} };
+    let ended = async { while leaving.next().await.is_ok() {} };
+    let limit = Duration::from_secs(30);
+    let ends = tokio::join!(timeout(limit, shown), timeout(limit, ended));
+    assert!(matches!(ends, (Ok(()), Ok(()))), "{ends:?}");
+    assert!(matches!(watch(4).await, Err(Error::Refused { status: 503, .. })));
 }
 
 #[tokio::test]

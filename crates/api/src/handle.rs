@@ -361,16 +361,14 @@ impl Handle {
     /// Waits until this node has seen a certificate of the roster with that number or a later one,
     /// and either holds its view or has been retired.
     pub(crate) async fn reach_roster(&self, number: u32) {
-        let (mut newest, mut roster) = (self.newest(), self.0.roster.clone());
-        let (slot, keys) = (self.0.slot, self.0.keys.as_ref());
+        let mut newest = self.newest();
         let holds = |newest: &Newest| number_at(newest.snapshot.round()) >= number;
-        let drops = |roster: &Arc<Roster>| roster.keys(slot) != keys;
         let proves =
             |it: &Option<Certificate>| it.iter().any(|it| number_at(it.ballot.round) >= number);
         let is_certified = self.0.in_force.clone().wait_for(proves).await.is_ok();
         tokio::select! {
             true = async { newest.wait_for(holds).await.is_ok() }, if is_certified => {}
-            true = async { roster.wait_for(drops).await.is_ok() }, if is_certified => {}
+            () = self.retired(), if is_certified => {}
             else => std::future::pending().await,
         }
     }
@@ -381,6 +379,14 @@ impl Handle {
 
     pub(crate) fn in_force(&self) -> Option<Certificate> {
         self.0.in_force.borrow().clone()
+    }
+
+    /// Waits until a roster has dropped this node's key.
+    pub(crate) async fn retired(&self) {
+        let drops = |roster: &Arc<Roster>| roster.keys(self.0.slot) != self.0.keys.as_ref();
+        if self.0.roster.clone().wait_for(drops).await.is_err() {
+            std::future::pending().await
+        }
     }
 
     /// Why the node serves no client, if a roster has dropped its key.
@@ -402,7 +408,7 @@ impl Handle {
         })
     }
 
-    fn check_membership(&self) -> Result<(), Stopped> {
+    pub(crate) fn check_membership(&self) -> Result<(), Stopped> {
         self.retirement().map_or(Ok(()), |why| Err(Stopped(why)))
     }
 

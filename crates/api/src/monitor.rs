@@ -152,6 +152,7 @@ pub(crate) async fn healthz() -> &'static str {
     )
 )]
 pub(crate) async fn readyz(State(app): State<Arc<App>>) -> Result<&'static str, Failure> {
+    app.handle.check_membership()?;
     let report = app.status().await?;
     if report.ready {
         return Ok("ready\n");

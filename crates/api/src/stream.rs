@@ -12,11 +12,13 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use stillframe_client::wire::{CBOR, CBOR_SEQUENCE, Format, JSON};
+use stillframe_core::roster::number_at;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::account::{Account, Charge};
 use crate::encode::{Chunks, Preamble, opening};
+use crate::failure::Failure;
 use crate::handle::{Handle, Newest};
 use crate::prepared::{Encoded, Prepared};
 use crate::sent::Held;
@@ -97,29 +99,39 @@ impl Reader {
         ([(CONTENT_LENGTH, length)], respond(self.format.media_type(), chunks)).into_response()
     }
 
-    /// The newest view each time that the reader has taken the last, until the node stops.
+    /// The newest view each time that the reader has taken the last, until the node stops or is retired.
     pub fn follow(self, handle: Handle, interval: Duration) -> Response {
-        let newest = handle.newest();
+        if let Err(stopped) = handle.check_membership() {
+            return Failure::from(stopped).into_response();
+        }
+        let (newest, member) = (handle.newest(), handle.clone());
+        // Equal slots may have another list of the retired.
+        let gist = |shown: &Shown| (shown.name(), number_at(shown.snapshot.round()));
         let (content_type, heartbeat) = match self.format {
             Format::Json => (JSON_LINES, b'\n'),
             Format::Cbor => (CBOR_SEQUENCE, 0xf6),
         };
-        let next = move |(mut newest, due, sent): (watch::Receiver<Newest>, Instant, _)| async move {
+        type State<Gist> = (Handle, watch::Receiver<Newest>, Instant, Option<Gist>);
+        let next = move |(member, mut newest, due, sent): State<_>| async move {
             let change = async {
                 sleep_until(due).await;
                 newest
-                    .wait_for(|newest| newest.is_known() && Some(newest.shown().name()) != sent)
+                    .wait_for(|newest| newest.is_known() && Some(gist(&newest.shown())) != sent)
                     .await
                     .map(|newest| newest.shown())
             };
-            let change = timeout(HEARTBEAT_GAP, change).await;
+            let change = tokio::select! {
+                biased;
+                () = member.retired() => return None,
+                change = timeout(HEARTBEAT_GAP, change) => change,
+            };
             match change {
                 Ok(Ok(shown)) => {
-                    let sent = Some(shown.name());
-                    Some((Some(shown), (newest, Instant::now() + interval, sent)))
+                    let sent = Some(gist(&shown));
+                    Some((Some(shown), (member, newest, Instant::now() + interval, sent)))
                 }
                 Ok(Err(_stopped)) => None,
-                Err(_quiet) => Some((None, (newest, due, sent))),
+                Err(_quiet) => Some((None, (member, newest, due, sent))),
             }
         };
         let send = move |shown: Option<Shown>| match shown {
@@ -129,7 +141,7 @@ impl Reader {
                 .left_stream(),
             None => stream::iter([Bytes::from(vec![heartbeat])]).right_stream(),
         };
-        let views = stream::unfold((newest, Instant::now(), None), next);
+        let views = stream::unfold((member, newest, Instant::now(), None), next);
         ([UNBUFFERED], respond(content_type, views.flat_map(send))).into_response()
     }
 
