@@ -107,7 +107,8 @@ impl Edition {
     /// After an error the edition is of no more use.
     pub fn apply(&mut self, signed: &SignedChange) -> Result<(), RosterError> {
         let (change, current) = (&signed.change, self.listing.number);
-        if !signed.is_signed_by(self.operator.ok_or(RosterError::NoOperator)?) {
+        let operator = self.operator.ok_or(RosterError::NoOperator)?;
+        if !signed.is_signed_by(operator) && !self.may_be_of_another_roster(signed) {
             return Err(RosterError::NotSigned(change.number));
         }
         if change.number != current + 1 || change.previous != self.digest {
@@ -127,6 +128,16 @@ impl Edition {
             return Err(RosterError::TooFewStay { staying, needed });
         }
         Ok(())
+    }
+
+    /// Whether it was made from a roster that had, or may come to have, another operator key.
+    fn may_be_of_another_roster(&self, signed: &SignedChange) -> bool {
+        let edits = self.changes.iter().flat_map(|it| &it.change.edits);
+        let later =
+            edits.filter_map(|it| if let Edit::Operator(key) = it { Some(*key) } else { None });
+        let mut keys = self.first_operator.into_iter().chain(later);
+        signed.change.number > self.listing.number + 1
+            || signed.change.previous != self.digest && keys.any(|key| signed.is_signed_by(key))
     }
 
     /// H4: those who stay are a quorum by themselves, so every muster has a correct one among them

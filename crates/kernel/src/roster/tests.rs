@@ -16,6 +16,21 @@ fn a_replaced_operator_key_signs_nothing_more() {
 }
 
 #[test]
+fn a_change_of_another_roster_is_not_called_forged() {
+    let [old, new, stranger] = [0, 1, 2].map(|seed| SecretKeys::from_seed(&[seed; 32]));
+    let first = Roster::stand_in(5, 1).0;
+    let swap = first.propose(vec![Edit::Operator(new.public().signing)]).sign(&old);
+    let second = first.follow(&[swap]).unwrap();
+    let (rival, later) = (first.propose(vec![Edit::Retire(4)]), second.propose(Vec::new()));
+    let fault = |roster: &Roster, change: &Change, key| {
+        roster.follow(&[change.clone().sign(key)]).unwrap_err()
+    };
+    assert_eq!(fault(&second, &rival, &old), RosterError::DoesNotFollow { offered: 1, current: 1 });
+    assert_eq!(fault(&first, &later, &new), RosterError::DoesNotFollow { offered: 2, current: 0 });
+    assert_eq!(fault(&second, &rival, &stranger), RosterError::NotSigned(1));
+}
+
+#[test]
 fn a_muster_does_without_only_new_sites_that_have_never_written() {
     let operator = SecretKeys::from_seed(&[0; 32]);
     let first = Roster::stand_in(4, 1).0;
