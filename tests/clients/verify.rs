@@ -47,6 +47,16 @@ async fn only_a_view_that_a_quorum_of_this_roster_signed_is_verified() {
     assert_fails(&verify(&Cluster::init(4), saved.as_bytes()), 1, "another cluster");
     assert_fails(&verify(&cluster, &saved.as_bytes()[..99]), 1, "not a saved scan");
 
+    for (whole, cause) in [(saved.as_bytes(), "trailing"), (&cbor, "more bytes")] {
+        assert_fails(&verify(&cluster, &[whole, whole].concat()), 1, cause);
+    }
+    for key in ["\"round\"", "\"certificate\"", "\"seq\""] {
+        let noted = saved.replacen(key, &format!("\"sold\": \"9 MW\", {key}"), 1);
+        assert_fails(&verify(&cluster, noted.as_bytes()), 1, "unknown field `sold`");
+    }
+    let noted = [&[cbor[0] + 1], &b"\x64sold\x649 MW"[..], &cbor[1..]].concat();
+    assert_fails(&verify(&cluster, &noted), 1, "unknown field `sold`");
+
     let changed = |change: &dyn Fn(&mut View)| {
         let mut view: View = serde_json::from_str(&saved).unwrap();
         change(&mut view);

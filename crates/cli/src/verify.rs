@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 use stillframe_client::wire::Answer;
 use stillframe_client::{Format, View};
 use stillframe_core::Roster;
@@ -66,13 +68,56 @@ pub(crate) fn read(path: &Path) -> Result<View> {
     parse(saved.into()).with_context(|| format!("{name} is not a saved scan"))
 }
 
+/// Every key that an answer has. A client skips others, but in a file they are text that nobody signed.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Keys {
+    round: IgnoredAny,
+    id: IgnoredAny,
+    since: IgnoredAny,
+    retired: IgnoredAny,
+    update: Option<AckKeys>,
+    proof: Option<ProofKeys>,
+    slots: Vec<SlotKeys>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct AckKeys {
+    slot: IgnoredAny,
+    seq: IgnoredAny,
+    superseded: IgnoredAny,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ProofKeys {
+    roster: IgnoredAny,
+    certificate: IgnoredAny,
+    equivocations: IgnoredAny,
+    beyond: IgnoredAny,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct SlotKeys {
+    slot: IgnoredAny,
+    seq: IgnoredAny,
+    value: IgnoredAny,
+    equivocated: IgnoredAny,
+    void: IgnoredAny,
+}
+
 fn parse(saved: Bytes) -> Result<View> {
     const CBOR_MAP: std::ops::RangeInclusive<u8> = 0xa0..=0xbf;
     let answer = if saved.first().is_some_and(|first| CBOR_MAP.contains(first)) {
+        minicbor_serde::from_slice::<Keys>(&saved)?;
         Answer::decode(Format::Cbor, &saved)?
     } else {
         // Heeds a byte order mark: PowerShell's `>` writes UTF-16.
-        serde_json::from_str(&encoding_rs::UTF_8.decode(&saved).0)?
+        let text = encoding_rs::UTF_8.decode(&saved).0;
+        serde_json::from_str::<Keys>(&text)?;
+        serde_json::from_str(&text)?
     };
     ensure!(answer.since.is_none(), "it lists only the slots that changed: scan without `since`");
     Ok(answer.view)

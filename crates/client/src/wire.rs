@@ -274,8 +274,12 @@ impl Answer {
             #[serde(default)]
             void: bool,
         }
+        let mut decoder = minicbor_serde::Deserializer::new(body);
         let Borrowed { round, id, since, update, proof, retired, slots } =
-            minicbor_serde::from_slice(body).map_err(Error::garbled)?;
+            Borrowed::deserialize(&mut decoder).map_err(Error::garbled)?;
+        if decoder.decoder().position() < body.len() {
+            return Err(Error::garbled("there are more bytes after its end"));
+        }
         let share = |BorrowedSlot { slot, seq, value, equivocated, void }| Slot {
             slot,
             seq,
