@@ -54,13 +54,7 @@ async fn a_member_whose_disk_hangs_is_not_counted_and_not_ready() {
             cluster.reports(node, 1, &[]).await;
         }
         fs::write(faults.join("hang"), "").unwrap();
-        // A member that a certificate overtakes has nothing to write, and nothing probes an idle disk.
-        until("a sync hangs", async || {
-            cluster.update(1, "the others go on").await;
-            tokio::time::sleep(Duration::from_millis(500)).await;
-            faults.join("hung").exists()
-        })
-        .await;
+        cluster.update(1, "the others go on").await;
         for node in 0..4 {
             cluster.reports(node, 0, &[faulty as u16]).await;
         }

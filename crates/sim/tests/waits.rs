@@ -8,7 +8,7 @@ use stillframe_core::Message;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Cut;
 use stillframe_sim::process::Pid;
-use stillframe_sim::{Setup, World, ms};
+use stillframe_sim::{Setup, Verdict, World, ms};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const SEEDS: Range<u64> = 0..4;
@@ -191,4 +191,19 @@ fn a_lost_quorum_shows_in_time_although_the_last_pongs_were_late() {
     let status = fleet.0.status(0).unwrap();
     assert!(status.round_trip > ms(1000), "the late pongs did not count");
     assert!(!status.ready && status.unheard.len() == 3, "{status:?}");
+}
+
+#[test]
+fn a_hung_disk_shows_at_a_member_that_hears_of_an_update_too_late_to_vote() {
+    let mut fleet = Fleet::new(7, 0);
+    fleet.0.set_disk(6, ms(1), true);
+    fleet.0.filter(|parcel, to| match parcel.message.kind() {
+        "cut" | "seal" | "share" | "recap" if to == 6 => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    fleet.save([0], 100);
+    fleet.wait(TIMEOUT);
+    let [status, other] = [6, 0].map(|pid| fleet.0.status(pid).unwrap());
+    assert!(status.round == other.round && status.disk_hangs, "{status:?}");
+    assert_eq!(other.not_voting, [6]);
 }

@@ -28,6 +28,7 @@ impl Node {
         }
         if self.base.cx.is_due(self.look_at) {
             self.look_at = self.base.cx.after(LOOK_EVERY);
+            self.try_disk();
             self.base.pace.age(now);
             let are_links_full = self.stock.wave.are_links_full(now);
             self.publisher.age(&mut self.base, are_links_full);
@@ -53,6 +54,14 @@ impl Node {
             self.base.peers.absent = if is_known { absent } else { Members::default() };
         }
         notices.awaits_view
+    }
+
+    /// A member that a certificate overtakes has nothing to write, and would not see its disk hang.
+    fn try_disk(&mut self) {
+        let is_due = self.disk_untried_since.is_some_and(|at| self.base.cx.now >= at + LOOK_EVERY);
+        if is_due && self.writes.is_empty() && self.base.kernel.may_vote() {
+            self.base.kernel.save_state();
+        }
     }
 
     pub(crate) fn silence_max(&self) -> Duration {

@@ -1,0 +1,13 @@
+# A hung disk stayed in the margin
+
+**Found by** a model tester. A node's disk was frozen in an idle fleet, and it heard of the next update 0.2 s late. It stayed ready, and every margin counted it.
+
+**Cause.** Only a write that waits shows a hang, and a member that gets a certificate before it has voted writes nothing. CI had met that, and the test was changed to update until a sync hung.
+
+**Fix.** A member that holds a round in which it did not vote writes its state within half a second, unless it writes something else first.
+
+**Tests.** `a_hung_disk_shows_at_a_member_that_hears_of_an_update_too_late_to_vote`. `a_member_whose_disk_hangs_is_not_counted_and_not_ready` is back to one update.
+
+**Cost.** A member that is too slow to vote writes up to four times a second. An idle fleet still writes nothing.
+
+**Wrong guess.** The first version asked whether the member had written since the round before. A write from long before the hang then passed for a try.
