@@ -9,6 +9,8 @@ A model tester found it with the lie `amass`.
 **Fix.** Such batches may take 24 MiB, or be the newest three. Beyond that, the cutter that has most loses its oldest, and the voter forgets that vouch. No round waits for a seal that no correct voter has joined,
 a correct cutter supplies its own batch, and shards are kept apart from this (R15). Refusing to vouch instead would have let liars use up the room that a correct cutter needs to end the round.
 
-**Test.** `crates/fuzzing/tests/memory.rs` weighs the victim after 60 s and 240 s, in an idle fleet and with no quorum.
+The cap on shards had the same hole on a small scale, since it counted only their values. Each now counts 4 KiB more.
+
+**Tests.** `tiny_shards_cannot_pile_up` is in the kernel's `refusals.rs`. `crates/fuzzing/tests/memory.rs` weighs the victim after 60 s and 240 s, in an idle fleet and with no quorum.
 
 **Cost.** The seal of a batch that was dropped needs its values fetched again.

@@ -14,5 +14,10 @@ entry that was signed after the first, and that the correct members can still ma
 
 **Cost.** An update that is not sealed when a roster closes waits for the next roster, as most did already.
 
-**What is left.** This is from reading. A voucher checks no other owner's signature (R3). So before the roster closes, a liar can have a quorum vouch for a guess at the old key's next entry. If that node, cut off,
-later signs exactly that value at exactly that seq, the seal becomes valid. A closed voter cannot refuse it, since it cannot tell it from a seal that was certified. To rule that out, every voter would have to check every signature in every round.
+**What is left.** A voucher checks no other owner's signature (R3). So before the roster closes, a liar can have a quorum vouch for a guess at the old key's next entry. If that node, cut off,
+later signs exactly that value at exactly that seq, the seal becomes valid. A closed voter cannot refuse it, since it cannot tell it from a seal that was certified. `nor_does_one_that_a_liar_has_guessed_and_had_vouched_for`
+shows it in the simulator, and is expected to fail. Three fixes would do, and none has been tried:
+
+- Every voter checks every signature before it vouches. That is 600 checks a round at each node, which R4 exists to save.
+- Voters check signatures from when they hold a bid, and commit (H5) only four rounds later, when all earlier cuts are dead.
+- Hand-overs lapse and are renewed as other seals are, and `submit` returns only once they are dead.

@@ -24,6 +24,8 @@ But all seals of a batch shared one job, one request and one copy to supply from
 - A hand-over that is joined costs its shower nothing. A peer could show only one each 5 s, and a round may need the last of many.
 
 **The first few.** Recaps still show the first 8 seals that a peer lacks. Each is one that the sender has joined, so each can be fetched, and the next recap shows the next.
+The other such picks were read too. Places for requests, shares, cuts and proofs are each one peer's own. A recap's 64 proofs are among those that the peer lacks. The best certificate is always kept,
+and a view or a hand-over that is not among the first few that a node can make by itself is fetched.
 
 **Tests.** Four in `crates/sim/tests/stalls/sieges.rs`, one for each lie, and `crates/sim/tests/sealsmith.rs`, in which a liar makes up seals at random. The six additions come from reading, and have no test each.
 

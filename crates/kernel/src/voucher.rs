@@ -9,6 +9,8 @@ use crate::{Code, Filled, Kernel, Sealed, Shard, Subject};
 /// Beyond this only renewals and cuts with no coding are vouched for. Those still open new rounds, which
 /// free it.
 const SHARD_BYTES_MAX: usize = 24 << 20;
+/// What a shard counts for besides its bytes, so that tiny ones cannot pile up.
+const SHARD_OVERHEAD_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NoVouch {
@@ -102,7 +104,8 @@ impl Kernel {
         }
         let mut write = 0;
         if let Some(coding) = cut.coding() {
-            let bytes: usize = self.shards.0.values().map(|it| it.bytes.len()).sum();
+            let bytes: usize =
+                self.shards.0.values().map(|it| it.bytes.len() + SHARD_OVERHEAD_BYTES).sum();
             if bytes >= SHARD_BYTES_MAX && !cut.renewed {
                 return Err(NoVouch::NotYet);
             }

@@ -85,6 +85,17 @@ fn a_cut_holds_only_even_seqs_of_its_own_range() {
 }
 
 #[test]
+fn tiny_shards_cannot_pile_up() {
+    let mut member = Member::voting(OWNER, 4);
+    let mut values = (1..=90).flat_map(|one| (1..=90).map(move |other| (one, other)));
+    assert!(values.any(|(one, other)| {
+        let filled = world::filled(&[entry(1, 14, one), entry(LIAR, 14, other)]);
+        member.flush();
+        member.kernel.vouch(&world::cut(5, &filled, true), &filled) == Err(NoVouch::NotYet)
+    }));
+}
+
+#[test]
 fn a_cut_is_vouched_for_only_while_it_is_live() {
     let mut member = Member::voting(OWNER, 9);
     let is_vouched = |round: &Round| member.vouch(*round, entry(LIAR, 16, 1)).is_ok();
