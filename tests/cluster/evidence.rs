@@ -14,7 +14,7 @@ use crate::rosters::assert_says;
 const LIAR: usize = 3;
 
 /// Two entries for the liar's slot, signed with the key of `signer`.
-fn two_values(cluster: &Cluster, signer: usize, values: [&'static str; 2]) -> Vec<u8> {
+pub fn two_values(cluster: &Cluster, signer: usize, values: [&'static str; 2]) -> Vec<u8> {
     let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
     let keys = keys::read_secret(&Folder::of(cluster.dir.path(), signer).secret_key()).unwrap();
     let sign = |value: &'static str| Published::sign(&roster, &keys, LIAR as u16, 6, value.into());
@@ -22,7 +22,7 @@ fn two_values(cluster: &Cluster, signer: usize, values: [&'static str; 2]) -> Ve
     encode(&Equivocation(first, second))
 }
 
-fn marked(view: &View) -> Vec<usize> {
+pub fn marked(view: &View) -> Vec<usize> {
     view.slots.iter().filter(|slot| slot.equivocated).map(|slot| slot.slot.into()).collect()
 }
 

@@ -16,7 +16,7 @@ fn all_under(folder: &Path) -> Vec<PathBuf> {
 }
 
 /// Makes commands that run under `synced.c`, with its notes in `aside`.
-fn watched(aside: &Path) -> impl Fn(&Path, &str) -> Command {
+pub fn watched(aside: &Path) -> impl Fn(&Path, &str) -> Command + use<> {
     let (library, notes) = (aside.join("synced.so"), aside.join("notes"));
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/synced.c");
     succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));

@@ -19,6 +19,7 @@ mod operators;
 mod restarts;
 mod rosters;
 mod slow_members;
+mod small_files;
 mod status;
 mod systemd;
 mod twins;

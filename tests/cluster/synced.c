@@ -1,5 +1,6 @@
 /* Preloaded into a command, this notes in $SYNCED what each fsync makes durable:
  * "INODE SIZE" for a file's bytes, and "INODE/NAME" for each name in a folder.
+ * While the file $HOLD exists, the sync of a small file's replacement waits, and makes $HELD.
  * With $DIE_AT, the command is killed at that rename, counted from 1. With $NO_LINKS, links fail. */
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -8,11 +9,23 @@
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+static void hold(int file) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (!getenv("HOLD") || readlink(link, path, sizeof path - 1) < 0) return;
+    while (strstr(path, "/.stillframe-") && access(getenv("HOLD"), F_OK) == 0) {
+        close(creat(getenv("HELD"), 0600));
+        usleep(10000);
+    }
+}
+
 int fsync(int file) {
+    hold(file);
     FILE *notes = fopen(getenv("SYNCED"), "a");
     struct stat about;
     fstat(file, &about);

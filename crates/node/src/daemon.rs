@@ -110,8 +110,8 @@ fn serve<P: Machine>(
     let (handle, mut inbox) =
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     inbox.set_volatile(volatile);
-    let evidence = Evidence::open(&config.folder.data(), site.roster())?;
-    inbox.set_evidence(evidence.proofs());
+    let evidence = Evidence::open(&config.folder.data(), site.roster(), transport.waker())?;
+    inbox.set_evidence(evidence.saved().to_vec());
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         members = roster.voters().len(),
@@ -142,7 +142,7 @@ fn serve<P: Machine>(
         requests: Requests::new(inbox, requests, transport.waker()),
         reporter: Reporter::start(status),
         metrics: peers.clone(),
-        roster_file: RosterFile::spawn(&config)?,
+        roster_file: RosterFile::spawn(&config, transport.waker())?,
         evidence,
         transport,
         config,

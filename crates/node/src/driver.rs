@@ -81,6 +81,7 @@ impl<P: Machine> Driver<P> {
             if let Some(number) = self.store.poll_synced()? {
                 self.core.handle_synced(now, number);
             }
+            self.show_what_is_saved()?;
             self.receive(now);
             if !self.take_commands(now) {
                 return Ok(());
@@ -105,6 +106,16 @@ impl<P: Machine> Driver<P> {
             let is_busy = self.from_reads.has_more();
             self.transport.wait(self.epoch + if is_busy { now } else { deadline })?;
         }
+    }
+
+    fn show_what_is_saved(&mut self) -> Result<()> {
+        if self.evidence.poll_saved()? {
+            self.requests.inbox.set_evidence(self.evidence.saved().to_vec());
+        }
+        while let Some(certificate) = self.roster_file.poll_proof() {
+            self.requests.inbox.set_in_force(certificate);
+        }
+        Ok(())
     }
 
     fn remind_of_evidence(&mut self, now: Time, known: &[Equivocation]) {
@@ -150,13 +161,18 @@ impl<P: Machine> Driver<P> {
 
     /// Returns whether more can come.
     fn take_commands(&mut self, now: Time) -> bool {
-        let (core, me) = (&mut self.core, self.config.me);
+        let (core, me, saved) = (&mut self.core, self.config.me, self.evidence.saved());
         self.requests.take(now, |inbox, command| match command {
             Command::Update { request, value } => core.handle_update(now, request, value),
             Command::Scan { request } => core.handle_scan(now, request),
             Command::Cancel { request } => core.handle_cancel(request),
             Command::Submit(next) => core.handle_message(now, me, Note::Next(next).into()),
-            Command::Status { request } => inbox.status(request, core.status(now)),
+            Command::Status { request } => {
+                let mut status = core.status(now);
+                let slot = |proof: &Equivocation| proof.0.entry.slot;
+                status.equivocations.retain(|proof| saved.iter().any(|it| slot(it) == slot(proof)));
+                inbox.status(request, status)
+            }
         })
     }
 
@@ -186,11 +202,7 @@ impl<P: Machine> Driver<P> {
                 Output::Advanced(snapshot) => self.requests.inbox.advanced(snapshot),
                 Output::Roster(roster) => self.change_roster(roster)?,
                 Output::Tidings(tidings) => self.set_tidings(*tidings),
-                Output::Equivocation(proof) => {
-                    if self.evidence.learn(&[*proof]) {
-                        self.requests.inbox.set_evidence(self.evidence.proofs());
-                    }
-                }
+                Output::Equivocation(proof) => self.evidence.learn(*proof),
                 Output::Halt(cause) => return Err(cause.into()),
             }
         }
@@ -239,7 +251,6 @@ impl<P: Machine> Driver<P> {
     fn set_tidings(&mut self, tidings: Tidings) {
         if let Some((roster, certificate)) = &tidings.in_force {
             self.roster_file.save_proof(roster.clone(), certificate.clone());
-            self.requests.inbox.set_in_force(certificate.clone());
         }
         self.transport.set_tidings(tidings);
     }
@@ -247,7 +258,7 @@ impl<P: Machine> Driver<P> {
     fn change_roster(&mut self, roster: Arc<Roster>) -> Result<()> {
         // Scans under this roster wait for word of it, so none has a mark that it has cleared.
         self.evidence.set_roster(&roster);
-        self.requests.inbox.set_evidence(self.evidence.proofs());
+        self.requests.inbox.set_evidence(self.evidence.saved().to_vec());
         self.requests.inbox.set_roster(roster.clone());
         let (me, number) = (self.config.me, roster.number());
         if roster.keys(me) != self.config.roster.keys(me) {

@@ -1,10 +1,11 @@
 //! Keeps proofs of equivocation through restarts and changes of roster, which the core does not.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::path::Path;
 use std::sync::mpsc;
+use std::task::Waker;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use stillframe_config::replace_text;
 use stillframe_core::crypto::encode;
 use stillframe_core::lattice::Equivocation;
@@ -19,52 +20,64 @@ const FILE: &str = "evidence";
 pub struct Evidence {
     proofs: BTreeMap<NodeId, Equivocation>,
     /// To a thread of its own, so that a slow disk holds up nothing.
-    saves: mpsc::Sender<String>,
+    saves: mpsc::Sender<Vec<Equivocation>>,
+    outcomes: mpsc::Receiver<Result<Vec<Equivocation>>>,
+    saved: Vec<Equivocation>,
 }
 
 impl Evidence {
-    /// Reads the file in the folder `data`, and keeps what holds under `roster`.
-    pub fn open(data: &Path, roster: &Roster) -> Result<Self> {
+    /// Reads the file in the folder `data`, and keeps what holds under `roster`. `waker` is woken
+    /// whenever [`Evidence::poll_saved`] has news.
+    pub fn open(data: &Path, roster: &Roster, waker: Waker) -> Result<Self> {
         let path = data.join(FILE);
         let text = std::fs::read(&path).unwrap_or_default();
         let parse = |line: &[u8]| borsh::from_slice(&hex::decode(line.trim_ascii()).ok()?).ok();
-        let proofs = (text.split(|byte| *byte == b'\n').filter_map(parse))
+        let proofs: BTreeMap<_, _> = (text.split(|byte| *byte == b'\n').filter_map(parse))
             .filter(|proof: &Equivocation| proof.is_valid(roster))
             .map(|proof| (proof.0.entry.slot, proof))
             .collect();
-        let (saves, texts) = mpsc::channel::<String>();
+        let ((saves, batches), (tell, outcomes)) = (mpsc::channel::<Vec<_>>(), mpsc::channel());
         let save_all = move || {
-            for text in &texts {
-                if let Err(error) = replace_text(&path, &texts.try_iter().last().unwrap_or(text)) {
-                    tracing::warn!("cannot save the proof that a member lied: {error:#}");
-                }
+            for batch in &batches {
+                let batch = batches.try_iter().last().unwrap_or(batch);
+                let line = |proof: &Equivocation| hex::encode(encode(proof)) + "\n";
+                let outcome = replace_text(&path, &batch.iter().map(line).collect::<String>());
+                tell.send(outcome.map(|()| batch)).ok();
+                waker.wake_by_ref();
             }
         };
         std::thread::Builder::new().name("evidence".into()).spawn(save_all)?;
-        Ok(Self { proofs, saves })
+        Ok(Self { saved: proofs.values().copied().collect(), proofs, saves, outcomes })
     }
 
-    pub fn proofs(&self) -> Vec<Equivocation> {
-        self.proofs.values().copied().collect()
+    /// Those that are on disk. Clients are shown no others, so no mark is ever taken back.
+    pub fn saved(&self) -> &[Equivocation] {
+        &self.saved
     }
 
-    /// Takes in the core's proofs, and says whether any was new.
-    pub fn learn(&mut self, known: &[Equivocation]) -> bool {
-        let before = self.proofs.len();
-        for proof in known {
-            self.proofs.entry(proof.0.entry.slot).or_insert(*proof);
+    /// Takes in one of the core's proofs.
+    pub fn learn(&mut self, proof: Equivocation) {
+        if let Entry::Vacant(place) = self.proofs.entry(proof.0.entry.slot) {
+            place.insert(proof);
+            self.saves.send(self.proofs.values().copied().collect()).ok();
         }
-        let is_new = self.proofs.len() > before;
-        if is_new {
-            let line = |proof| hex::encode(encode(proof)) + "\n";
-            self.saves.send(self.proofs.values().map(line).collect()).ok();
-        }
-        is_new
+    }
+
+    /// Whether more have been saved.
+    pub fn poll_saved(&mut self) -> Result<bool> {
+        let Some(outcome) = self.outcomes.try_iter().last() else { return Ok(false) };
+        self.saved = outcome.context(
+            "cannot save the proof that a member lied, so this node stops: check the disk",
+        )?;
+        // The roster may have changed meanwhile.
+        self.saved.retain(|proof| self.proofs.get(&proof.0.entry.slot) == Some(proof));
+        Ok(true)
     }
 
     /// Drops the proofs against keys that `roster` does not list.
     pub fn set_roster(&mut self, roster: &Roster) {
         self.proofs.retain(|_, proof| proof.is_valid(roster));
+        self.saved.retain(|proof| self.proofs.contains_key(&proof.0.entry.slot));
     }
 
     /// What tells a core that has only `known` the rest.

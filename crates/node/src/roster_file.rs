@@ -1,6 +1,9 @@
 //! Keeps the roster in a node's folder up to date, with the proof that it is in force.
 
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::task::Waker;
+use std::time::Duration;
 
 use anyhow::Result;
 use stillframe_config::{Config, Folder};
@@ -9,6 +12,8 @@ use stillframe_core::Roster;
 use stillframe_core::handover::{Fate, Note};
 use stillframe_core::lattice::Certificate;
 
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
 enum Chore {
     Roster(Arc<Roster>),
     Proof(Arc<Roster>, Box<Certificate>),
@@ -16,38 +21,57 @@ enum Chore {
 
 /// The store holds all this too, so these copies matter only if `data/` is lost or old. They change
 /// once a roster, and are written on a thread of their own.
-pub struct RosterFile(mpsc::Sender<Chore>);
+pub struct RosterFile {
+    chores: mpsc::Sender<Chore>,
+    tried: mpsc::Receiver<Certificate>,
+}
 
 struct Writer {
     folder: Folder,
     /// The file's last roster, and the newest certificate.
     listed: Arc<Roster>,
     certificate: Option<Certificate>,
+    /// Only `data/` must be writable, so a proof that the folder does not take is tried again.
+    unsaved: Option<Note>,
 }
 
 impl RosterFile {
-    pub fn spawn(config: &Config) -> Result<Self> {
+    /// `waker` is woken whenever [`RosterFile::poll_proof`] has news.
+    pub fn spawn(config: &Config, waker: Waker) -> Result<Self> {
         let (sender, chores) = mpsc::channel();
         let Config { folder, roster: listed, fate: Fate { certificate, .. }, .. } = config.clone();
-        let mut writer = Writer { folder, listed, certificate };
+        let mut writer = Writer { folder, listed, certificate, unsaved: None };
+        let (tell, tried) = mpsc::channel();
         let write_all = move || {
-            for chore in chores {
-                match chore {
-                    Chore::Roster(roster) => writer.list(roster),
-                    Chore::Proof(roster, certificate) => writer.prove(&roster, *certificate),
+            loop {
+                let pause = if writer.unsaved.is_some() { RETRY_AFTER } else { Duration::MAX };
+                match chores.recv_timeout(pause) {
+                    Ok(Chore::Roster(roster)) => writer.list(roster),
+                    Ok(Chore::Proof(roster, certificate)) => {
+                        writer.prove(&roster, (*certificate).clone());
+                        tell.send(*certificate).ok();
+                        waker.wake_by_ref();
+                    }
+                    Err(RecvTimeoutError::Timeout) => _ = writer.save_proof(),
+                    Err(RecvTimeoutError::Disconnected) => return,
                 }
             }
         };
         std::thread::Builder::new().name("roster".into()).spawn(write_all)?;
-        Ok(Self(sender))
+        Ok(Self { chores: sender, tried })
     }
 
     pub fn save(&self, roster: Arc<Roster>) {
-        self.0.send(Chore::Roster(roster)).ok();
+        self.chores.send(Chore::Roster(roster)).ok();
     }
 
     pub fn save_proof(&self, roster: Arc<Roster>, certificate: Certificate) {
-        self.0.send(Chore::Proof(roster, certificate.into())).ok();
+        self.chores.send(Chore::Proof(roster, certificate.into())).ok();
+    }
+
+    /// A certificate that is now on disk, or that the folder has refused.
+    pub fn poll_proof(&self) -> Option<Certificate> {
+        self.tried.try_recv().ok()
     }
 }
 
@@ -71,12 +95,19 @@ impl Writer {
         let names = |proof: &Certificate| proof.ballot.names(roster);
         if !matches!(read_proof(&self.folder), Some(Note::InForce { proof, .. }) if names(&proof)) {
             let note = Note::InForce { changes: roster.changes().to_vec(), proof: proof.clone() };
-            replace_proof(&self.folder, &note).unwrap_or_else(warn);
+            self.unsaved = Some(note);
+            self.save_proof().unwrap_or_else(warn);
         }
         if self.listed.descends_from(roster) && !self.certificate.iter().any(names) {
             note_submitted(&self.folder.roster(), roster, Some(&proof)).unwrap_or_else(warn);
         }
         // A node that enters a roster on a certificate has that first.
         self.certificate = Some(proof);
+    }
+
+    fn save_proof(&mut self) -> Result<()> {
+        self.unsaved.iter().try_for_each(|note| replace_proof(&self.folder, note))?;
+        self.unsaved = None;
+        Ok(())
     }
 }
