@@ -1,5 +1,8 @@
 //! The `stillframe` program.
 
+// Those macros panic when the output is closed.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod commands;
 mod logging;
 
@@ -9,6 +12,7 @@ use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+use stillframe_cli::note;
 use stillframe_core::message::WIRE_VERSION;
 
 use crate::commands::{init, keygen, node, roster, up};
@@ -66,7 +70,7 @@ fn main() -> ExitCode {
     };
     outcome.map_or_else(
         |error| {
-            eprintln!("error: {error:#}");
+            note!("error: {error:#}");
             stillframe_cli::exit_code(&error)
         },
         |()| ExitCode::SUCCESS,

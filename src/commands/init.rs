@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use stillframe_cli::say;
 use stillframe_config::hosts::{Host, places};
 use stillframe_config::{ApiSettings, OPERATOR_KEY_FILE};
 use stillframe_node::provision::create_cluster;
@@ -41,17 +42,17 @@ pub fn run(args: &Args) -> Result<()> {
     if let Some(path) = &args.hosts {
         create(&args.dir, &read_hosts(path)?, &args.ports)?;
         advise_on_operator_key(&args.dir.join(OPERATOR_KEY_FILE));
-        println!("Copy each folder to the host that {dir}/nodes.csv names, and there run:");
-        println!("  stillframe node --dir FOLDER");
+        say!("Copy each folder to the host that {dir}/nodes.csv names, and there run:");
+        say!("  stillframe node --dir FOLDER");
     } else {
         create(&args.dir, &[Host::loopback(args.nodes.unwrap_or_default())], &args.ports)?;
-        println!("Start it with: stillframe up --dir {dir}");
+        say!("Start it with: stillframe up --dir {dir}");
     }
     Ok(())
 }
 
 pub fn create(dir: &Path, hosts: &[Host], ports: &Ports) -> Result<()> {
     let roster = create_cluster(dir, &places(hosts, ports.peer_port)?, ports.api_port)?;
-    println!("{} now holds {}.", dir.display(), describe(&roster));
+    say!("{} now holds {}.", dir.display(), describe(&roster));
     Ok(())
 }

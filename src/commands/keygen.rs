@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use stillframe_cli::say;
 use stillframe_config::{ApiSettings, Folder};
 use stillframe_node::provision::create_member;
 
@@ -20,7 +21,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let folder = Folder(args.dir.clone());
     create_member(&folder, (Ipv4Addr::LOCALHOST, args.api_port).into())?;
-    println!("Send {} to whoever runs `stillframe roster`.", folder.public_key().display());
-    println!("Save the roster that comes back as {}.", folder.roster().display());
+    say!("Send {} to whoever runs `stillframe roster`.", folder.public_key().display());
+    say!("Save the roster that comes back as {}.", folder.roster().display());
     Ok(())
 }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
+use stillframe_cli::{note, say};
 use stillframe_config::hosts::{self, Host};
 use stillframe_core::Roster;
 
@@ -23,7 +24,7 @@ fn port() -> clap::builder::RangedI64ValueParser<u16> {
 fn read_hosts(path: &Path) -> Result<Vec<Host>> {
     let list = hosts::read(path)?;
     for heading in list.ignored {
-        eprintln!("note: the column {heading:?} is ignored; host, region, nodes and port are read");
+        note!("note: the column {heading:?} is ignored; host, region, nodes and port are read");
     }
     // A misspelt region shows up here as a small one.
     let mut regions = BTreeMap::new();
@@ -32,12 +33,12 @@ fn read_hosts(path: &Path) -> Result<Vec<Host>> {
     }
     let sizes: Vec<_> =
         regions.iter().map(|(name, nodes)| format!("{nodes} in {name:?}")).collect();
-    println!("Nodes by region: {}.", sizes.join(", "));
+    say!("Nodes by region: {}.", sizes.join(", "));
     Ok(list.hosts)
 }
 
 fn advise_on_operator_key(path: &Path) {
-    println!("{} signs changes of the roster: keep it, and keep it off the sites.", path.display());
+    say!("{} signs changes of the roster: keep it, and keep it off the sites.", path.display());
 }
 
 fn describe(roster: &Roster) -> String {

@@ -5,6 +5,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use stillframe_cli::{note, say};
 use stillframe_client::Client;
 use stillframe_config::hosts::Host;
 use stillframe_config::{Folder, ROSTER_FILE, read_roster};
@@ -101,8 +102,8 @@ async fn supervise(args: &Args, urls: Vec<String>, nodes: &mut Nodes) -> Result<
         }
         ready = all_ready(&urls) => ready?,
     }
-    println!("The cluster is up. Node 0 serves clients, and its status page, at {}/", urls[0]);
-    println!("Press Ctrl-C to stop it.");
+    say!("The cluster is up. Node 0 serves clients, and its status page, at {}/", urls[0]);
+    say!("Press Ctrl-C to stop it.");
     tokio::select! {
         outcome = stillframe_bench::demo(urls), if args.demo => outcome,
         outcome = report_deaths(&args.dir, nodes) => outcome,
@@ -130,7 +131,7 @@ async fn all_ready(urls: &[String]) -> Result<()> {
 async fn report_deaths(dir: &Path, nodes: &mut Nodes) -> Result<()> {
     while let Some(ended) = nodes.join_next().await {
         let (slot, status) = ended?;
-        eprintln!(
+        note!(
             "Node {slot} ended ({}). Start it again with: stillframe node --dir {}",
             status?,
             Folder::of(dir, slot).0.display()

@@ -103,3 +103,28 @@ async fn a_node_counts_its_work_and_stops_cleanly() {
     node.signal(Signal::TERM);
     assert!(node.exit().await.success());
 }
+
+#[tokio::test]
+async fn a_command_whose_output_is_full_still_does_its_work_and_says_so_by_its_status() {
+    let cluster = Cluster::running(4).await;
+    let node = format!("--node=http://127.0.0.1:{}", cluster.ports.api(0));
+    let status = |args: &str| {
+        let full = || std::fs::File::create("/dev/full").unwrap();
+        let mut command = std::process::Command::new(crate::common::PROGRAM);
+        command.current_dir(&cluster.dir).args(args.split(' ')).stdout(full()).stderr(full());
+        command.status().unwrap().code()
+    };
+    for args in [
+        "keygen --dir=site",
+        "init --nodes=1 --dir=other",
+        "roster restart --empty --roster=other/roster.toml",
+        "roster move 1 --region=west",
+        &format!("roster withdraw {node}"),
+        "roster move 1 --region=north",
+    ] {
+        assert_eq!(status(args), Some(0), "{args}");
+    }
+    cluster.submit_once_all_are_heard(0).await;
+    assert_eq!(status(&format!("roster submit {node}")), Some(0));
+    assert_eq!(status("init --nodes=1 --dir=other"), Some(1));
+}

@@ -4,6 +4,9 @@
 //! operation's wait, and readings of the nodes' metrics. [`check`] merges the recordings of one
 //! run, prints the figures and checks the history.
 
+// Those macros panic when the output is closed.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod args;
 mod demo;
 mod load;
@@ -79,16 +82,18 @@ fn merge(args: &CheckArgs) -> Result<Recording> {
 }
 
 fn conclude(report: &Report, args: &ReportArgs) -> Result<()> {
-    if args.timeline {
-        println!("{}", report.timeline);
-    }
-    println!("{report}");
+    let timeline = if args.timeline { format!("{}\n", report.timeline) } else { String::new() };
+    let printed = writeln!(std::io::stdout(), "{timeline}{report}");
     if let Some(path) = &args.json {
         let json = serde_json::to_vec(report)?;
         create(path)?.write_all(&json).with_context(|| format!("cannot write {path:?}"))?;
     }
     ensure!(report.check.passed, "the history breaks a promise");
-    Ok(())
+    match printed {
+        // A reader such as `head` may leave early.
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+        printed => printed.context("cannot print the report"),
+    }
 }
 
 /// Makes the file's folder too.

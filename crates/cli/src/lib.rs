@@ -1,5 +1,8 @@
 //! Stillframe's client commands.
 
+// Those macros panic when the output is closed.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod connection;
 mod display;
 mod read;
@@ -15,6 +18,25 @@ use anyhow::Result;
 pub use crate::connection::Connection;
 pub use crate::saved::Saved;
 pub use crate::verify::certificate_of;
+
+/// `println!` for a command that tells what it does. If no one listens it carries on, so that its
+/// exit status still says whether it had its effect.
+#[macro_export]
+macro_rules! say {
+    ($($text:tt)*) => {{
+        use std::io::Write as _;
+        writeln!(std::io::stdout(), $($text)*).ok();
+    }};
+}
+
+/// The same for `eprintln!`.
+#[macro_export]
+macro_rules! note {
+    ($($text:tt)*) => {{
+        use std::io::Write as _;
+        writeln!(std::io::stderr(), $($text)*).ok();
+    }};
+}
 
 /// Flatten this into the program's own subcommands.
 #[derive(Debug, clap::Subcommand)]

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use stillframe_client::Format;
 
 use crate::connection::Connection;
-use crate::{display, print, print_json};
+use crate::{display, note, print, print_json};
 
 /// Moves to the top of a terminal and clears it.
 const CLEAR: &str = "\x1b[H\x1b[J";
@@ -38,10 +38,10 @@ impl Scan {
         let value =
             slot.value.as_ref().with_context(|| format!("slot {number} was never written"))?;
         if view.retired.contains(&number) {
-            eprintln!("note: slot {number} is retired, and this is the last value of its site");
+            note!("note: slot {number} is retired, and this is the last value of its site");
         }
         if slot.equivocated {
-            eprintln!("note: the key of slot {number} has signed two values for one seq");
+            note!("note: the key of slot {number} has signed two values for one seq");
         }
         match display::screen() {
             Some(_) => print(display::value(value) + "\n"),

@@ -13,7 +13,7 @@ use stillframe_client::{Ack, Client, Error, View};
 use tokio::sync::mpsc;
 
 use crate::connection::Connection;
-use crate::{display, print, print_json, until_output_closes};
+use crate::{display, note, print, print_json, until_output_closes};
 
 /// With this many lines unacknowledged, the input waits.
 const LINES_IN_FLIGHT_MAX: usize = 512;
@@ -106,7 +106,7 @@ impl Update {
                     fatal = Some(anyhow!(error));
                 }
                 Err(error) => {
-                    eprintln!("line {number}: {error}");
+                    note!("line {number}: {error}");
                     failures += 1;
                 }
             }
@@ -123,7 +123,7 @@ impl Update {
 
 fn read_whole_input() -> Result<Vec<u8>> {
     if io::stdin().is_terminal() {
-        eprintln!("Type the value, then press Ctrl-D.");
+        note!("Type the value, then press Ctrl-D.");
     }
     let mut value = Vec::new();
     let mut input = io::stdin().take(VALUE_BYTES_MAX as u64 + 1);

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use stillframe_cli::{note, say};
 use stillframe_config::{Address, check_addresses, keys};
 use stillframe_config::{read_roster_and_fate, replace_roster, replace_text};
 use stillframe_core::crypto::{SecretKeys, encode};
@@ -123,9 +124,9 @@ pub fn run(command: &Command) -> Result<()> {
     check_addresses(&next).context("nothing was changed")?;
     let (note, summary) = (Signed::after(&roster, &key_path), summary(&roster, &next, &remarks));
     note.check(&next)?;
-    print!("{summary}");
+    say!("{}", summary.trim_end());
     if signing.dry_run {
-        println!("Nothing was written.");
+        say!("Nothing was written.");
     } else {
         if let (Command::Operator { new_key, .. }, Some(seed)) = (command, new_seed) {
             keys::write_secret(new_key, &seed)?;
@@ -139,7 +140,7 @@ pub fn run(command: &Command) -> Result<()> {
         replace_roster(path, &next, &fate)?;
         // The key may be on a medium that is read-only.
         if let Err(error) = note.record(&next, &summary) {
-            eprintln!("warning: nothing will stop this key from signing a rival: {error:#}");
+            note!("warning: nothing will stop this key from signing a rival: {error:#}");
         }
         let advice = match command {
             Command::Restart { .. } => {
@@ -147,7 +148,7 @@ pub fn run(command: &Command) -> Result<()> {
             }
             _ => "Put it in force with `stillframe roster submit`",
         };
-        println!("{} now holds it. {advice}.", path.display());
+        say!("{} now holds it. {advice}.", path.display());
     }
     Ok(())
 }

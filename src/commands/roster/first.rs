@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use stillframe_cli::say;
 use stillframe_config::{OPERATOR_KEY_FILE, ROSTER_FILE, keys, write_roster};
 use stillframe_node::provision::assemble;
 
@@ -25,8 +26,8 @@ pub fn run(Args { sites, out }: &Args) -> Result<()> {
     let load = if key_path.exists() { keys::read_secret } else { keys::create_secret };
     let roster = assemble(members, &load(&key_path)?)?;
     write_roster(out, &roster)?;
-    println!("{} describes {}.", out.display(), describe(&roster));
-    println!("Put a copy in every node's folder, as {ROSTER_FILE}.");
+    say!("{} describes {}.", out.display(), describe(&roster));
+    say!("Put a copy in every node's folder, as {ROSTER_FILE}.");
     advise_on_operator_key(&key_path);
     Ok(())
 }

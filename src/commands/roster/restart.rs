@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use stillframe_cli::{Connection, Saved};
+use stillframe_cli::{Connection, Saved, say};
 use stillframe_client::Format;
 use stillframe_config::Folder;
 use stillframe_core::handover::restart_edit;
@@ -95,13 +95,11 @@ pub fn begin(Begin { dir, view }: &Begin) -> Result<()> {
     let salvage = saved.map(|it| it.salvage).unwrap_or_default();
     let (dir, number, needed) = (dir.display(), config.roster.number(), config.roster.correct());
     if begin_restart(&config, &salvage)? {
-        println!(
+        say!(
             "{dir} is under roster {number}, which serves once {needed} sites are. Start the node."
         );
     } else {
-        println!(
-            "{dir} has been under roster {number} already, and was not changed. Start the node."
-        );
+        say!("{dir} has been under roster {number} already, and was not changed. Start the node.");
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Hands a node the changes that its cluster lacks, one at a time.
 
 use anyhow::{Context, Result, ensure};
-use stillframe_cli::Connection;
+use stillframe_cli::{Connection, note, say};
 use stillframe_config::{note_submitted, parse_certificate, read_roster};
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
@@ -41,10 +41,10 @@ pub async fn run(Args { file, connection }: &Args) -> Result<()> {
             file.note(&next, Some(&certificate));
         }
         if connection.json {
-            println!("{}", serde_json::to_string(&status)?);
+            say!("{}", serde_json::to_string(&status)?);
         } else {
             // Not the summary: for a second, the node has heard too few members under the new roster.
-            println!("Roster {number} is in force.");
+            say!("Roster {number} is in force.");
         }
     }
     Ok(())
@@ -56,9 +56,7 @@ impl File {
         let signer = Operator { file: Self { roster: self.roster.clone() }, operator_key: None };
         let note = |_turn| note_submitted(&self.roster, roster, certificate);
         if let Err(error) = signer.take_turn().and_then(note) {
-            eprintln!(
-                "warning: this copy will not be current, so give sites a member's: {error:#}"
-            );
+            note!("warning: this copy will not be current, so give sites a member's: {error:#}");
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Any node may hold one, and bid for it later. So this puts a rival in force that changes nothing.
 
 use anyhow::{Context, Result, ensure};
-use stillframe_cli::{Connection, certificate_of};
+use stillframe_cli::{Connection, certificate_of, say};
 use stillframe_client::{Client, View};
 use stillframe_config::{keys, read_roster, replace_roster};
 use stillframe_core::Roster;
@@ -73,9 +73,9 @@ pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
         Signed::after(&withdrawn, &key_path).forget()?;
     }
     if connection.json {
-        println!("{}", serde_json::json!({ "roster": number }));
+        say!("{}", serde_json::json!({ "roster": number }));
     } else {
-        println!(
+        say!(
             "{shown} ends at roster {number}, which is in force and changes nothing. No withdrawn \
              change can come into force now. Replace every copy of the file that has one."
         );

@@ -6,6 +6,7 @@ mod metrics;
 mod progress;
 mod site;
 
+use std::io::Write;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -139,7 +140,7 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
         let problem = format!("{} nodes are not ready: {unready:?}", unready.len());
         // With a start time the other machines go ahead, so this one does too.
         ensure!(start_at.is_some(), "{problem}. If that is meant, name them in --down");
-        eprintln!("{problem}");
+        writeln!(std::io::stderr(), "{problem}").ok();
     }
 
     let mut slots = None;
