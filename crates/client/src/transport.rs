@@ -34,6 +34,9 @@ const WINDOW_BYTES: u32 = 8 << 20;
 const FRAME_BYTES_MAX: u32 = 256 << 10;
 /// A connection is given up when a ping has had no answer for this long.
 const PING_GAP: Duration = Duration::from_secs(10);
+/// Or when a call has had none in its time, if that was at least this long. A node answers every
+/// call before its deadline, if only to say why it failed.
+const SILENCE_MIN: Duration = Duration::from_secs(1);
 const DIAL_GAP: Duration = Duration::from_millis(50);
 const DIALS_MAX: u32 = 16;
 
@@ -44,8 +47,9 @@ pub(crate) struct Transport {
     origin: String,
     authority: Authority,
     tls: Option<TlsConnector>,
-    /// The lock is fair, so requests are sent in the order in which they were begun.
-    connection: Mutex<Option<Sender>>,
+    /// The lock is fair, so requests are sent in the order in which they were begun. The
+    /// instant is when the connection was made.
+    connection: Mutex<Option<(Sender, Instant)>>,
 }
 
 impl Transport {
@@ -93,17 +97,27 @@ impl Transport {
         let begin = async {
             // A task that has used up its turn would otherwise yield before it joins the queue.
             let mut connection = tokio::task::unconstrained(self.connection.lock()).await;
-            let sender = match connection.take().filter(|sender| !sender.is_closed()) {
-                Some(sender) => sender,
-                None => self.connect(deadline).await?,
+            let open = match connection.take().filter(|(sender, _)| !sender.is_closed()) {
+                Some(open) => open,
+                None => (self.connect(deadline).await?, Instant::now()),
             };
-            Ok::<_, Failure>(connection.insert(sender).try_send_request(request))
+            let response = connection.insert(open).0.try_send_request(request);
+            Ok::<_, Failure>((response, Instant::now()))
         };
-        let response = timeout_at(deadline, begin)
+        let (response, sent) = timeout_at(deadline, begin)
             .await
             .map_err(|_| unreachable("it did not accept a connection in time".into()))?
             .map_err(|failure| unreachable(causes(&*failure)))?;
-        match timeout_at(deadline, response).await.map_err(|_| self.timed_out())? {
+        let Ok(answer) = timeout_at(deadline, response).await else {
+            // Calls that are still on it go on. If it is locked, the next to fail gives it up.
+            if deadline >= sent + SILENCE_MIN
+                && let Ok(mut connection) = self.connection.try_lock()
+            {
+                connection.take_if(|(_, made)| *made <= sent);
+            }
+            return Err(self.timed_out());
+        };
+        match answer {
             Ok(response) => Ok(response),
             Err(unsent) if unsent.message().is_some() => {
                 Err(unreachable(format!("{}: {ADVICE}", causes(unsent.error()))))

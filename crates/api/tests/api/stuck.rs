@@ -90,6 +90,22 @@ async fn a_watch_ends_when_its_node_is_silent_but_not_when_it_is_quiet_or_unread
 }
 
 #[tokio::test]
+async fn a_connection_that_lets_a_call_time_out_is_not_used_again() {
+    let node = Served::start(4).await;
+    let line = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&line.local_addr().unwrap().to_string()).unwrap();
+    let hasty = client.clone().with_timeout(Duration::from_secs(3));
+    let (outcome, _silent) = tokio::join!(hasty.metrics(), line.accept());
+    assert!(matches!(outcome, Err(Error::TimedOut(_))), "{outcome:?}");
+    tokio::spawn(async move {
+        let mut near = line.accept().await.unwrap().0;
+        let mut far = TcpStream::connect(node.address).await.unwrap();
+        tokio::io::copy_bidirectional(&mut near, &mut far).await
+    });
+    client.with_timeout(Duration::from_secs(60)).metrics().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_proxy_without_http2_is_named_and_gets_no_update() {
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = Client::new(&proxy.local_addr().unwrap().to_string()).unwrap();
