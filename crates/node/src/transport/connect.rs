@@ -38,14 +38,29 @@ impl Transport {
         let remote = address.literal().or_else(|| {
             // The answer is for the next attempt, unless there has never been one.
             self.resolver.look_up(&address.host);
-            // Each failure moves on to the next of a host's addresses.
             let ips = self.resolver.known(&address.host)?;
-            let ip = ips[(self.links[id].failures as usize).checked_rem(ips.len())?];
+            let ip = ips[self.links[id].misses.checked_rem(ips.len())?];
             Some(SocketAddr::new(ip, address.port))
         });
         if let Some(Err(fault)) = remote.map(|remote| self.connect(id, remote)) {
-            self.fail(id, &fault);
+            self.miss(id, &fault);
         }
+    }
+
+    /// Whether the peer's host has an address that the link has not tried since it last got through.
+    pub(super) fn has_other_address(&self, id: LinkId) -> bool {
+        let address = self.directory.addresses.get(usize::from(id.peer));
+        let ips = address.and_then(|address| self.resolver.known(&address.host));
+        ips.is_some_and(|ips| self.links[id].misses + 1 < ips.len())
+    }
+
+    /// A dial has reached no member.
+    fn miss(&mut self, id: LinkId, fault: &Fault) {
+        let is_still_called = self.links[id].is_called && self.has_other_address(id);
+        self.fail(id, fault);
+        let link = &mut self.links[id];
+        (link.misses, link.is_called) = (link.misses + 1, is_still_called);
+        self.links.make_due(id);
     }
 
     fn handle_lookup(&mut self, host: &str, outcome: io::Result<()>) {
@@ -174,6 +189,9 @@ impl Transport {
         connection.stream.greet(&self.greeter.greeting(peer, lane))?;
         // The end that dialled need not wait a round trip for the other's hello.
         if let Some(id) = connection.dialled_for.filter(|_| peer.is_some()) {
+            let host = &self.directory.addresses[usize::from(id.peer)].host;
+            self.resolver.note_worked(host, connection.remote.ip());
+            self.links[id].misses = 0;
             self.choose_writer(id, key);
         }
         Ok(())
@@ -223,6 +241,7 @@ impl Transport {
     pub fn note_met(&mut self, peer: NodeId, is_new_process: bool) {
         if is_new_process {
             self.part_from(peer);
+            LinkId::both(peer).into_iter().for_each(|id| self.links[id].misses = 0);
         }
         for id in LinkId::both(peer) {
             self.links[id].forget_failures();
@@ -294,7 +313,9 @@ impl Transport {
         };
         link.writer = link.writer.or(link.accepted).or(link.dialled.filter(is_proven));
         let is_agreed = link.discarded_at.take().is_some() || matches!(fault, Fault::Parted);
-        if !(is_agreed && matches!(stage, Stage::Open(_))) {
+        if matches!(stage, Stage::Handshake | Stage::Unlisted) {
+            self.miss(id, &fault);
+        } else if !(is_agreed && matches!(stage, Stage::Open(_))) {
             // Bulk that waited behind a lost connection is stale, and would clog the next.
             if id.lane == Lane::Bulk && link.writer.is_none() && matches!(stage, Stage::Open(_)) {
                 self.metrics.dropped.inc_by(link.queue.shed(|_, frame| frame.made < self.now));

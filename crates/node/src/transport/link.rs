@@ -50,6 +50,8 @@ pub struct Link {
     pub discarded_at: Option<Instant>,
     pub turn: Turn,
     pub failures: u32,
+    /// Dials in a row that reached no member. Each moves on to the next of the host's addresses.
+    pub misses: usize,
     pub redial_at: Option<Instant>,
 }
 

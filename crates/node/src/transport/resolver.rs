@@ -17,7 +17,7 @@ const LOOKUPS_MAX: usize = 64;
 type Answer = (String, io::Result<Vec<IpAddr>>);
 
 struct Name {
-    /// The last answer that had any.
+    /// The address that last worked, which no answer erases, and then the last answer that had any.
     ips: Vec<IpAddr>,
     is_asked: bool,
 }
@@ -59,9 +59,19 @@ impl Resolver {
         }
     }
 
-    /// The host's last known addresses, IPv4 first. `None` if it has never been looked up.
+    /// The host's last known addresses, the likeliest first. `None` if it has never been looked up.
     pub fn known(&self, host: &str) -> Option<&[IpAddr]> {
         self.names.get(host).map(|name| &name.ips[..])
+    }
+
+    /// A member has proved its key at `ip`. The next answer drops the one before, if it has gone.
+    pub fn note_worked(&mut self, host: &str, ip: IpAddr) {
+        let Some(name) = self.names.get_mut(host).filter(|it| it.ips.first() != Some(&ip)) else {
+            return;
+        };
+        name.ips.retain(|other| *other != ip);
+        name.ips.insert(0, ip);
+        self.is_changed = true;
     }
 
     /// [`Resolver::poll`] will have an answer for `host`.
@@ -103,7 +113,9 @@ impl Resolver {
             if ips.is_empty() {
                 return Err(io::Error::other("its name has no address"));
             }
-            ips.sort();
+            ips.extend(name.ips.first());
+            ips.sort_by_key(|ip| (name.ips.first() != Some(ip), *ip));
+            ips.dedup();
             self.is_changed |= ips != name.ips;
             name.ips = ips;
             Ok(())
@@ -127,5 +139,37 @@ impl Resolver {
         };
         self.saving = thread::Builder::new().name("resolver".into()).spawn(write).ok();
         self.is_changed = self.saving.is_none();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_answer_erases_the_address_that_worked() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Resolver::new(folder.path().join("addresses"), Waker::noop().clone());
+        let ip = |last: u8| IpAddr::from([127, 0, 0, last]);
+        let answer = |resolver: &mut Resolver, answer: &[u8]| {
+            let saved = resolver.saved.remove("quay").unwrap_or_default();
+            resolver.names.entry("quay".into()).or_insert(Name { ips: saved, is_asked: true });
+            resolver.running += 1;
+            let ips = answer.iter().copied().map(ip).collect();
+            resolver.sender.send(("quay".into(), Ok(ips))).unwrap();
+            resolver.poll().unwrap().1.unwrap();
+            resolver.save();
+            resolver.saving.take().into_iter().for_each(|saving| saving.join().unwrap());
+            resolver.known("quay").unwrap().to_vec()
+        };
+        let mut resolver = open();
+        assert_eq!(answer(&mut resolver, &[3, 2]), [2, 3].map(ip));
+        resolver.note_worked("quay", ip(3));
+        assert_eq!(answer(&mut resolver, &[1]), [3, 1].map(ip));
+
+        let mut resolver = open();
+        assert_eq!(answer(&mut resolver, &[4]), [3, 4].map(ip));
+        resolver.note_worked("quay", ip(4));
+        assert_eq!(answer(&mut resolver, &[4]), [ip(4)]);
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use prometheus_client::registry::Registry;
-use stillframe_config::Config;
+use stillframe_config::{Address, Config};
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::handover::{Note, Progress};
 use stillframe_core::lattice::Certificate;
@@ -16,6 +16,7 @@ use stillframe_core::{NodeId, Roster};
 
 use super::caps::HELD_BYTES_MAX;
 use super::link::LinkId;
+use super::resolver::Resolver;
 use super::roster::Directory;
 use super::send::QUEUE_FRAMES_MAX;
 use super::{Fault, Sink, Transport, hello};
@@ -420,4 +421,31 @@ fn members_that_answer_only_by_tcp_earn_more_dials() {
         });
     }
     assert!(now - began <= Duration::from_secs(8), "the budget alone would take 20 s");
+}
+
+#[test]
+fn a_call_is_answered_past_dead_and_mute_addresses_and_the_one_that_worked_stays_first() {
+    let (listener, mute) = loop {
+        let at = |last, port| listen(([127, 0, 0, last], port).into(), "peers");
+        let listener = at(3, 0).unwrap();
+        if let Ok(mute) = at(2, listener.local_addr().unwrap().port()) {
+            break (listener, mute);
+        }
+    };
+    let (other, folder) = (any_port(), tempfile::tempdir().unwrap());
+    let good = listener.local_addr().unwrap();
+    let [mut caller, called] =
+        configs(&[other.local_addr().unwrap(), good]).try_into().ok().unwrap();
+    // Looking this name up fails with no word to any server, so the saved addresses stand.
+    let host = "quay\0";
+    caller.routes.insert(1, Address { host: host.into(), port: good.port() });
+    let mut ends = [End::new(caller, other), End::new(called, listener)];
+    let file = folder.path().join("addresses");
+    std::fs::write(&file, format!("{host} 127.0.0.4 127.0.0.2 127.0.0.3\n")).unwrap();
+    ends[0].transport.resolver = Resolver::new(file, std::task::Waker::noop().clone());
+
+    ends[0].transport.call_back(1, Control);
+    run_until(&mut ends, |ends| ends[0].heard.links.contains(&(1, true)));
+    assert!(mute.accept().is_ok());
+    assert_eq!(ends[0].transport.resolver.known(host).unwrap()[0], good.ip());
 }

@@ -11,6 +11,8 @@ const UPKEEP_GAP: Duration = Duration::from_millis(500);
 /// The kernel's own retries grow too far apart to notice a healed partition soon.
 const CONNECT_TIME_MAX: Duration = Duration::from_millis(2200);
 const OPENING_TIME_MAX: Duration = Duration::from_secs(10);
+/// While the host has addresses that have not been tried. The next pass gives each its full time.
+const FIRST_TRY_TIME_MAX: Duration = Duration::from_millis(1500);
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// A message that has waited this long, for a connection or behind others on a slow one, is of no
@@ -18,7 +20,7 @@ const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 const UNSENT_TIME_MAX: Duration = Duration::from_secs(3);
 
 impl Connection {
-    fn overdue(&self, now: Instant) -> Option<Fault> {
+    fn overdue(&self, now: Instant, has_other_address: bool) -> Option<Fault> {
         let timed_out = |what| Fault::Io(io::Error::new(io::ErrorKind::TimedOut, what));
         if let Stage::Open(_) = self.stage {
             let active = self.used.max(self.heard.unwrap_or(self.began));
@@ -27,7 +29,9 @@ impl Connection {
         if !self.stream.writable && now - self.began > CONNECT_TIME_MAX {
             return Some(timed_out("it does not answer"));
         }
-        (now - self.began > OPENING_TIME_MAX).then(|| timed_out("the handshake timed out"))
+        let is_first_try = has_other_address && matches!(self.stage, Stage::Handshake);
+        let most = if is_first_try { FIRST_TRY_TIME_MAX } else { OPENING_TIME_MAX };
+        (now - self.began > most).then(|| timed_out("the handshake timed out"))
     }
 }
 
@@ -40,7 +44,10 @@ impl Transport {
         self.upkeep_at = now + UPKEEP_GAP;
         self.listener_is_ready = true;
         let overdue: Vec<_> = (self.connections.iter())
-            .filter_map(|(key, connection)| Some((key, connection.overdue(now)?)))
+            .filter_map(|(key, connection)| {
+                let has_other = connection.dialled_for.is_some_and(|id| self.has_other_address(id));
+                Some((key, connection.overdue(now, has_other)?))
+            })
             .collect();
         overdue.into_iter().for_each(|(key, fault)| self.close(key, fault));
         for (key, connection) in &mut self.connections {
