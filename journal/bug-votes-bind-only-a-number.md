@@ -12,7 +12,7 @@ roster for good. `verify` passed a scan with `retired` edited in, and `withdraw`
 and the topics stay as they were. A certificate that names one roster is invalid under any other.
 
 An old certificate names none. It still counts as a view, so stores and saved proofs open. It moves a node only with something that tells rivals apart: it comes with
-a hand-over to that roster, the node has closed for it, more than f members name it, or it is in the node's own `roster.proof` and the file has no rival. Nodes pass on to strangers, and report
+a hand-over to that roster, the node has closed for it, more than f members name it, or it is in the node's own `roster.proof` and the file has no rival. Nodes save, and report
 to `submit`, only certificates that name their roster. The first round after an upgrade makes one.
 
 **Tests.** The traces `a_certificate_puts_no_rival_of_its_roster_in_force`, `a_certificate_that_names_no_roster_is_followed_on_the_word_of_more_than_f` and
@@ -23,7 +23,9 @@ verifies with a rival's file, since nothing in it tells them apart.
 
 **A first try** had no hand-over beside the certificate. A model tester shrank a fleet of 0.2.0 from seven to four while one site was off, upgraded it, and started that
 site in place of another. Too few were left to name the roster, and the fleet stayed down. Those who made a roster's first certificate keep the hand-over that they entered
-on, so they now send it along (`a_certificate_that_names_no_roster_is_followed_on_one_members_hand_over`).
+on, so they now send it along (`a_certificate_that_names_no_roster_is_followed_on_one_members_hand_over`). Members that have had
+new disks since hold none, so the word of a new member counts too, which the node hears on a visit (`the_word_of_a_new_member_counts_for_such_a_certificate_and_a_strangers_does_not`).
+If neither is enough, as after a fleet has shrunk, copy a member's `roster.proof` to the node.
 
 **Not done.**
 

@@ -249,7 +249,9 @@ impl<P: Machine> Driver<P> {
     }
 
     fn set_tidings(&mut self, tidings: Tidings) {
-        if let Some((roster, certificate)) = &tidings.in_force {
+        if let Some((roster, certificate)) = &tidings.in_force
+            && certificate.ballot.names(roster)
+        {
             self.roster_file.save_proof(roster.clone(), certificate.clone());
         }
         self.transport.set_tidings(tidings);

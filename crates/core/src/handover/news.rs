@@ -12,7 +12,7 @@ use crate::crypto::Digest;
 use crate::fetch::CHUNK_BYTES;
 use crate::lattice::Certificate;
 use crate::nat::Nat;
-use crate::roster::SignedChange;
+use crate::roster::{SignedChange, SigningKey};
 use crate::{Message, NodeId, Roster, Time};
 
 /// A peer is sent, and has checked, at most one note of a kind in this time.
@@ -41,8 +41,8 @@ pub(super) struct News {
     later: BTreeMap<Digest, SignedChange>,
     /// How far each peer has been sent a history that takes several notes.
     told_up_to: BTreeMap<NodeId, u32>,
-    /// The roster that each peer has said is in force, by a certificate that names none (H9).
-    claims: BTreeMap<NodeId, Digest>,
+    /// The roster that each listed key has said is in force, by a certificate that names none (H9).
+    claims: BTreeMap<SigningKey, Digest>,
     allowed_at: BTreeMap<(NodeId, Favour), Time>,
     pub gossip_at: Time,
 }
@@ -91,12 +91,13 @@ impl Site {
         }
         let is_own = from == self.node.base.cx.me;
         match note {
-            Note::InForce { changes, proof } if is_own => self.on_proof(&changes, proof),
+            Note::InForce { changes, proof } if is_own => self.on_proof(None, &changes, proof),
+            Note::Shown(key, changes, proof) if is_own => self.on_proof(Some(key), &changes, proof),
             Note::Met(key, progress) => {
                 self.doubt.iter_mut().filter(|_| is_own).for_each(|it| it.hear(key, progress));
             }
             Note::Nat(Nat::Hidden(hidden)) if is_own => self.node.base.set_hidden(hidden),
-            Note::Nat(_) => {}
+            Note::Nat(_) | Note::Shown(..) => {}
             Note::Behind(theirs) => self.tell(from, theirs),
             Note::WantValues { view, seqs } => self.on_want_values(from, view, &seqs),
             _ if is_retired => {}
@@ -260,8 +261,9 @@ impl Site {
         }
         let Some(roster) = self.build(changes) else { return self.node.base.ban(from) };
         if proof.is_made_under(&roster) {
+            let key = self.roster().listing().members[usize::from(from)].keys.signing;
             let is_handed_over = || hand_over.is_some_and(|it| it.is_hand_over_to(&roster));
-            if proof.ballot.names(&roster) || is_handed_over() || self.is_borne_out(from, &roster) {
+            if proof.ballot.names(&roster) || is_handed_over() || self.is_borne_out(key, &roster) {
                 self.enter(roster, Ground::Certificate(from, proof));
             }
         } else if self.fetch.knows(&proof, &roster) || proof.is_hand_over_to(&roster) {
@@ -280,10 +282,12 @@ impl Site {
         }
     }
 
-    /// H9: whether a certificate that names no roster is of `roster`, as `from` says, and of no rival.
+    /// H9: whether a certificate that names no roster is of `roster`, as `key` says, and of no rival.
     /// A fleet that has only such may need this node to make a better one.
-    fn is_borne_out(&mut self, from: NodeId, roster: &Roster) -> bool {
-        self.news.claims.insert(from, roster.digest());
+    pub(super) fn is_borne_out(&mut self, key: SigningKey, roster: &Roster) -> bool {
+        if roster.voters().iter().flat_map(|id| roster.keys(id)).any(|keys| keys.signing == key) {
+            self.news.claims.insert(key, roster.digest());
+        }
         let claims = self.news.claims.values().filter(|it| **it == roster.digest());
         claims.count() > roster.faults().max(self.roster().faults())
             || self.node.base.kernel.closed_for() == Some(roster.digest())

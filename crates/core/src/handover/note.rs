@@ -58,6 +58,9 @@ pub enum Note {
         proof: Certificate,
         hand_over: Box<Certificate>,
     },
+    /// A [`Note::InForce`] from the holder of this key, who may be no member yet (H7). Only a driver
+    /// submits one, as a note from its own node.
+    Shown(SigningKey, Vec<SignedChange>, Certificate),
 }
 
 impl Note {

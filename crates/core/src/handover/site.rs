@@ -36,8 +36,8 @@ pub struct Site {
     pub(super) fetch: Fetch,
     pub(super) retirement: Option<Retirement>,
     pub(super) doubt: Option<Doubt>,
-    /// The last tidings: the progress, and whether there was a certificate.
-    pub(super) told: Option<(Progress, bool)>,
+    /// The last tidings: the progress, and whether any certificate named its roster.
+    pub(super) told: Option<(Progress, Option<bool>)>,
     has_dropped_records: bool,
     /// Until the driver has taken the outputs, it still knows these slots by their old keys.
     rekeyed: Members,

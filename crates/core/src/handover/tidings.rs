@@ -8,7 +8,7 @@ use super::news::Favour;
 use super::site::Ground;
 use super::{Note, Site};
 use crate::lattice::Certificate;
-use crate::roster::SignedChange;
+use crate::roster::{SignedChange, SigningKey};
 use crate::{Output, Roster};
 
 /// How far through the rosters a site has gone. It only rises, unless the disk is replaced.
@@ -33,7 +33,7 @@ impl Progress {
 #[derive(Clone, Debug)]
 pub struct Tidings {
     pub progress: Progress,
-    /// The newest roster but the first that the site holds a certificate of, which names it (H9).
+    /// The newest roster but the first that the site holds a certificate of.
     pub in_force: Option<(Arc<Roster>, Certificate)>,
 }
 
@@ -77,9 +77,8 @@ impl Site {
 
     /// The tidings, if they have changed. They go out before any vote that would belie the last.
     pub(super) fn take_tidings(&mut self) -> Option<Output> {
-        let progress = self.progress();
-        let in_force = self.in_force().filter(|(roster, proof)| proof.ballot.names(roster));
-        let gist = Some((progress, in_force.is_some()));
+        let (progress, in_force) = (self.progress(), self.in_force());
+        let gist = Some((progress, in_force.map(|(roster, proof)| proof.ballot.names(roster))));
         if gist == self.told {
             return None;
         }
@@ -101,16 +100,24 @@ impl Site {
     }
 
     /// Anyone may have brought this, so a false one is no member's fault.
-    pub(super) fn on_proof(&mut self, changes: &[SignedChange], proof: Certificate) {
+    pub(super) fn on_proof(
+        &mut self,
+        bearer: Option<SigningKey>,
+        changes: &[SignedChange],
+        proof: Certificate,
+    ) {
         let (me, number) = (self.node.base.cx.me, self.roster().number());
         let is_news = changes.last().is_some_and(|it| it.change.number > number);
         let is_told = self.retirement.as_ref().is_some_and(|it| it.certificate.is_some());
         if !is_news || is_told || !self.allows(me, Favour::CheckProof) {
             return;
         }
-        let Some(roster) = self.made_by(changes, &proof).filter(|it| proof.ballot.names(it)) else {
+        let Some(roster) = self.made_by(changes, &proof) else { return };
+        if !proof.ballot.names(&roster)
+            && !bearer.is_some_and(|key| self.is_borne_out(key, &roster))
+        {
             return;
-        };
+        }
         match &mut self.retirement {
             Some(retirement) if roster.number() < retirement.roster.number() => {}
             Some(retirement) => (retirement.roster, retirement.certificate) = (roster, Some(proof)),

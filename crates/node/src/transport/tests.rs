@@ -253,7 +253,7 @@ fn only_a_key_that_was_once_listed_is_shown_a_later_roster() {
         ends[0].transport.tidings.in_force = Some((next.clone(), Certificate::genesis(&next)));
         ends[dialler].send(2 - dialler as NodeId, Control, b"secret");
         run_until(&mut ends, |ends| ends[0].refusals() > 0 && ends[2].refusals() > 0);
-        let is_shown = ends[2].heard.notes.iter().any(|it| matches!(it, Note::InForce { .. }));
+        let is_shown = ends[2].heard.notes.iter().any(|it| matches!(it, Note::Shown(..)));
         assert_eq!(is_shown, !is_stranger);
         assert!(ends.iter().all(|end| end.heard.frames.is_empty()));
     }

@@ -29,6 +29,7 @@ enum Word {
 pub struct Visit {
     /// What the log will say of the connection.
     pub cause: String,
+    visitor: SigningKey,
     is_listed: bool,
     /// This end's, until it is said.
     word: Option<Word>,
@@ -65,7 +66,7 @@ impl Transport {
             connection.stream.greet(&encode(&(MARK, word.take())))?;
         }
         connection.stage = Stage::Visit;
-        connection.visit = Some(Box::new(Visit { cause, is_listed, word }));
+        connection.visit = Some(Box::new(Visit { cause, visitor: *visitor, is_listed, word }));
         Ok(())
     }
 
@@ -82,8 +83,10 @@ impl Transport {
         };
         match connection.stream.take_frame(directory.frame_bytes_max, self.now, parse)?.flatten() {
             None => return Ok(()),
-            Some(Word::Proof(proof)) if matches!(*proof, Note::InForce { .. }) => {
-                sink.handle_note(*proof)
+            Some(Word::Proof(proof)) => {
+                if let Note::InForce { changes, proof } = *proof {
+                    sink.handle_note(Note::Shown(visit.visitor, changes, proof));
+                }
             }
             Some(Word::Outline(theirs)) if visit.is_listed => {
                 visit.cause = lineage::difference(&directory.roster, &theirs);

@@ -290,6 +290,28 @@ fn a_certificate_that_names_no_roster_is_followed_on_the_word_of_more_than_f() {
     }
 }
 
+#[test]
+fn the_word_of_a_new_member_counts_for_such_a_certificate_and_a_strangers_does_not() {
+    let (mut script, [.., z]) = cluster();
+    let next = script.sign(&script.roster, &[Step::Rekey(3 - z as NodeId)]).unwrap();
+    let new = SecretKeys::stand_in(3 - z as NodeId, 1);
+    let Note::InForce { changes, mut proof } = shown_in_force(&script, &next, None) else {
+        unreachable!()
+    };
+    let staying = Vec::from_iter(next.staying().iter().map(usize::from));
+    let topic = Statement::Vote(&proof.ballot).topic(&next);
+    let shares =
+        Vec::from_iter(staying.iter().map(|id| script.keys[*id].share(*id as NodeId, topic)));
+    proof.votes = next.add_up(shares.iter());
+    let stayer = script.keys[*staying.iter().find(|id| **id != z).unwrap()].clone();
+    script.block(Verdict::Drop, move |from, _, _| from == z);
+    for (keys, number) in [(stayer, 0), (SecretKeys::from_seed(&[9; 32]), 0), (new, 1)] {
+        script.hand_note(z, Note::Shown(keys.public().signing, changes.clone(), proof.clone()));
+        script.wait(ms(2000));
+        assert!(is_under(&script, z, number));
+    }
+}
+
 /// X's disk has such a certificate after an upgrade, and the fleet may need Z to make a better one.
 #[test]
 fn a_certificate_that_names_no_roster_is_followed_on_one_members_hand_over() {
