@@ -15,4 +15,8 @@ run, so a run that timed out is finished by the next.
 
 **Cost.** `withdraw` needs the operator's key and the token that may write. It uses a roster number, and the fleet pauses as for any change.
 
+**Found in the fix,** by a model tester. It wrote over a change that was signed while it waited, so it now holds the key's lock. It failed after it had taken effect if
+the key's medium was read-only, so it now removes no note: one that follows a withdrawn roster does no harm. And the lock opened a key in a named pipe a second time,
+which hung every signing command (`withdraw_only_reads_the_key_and_does_that_once`).
+
 **Not done.** A new message by which a quorum forswears one change. That would be a second agreement beside H5, with its own records and proof.

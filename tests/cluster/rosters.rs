@@ -392,6 +392,31 @@ fn a_listed_site_joins_a_region_whatever_its_letter_case() {
 }
 
 #[test]
+fn a_restart_lists_the_signed_changes_that_it_carries_out() {
+    let cluster = Cluster::init(5);
+    cluster.operate("roster retire 1").unwrap();
+    let summary = cluster.operate("roster restart --empty --stopped=0,1,2,3,4 --dry-run").unwrap();
+    assert_says(summary, "slot 1 is retired");
+}
+
+#[tokio::test]
+async fn withdraw_only_reads_the_key_and_does_that_once() {
+    let cluster = Cluster::running(1).await;
+    cluster.operate("roster move 0 --region=north").unwrap();
+    let (key, pipe) =
+        (cluster.dir.path().join("operator.key"), cluster.dir.path().join("pipe.key"));
+    succeed(Command::new("mkfifo").arg("-m600").arg(&pipe));
+    // No note can be removed from this, as from a medium that is read-only.
+    let notes = pipe.with_extension("signed");
+    let signed = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
+    fs::create_dir_all(notes.join(hex::encode(signed.digest().0))).unwrap();
+    std::thread::spawn(move || fs::write(pipe, fs::read(key).unwrap()));
+    let node = format!("--node=http://127.0.0.1:{} --timeout-ms=30000", cluster.ports.api(0));
+    let said = cluster.operate(&format!("roster withdraw {node} --operator-key=pipe.key"));
+    assert_says(said.unwrap(), "ends at roster 1");
+}
+
+#[test]
 fn a_change_that_cannot_work_is_not_signed() {
     let (mut cluster, other) = (Cluster::init(4), Cluster::init(4));
     let before = fs::read(cluster.dir.path().join("roster.toml")).unwrap();

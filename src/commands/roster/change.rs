@@ -112,8 +112,17 @@ pub fn run(command: &Command) -> Result<()> {
     );
 
     let (mut remarks, mut new_seed, mut joined) = (String::new(), None, None);
+    let mut from = roster.number();
     let signed = roster
-        .propose(edits(command, &roster, &fate, &mut remarks, &mut new_seed, &mut joined)?)
+        .propose(edits(
+            command,
+            &roster,
+            &fate,
+            &mut from,
+            &mut remarks,
+            &mut new_seed,
+            &mut joined,
+        )?)
         .sign(&operator);
     let count = signed.change.edits.len();
     ensure!(
@@ -122,7 +131,9 @@ pub fn run(command: &Command) -> Result<()> {
     );
     let next = roster.follow(&[signed]).context("nothing was changed")?;
     check_addresses(&next).context("nothing was changed")?;
-    let (note, summary) = (Signed::after(&roster, &key_path), summary(&roster, &next, &remarks));
+    let earlier = (from < roster.number()).then(|| roster.earlier(from)).flatten();
+    let summary = summary(earlier.as_ref().unwrap_or(&roster), &next, &remarks);
+    let note = Signed::after(&roster, &key_path);
     note.check(&next)?;
     say!("{}", summary.trim_end());
     if signing.dry_run {
@@ -155,10 +166,13 @@ pub fn run(command: &Command) -> Result<()> {
 
 /// `remarks` gets lines for the summary, on what the members' listing does not show. `new_seed`
 /// gets that of an operator key that has no file yet, and `joined` the new text of a restart's view.
+/// A restart also carries out every change that is not yet in force, so it sets `from` to the roster
+/// before those.
 fn edits(
     command: &Command,
     roster: &Roster,
     fate: &Fate,
+    from: &mut u32,
     remarks: &mut String,
     new_seed: &mut Option<[u8; 32]>,
     joined: &mut Option<(PathBuf, String)>,
@@ -208,7 +222,7 @@ fn edits(
         }
         Command::Restart { views, .. } => {
             let edit;
-            Choice { edit, remarks: *remarks, joined: *joined } =
+            Choice { edit, remarks: *remarks, joined: *joined, shown: *from } =
                 views.choose(roster, fate.in_force())?;
             Ok(vec![edit])
         }

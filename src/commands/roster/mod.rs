@@ -65,8 +65,11 @@ impl Operator {
     }
 
     /// Waits until no other command works with this key. If there is no key, nothing can be signed.
+    /// A pipe gives the key to one reader only, so it is not opened here.
     fn take_turn(&self) -> Result<Option<std::fs::File>> {
-        let key = std::fs::File::open(self.key_path()).ok();
+        let key = Some(self.key_path())
+            .filter(|it| it.is_file())
+            .and_then(|it| std::fs::File::open(it).ok());
         key.iter().try_for_each(std::fs::File::lock).context("cannot lock the operator's key")?;
         Ok(key)
     }

@@ -48,6 +48,8 @@ pub struct Choice {
     pub remarks: String,
     /// That file's path and new text, if the others hold something that it lacks.
     pub joined: Option<(PathBuf, String)>,
+    /// The number of the newest roster that is shown to have been in force.
+    pub shown: u32,
 }
 
 impl Views {
@@ -58,14 +60,15 @@ impl Views {
         let mut all = Salvage::default();
         saved.iter().for_each(|(it, _)| all.extend(&it.salvage));
         let all = all.decoded(roster);
-        overlap::check(roster, all.in_force().max(proven), &self.stopped)?;
+        let shown = all.in_force().max(proven);
+        overlap::check(roster, shown, &self.stopped)?;
         let edit = restart_edit(roster, &all);
         let is_enough = |it: &Saved| restart_edit(roster, &it.salvage) == edit;
         let rank = |it: &Saved| (is_enough(it), it.snapshot.height());
         let Some((newest, path)) = saved.iter().max_by_key(|(it, _)| rank(it)) else {
             let text = "  The cluster restarts with every slot empty.\n  \
                         LOST: every update that it has ever acknowledged.\n";
-            return Ok(Choice { edit, remarks: text.into(), joined: None });
+            return Ok(Choice { edit, remarks: text.into(), joined: None, shown });
         };
         let (round, written) = (newest.snapshot.round(), all.contents(roster).items().count());
         let mut remarks = format!(
@@ -81,7 +84,7 @@ impl Views {
             remarks +=
                 "  What only the other files hold is added to that one, so copy it afresh.\n";
         }
-        Ok(Choice { edit, remarks, joined })
+        Ok(Choice { edit, remarks, joined, shown })
     }
 }
 

@@ -40,12 +40,4 @@ impl Signed {
         self.0.parent().map_or(Ok(()), create_folder)?;
         replace_text(&self.0, &note)
     }
-
-    /// Returns whether there was a note.
-    pub fn forget(&self) -> Result<bool> {
-        match fs::remove_file(&self.0) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-            done => done.map(|()| true).context(format!("cannot remove {}", self.0.display())),
-        }
-    }
 }

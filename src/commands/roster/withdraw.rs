@@ -68,10 +68,6 @@ pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
 
     let number = in_force.number();
     replace_roster(path, &in_force, &Fate { unsubmitted: 0, certificate: Some(certificate) })?;
-    let later = (number..=roster.number()).flat_map(|number| roster.earlier(number));
-    for withdrawn in later.filter(|it| !in_force.descends_from(it)) {
-        Signed::after(&withdrawn, &key_path).forget()?;
-    }
     if connection.json {
         say!("{}", serde_json::json!({ "roster": number }));
     } else {
