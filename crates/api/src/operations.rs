@@ -209,6 +209,7 @@ pub(crate) async fn update_then_scan(
         (status = 200, description = "An endless stream of whole views, each covering the last",
             content(("application/x-ndjson"), ("application/cbor-seq"))),
         (status = "4XX", description = "Refused", body = Problem),
+        (status = 503, description = "The node has been retired", body = Problem),
     )
 )]
 pub(crate) async fn watch(
