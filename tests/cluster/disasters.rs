@@ -138,6 +138,20 @@ async fn a_restart_after_a_change_of_roster_keeps_every_slot() {
 }
 
 #[tokio::test]
+async fn a_watch_after_a_blackout_begins_no_lower_than_before() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(0, "older").await;
+    let seq = cluster.client(0).update("shown").await.unwrap().seq;
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.start(0);
+    cluster.ready_to_listen(0).await;
+    let mut watch = cluster.client(0).watch(Duration::ZERO).await.unwrap();
+    assert!(tokio::time::timeout(Duration::from_millis(500), watch.next()).await.is_err());
+    cluster.start_all().await;
+    assert!(watch.next().await.unwrap().slots[0].seq >= seq);
+}
+
+#[tokio::test]
 async fn a_new_fleet_starts_on_empty_volumes() {
     let mut cluster = Cluster::init(4);
     (0..4).for_each(|node| cluster.lose_data(node));

@@ -5,11 +5,11 @@ mod scans;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use stillframe_core::crypto::PublicKeys;
-use stillframe_core::lattice::{Certificate, Equivocation, Seq};
+use stillframe_core::lattice::{Certificate, Equivocation, Height, Seq};
 use stillframe_core::members::Members;
 use stillframe_core::roster::{SignedChange, SigningKey, number_at};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
@@ -61,7 +61,7 @@ impl Newest {
         Shown::new(self.snapshot.clone(), &self.evidence)
     }
 
-    /// Until then an empty view stands in, which would undo what a client saw before a restart.
+    /// Until the node has caught up an empty view stands in, which would undo what a client saw before a restart.
     pub fn is_known(&self) -> bool {
         !self.ages.is_empty()
     }
@@ -128,6 +128,7 @@ pub fn channel(
         room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
         next_request: AtomicU64::new(0),
         own_scan: Arc::new(Semaphore::new(1)),
+        scanned: Mutex::default(),
         newest: newest.subscribe(),
         roster: roster.subscribe(),
         in_force: in_force.subscribe(),
@@ -189,6 +190,10 @@ impl Inbox {
     ) {
         if let Some((Reply::Update(reply), began, _)) = self.waiters.remove(&request) {
             self.fresh.note(began, &snapshot);
+            // A watch that follows the acknowledgment must have its view.
+            if self.newest.borrow().snapshot.height() < snapshot.height() {
+                self.advanced(snapshot.clone());
+            }
             reply.send(Saved { seq, superseded, snapshot }).ok();
         }
     }
@@ -223,7 +228,7 @@ impl Inbox {
         }
     }
 
-    /// Passes on `Output::Advanced`.
+    /// Passes on `Output::Advanced`, once the node has caught up.
     pub fn advanced(&self, snapshot: Arc<Snapshot>) {
         self.newest.send_modify(|newest| newest.advance(snapshot, &self.fresh));
     }
@@ -269,6 +274,8 @@ struct Shared {
     room: Arc<Semaphore>,
     next_request: AtomicU64,
     own_scan: Arc<Semaphore>,
+    /// The highest view that a scan has returned, which may have overtaken `newest`.
+    scanned: Mutex<Height>,
     newest: watch::Receiver<Newest>,
     halted: Arc<OnceLock<String>>,
     roster: watch::Receiver<Arc<Roster>>,

@@ -105,6 +105,8 @@ impl Reader {
             return Failure::from(stopped).into_response();
         }
         let (newest, member) = (handle.newest(), handle.clone());
+        let floor = *handle.scanned();
+        let is_fit = move |newest: &Newest| newest.is_known() && newest.snapshot.height() >= floor;
         // Equal slots may have another list of the retired.
         let gist = |shown: &Shown| (shown.name(), number_at(shown.snapshot.round()));
         let (content_type, heartbeat) = match self.format {
@@ -116,7 +118,7 @@ impl Reader {
             let change = async {
                 sleep_until(due).await;
                 newest
-                    .wait_for(|newest| newest.is_known() && Some(gist(&newest.shown())) != sent)
+                    .wait_for(|newest| is_fit(newest) && Some(gist(&newest.shown())) != sent)
                     .await
                     .map(|newest| newest.shown())
             };

@@ -72,7 +72,11 @@ pub enum Output {
         stages: ScanStages,
     },
     /// The node holds a newer certified view. It covers all earlier ones, but may not be fresh.
-    Advanced(Arc<Snapshot>),
+    Advanced {
+        snapshot: Arc<Snapshot>,
+        /// It also covers all that the node showed before it started, so clients may see it.
+        has_caught_up: bool,
+    },
     /// The outputs that follow belong to this roster. If it does not list the node's key, the node
     /// is retired: it serves no client, but still helps the last roster's members across.
     Roster(Arc<Roster>),

@@ -144,7 +144,7 @@ impl Kernel {
             next.recovery.begin_in_service(next.roster.first_round(), hand_over.is_some());
         }
         hand_over.into_iter().for_each(|sealed| next.acceptor.begin_with(sealed));
-        next.save_checkpoint();
+        next.save_entrance(self.saved_standing());
         next.publish();
         next
     }

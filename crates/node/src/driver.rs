@@ -199,7 +199,10 @@ impl<P: Machine> Driver<P> {
                     self.requests.scanned(now, request, snapshot, stages)
                 }
                 Output::Wake => self.to_reads.wake(),
-                Output::Advanced(snapshot) => self.requests.inbox.advanced(snapshot),
+                Output::Advanced { snapshot, has_caught_up: true } => {
+                    self.requests.inbox.advanced(snapshot)
+                }
+                Output::Advanced { .. } => {}
                 Output::Roster(roster) => self.change_roster(roster)?,
                 Output::Tidings(tidings) => self.set_tidings(*tidings),
                 Output::Equivocation(proof) => self.evidence.learn(*proof),

@@ -360,7 +360,7 @@ impl World {
                 self.answer(pid, request, Some((seq, superseded)), &snapshot);
             }
             Output::Scanned { request, snapshot, .. } => self.answer(pid, request, None, &snapshot),
-            Output::Advanced(snapshot) => {
+            Output::Advanced { snapshot, .. } => {
                 let seqs = fmt::from_fn(|f| {
                     f.debug_list().entries(snapshot.view.0.iter().map(|slot| slot.seq)).finish()
                 });

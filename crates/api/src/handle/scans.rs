@@ -1,9 +1,10 @@
 //! Scans, which may be served by another thread than the rest.
 
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use stillframe_core::Snapshot;
+use stillframe_core::lattice::Height;
 use stillframe_core::roster::number_at;
 
 use super::{Command, Handle, Inbox, Reply, Stopped, channel};
@@ -41,6 +42,13 @@ impl Handle {
         // The first view under a roster can overtake the driver's word of that roster.
         let (mut roster, number) = (self.0.roster.clone(), number_at(snapshot.round()));
         roster.wait_for(|roster| roster.number() >= number).await.map_err(|_| self.0.stopped())?;
+        let mut scanned = self.scanned();
+        *scanned = scanned.max(snapshot.height());
         Ok(snapshot)
+    }
+
+    /// The height of the highest view that a scan has returned.
+    pub(crate) fn scanned(&self) -> MutexGuard<'_, Height> {
+        self.0.scanned.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

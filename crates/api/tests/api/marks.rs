@@ -35,6 +35,8 @@ async fn a_void_slot_has_a_seq_and_no_value_in_every_kind_of_answer() {
     assert_eq!(body["slots"][1], expected);
 
     node.inbox.advanced(void.clone());
+    let mut watch = node.client.watch(Duration::ZERO).await.unwrap();
+    assert_shows(&watch.next().await.unwrap(), &void);
     for format in [Format::Json, Format::Cbor] {
         let client = node.client.clone().with_format(format);
         assert_shows(&node.showing(&void, client.scan()).await.unwrap(), &void);
@@ -43,8 +45,6 @@ async fn a_void_slot_has_a_seq_and_no_value_in_every_kind_of_answer() {
             assert_shows(&node.showing(snapshot, scanner.scan()).await.unwrap(), snapshot);
         }
     }
-    let mut watch = node.client.watch(Duration::ZERO).await.unwrap();
-    assert_shows(&watch.next().await.unwrap(), &void);
     let overview = ask(node.address, "GET /v1/overview?slot=1", b"");
     let (_, body) = node.stalled(&healthy(), overview).await;
     assert_eq!((&body["chosen"], &body["slots"][1]["void"]), (&expected, &json!(true)));

@@ -169,6 +169,27 @@ async fn a_client_that_leaves_cancels_its_request() {
 }
 
 #[tokio::test]
+async fn a_watch_begins_no_lower_than_an_earlier_scan_or_acknowledgment() {
+    let mut node = Served::start(4).await;
+    let (client, first) = (node.client.clone(), refilled(&node.genesis, 8));
+    let scanned = after(&first, [(1, random(8))]);
+    node.inbox.advanced(first);
+    node.showing(&scanned, client.scan()).await.unwrap();
+    let mut watch = client.watch(Duration::ZERO).await.unwrap();
+    assert!(tokio::time::timeout(Duration::from_millis(200), watch.next()).await.is_err());
+    node.inbox.advanced(scanned.clone());
+    assert_shows(&watch.next().await.unwrap(), &scanned);
+
+    let saved = after(&scanned, [(0, random(8))]);
+    let (ack, ()) = tokio::join!(client.update("new"), async {
+        let (request, _) = node.next_update().await;
+        node.inbox.updated(request, saved.view.seq(0), false, saved.clone());
+    });
+    ack.unwrap();
+    assert_shows(&client.watch(Duration::ZERO).await.unwrap().next().await.unwrap(), &saved);
+}
+
+#[tokio::test]
 async fn a_watch_skips_views_for_a_slow_reader_and_ends_with_the_node() {
     let node = Served::start(64).await;
     let mut snapshot = refilled(&node.genesis, 8192);

@@ -299,6 +299,20 @@ fn a_batch_that_was_not_certified_while_live_is_stored_whole() {
 
 /// The snapshot stands in for the shards that an earlier life lost.
 #[test]
+fn a_member_that_enters_a_roster_is_no_readier_than_its_disk() {
+    let mut blank = Member::voting(OWNER, 4).restart_on(Disk::default());
+    (1..4).for_each(|from| blank.hear_from(from, Height::default(), &[], true));
+    for (mut member, saved) in
+        [(blank, Standing::Blank), (Member::voting(OWNER, 4), Standing::Voting)]
+    {
+        member.enter(&entrance());
+        assert_eq!(member.kernel.saved_standing(), saved);
+        member.flush();
+        assert_eq!(member.kernel.saved_standing(), Standing::Voting);
+    }
+}
+
+#[test]
 fn r11_ends_with_a_whole_snapshot_on_disk() {
     let mut member = Member::born(0, OWNER).restart_on(Disk::default());
     member.kernel.save_state();
