@@ -216,7 +216,11 @@ impl Kernel {
     pub fn salvage(&self) -> Salvage {
         let mut all = Salvage::from(self.snapshot().clone());
         all.extend(&self.kept);
-        self.recovery.rebuild.iter().for_each(|rebuild| all.extend(&rebuild.progress.salvage));
+        match &self.recovery.rebuild {
+            Some(rebuild) => all.extend(&rebuild.progress.salvage),
+            // Only another member may have the seal that one of these belongs to.
+            None => all.extend(&Coded { seals: Vec::new(), shards: self.shards.all() }.into()),
+        }
         self.seals().iter().for_each(|sealed| all.add_seal(&self.roster, sealed.clone()));
         all
     }

@@ -118,6 +118,23 @@ fn shards_outlast_their_roster_and_are_decoded_from_several_salvages() {
 }
 
 #[test]
+fn a_voucher_that_never_voted_gives_its_shard() {
+    let written = entry(LIAR, 14, 1);
+    let [mut voter, mut voucher] = [1, 2].map(|slot| Member::voting(slot, 4));
+    voter.vote_for(written, true);
+    let filled = world::filled(&[written]);
+    voucher.kernel.vouch(&world::cut(5, &filled, true), &filled).unwrap();
+    let (voter, restarted) = (voter.restarted().saved(), voucher.restarted());
+    let mut entered = restarted.clone();
+    entered.enter(&by_certificate(&view_of(&[])));
+    for member in [voucher, restarted, entered.restarted()] {
+        let mut all = member.saved();
+        all.extend(&voter);
+        assert_gives(&all.decoded(world::roster(1)), 4, &[written]);
+    }
+}
+
+#[test]
 fn a_hand_over_is_salvaged_with_the_last_certified_view() {
     let entries = [entry(LIAR, 14, 1), entry(OWNER, 16, 2)];
     let mut member = Member::voting(1, 4);
