@@ -152,6 +152,29 @@ async fn a_watch_after_a_blackout_begins_no_lower_than_before() {
 }
 
 #[tokio::test]
+async fn a_log_that_is_older_than_its_receipt_is_salvaged_but_not_trusted() {
+    let mut cluster = Cluster::running(4).await;
+    // Node 0 is then in every quorum.
+    cluster.kill(3);
+    cluster.update(2, "two").await;
+    let log = cluster.folder(0).join("data/log");
+    let backup = fs::read(&log).unwrap();
+    cluster.update(1, "after the backup").await;
+    (0..3).for_each(|node| cluster.kill(node));
+    fs::write(&log, backup).unwrap();
+    cluster.start(0);
+    cluster.process(0).logs("is damaged").await;
+    cluster.ready_to_listen(0).await;
+    cluster.salvage(0, "0.json").unwrap();
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.assert_down(1).await;
+    cluster.operate("roster restart 0.json").unwrap();
+    (0..4).for_each(|node| drop(cluster.begin(node, " 0.json").unwrap()));
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(3).await, ["", "", "two", ""]);
+}
+
+#[tokio::test]
 async fn a_new_fleet_starts_on_empty_volumes() {
     let mut cluster = Cluster::init(4);
     (0..4).for_each(|node| cluster.lose_data(node));

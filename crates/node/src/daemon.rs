@@ -75,20 +75,22 @@ fn serve<P: Machine>(
     let usage = Usage::of(&config);
     let has_written = match &mut found {
         Found::Records(records) => usage.vet(records)?,
-        Found::Damage => false,
+        Found::Damage(_) => false,
     };
 
     let mut registry = Registry::with_prefix("stillframe");
     let (peers, disk) = (PeerMetrics::new(&mut registry), DiskMetrics::new(&mut registry));
     let requests = RequestMetrics::new(&mut registry);
     let status = StatusMetrics::new(&mut registry, &config.roster);
-    let (records, is_damaged) = match found {
-        Found::Records(records) => (records, false),
-        Found::Damage => (Vec::new(), true),
+    let (records, remains) = match found {
+        Found::Records(records) => (records, None),
+        Found::Damage(remains) => (Vec::new(), Some(remains)),
     };
+    let is_damaged = remains.is_some();
     let Config { roster, fate, me, keys, tuning, api, peer_listen, .. } = config.clone();
     let listed = Listed { roster: roster.clone(), fate, proof: read_proof(&config.folder) };
-    let site = Site::new(listed, me, keys, tuning, records, random(), Time::ZERO);
+    let mut site = Site::new(listed, me, keys, tuning, records, random(), Time::ZERO);
+    remains.into_iter().for_each(|records| site.keep_remains(&roster, records));
     if site.has_dropped_records() {
         log.keep_unusable()?;
     } else if has_written {

@@ -48,14 +48,14 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
     let mut held = data.read(identity)?;
     let records = match &mut held {
         Held::Whole(found) => std::mem::take(&mut found.records),
-        Held::Nothing | Held::Damaged(_) => Vec::new(),
+        Held::Nothing | Held::Damaged(..) => Vec::new(),
     };
     let cause = match restart_record(roster, from, records, read_proof(folder)) {
         Ok(_) if Usage::of(config).has_begun(roster)? => return Ok(false),
         Ok(record) => {
             match held {
                 Held::Whole(_) => _ = data.keep_copy("log.before-restart")?,
-                Held::Damaged(_) => _ = data.set_aside()?,
+                Held::Damaged(..) => _ = data.set_aside()?,
                 Held::Nothing => {}
             }
             return Log::create(data, identity, &[&record, &unused_under(roster)]).map(|_| true);

@@ -144,6 +144,17 @@ impl Site {
         site
     }
 
+    /// Keeps for a salvage, and for nothing else, what the intact `records` of a damaged store hold.
+    /// `listed` is the last roster in the folder's file.
+    pub fn keep_remains(&mut self, listed: &Arc<Roster>, mut records: Vec<Vec<u8>>) {
+        let own = &self.roster().listing().members[usize::from(self.node.base.cx.me)].keys;
+        let roster = match Header::take_from(&mut records) {
+            Some(header) => header.roster(listed),
+            None => listed.arrival_of(own).and_then(|number| listed.earlier(number)).map(Arc::new),
+        };
+        roster.inspect(|roster| self.node.base.kernel.keep_remains(roster, records));
+    }
+
     /// Whether the records given to [`Site::new`] were of no use, so that it began as on an empty
     /// disk. Its first write replaces them.
     pub fn has_dropped_records(&self) -> bool {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub(crate) use self::coded::Coded;
 use crate::crypto::{Digest, encode};
 use crate::lattice::{Certificate, Entry, View, Warrant};
-use crate::log::StoredSeal;
+use crate::log::{Stored, StoredSeal, recover};
 use crate::roster::number_at;
 use crate::{Contents, Held, Kernel, Quorate, Roster, Sealed, Snapshot};
 
@@ -212,6 +212,17 @@ fn items_of(snapshot: &Snapshot) -> impl Iterator<Item = Arc<Held>> {
 }
 
 impl Kernel {
+    /// R16: stores what the intact `records` of a damaged store hold, which was under `roster`. It
+    /// takes no standing and no vote from them. Call it only on a kernel that began with no records.
+    pub fn keep_remains(&mut self, roster: &Roster, records: Vec<Vec<u8>>) {
+        let Stored { mut kept, rebuild, .. } = recover(roster, self.me, records);
+        rebuild.inspect(|rebuild| kept.extend(&rebuild.progress.salvage));
+        if !kept.needed().is_empty() {
+            self.kept.extend(&kept);
+            self.save_checkpoint();
+        }
+    }
+
     /// R16: all that the member holds, in memory or on disk, under this roster or from before it.
     pub fn salvage(&self) -> Salvage {
         let mut all = Salvage::from(self.snapshot().clone());

@@ -10,7 +10,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use stillframe_config::keys::random;
 
-use super::format::{Header, Identity, Recovered, Unreadable, recover_beside};
+use super::format::{Header, Identity, Recovered, Unreadable, recover_beside, remains};
 use super::receipt::Receipt;
 use super::tail::Tail;
 
@@ -31,8 +31,8 @@ pub struct Locked {
 /// What a folder has for a log.
 pub enum Held {
     Nothing,
-    /// With the cause.
-    Damaged(String),
+    /// With the cause, and the intact records before the damage.
+    Damaged(String, Vec<Vec<u8>>),
     Whole(Recovered),
 }
 
@@ -83,7 +83,10 @@ impl Locked {
                 check_identity(found.header.identity, identity, &self.path)?;
                 // A sector that was being written when the power went may be unreadable.
                 let is_whole = found.confirmed.is_some();
-                Ok(read_error.filter(|_| !is_whole).map_or(Held::Whole(found), Held::Damaged))
+                Ok(match read_error.filter(|_| !is_whole) {
+                    Some(cause) => Held::Damaged(cause, found.records),
+                    None => Held::Whole(found),
+                })
             }
             Err(cause @ Unreadable::Version(_)) => {
                 bail!("cannot use {shown}: {cause}: run the version that wrote it, or a newer one")
@@ -92,7 +95,7 @@ impl Locked {
                 if let Unreadable::Damaged { identity: found, .. } = cause {
                     check_identity(found, identity, &self.path)?;
                 }
-                Ok(Held::Damaged(read_error.unwrap_or(cause.to_string())))
+                Ok(Held::Damaged(read_error.unwrap_or(cause.to_string()), remains(&bytes)))
             }
         }
     }

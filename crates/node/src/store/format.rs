@@ -221,6 +221,21 @@ pub fn recover(file: &[u8]) -> Result<Recovered, Unreadable> {
 
 /// Reads a whole log. A receipt that is garbled, or is for another log, says nothing.
 pub fn recover_beside(file: &[u8], receipt: &[u8]) -> Result<Recovered, Unreadable> {
+    match read_to_first_fault(file, receipt)? {
+        (found, true) => Ok(found),
+        (Recovered { header, end, .. }, false) => {
+            Err(Unreadable::Damaged { identity: header.identity, offset: end })
+        }
+    }
+}
+
+/// The intact records that a damaged log begins with. No vote may rest on them.
+pub(super) fn remains(file: &[u8]) -> Vec<Vec<u8>> {
+    read_to_first_fault(file, &[]).map_or(Vec::new(), |(found, _)| found.records)
+}
+
+/// Also says whether that is all that was synced.
+fn read_to_first_fault(file: &[u8], receipt: &[u8]) -> Result<(Recovered, bool), Unreadable> {
     let (version, header) = Header::decode(file).ok_or(Unreadable::Header)?;
     let layout = match version {
         VERSION | GAPLESS_VERSION => Layout::STAMPED,
@@ -263,10 +278,9 @@ pub fn recover_beside(file: &[u8], receipt: &[u8]) -> Result<Recovered, Unreadab
         }
         false => header.is_torn(bytes, start, layout),
     };
-    if groups.is_empty() || receipt.is_some_and(|it| it > end as u64) || !is_tail_harmless() {
-        return Err(Unreadable::Damaged { identity: header.identity, offset: end });
-    }
-    Ok(Recovered { version, header, records, end, has_torn_tail, confirmed })
+    let is_damaged =
+        groups.is_empty() || receipt.is_some_and(|it| it > end as u64) || !is_tail_harmless();
+    Ok((Recovered { version, header, records, end, has_torn_tail, confirmed }, !is_damaged))
 }
 
 fn is_blank(bytes: &[u8]) -> bool {

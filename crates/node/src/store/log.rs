@@ -18,8 +18,8 @@ pub struct Log {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Found {
     Records(Vec<Vec<u8>>),
-    /// The log was set aside, and a new one begun.
-    Damage,
+    /// The log was set aside, and a new one begun. These are its records before the damage.
+    Damage(Vec<Vec<u8>>),
 }
 
 impl Log {
@@ -45,14 +45,14 @@ impl Log {
             Held::Nothing => {
                 return Ok((Self::create(folder, identity, &[])?, Found::Records(Vec::new())));
             }
-            Held::Damaged(cause) => {
+            Held::Damaged(cause, remains) => {
                 let damage = format!("{} is damaged: {cause}", folder.log().display());
                 let name = folder.set_aside().with_context(|| damage.clone())?;
                 tracing::error!(
                     "{damage}. It is set aside as {name}, and this node will repair itself from \
                      its peers. Check the disk"
                 );
-                return Ok((Self::create(folder, identity, &[])?, Found::Damage));
+                return Ok((Self::create(folder, identity, &[])?, Found::Damage(remains)));
             }
         };
         if found.has_torn_tail {

@@ -216,7 +216,10 @@ fn a_lost_sector_or_end_of_the_last_synced_group_is_damage() {
             let (folder, mut bytes, _) = written(&groups);
             bytes[sector * SECTOR_BYTES..].iter_mut().take(lost_bytes).for_each(|byte| *byte = 0);
             fs::write(folder.path().join("log"), bytes).unwrap();
-            assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Damage, "sector {sector}");
+            assert!(
+                matches!(open(folder.path(), IDENTITY).unwrap().1, Found::Damage(_)),
+                "sector {sector}"
+            );
         }
     }
 }
@@ -293,7 +296,7 @@ fn a_damaged_log_is_set_aside_for_good() {
     let (folder, mut bytes, _) = written(&[vec![vec![1; 50]], vec![vec![2; 50]]]);
     bytes[140] ^= 1;
     fs::write(folder.path().join("log"), &bytes).unwrap();
-    assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Damage);
+    assert!(matches!(open(folder.path(), IDENTITY).unwrap().1, Found::Damage(_)));
     assert_eq!(fs::read(folder.path().join("log.damaged")).unwrap(), bytes);
     assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Records(vec![]));
 }
@@ -304,7 +307,7 @@ fn a_kept_log_is_never_replaced_or_kept_twice() {
     let read = |name| fs::read(folder.path().join(name)).unwrap();
     for damaged in ["first", "second"] {
         fs::write(folder.path().join("log"), damaged).unwrap();
-        assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Damage);
+        assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Damage(vec![]));
     }
     for _ in 0..2 {
         open(folder.path(), IDENTITY).unwrap().0.keep_unusable().unwrap();
