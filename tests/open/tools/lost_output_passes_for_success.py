@@ -2,7 +2,7 @@
 """`roster show` and `--dry-run` exit 0 although their output, which is all that they do, could not be written.
 
 Their output goes to a full disk. Expected: exit 1, as from `scan` and `roster salvage`. Got: exit 0, with no word.
-Cause: they print by `say!`, which is for commands that act. CONTROL=1 sends it to /dev/null.
+Cause: `show` drops the error, and `--dry-run` prints by `say!`, which is for commands that act. CONTROL=1 sends it to /dev/null.
 """
 
 from lib import *
