@@ -74,6 +74,10 @@ class Agent:
                 # Something opened since the scan: a rival, or a request that was given up on.
                 if refusal.code not in STAMP_REFUSALS or await self._has_rival():
                     raise
+            except stillframe.Unavailable as error:
+                # The earlier agent wrote while the opening was on its way, maybe a new claim.
+                if error.code != "stale_ticket":
+                    raise
 
     async def run(self) -> None:
         """Ends only if the node refuses a request, as it does once another agent has opened."""

@@ -7,7 +7,9 @@
 **Fix.** An update holds its fence while it waits, and uses it up only when it is saved. If it fails, the next may take the same fence. The failed one is ahead of that in the
 queue, so it cannot undo it. Step 0 of a stamp is freed in the same way.
 
-**Test.** `an_update_that_fails_leaves_its_number_to_the_next`.
+Freeing the fence proved wrong: see [bug-fence-serves-twice.md](bug-fence-serves-twice.md).
+
+**Test.** `an_opening_that_fails_leaves_its_number_to_the_next`, and the one named there.
 
 **Cost.** None.
 

@@ -64,11 +64,13 @@ def test_a_fence_refuses_an_older_request(node: stillframe.Client) -> None:
 
 def test_stamps_order_updates_that_overlap(node: stillframe.Client) -> None:
     writer = node.update("first", stamp=(0, 0)).seq
-    steps = random.sample(range(200), 200)
+    steps = random.sample(range(1, 201), 200)
     with ThreadPoolExecutor(20) as pool:
         list(pool.map(lambda step: node.update(str(step), stamp=(writer, step)), steps))
     ack, view = node.update_then_scan("late", stamp=(writer, 7))
-    assert (ack.superseded, view.slots[0].value) == (True, b"199")
+    assert (ack.superseded, view.slots[0].value) == (True, b"200")
+    with pytest.raises(Refused, match="in use"):
+        node.update("another program's opening", stamp=(writer, 0))
     with pytest.raises(Refused, match="taken over"):
         node.update("old writer", stamp=(0, 1000))
 

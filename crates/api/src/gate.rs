@@ -36,7 +36,8 @@ pub(crate) struct Gate {
     handle: Handle,
     pub tickets: Tickets,
     fences: Fences,
-    /// A stamped update holds this until it is queued, and an opening until it is answered.
+    /// A stamped update holds this until it is queued, and an opening until it is answered. One that
+    /// needs a scan lets go meanwhile, or a stream of refusals would hold up the slot's writer.
     stamps: Mutex<Stamps>,
     /// Held until an update is queued, so that the queue's order is the ranks' order.
     queued: Mutex<Queued>,
@@ -47,8 +48,11 @@ pub(crate) struct Gate {
 
 #[derive(Default)]
 struct Queued {
+    /// Of the updates whose own value was queued.
     highest: Position,
     highest_unstamped: Position,
+    /// Also of overtaken steps, if they had a ticket.
+    highest_stamped: Position,
     value: Bytes,
     /// The value's digest, once it has been queued again.
     repeated: Arc<OnceLock<Digest>>,
@@ -98,19 +102,23 @@ impl Gate {
             Some(stamp) => Some((stamp, self.stamps.lock().await)),
             None => None,
         };
-        let is_plain = stamp.as_ref().is_none_or(|(stamp, stamps)| match stamps.judge(*stamp) {
-            Verdict::Newest => true,
-            verdict => verdict == Verdict::Overtaken && !stamp.opens(),
+        let is_plain = stamp.as_ref().is_none_or(|(stamp, stamps)| {
+            matches!(stamps.judge(*stamp), Verdict::Newest | Verdict::Overtaken)
         });
         let newest = Arc::clone(&self.handle.newest().borrow().snapshot);
         if !is_plain || self.within(rank, &newest).is_err() {
+            let before = stamp.take().map(|(stamp, stamps)| (stamp, stamps.reached()));
             // The node may know less than its client, or more than still holds.
             let fresh = self.scan().await?;
             self.within(rank, &fresh)?;
-            if let Some((stamp, stamps)) = &mut stamp {
-                stamps.observe(self.seq_in(&fresh));
-                self.check_writer(*stamp, stamps, self.seq_in(&fresh)).await?;
+            if let Some((own, reached)) = before {
+                stamp = Some((own, self.check_writer(own, reached, self.seq_in(&fresh)).await?));
             }
+        }
+        let is_used = rank.fence.is_some_and(|fence| self.fences.check(fence).is_err());
+        if is_used && self.fences.is_stuck_in(newest.round()) {
+            // This update will be refused, and the next scan must show a fence that is free.
+            self.save_again().await?;
         }
         Ok(Admitted { gate: self, position, fence: rank.fence, stamp })
     }
@@ -142,14 +150,26 @@ impl Gate {
         }
     }
 
-    async fn check_writer(&self, stamp: Stamp, stamps: &Stamps, seq: Seq) -> Result<(), Failure> {
-        let writer = stamp.writer;
+    /// `seq` is of a scan that began once the slot had had seq `reached`.
+    async fn check_writer(
+        &self,
+        stamp: Stamp,
+        reached: Seq,
+        mut seq: Seq,
+    ) -> Result<MutexGuard<'_, Stamps>, Failure> {
+        let (writer, mut stamps) = (stamp.writer, self.stamps.lock().await);
+        if seq < reached.min(stamps.reached()) {
+            // The seq has gone back, but a program may have opened since that scan.
+            seq = self.seq_in(&*self.scan().await?);
+            stamps.observe(seq);
+        }
         match stamps.judge(stamp) {
-            Verdict::Newest | Verdict::Overtaken => Ok(()),
+            Verdict::Newest | Verdict::Overtaken => Ok(stamps),
             Verdict::Replaced(other) => Err(fenced(format!(
                 "writer {other} has taken over from writer {writer}: another program writes this slot"
             ))),
             Verdict::Ambiguous => {
+                drop(stamps);
                 // The other steps may all have failed, and the next scan must show another seq.
                 if seq == writer {
                     self.save_again().await?;
@@ -179,19 +199,30 @@ impl<'a> Admitted<'a> {
         let Self { gate, position, fence, mut stamp } = self;
         let mut queued = gate.queued.lock().await;
         // An update with no ticket counts as begun now.
+        let has_ticket = position.is_some();
         let position = position.unwrap_or_else(|| gate.tickets.next());
         if position == queued.highest && value != queued.value {
             return Err(fenced("another update has used this ticket: take one for each".into()));
         }
-        let take = |fence| {
-            gate.fences.take(fence).map_err(|highest| {
+        if let Some(fence) = fence {
+            gate.fences.check(fence).map_err(|highest| {
                 fenced(format!(
                     "the node has taken an update with fence {highest}, so this one's {fence} is \
                      out of date: scan, and use the new view's round"
                 ))
-            })
+            })?;
+        }
+        // A late opening may have been given up on. An update that only an overtaken step has
+        // passed can neither follow that step nor give way to an older value.
+        let cannot_give_way = match &stamp {
+            Some((stamp, _)) => stamp.opens(),
+            None => position > queued.highest,
         };
-        let fence = fence.map(take).transpose()?;
+        if cannot_give_way && position < queued.highest_stamped {
+            let message = "a stamped update that was begun later has arrived first: try again \
+                           with a new ticket, and scan first if this one opens";
+            return Err(Failure::new(StatusCode::CONFLICT, "stale_ticket", message));
+        }
         // Among stamped updates, the stamps decide.
         let is_overtaken = match &stamp {
             Some((stamp, stamps)) => {
@@ -204,11 +235,18 @@ impl<'a> Admitted<'a> {
         } else {
             let pending = gate.handle.update(value.clone()).await?;
             (queued.value, queued.repeated) = (value, Arc::default());
+            queued.highest = queued.highest.max(position);
             (pending, Some(queued.repeated.clone()))
         };
-        queued.highest = queued.highest.max(position);
+        let fence = fence.map(|fence| gate.fences.take(fence));
         match &mut stamp {
-            Some((stamp, stamps)) => stamps.take(*stamp),
+            Some((stamp, stamps)) => {
+                stamps.take(*stamp);
+                // An overtaken step is known to be older than its arrival.
+                if has_ticket || !is_overtaken {
+                    queued.highest_stamped = queued.highest_stamped.max(position);
+                }
+            }
             None => queued.highest_unstamped = queued.highest_unstamped.max(position),
         }
         let opening = stamp.filter(|(stamp, _)| stamp.opens());
@@ -222,7 +260,7 @@ impl Passed<'_> {
         let mut saved = pending.answer().await?;
         gate.note_fresh(&saved.snapshot);
         if let Some(fence) = fence {
-            fence.use_up();
+            fence.saved();
         }
         // The core takes a repeat for a newer update, but a value does not supersede itself.
         let held = || saved.snapshot.slots().nth(gate.handle.slot().into())?.2.map(digest);

@@ -70,8 +70,7 @@ impl Stamps {
         if stamp > self.highest || (stamp == self.highest && stamp.opens()) {
             return Verdict::Newest;
         }
-        let is_given = self.opened.is_some_and(|(_, writer)| writer == stamp.writer);
-        if stamp.opens() && !is_given { Verdict::Ambiguous } else { Verdict::Overtaken }
+        if stamp.opens() { Verdict::Ambiguous } else { Verdict::Overtaken }
     }
 
     pub fn take(&mut self, stamp: Stamp) {
@@ -82,6 +81,10 @@ impl Stamps {
     pub fn open(&mut self, stamp: Stamp, writer: Seq) {
         self.opened = Some((stamp.writer, writer));
         self.reach(writer);
+    }
+
+    pub fn reached(&self) -> Seq {
+        self.reached
     }
 
     pub fn reach(&mut self, seq: Seq) {

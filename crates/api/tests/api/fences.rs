@@ -10,6 +10,7 @@ use stillframe_core::Snapshot;
 
 use crate::fixture::{Served, ask, healthy, send};
 use crate::snapshots::{after, refilled};
+use crate::tickets::ticket;
 
 /// A view in which the round and every seq are `number`.
 fn nth(node: &Served, number: u64) -> Arc<Snapshot> {
@@ -64,10 +65,22 @@ async fn drive<T>(
     (outcome, queued)
 }
 
-/// Sends `value`, and expects the driver to be given `queued`.
+/// Sends `value`, and expects the driver to be given `queued`, once, and no scan.
 async fn save(node: &mut Served, client: Client, value: &'static str, queued: &str) -> Ack {
-    let (ack, values) = drive(node, &mut 9, client.update(value)).await;
-    assert!(!values.is_empty() && values.iter().all(|it| it == queued), "{values:?}");
+    let driver = async {
+        let (request, value) = node.next_update().await;
+        assert_eq!(value, queued);
+        node.inbox.updated(request, 9, false, ninth(node));
+    };
+    let (ack, ()) = tokio::join!(client.update(value), driver);
+    assert!(node.inbox.try_recv().is_none());
+    ack.unwrap()
+}
+
+/// Sends an opening, and expects it to be saved at seqs 10 and 11.
+async fn open(node: &mut Served, client: Client, value: &'static str) -> Ack {
+    let (ack, queued) = drive(node, &mut 9, client.update(value)).await;
+    assert_eq!(queued, [value; 2]);
     ack.unwrap()
 }
 
@@ -97,7 +110,7 @@ fn assert_fenced<T: std::fmt::Debug>(outcome: Result<T, Error>) {
 async fn a_fence_must_rise_and_binds_only_updates_that_carry_one() {
     let mut node = in_round_nine().await;
     let client = node.client.clone();
-    for taken in [client.fenced(8), client.clone(), client.stamped(9, 0), client.fenced(9)] {
+    for taken in [client.fenced(8), client.clone(), client.stamped(9, 1), client.fenced(9)] {
         save(&mut node, taken, "new", "new").await;
         assert_fenced(client.fenced(7).update("old").await);
         assert_fenced(client.fenced(8).update_then_scan("old").await);
@@ -115,7 +128,7 @@ async fn a_number_that_no_scan_has_shown_shuts_nothing_out() {
     }
     save(&mut node, client.fenced(9), "fenced", "fenced").await;
     save(&mut node, client.stamped(8, u64::MAX), "last step", "last step").await;
-    save(&mut node, client.stamped(9, 0), "next writer", "next writer").await;
+    open(&mut node, client.stamped(9, 0), "next writer").await;
 }
 
 #[tokio::test]
@@ -148,7 +161,7 @@ async fn an_overtaken_step_is_superseded_and_only_an_earlier_writer_is_refused()
     save(&mut node, client.clone(), "unstamped", "unstamped").await;
     assert!(save(&mut node, client.stamped(8, 1), "old", "unstamped").await.superseded);
 
-    assert!(!save(&mut node, client.stamped(9, 0), "next", "next").await.superseded);
+    assert!(!open(&mut node, client.stamped(9, 0), "next").await.superseded);
     refuse(&mut node, 11, client.stamped(8, 11), "fenced").await;
     let (scanner, view) = (client.stamped(8, 12).scanner(), nth(&node, 11));
     assert_fenced(node.showing(&view, scanner.update_then_scan("old")).await);
@@ -174,14 +187,50 @@ async fn a_restarted_node_refuses_what_its_last_process_may_have_overruled() {
 }
 
 #[tokio::test]
-async fn an_update_that_fails_leaves_its_number_to_the_next() {
+async fn an_opening_that_fails_leaves_its_number_to_the_next() {
+    let mut node = in_round_nine().await;
+    let next = node.client.stamped(9, 0);
+    abandon(&mut node, "stamp=9.0").await;
+    assert!(!open(&mut node, next.clone(), "next").await.superseded);
+    refuse(&mut node, 11, next, "fenced").await;
+}
+
+#[tokio::test]
+async fn the_fence_of_a_failed_update_serves_no_other_and_the_next_scan_shows_a_free_one() {
+    for is_saved in [false, true] {
+        let mut node = in_round_nine().await;
+        let (client, mut seq) = (node.client.clone(), 9 + u64::from(is_saved));
+        abandon(&mut node, "fence=9").await;
+        let (outcome, queued) = drive(&mut node, &mut seq, client.fenced(9).update("late")).await;
+        assert_fenced(outcome);
+        assert_eq!((seq, queued), (10, vec!["abandoned".into(); usize::from(!is_saved)]));
+        let (ack, queued) = drive(&mut node, &mut seq, client.fenced(10).update("next")).await;
+        assert_eq!((ack.unwrap().superseded, queued), (false, vec!["next".into()]));
+    }
+}
+
+#[tokio::test]
+async fn an_opening_that_a_later_step_has_passed_has_no_effect() {
+    let mut node = in_round_nine().await;
+    let (client, address) = (node.client.clone(), node.address);
+    let head = format!("PUT /v1/slot?stamp=9.0&ticket={}", ticket(&node).await);
+    save(&mut node, client.stamped(8, 1), "sale", "sale").await;
+    let ((status, problem), queued) = drive(&mut node, &mut 10, ask(address, &head, b"late")).await;
+    assert_eq!((status, problem["error"].as_str(), queued), (409, Some("stale_ticket"), vec![]));
+    assert!(!save(&mut node, client.stamped(8, 2), "goes on", "goes on").await.superseded);
+    assert!(!open(&mut node, client.stamped(9, 0), "in time").await.superseded);
+}
+
+#[tokio::test]
+async fn a_stamp_that_waits_for_its_refusal_holds_up_no_other() {
     let mut node = in_round_nine().await;
     let client = node.client.clone();
-    for (query, next) in [("fence=9", client.fenced(9)), ("stamp=9.0", client.stamped(9, 0))] {
-        abandon(&mut node, query).await;
-        assert!(!save(&mut node, next.clone(), "next", "next").await.superseded);
-        refuse(&mut node, 11, next, "fenced").await;
-    }
+    save(&mut node, client.stamped(9, 1), "successor", "successor").await;
+    let replaced = tokio::spawn(ask(node.address, "PUT /v1/slot?stamp=8.1", b"replaced"));
+    let scan = node.next_scan().await;
+    save(&mut node, client.stamped(9, 2), "goes on", "goes on").await;
+    node.inbox.scanned(scan, nth(&node, 10));
+    assert_eq!(replaced.await.unwrap().0, 409);
 }
 
 #[tokio::test]
@@ -219,15 +268,12 @@ async fn the_next_program_shuts_out_one_that_saved_only_its_opening() {
 }
 
 #[tokio::test]
-async fn a_writer_may_count_from_0_and_have_that_step_overtaken() {
+async fn an_opening_that_scanned_a_running_writers_number_is_refused() {
     let mut node = in_round_nine().await;
     let client = node.client.clone();
-    let writer = save(&mut node, client.stamped(9, 0), "opening", "opening").await.seq;
-    for step in [1, 0] {
-        let stamped = client.stamped(writer, step);
-        let (ack, queued) = drive(&mut node, &mut 12, stamped.update(step.to_string())).await;
-        assert_eq!((ack.unwrap().superseded, &queued[0][..]), (step == 0, &b"1"[..]));
-    }
+    let writer = open(&mut node, client.stamped(9, 0), "first").await.seq;
+    drive(&mut node, &mut 11, client.stamped(writer, 1).update("step")).await.0.unwrap();
+    refuse(&mut node, 12, client.stamped(writer, 0), "fenced").await;
 }
 
 #[tokio::test]
