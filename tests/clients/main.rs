@@ -7,6 +7,7 @@ mod commands;
 mod crowds;
 mod floods;
 mod guarded;
+mod proxies;
 mod tokens;
 mod verify;
 

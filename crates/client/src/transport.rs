@@ -8,7 +8,8 @@ use futures_util::future::select_all;
 use http::uri::{Authority, Scheme};
 use http::{Request, Response, Uri};
 use http_body_util::Full;
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
+use hyper::client::conn::TrySendError;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -27,6 +28,7 @@ use crate::error::{Error, causes};
 use crate::wire::pem_in;
 
 type Sender = SendRequest<Full<Bytes>>;
+type SendFailure = TrySendError<Request<Full<Bytes>>>;
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// Lets a node send several whole views of 600 slots before it hears back.
@@ -39,6 +41,8 @@ const PING_GAP: Duration = Duration::from_secs(10);
 const SILENCE_MIN: Duration = Duration::from_secs(1);
 const DIAL_GAP: Duration = Duration::from_millis(50);
 const DIALS_MAX: u32 = 16;
+/// How many connections in a row may turn a request away.
+const TRIES_MAX: u32 = 32;
 
 const ADVICE: &str = "check that the node is running, that the URL has its client port and the \
     right one of http and https, and that any proxy there speaks HTTP/2, as nginx does with `http2`";
@@ -87,13 +91,45 @@ impl Transport {
         &self.origin
     }
 
-    /// Fails with [`Error::Unreachable`] only if the node cannot have seen the request.
+    /// Fails with [`Error::Unreachable`] only if the request has had no effect. One that a closing
+    /// connection turns away goes on the next: a proxy ends each after so many requests.
     pub async fn send(
         &self,
         request: Request<Full<Bytes>>,
         deadline: Instant,
     ) -> Result<Response<Incoming>, Error> {
-        let unreachable = |cause| Error::Unreachable { url: self.origin.clone(), cause };
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let (answer, sent) = self.send_once(request.clone(), deadline).await?;
+            let failure = match answer {
+                Ok(response) => return Ok(response),
+                Err(failure) => failure,
+            };
+            let cause = causes(failure.error());
+            if !is_turned_away(&request, &failure) {
+                let origin = &self.origin;
+                return Err(Error::Broken(format!(
+                    "the connection to {origin} failed ({cause}): {ADVICE}"
+                )));
+            }
+            if tries == TRIES_MAX {
+                return Err(self.unreachable(format!("{cause}: {ADVICE}")));
+            }
+            // It may not know yet that it is closed. Calls that it has taken go on.
+            let Ok(mut connection) = timeout_at(deadline, self.connection.lock()).await else {
+                return Err(self.unreachable(cause));
+            };
+            connection.take_if(|(_, made)| *made <= sent);
+        }
+    }
+
+    /// What the connection said, and when it was given the request.
+    async fn send_once(
+        &self,
+        request: Request<Full<Bytes>>,
+        deadline: Instant,
+    ) -> Result<(Result<Response<Incoming>, SendFailure>, Instant), Error> {
         let begin = async {
             // A task that has used up its turn would otherwise yield before it joins the queue.
             let mut connection = tokio::task::unconstrained(self.connection.lock()).await;
@@ -106,8 +142,8 @@ impl Transport {
         };
         let (response, sent) = timeout_at(deadline, begin)
             .await
-            .map_err(|_| unreachable("it did not accept a connection in time".into()))?
-            .map_err(|failure| unreachable(causes(&*failure)))?;
+            .map_err(|_| self.unreachable("it did not accept a connection in time".into()))?
+            .map_err(|failure| self.unreachable(causes(&*failure)))?;
         let Ok(answer) = timeout_at(deadline, response).await else {
             // Calls that are still on it go on. If it is locked, the next to fail gives it up.
             if deadline >= sent + SILENCE_MIN
@@ -117,17 +153,11 @@ impl Transport {
             }
             return Err(self.timed_out());
         };
-        match answer {
-            Ok(response) => Ok(response),
-            Err(unsent) if unsent.message().is_some() => {
-                Err(unreachable(format!("{}: {ADVICE}", causes(unsent.error()))))
-            }
-            Err(failure) => Err(Error::Broken(format!(
-                "the connection to {} failed ({}): {ADVICE}",
-                self.origin,
-                causes(failure.error())
-            ))),
-        }
+        Ok((answer, sent))
+    }
+
+    fn unreachable(&self, cause: String) -> Error {
+        Error::Unreachable { url: self.origin.clone(), cause }
     }
 
     pub fn timed_out(&self) -> Error {
@@ -145,6 +175,19 @@ impl Transport {
             None => handshake(stream).await,
         }
     }
+}
+
+/// Whether `request` has surely had no effect, because its connection was closing.
+fn is_turned_away(request: &Request<Full<Bytes>>, failure: &SendFailure) -> bool {
+    let error = failure.error();
+    let frame = std::error::Error::source(error).and_then(|it| it.downcast_ref::<h2::Error>());
+    let is_gone = error.is_canceled() || frame.is_some_and(|it| it.is_go_away() && it.is_remote());
+    // hyper says the same of a request whose head has left and whose body never will. An update to
+    // the empty value needs no more than its head.
+    let head_has_no_effect = !request.body().is_end_stream()
+        || request.method().is_safe()
+        || request.uri().path() == "/v1/ticket";
+    failure.message().is_some() || is_gone && head_has_no_effect
 }
 
 /// A node whose port is flooded drops some attempts unseen, and TCP repeats one only after a second.
