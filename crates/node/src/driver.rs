@@ -63,6 +63,9 @@ pub struct Driver<P> {
 impl<P: Machine> Driver<P> {
     /// Call this before any peer is met, so that it is told what the disk says.
     pub fn start(&mut self) -> Result<()> {
+        // This brings the driver to the core's roster, under which the proofs must be given.
+        self.carry_out()?;
+        self.remind_of_evidence(self.epoch.elapsed(), &[]);
         self.carry_out()
     }
 

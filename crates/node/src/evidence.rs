@@ -1,4 +1,4 @@
-//! Keeps proofs of equivocation through restarts and changes of roster, which the core does not.
+//! Keeps proofs of equivocation through restarts, which the core does not.
 
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::path::Path;

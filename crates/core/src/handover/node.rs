@@ -6,6 +6,8 @@ use stillframe_kernel::{Contents, Entrance, Nonce};
 
 use crate::context::Context;
 use crate::lattice::{Certificate, View, Warrant};
+use crate::message::Proof;
+use crate::spread::Evidence;
 use crate::{Node, Roster};
 
 /// A hand-over with its values.
@@ -52,7 +54,7 @@ impl Node {
     }
 
     /// The node that this process goes on with under `roster` (H3). It takes on the clients of this
-    /// one, and what that has learnt of the network.
+    /// one, and what that has learnt of the network and of liars.
     pub(super) fn succeed(&mut self, roster: Arc<Roster>, entrance: &Entrance) -> Self {
         let cx = &mut self.base.cx;
         let kernel = self.base.kernel.succeed(roster.clone(), entrance, Nonce::draw(&mut cx.rng));
@@ -61,6 +63,8 @@ impl Node {
         next.base.pace = self.base.pace.clone();
         next.base.pace.round_at = cx.now;
         next.base.set_hidden(self.base.hidden().clone());
+        let proofs = self.base.peers.equivocations.values().copied().map(Proof::Equivocation);
+        Evidence::recall(&mut next.base, proofs);
         next.board.notices().trips = self.base.pace.trips;
         self.board.successor.get_or_init(|| next.board.clone());
         next

@@ -6,7 +6,7 @@ use super::Relay;
 use crate::base::Base;
 use crate::members::Members;
 use crate::message::{Convicted, Proof};
-use crate::{Message, NodeId, Output, Time};
+use crate::{Message, NodeId, Output, Roster, Time};
 
 const PROOFS_PER_MESSAGE_MAX: usize = 64;
 
@@ -22,12 +22,25 @@ pub(crate) struct Evidence {
 }
 
 impl Evidence {
-    pub fn handle_proofs(&mut self, base: &Base, from: NodeId, proofs: Vec<Proof>) {
+    pub fn handle_proofs(&mut self, base: &mut Base, from: NodeId, proofs: Vec<Proof>) {
+        if from == base.cx.me {
+            return Self::recall(base, proofs);
+        }
         let place = self.unchecked.entry(from).or_default();
         place.extend(
             proofs.into_iter().take(PROOFS_PER_MESSAGE_MAX).filter(|it| !base.peers.has(it)),
         );
         place.truncate(base.cx.cap(4 * PROOFS_PER_MESSAGE_MAX, 1));
+    }
+
+    /// Takes in at once those of this site's own proofs that hold under this roster. While one waited
+    /// its turn, the node would take that key's entries.
+    pub fn recall(base: &mut Base, proofs: impl IntoIterator<Item = Proof>) {
+        for proof in proofs {
+            if holds(&proof, &base.cx.roster) {
+                base.peers.convict(proof);
+            }
+        }
     }
 
     /// Those whose shares are said to be bad. A collector leaves them out if it can do without them.
@@ -100,15 +113,18 @@ impl Evidence {
         let Some(proof) = self.unchecked.get_mut(&peer).and_then(VecDeque::pop_front) else {
             return;
         };
-        let is_valid = match &proof {
-            Proof::Equivocation(pair) => pair.is_valid(&base.cx.roster),
-            Proof::BadShare(share) => share.convicts(&base.cx.roster),
-        };
-        if is_valid {
+        if holds(&proof, &base.cx.roster) {
             base.peers.convict(proof);
         } else {
             self.unchecked.remove(&peer);
             base.ban(peer);
         }
+    }
+}
+
+fn holds(proof: &Proof, roster: &Roster) -> bool {
+    match proof {
+        Proof::Equivocation(pair) => pair.is_valid(roster),
+        Proof::BadShare(share) => share.convicts(roster),
     }
 }

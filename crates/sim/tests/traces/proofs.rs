@@ -81,6 +81,25 @@ fn a_proof_holds_under_later_rosters_whatever_its_seq() {
 }
 
 #[test]
+fn a_node_enters_a_roster_with_the_proofs_that_hold_under_it() {
+    let (mut script, [b, x, y, z]) = cluster();
+    convict(&mut script, b, &[x, y, z]);
+    script.block(Verdict::Drop, |_, _, message| matches!(message.bare(), Message::Proofs(_)));
+    let same = script.sign(&script.roster, &[]).unwrap();
+    let without_it = script.sign(&same, &[Step::Retire(b as NodeId)]).unwrap();
+    for (next, holds) in [(same, true), (without_it, false)] {
+        script.submit(x, &next);
+        script.until("the roster changes", |world| {
+            let has_entered = |pid: &Pid| world.processes[*pid].roster.number() == next.number();
+            let entered = Vec::from_iter([x, y, z].into_iter().filter(has_entered));
+            assert!(entered.iter().all(|pid| marks(world, *pid) == holds));
+            entered.len() == 3
+        });
+        script.wait(ms(1000));
+    }
+}
+
+#[test]
 fn a_bad_share_keeps_no_node_from_the_proof_of_an_equivocation() {
     let (mut script, [b, x, y, z]) = cluster();
     script.cast(&[b], Mode::Silent);
