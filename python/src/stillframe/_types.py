@@ -76,7 +76,10 @@ class Answer(View, frozen=True):
             if held is None or held.id != self.since:
                 raise msgspec.ValidationError("it builds on an unknown view")
             changed = {slot.slot: slot for slot in self.slots}
-            slots = tuple(changed.pop(slot.slot, None) or _unmarked(slot) for slot in held.slots)
+            slots = tuple(
+                changed.pop(slot.slot) if slot.slot in changed else _unmarked(slot)
+                for slot in held.slots
+            )
             if changed:
                 raise msgspec.ValidationError(f"slot {min(changed)} is out of place")
         return View(self.round, self.id, slots, self.proof, self.retired)
