@@ -104,7 +104,7 @@ class Agent:
             if period > self._horizon() or not self.fleet.fits(self.slot, claim, held):
                 return False
             # If the new date turns out to be wrong, the old claim must not go with it.
-            if period > self.sold.period + PERIODS_AHEAD_MAX and self.sold.kw:
+            if period > self.sold.period and self.sold.kw:
                 self._shelve()
             # Telemetry carries the claim from now on, so it may supersede this update.
             self._asked = claim

@@ -18,7 +18,7 @@ PERIODS_AHEAD_MAX = 2
 """The grid takes bids for this period and the next, and a clock may be a period slow."""
 
 SHELVED_MAX = 4
-"""The most claims that a site keeps although their dates look wrong."""
+"""The most earlier claims that a site keeps, in case a later one is misdated."""
 
 SILENT_SECONDS = 2.0
 """A value that has not changed for this long no longer describes its site."""
@@ -50,7 +50,7 @@ class Report(Claim, frozen=True):
     time: float = 0.0
     telemetry: msgspec.Raw = msgspec.Raw(b"null")
     shelved: Annotated[tuple[Claim, ...], msgspec.Meta(max_length=SHELVED_MAX)] = ()
-    """Earlier claims with distant dates, oldest first. Any of its clocks may have been wrong."""
+    """Earlier claims, oldest first. Any of its clocks may have been wrong."""
     opened_at: int = 0
     """The slot's seq when its agent opened, which tells a later agent from an earlier one."""
     retired: tuple[int, int] = (0, 0)

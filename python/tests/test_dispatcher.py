@@ -356,3 +356,12 @@ async def test_a_sale_outlasts_clocks_that_were_fast_and_then_slow(
     await agent.scan()
     await agent.publish()
     await assert_room(await opened(sites[1], now=NOW), NOW, 400)
+
+
+async def test_a_sale_outlasts_a_clock_that_ran_ahead_in_small_steps(sites: Sites) -> None:
+    for period, kw in (NOW, 600), (NOW + 1, 1), (NOW + 3, 1):
+        assert await sells(await opened(sites[0], now=period), period, kw)
+    agent = await opened(sites[0], now=0)
+    await agent.scan()
+    await agent.publish()
+    await assert_room(await opened(sites[1], now=NOW), NOW, 400)

@@ -1,7 +1,7 @@
 //! A connection's life: dialled or accepted, proven, open, closed.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -39,27 +39,33 @@ impl Transport {
             // The answer is for the next attempt, unless there has never been one.
             self.resolver.look_up(&address.host);
             let ips = self.resolver.known(&address.host)?;
-            let ip = ips[self.links[id].misses.checked_rem(ips.len())?];
-            Some(SocketAddr::new(ip, address.port))
+            let missed = &mut self.links[id].missed;
+            missed.retain(|ip| ips.contains(ip));
+            let ip = ips.iter().find(|ip| !missed.contains(ip)).or(missed.first())?;
+            Some(SocketAddr::new(*ip, address.port))
         });
-        if let Some(Err(fault)) = remote.map(|remote| self.connect(id, remote)) {
-            self.miss(id, &fault);
+        if let Some(remote) = remote
+            && let Err(fault) = self.connect(id, remote)
+        {
+            self.miss(id, remote.ip(), &fault);
         }
     }
 
-    /// Whether the peer's host has an address that the link has not tried since it last got through.
-    pub(super) fn has_other_address(&self, id: LinkId) -> bool {
+    /// Whether the peer's host has an address besides `tried` that the link has not missed.
+    pub(super) fn has_other_address(&self, id: LinkId, tried: IpAddr) -> bool {
         let address = self.directory.addresses.get(usize::from(id.peer));
         let ips = address.and_then(|address| self.resolver.known(&address.host));
-        ips.is_some_and(|ips| self.links[id].misses + 1 < ips.len())
+        ips.into_iter().flatten().any(|ip| *ip != tried && !self.links[id].missed.contains(ip))
     }
 
     /// A dial has reached no member.
-    fn miss(&mut self, id: LinkId, fault: &Fault) {
-        let is_still_called = self.links[id].is_called && self.has_other_address(id);
+    fn miss(&mut self, id: LinkId, ip: IpAddr, fault: &Fault) {
+        let is_still_called = self.links[id].is_called && self.has_other_address(id, ip);
         self.fail(id, fault);
         let link = &mut self.links[id];
-        (link.misses, link.is_called) = (link.misses + 1, is_still_called);
+        link.missed.retain(|other| *other != ip);
+        link.missed.push(ip);
+        link.is_called = is_still_called;
         self.links.make_due(id);
     }
 
@@ -191,7 +197,7 @@ impl Transport {
         if let Some(id) = connection.dialled_for.filter(|_| peer.is_some()) {
             let host = &self.directory.addresses[usize::from(id.peer)].host;
             self.resolver.note_worked(host, connection.remote.ip());
-            self.links[id].misses = 0;
+            self.links[id].missed.clear();
             self.choose_writer(id, key);
         }
         Ok(())
@@ -241,7 +247,7 @@ impl Transport {
     pub fn note_met(&mut self, peer: NodeId, is_new_process: bool) {
         if is_new_process {
             self.part_from(peer);
-            LinkId::both(peer).into_iter().for_each(|id| self.links[id].misses = 0);
+            LinkId::both(peer).into_iter().for_each(|id| self.links[id].missed.clear());
         }
         for id in LinkId::both(peer) {
             self.links[id].forget_failures();
@@ -314,7 +320,7 @@ impl Transport {
         link.writer = link.writer.or(link.accepted).or(link.dialled.filter(is_proven));
         let is_agreed = link.discarded_at.take().is_some() || matches!(fault, Fault::Parted);
         if matches!(stage, Stage::Handshake | Stage::Unlisted) {
-            self.miss(id, &fault);
+            self.miss(id, remote.ip(), &fault);
         } else if !(is_agreed && matches!(stage, Stage::Open(_))) {
             // Bulk that waited behind a lost connection is stale, and would clog the next.
             if id.lane == Lane::Bulk && link.writer.is_none() && matches!(stage, Stage::Open(_)) {

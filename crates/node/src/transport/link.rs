@@ -1,6 +1,7 @@
 //! A link is one lane to one peer.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
 use std::time::{Duration, Instant};
 
@@ -50,8 +51,8 @@ pub struct Link {
     pub discarded_at: Option<Instant>,
     pub turn: Turn,
     pub failures: u32,
-    /// Dials in a row that reached no member. Each moves on to the next of the host's addresses.
-    pub misses: usize,
+    /// The addresses at which it has reached no member since it last did, oldest first.
+    pub missed: Vec<IpAddr>,
     pub redial_at: Option<Instant>,
 }
 

@@ -448,4 +448,11 @@ fn a_call_is_answered_past_dead_and_mute_addresses_and_the_one_that_worked_stays
     run_until(&mut ends, |ends| ends[0].heard.links.contains(&(1, true)));
     assert!(mute.accept().is_ok());
     assert_eq!(ends[0].transport.resolver.known(host).unwrap()[0], good.ip());
+
+    // The other lane missed the old first address, and must not go back to it in its new place.
+    let (bulk, transport) = (LinkId { peer: 1, lane: Bulk }, &mut ends[0].transport);
+    transport.links[bulk].missed.push([127, 0, 0, 4].into());
+    transport.call_back(1, Bulk);
+    transport.flush();
+    assert_eq!(transport.connections[transport.links[bulk].dialled.unwrap()].remote, good);
 }

@@ -45,7 +45,9 @@ impl Transport {
         self.listener_is_ready = true;
         let overdue: Vec<_> = (self.connections.iter())
             .filter_map(|(key, connection)| {
-                let has_other = connection.dialled_for.is_some_and(|id| self.has_other_address(id));
+                let has_other = connection
+                    .dialled_for
+                    .is_some_and(|id| self.has_other_address(id, connection.remote.ip()));
                 Some((key, connection.overdue(now, has_other)?))
             })
             .collect();
