@@ -9,3 +9,6 @@
 **Test.** `changes_that_are_signed_at_once_all_reach_the_file`.
 
 **Cost.** The key must be on a file system that has `flock`.
+
+**A second case.** `submit` came to write the file too, and does not know a key that is kept elsewhere. A model tester had it drop a change that was signed meanwhile. Each command now also locks the roster's folder
+(`changes_that_are_signed_with_copies_of_the_key_all_reach_the_file`).

@@ -159,3 +159,17 @@ fn changes_that_are_signed_at_once_all_reach_the_file() {
     let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
     assert_eq!((roster.number(), roster.voters().len()), (6, 4));
 }
+
+#[test]
+fn changes_that_are_signed_with_copies_of_the_key_all_reach_the_file() {
+    let cluster = Cluster::init(10);
+    std::thread::scope(|scope| {
+        for slot in 1..=6 {
+            cluster.copy("operator.key", &format!("{slot}.key"));
+            let mut retire = Command::new(PROGRAM);
+            retire.current_dir(cluster.dir.path()).args(["roster", "retire", &slot.to_string()]);
+            scope.spawn(move || succeed(retire.arg(format!("--operator-key={slot}.key"))));
+        }
+    });
+    assert_eq!(read_roster(&cluster.dir.path().join("roster.toml")).unwrap().number(), 6);
+}

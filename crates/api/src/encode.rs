@@ -50,7 +50,7 @@ impl Preamble {
 pub(crate) struct Chunks {
     format: Format,
     shown: Shown,
-    opening: Vec<u8>,
+    opening: Bytes,
     slots: std::iter::Peekable<std::vec::IntoIter<NodeId>>,
     remaining: usize,
 }
@@ -66,7 +66,7 @@ impl Chunks {
         let listed = shown.slots().filter(|row| !held.is_some_and(|held| held.has(row)));
         let (slots, sizes): (Vec<_>, Vec<_>) =
             listed.map(|row| (row.slot, slot_length(format, row))).unzip();
-        let opening = preamble.map_or(Vec::new(), |it| opening(format, it, slots.len()));
+        let opening = preamble.map_or(Bytes::new(), |it| opening(format, it, slots.len()).into());
         let punctuation = match format {
             Format::Json => slots.len().saturating_sub(1) + JSON_CLOSING.len(),
             Format::Cbor => 0,
@@ -85,8 +85,13 @@ impl Chunks {
         if self.remaining == 0 {
             return None;
         }
+        // That of a salvage can be as large as the log.
+        if self.opening.len() > size.max(1) {
+            self.remaining -= size.max(1);
+            return Some(self.opening.split_to(size.max(1)).to_vec());
+        }
         let mut chunk = Vec::with_capacity(self.remaining.min(size));
-        chunk.append(&mut self.opening);
+        chunk.extend_from_slice(&std::mem::take(&mut self.opening));
         let Self { format, shown, slots, .. } = self;
         while let Some(&slot) = slots.peek() {
             let row = shown.slot(slot);
@@ -179,5 +184,24 @@ fn write_slot(format: Format, out: &mut Vec<u8>, row: Row) {
                 .and_then(|map| row.marks().try_fold(map, |map, mark| map.str(mark)?.bool(true)))
                 .expect(IN_MEMORY);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_preamble_goes_out_in_chunks() {
+        let roster = Roster::stand_in(4, 1).0;
+        let snapshot = std::sync::Arc::new(Snapshot::genesis(&roster));
+        let preamble = Preamble { id: "x".repeat(10_000), ..Preamble::of(&snapshot, &roster) };
+        let all = |size| {
+            let shown = Shown::new(snapshot.clone(), &[]);
+            let mut chunks = Chunks::new(Format::Json, Some(&preamble), shown, None);
+            Vec::from_iter(std::iter::from_fn(|| chunks.next(size)))
+        };
+        assert!(all(1000).iter().all(|chunk| chunk.len() <= 1000));
+        assert_eq!(vec![all(1000).concat()], all(20_000));
     }
 }

@@ -81,7 +81,7 @@ impl Reader {
         let beyond = preamble.proof.as_ref().and_then(|proof| proof.beyond.as_ref());
         let charge = beyond.map(|text| self.account.charge_beyond(text.len()));
         let (length, chunks) = match prepared.get(self.format, &shown) {
-            Some(encoded) if held.is_none() => {
+            Some(encoded) if held.is_none() && beyond.is_none() => {
                 let opening = opening(self.format, preamble, shown.snapshot.values.len());
                 let length = opening.len() + encoded.slots.len();
                 (length, stream::iter([opening.into()]).chain(self.slices(encoded)).left_stream())

@@ -64,14 +64,16 @@ impl Operator {
         self.operator_key.clone().unwrap_or(self.file.roster.with_file_name(OPERATOR_KEY_FILE))
     }
 
-    /// Waits until no other command works with this key. If there is no key, nothing can be signed.
+    /// Waits until no other command works with this key, or on a roster in this folder.
     /// A pipe gives the key to one reader only, so it is not opened here.
-    fn take_turn(&self) -> Result<Option<std::fs::File>> {
-        let key = Some(self.key_path())
-            .filter(|it| it.is_file())
-            .and_then(|it| std::fs::File::open(it).ok());
-        key.iter().try_for_each(std::fs::File::lock).context("cannot lock the operator's key")?;
-        Ok(key)
+    fn take_turn(&self) -> Result<Vec<std::fs::File>> {
+        let key = Some(self.key_path()).filter(|it| it.is_file());
+        let paths = key.into_iter().chain([self.file.roster.with_file_name(".")]);
+        let held = Vec::from_iter(paths.filter_map(|path| std::fs::File::open(path).ok()));
+        held.iter()
+            .try_for_each(std::fs::File::lock)
+            .context("cannot lock the key and the roster")?;
+        Ok(held)
     }
 }
 
