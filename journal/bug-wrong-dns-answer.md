@@ -4,8 +4,10 @@
 
 **Cause.** Any answer replaced a name's addresses, in memory and in `data/addresses`.
 
-**Fix.** The first address of a name is the one that last worked, and no answer removes it. It goes once another has worked. The file's format is the same.
+**Fix.** No answer removes the address that last worked. It goes once another has worked. The file's format is the same.
 
 **Test.** `no_answer_erases_the_address_that_worked`.
 
-**Cost.** The first dial to a member that has moved goes to its old address, for up to 2 s.
+**Cost.** After each new wrong answer, the first dial goes to the wrong address, for up to 2 s.
+
+**Dropped.** The first fix always dialled the address that had worked first. A site that had moved was then reached too late for its test of NAT, and took itself for hidden. A new answer that lacks that address now goes before it.

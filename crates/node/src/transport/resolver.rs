@@ -16,10 +16,31 @@ const LOOKUPS_MAX: usize = 64;
 
 type Answer = (String, io::Result<Vec<IpAddr>>);
 
+#[derive(Default)]
 struct Name {
-    /// The address that last worked, which no answer erases, and then the last answer that had any.
+    /// The last answer that had any.
+    answer: Vec<IpAddr>,
+    /// The address that last worked, or else the first that was known. No answer erases it.
+    worked: Option<IpAddr>,
+    /// Both, the likeliest first.
     ips: Vec<IpAddr>,
     is_asked: bool,
+}
+
+impl Name {
+    fn saved(ips: Vec<IpAddr>) -> Self {
+        Self { worked: ips.first().copied(), ips, ..Self::default() }
+    }
+
+    /// A new answer that lacks the address that worked most likely tells of a move.
+    fn take_answer(&mut self, answer: Vec<IpAddr>) {
+        let worked = *self.worked.get_or_insert(answer[0]);
+        let is_likeliest =
+            answer.contains(&worked) || (answer == self.answer && self.ips[0] == worked);
+        self.ips = answer.iter().copied().filter(|ip| *ip != worked).collect();
+        self.ips.insert(if is_likeliest { 0 } else { self.ips.len() }, worked);
+        self.answer = answer;
+    }
 }
 
 pub struct Resolver {
@@ -29,7 +50,7 @@ pub struct Resolver {
     sender: Sender<Answer>,
     answers: Receiver<Answer>,
     waker: Waker,
-    /// Has a line for each name: the name, then its addresses.
+    /// Has a line for each name: the name, the address that worked, and any others.
     file: PathBuf,
     /// What the file said of the names that have yet to be asked for.
     saved: BTreeMap<String, Vec<IpAddr>>,
@@ -66,17 +87,15 @@ impl Resolver {
 
     /// A member has proved its key at `ip`. The next answer drops the one before, if it has gone.
     pub fn note_worked(&mut self, host: &str, ip: IpAddr) {
-        let Some(name) = self.names.get_mut(host).filter(|it| it.ips.first() != Some(&ip)) else {
-            return;
-        };
+        let Some(name) = self.names.get_mut(host) else { return };
         name.ips.retain(|other| *other != ip);
         name.ips.insert(0, ip);
-        self.is_changed = true;
+        self.is_changed |= name.worked.replace(ip) != Some(ip);
     }
 
     /// [`Resolver::poll`] will have an answer for `host`.
     pub fn look_up(&mut self, host: &str) {
-        let saved = || Name { ips: self.saved.remove(host).unwrap_or_default(), is_asked: false };
+        let saved = || Name::saved(self.saved.remove(host).unwrap_or_default());
         let name = self.names.entry(host.into()).or_insert_with(saved);
         if !std::mem::replace(&mut name.is_asked, true) {
             self.waiting.push_back(host.into());
@@ -113,11 +132,11 @@ impl Resolver {
             if ips.is_empty() {
                 return Err(io::Error::other("its name has no address"));
             }
-            ips.extend(name.ips.first());
-            ips.sort_by_key(|ip| (name.ips.first() != Some(ip), *ip));
+            ips.sort();
             ips.dedup();
-            self.is_changed |= ips != name.ips;
-            name.ips = ips;
+            let before = name.ips.clone();
+            name.take_answer(ips);
+            self.is_changed |= name.ips != before;
             Ok(())
         });
         Some((host, outcome))
@@ -129,7 +148,9 @@ impl Resolver {
             return;
         }
         let lines = self.names.iter().map(|(host, name)| {
-            name.ips.iter().fold(host.clone(), |line, ip| format!("{line} {ip}")) + "\n"
+            let others = name.ips.iter().filter(|ip| name.worked != Some(**ip));
+            name.worked.iter().chain(others).fold(host.clone(), |line, ip| format!("{line} {ip}"))
+                + "\n"
         });
         let (file, text) = (self.file.clone(), lines.collect::<String>());
         let write = move || {
@@ -153,7 +174,7 @@ mod tests {
         let ip = |last: u8| IpAddr::from([127, 0, 0, last]);
         let answer = |resolver: &mut Resolver, answer: &[u8]| {
             let saved = resolver.saved.remove("quay").unwrap_or_default();
-            resolver.names.entry("quay".into()).or_insert(Name { ips: saved, is_asked: true });
+            resolver.names.entry("quay".into()).or_insert(Name::saved(saved));
             resolver.running += 1;
             let ips = answer.iter().copied().map(ip).collect();
             resolver.sender.send(("quay".into(), Ok(ips))).unwrap();
@@ -165,10 +186,13 @@ mod tests {
         let mut resolver = open();
         assert_eq!(answer(&mut resolver, &[3, 2]), [2, 3].map(ip));
         resolver.note_worked("quay", ip(3));
+        assert_eq!(answer(&mut resolver, &[1]), [1, 3].map(ip));
+        resolver.note_worked("quay", ip(3));
         assert_eq!(answer(&mut resolver, &[1]), [3, 1].map(ip));
+        assert_eq!(answer(&mut resolver, &[5]), [5, 3].map(ip));
 
         let mut resolver = open();
-        assert_eq!(answer(&mut resolver, &[4]), [3, 4].map(ip));
+        assert_eq!(answer(&mut resolver, &[4]), [4, 3].map(ip));
         resolver.note_worked("quay", ip(4));
         assert_eq!(answer(&mut resolver, &[4]), [ip(4)]);
     }
