@@ -50,6 +50,98 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [load-generator-cost](load-generator-cost.md) | What the load generator costs |
 | [tuning-the-alternatives](tuning-the-alternatives.md) | How etcd and simplex were set up |
 
+## Bugs
+
+One file for each bug that was found after 0.2.0. [cost-of-the-fixes](cost-of-the-fixes.md) has what they cost together.
+
+| Entry | What went wrong |
+|---|---|
+| [abandoned-opening](bug-abandoned-opening.md) | An opening that was given up on undid a later sale |
+| [armed-upgrade-switches-early](bug-armed-upgrade-switches-early.md) | An armed upgrade switched early once the clock was set right |
+| [closed-output-aborts](bug-closed-output-aborts.md) | Commands aborted on a closed output, some after they had changed files |
+| [current-file-serves-earlier-roster](bug-current-file-serves-earlier-roster.md) | A restored site with the current file served an earlier roster |
+| [damaged-log-gives-no-salvage](bug-damaged-log-gives-no-salvage.md) | A backup of a running site gave no salvage |
+| [dead-connection-kept](bug-dead-connection-kept.md) | A Rust client went on using a connection that had gone silent |
+| [dials-stick-on-dead-address](bug-dials-stick-on-dead-address.md) | Dials stuck on a name's dead address |
+| [early-signal-kills-node](bug-early-signal-kills-node.md) | A reload just after the start killed the node |
+| [empty-file-is-staged](bug-empty-file-is-staged.md) | An empty file was staged as the next release |
+| [equal-values-keep-fleet-down](bug-equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
+| [failed-fence-shuts-out](bug-failed-fence-shuts-out.md) | A fenced update that timed out shut its writer out of a quiet fleet |
+| [fence-serves-twice](bug-fence-serves-twice.md) | A late fenced update replaced a newer one that had timed out and was saved |
+| [first-log-believed-twice](bug-first-log-believed-twice.md) | Where a mount failed, nodes served an empty view from the log that `keygen` had made |
+| [first-scans-after-restart-unproven](bug-first-scans-after-restart-unproven.md) | The first scans after a restart failed `verify` |
+| [goaway-fails-unsent-requests](bug-goaway-fails-unsent-requests.md) | The Rust client failed requests that a closing connection had turned away |
+| [half-a-cluster](bug-half-a-cluster.md) | An interrupted `init` or `up` left half a cluster that blocked the next |
+| [hung-disk-not-shown](bug-hung-disk-not-shown.md) | A hung disk stayed in the margin |
+| [idle-memory-growth](bug-idle-memory-growth.md) | One liar made an idle node's memory grow without bound |
+| [init-not-synced](bug-init-not-synced.md) | `init` ended before its keys and rosters were safe on disk |
+| [kept-log-overwritten](bug-kept-log-overwritten.md) | A second `begin` overwrote the only copy of the old log |
+| [large-alignment-stops-node](bug-large-alignment-stops-node.md) | A file system that wants over 4 KiB of alignment stopped the node |
+| [large-salvage-is-reset](bug-large-salvage-is-reset.md) | A large salvage broke off on every try |
+| [large-value-waits-for-turn](bug-large-value-waits-for-turn.md) | A large value waited past the timeout for its turn, on idle links |
+| [late-hand-over](bug-late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
+| [late-update-undoes-newer](bug-late-update-undoes-newer.md) | A client's older update replaced its newer, acknowledged one |
+| [lines-exit-status](bug-lines-exit-status.md) | `update --lines` said "no effect" after it had saved lines |
+| [lost-sector-passes-for-torn](bug-lost-sector-passes-for-torn.md) | A synced sector that was lost together with the receipt passed for a torn tail |
+| [mark-shed-at-roster-change](bug-mark-shed-at-roster-change.md) | A liar shed its mark at the next change of the roster |
+| [no-alert-in-blackout](bug-no-alert-in-blackout.md) | No critical alert fired when every node was down |
+| [old-file-called-forged](bug-old-file-called-forged.md) | A genuine old roster file was called forged |
+| [old-fleet-serves-beside-restart](bug-old-fleet-serves-beside-restart.md) | The old fleet served beside a restarted one |
+| [one-batch-hides-the-log](bug-one-batch-hides-the-log.md) | One batch that could not be decoded hid the rest of the log from a salvage |
+| [one-fetch-for-all-seals](bug-one-fetch-for-all-seals.md) | One liar stopped the fleet for good, since all seals of a batch shared one fetch |
+| [one-proof-masks-another](bug-one-proof-masks-another.md) | One kind of proof kept a node from getting the other |
+| [one-site-moves-alerts](bug-one-site-moves-alerts.md) | One site could raise or silence every fleet-wide alert |
+| [opening-taken-for-step](bug-opening-taken-for-step.md) | A second program's opening was taken for the first's late step, and dropped behind a 200 |
+| [operator-key-lost](bug-operator-key-lost.md) | The documented steps, or one file name, lost the operator's key for good |
+| [overtaken-step-drops-update](bug-overtaken-step-drops-update.md) | An overtaken step made a plain update give way to an older value |
+| [overview-says-never-written](bug-overview-says-never-written.md) | The overview said that written slots never were |
+| [owner-waits-ever-longer](bug-owner-waits-ever-longer.md) | An owner's wait was fed by its own earlier waits |
+| [page-own-age-unknown](bug-page-own-age-unknown.md) | The page's own site had no age while it wrote, and five small faults |
+| [page-search-opens-wrong-site](bug-page-search-opens-wrong-site.md) | The page's search opened the wrong site |
+| [page-stays-green](bug-page-stays-green.md) | The page stayed green after its node went silent |
+| [parallel-changes-lose-one](bug-parallel-changes-lose-one.md) | Of two changes signed at once, one was lost |
+| [pause-taken-for-full-link](bug-pause-taken-for-full-link.md) | A pause was taken for a full link, and never forgotten |
+| [proofs-forgotten-at-a-change](bug-proofs-forgotten-at-a-change.md) | A proven liar wrote again after each change of roster |
+| [proven-liar-keeps-writing](bug-proven-liar-keeps-writing.md) | A proven liar went on writing |
+| [proxy-without-http2](bug-proxy-without-http2.md) | Behind a default nginx the commands gave the wrong advice and the wrong status |
+| [readiness-outlasts-quorum](bug-readiness-outlasts-quorum.md) | Readiness outlasted a lost quorum by 10 s |
+| [ready-before-disk-is-sound](bug-ready-before-disk-is-sound.md) | A node said that it was ready while its disk was still empty |
+| [refusals-starve-writer](bug-refusals-starve-writer.md) | A replaced program that went on sending made its successor's updates time out |
+| [restart-enacts-refused-change](bug-restart-enacts-refused-change.md) | A restart carried out a refused change without a word |
+| [restart-loses-last-round](bug-restart-loses-last-round.md) | A restart lost an acknowledged update that the survivors' disks held |
+| [restarted-node-never-musters](bug-restarted-node-never-musters.md) | A restarted node never mustered |
+| [restored-data-erased](bug-restored-data-erased.md) | A node erased restored data as it started |
+| [retired-site-frees-sold-power](bug-retired-site-frees-sold-power.md) | Retiring a dead site freed power that it had sold |
+| [salvage-empty-after-change](bug-salvage-empty-after-change.md) | After a change of roster, survivors had nothing to salvage |
+| [salvage-ignores-unknown-keys](bug-salvage-ignores-unknown-keys.md) | The salvage route ignored unknown query keys |
+| [salvage-omits-vouched-shard](bug-salvage-omits-vouched-shard.md) | A salvage left out a shard that its node had vouched with |
+| [second-seal-ignored](bug-second-seal-ignored.md) | A peer's valid seal was taken for a repeat of its invalid one |
+| [shown-before-saved](bug-shown-before-saved.md) | A liar's mark and a roster's proof were shown before they were saved |
+| [since-keeps-mark](bug-since-keeps-mark.md) | A scan with `since` kept a liar's mark that had been cleared |
+| [slow-clock-lowers-claim](bug-slow-clock-lowers-claim.md) | A clock in 1970 lowered a claim |
+| [slow-rounds-stretch-later-waits](bug-slow-rounds-stretch-later-waits.md) | Pauses stretched every wait of a round, and only a finished round undid that |
+| [staggered-boot-stalls](bug-staggered-boot-stalls.md) | Nodes that started early took the wait for their peers' speed |
+| [stamps-after-disaster](bug-stamps-after-disaster.md) | A site that followed a restart after a disaster refused every stamp |
+| [stamps-forgotten](bug-stamps-forgotten.md) | A node forgot its stamps and fences when it restarted |
+| [submit-leaves-no-quorum](bug-submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
+| [to-json-drops-evidence](bug-to-json-drops-evidence.md) | Python's `to_json()` dropped the evidence against a liar |
+| [totals-row-becomes-members](bug-totals-row-becomes-members.md) | A row of totals or a placeholder in a host list became members |
+| [unread-watches](bug-unread-watches.md) | Four unread watches stalled every call of a Rust client |
+| [unsubmitted-change-keeps-fleet-down](bug-unsubmitted-change-keeps-fleet-down.md) | A change that was never submitted kept a healthy fleet down after a blackout |
+| [useless-vouches-crowd-out](bug-useless-vouches-crowd-out.md) | Useless vouches crowded out the one that a round needed |
+| [verify-unsigned-text](bug-verify-unsigned-text.md) | `verify` accepted a forged answer after a true one, and unknown keys |
+| [votes-bind-only-a-number](bug-votes-bind-only-a-number.md) | A certificate of one roster was valid under any other with its number |
+| [watch-at-retired-node-never-ends](bug-watch-at-retired-node-never-ends.md) | A watch at a retired node showed an old view for ever |
+| [watch-begins-below-scan](bug-watch-begins-below-scan.md) | A watch began below a scan that the same node had answered |
+| [watch-goes-back-after-blackout](bug-watch-goes-back-after-blackout.md) | After a blackout a watch showed older values than before |
+| [watch-hangs](bug-watch-hangs.md) | `stillframe watch` hung for ever when its node went silent |
+| [watch-misses-retirement](bug-watch-misses-retirement.md) | A watch missed a retirement |
+| [withdrawn-change-comes-into-force](bug-withdrawn-change-comes-into-force.md) | `withdraw` succeeded, and the change came into force |
+| [withdrawn-restart-strands-site](bug-withdrawn-restart-strands-site.md) | A site that began a withdrawn restart never came back |
+| [write-covers-synced-bytes](bug-write-covers-synced-bytes.md) | A power cut in mid-write destroyed records that had been synced |
+| [writers-shared](bug-writers-shared.md) | A new writer's first value was dropped, and two agents got one writer |
+| [wrong-dns-answer](bug-wrong-dns-answer.md) | One wrong DNS answer erased the addresses that worked |
+
 ## History
 
 The runs are of earlier code. The decisions are about the core of release 0.1.0, which had a lead. [no-lead](no-lead.md) says why that was replaced. Their rule numbers, settings and commands are those of their time.

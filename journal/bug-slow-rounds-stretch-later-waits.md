@@ -11,7 +11,8 @@ which keep their deadline.
 
 **Test.** `a_spell_of_slow_rounds_is_forgotten_in_an_idle_fleet`: 3.4 s without the fix. In the tester's script the longest update took 0.26 s.
 
-**Cost.** Where a round really takes over 4 s, stand-ins step in sooner than before, at most two a second in the end. That was not measured on a full machine of 600.
+**Cost.** Where a round really takes over 4 s, stand-ins step in sooner than before, at most two a second in the end. That was not measured on a full machine of 600. Under the first version,
+a model tester had four nodes on one shared line of 2 Mbit/s finish 13 to 18 large updates in 40 s, against 15 to 38 before. That was not run again after [the lapse on full links was stopped](bug-staggered-boot-stalls.md).
 
 **Dropped.** Deleting old measurements would leave a fleet whose rounds really are slow without any, since each lapses before the next comes. So they are only capped, and one slow round brings them back.
 Detecting a node's own pauses is no help with its peers', and would also discard what a busy machine measures.
