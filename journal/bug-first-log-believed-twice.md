@@ -23,3 +23,6 @@ A counter of starts outside `data/` would catch every old copy. It was not used:
 
 **Cost.** One small synced file for each roster. A copy of `data/` from before the first start no longer resets a trial cluster. Three cases are still old disks: a writable
 `data/` that is bound into a read-only mount, a log of `begin`'s in a locked folder, and one that 0.2.0's `begin` made.
+
+**Still open.** Model testers showed two of those cases, and a fourth: where the volume holds the whole folder, or sites boot an image from before the first start, the note is lost with the log. No file of the node's
+can tell that from a first start. Only a first start that the operator asks for could. The tests are `first_log_under_whole_folder`, `first_log_in_read_only_folder` and `begun_log_in_locked_folder`.
