@@ -26,6 +26,12 @@ fn read_hosts(path: &Path) -> Result<Vec<Host>> {
     for heading in list.ignored {
         note!("note: the column {heading:?} is ignored; host, region, nodes and port are read");
     }
+    for (line, name) in list.odd {
+        note!(
+            "note: line {line}: {name:?} is taken for a host, but is unlike the others. If it is a \
+             total or a placeholder, remove it and start over"
+        );
+    }
     // A misspelt region shows up here as a small one.
     let mut regions = BTreeMap::new();
     for host in &list.hosts {

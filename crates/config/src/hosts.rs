@@ -12,8 +12,10 @@ use crate::{Address, text};
 
 const REGION_DEFAULT: &str = "default";
 const SEPARATORS: [u8; 5] = *b"\t;,| ";
-const NO_HOSTS: [&str; 9] =
-    ["total", "totals", "subtotal", "sum", "tbd", "tba", "todo", "none", "unknown"];
+const NO_HOSTS: [&str; 14] = [
+    "total", "totals", "subtotal", "sum", "summe", "gesamt", "totaal", "totale", "totalt", "tbd",
+    "tba", "todo", "none", "unknown",
+];
 
 /// One row of the list.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +39,8 @@ pub struct HostList {
     pub hosts: Vec<Host>,
     /// Headings of the columns that were not read.
     pub ignored: Vec<String>,
+    /// The line and name of each host that stands out, as a total or a placeholder would. It may be real.
+    pub odd: Vec<(usize, String)>,
 }
 
 /// Where one node lives.
@@ -192,7 +196,9 @@ pub fn parse(text: &str) -> Result<HostList> {
     ensure!(!hosts.is_empty(), "it lists no host");
     // A column of ports may be filled down over any row, so only the host's own cell vouches for it.
     let column = columns.iter().position(|it| *it == Some(Column::Host)).unwrap_or(0);
-    if let Some(at) = odd_ones(&hosts).find(|at| !is_full(&body[*at].1[column])) {
+    let is_short = |at: &usize| !is_full(&body[*at].1[column]);
+    let names_no_host = |at: &usize| NO_HOSTS.contains(&hosts[*at].name.as_str());
+    if let Some(at) = (0..hosts.len()).filter(is_short).find(names_no_host) {
         bail!(
             "line {}: {:?} looks like a row of totals or a placeholder: remove it, or give the \
              host's full name, or write it as HOST:PORT",
@@ -200,7 +206,8 @@ pub fn parse(text: &str) -> Result<HostList> {
             hosts[at].name
         );
     }
-    Ok(HostList { hosts, ignored })
+    let odd = odd_ones(&hosts).filter(is_short).map(|at| (body[at].0, hosts[at].name.clone()));
+    Ok(HostList { odd: odd.collect(), hosts, ignored })
 }
 
 fn is_full(name: &str) -> bool {
@@ -222,7 +229,7 @@ fn odd_ones(hosts: &[Host]) -> impl Iterator<Item = usize> {
         let lacks_region = have_regions && !has_region(host);
         let is_odd_word = are_numbered || lacks_region || (is_sum && !has_region(host));
         let is_odd = are_full || (!is_numbered(host) && is_odd_word);
-        (is_odd || NO_HOSTS.contains(&host.name.as_str())).then_some(at)
+        is_odd.then_some(at)
     })
 }
 

@@ -83,23 +83,31 @@ fn an_unknown_heading_never_becomes_a_member() {
 }
 
 #[test]
-fn a_row_that_stands_out_never_becomes_a_member() {
-    for (names, row) in [
-        (["quay.example", "mill.example", "dune.example"], "Summe;;3"),
-        (["quay.example", "mill.example", "dune.example"], "offen2;south;1"),
-        (["10.0.0.1", "10.0.0.2", "fe80::1"], "folgt;south;1;7"),
-        (["site1", "site2", "site3"], "folgt;south;1"),
-        (["quay", "mill", "dune"], "Totaal;;3"),
-        (["quay", "mill", "dune"], "TBD;south;1"),
-    ] {
-        let list = format!("host;region;nodes;port\n{};north;1\n", names.join(";north;1\n"));
+fn a_word_for_a_total_or_a_placeholder_never_becomes_a_member() {
+    let list = "host;region;nodes;port\nquay;north;1\nmill;north;1\ndune;north;1\n";
+    for row in ["Summe;;3", "Gesamt;;3;7", "Totaal;;3", "TBD;south;1"] {
         let error = format!("{:#}", read(&format!("{list}{row}")).unwrap_err());
         assert!(error.contains("line 5") && error.contains("a placeholder"), "{row}: {error}");
-        assert_eq!(read(&format!("{list}weir:7;south;1")).unwrap().len(), 4);
     }
-    assert!(read("host,nodes\nquay,2\nmill,3\nGesamt,5").is_err());
+    assert_eq!(read(&format!("{list}tbd:7;south;1")).unwrap().len(), 4);
+}
+
+#[test]
+fn a_row_that_stands_out_is_taken_and_named() {
+    for (rows, name, rest) in [
+        ("quay.example;north\nmill.example;north", "offen2", ";south;1"),
+        ("10.0.0.1;north\nfe80::1;north", "site3", ";south;1;7"),
+        ("site1;north\nsite2;north", "hq", ";south;1"),
+        ("quay;north\nmill;north", "weir", ";;1"),
+        ("quay;;2\nmill;;3", "dune", ";;5"),
+    ] {
+        let list = |port| parse(&format!("host;region;nodes;port\n{rows}\n{name}{port}{rest}"));
+        let (short, full) = (list("").unwrap(), list(":7").unwrap());
+        assert_eq!((short.hosts.len(), short.odd), (3, vec![(4, name.to_owned())]));
+        assert_eq!((full.hosts.len(), full.odd), (3, vec![]));
+    }
     assert_eq!(
-        read("host,region,nodes\nquay,north,1\nmill,north,1\nweir,south,2").unwrap().len(),
-        4
+        parse("host,region,nodes\nquay,north,1\nmill,north,1\nweir,south,2").unwrap().odd,
+        []
     );
 }
