@@ -18,12 +18,10 @@ use stillframe_core::handover::{RestartError, restart_record};
 use stillframe_core::roster::{Listing, Member, most_faults};
 use stillframe_core::{Node, Roster, Salvage};
 
-use crate::staging::Stage;
+use crate::staging::{Stage, TABLE_FILE, paths};
 use crate::store::format::Identity;
 use crate::store::{Held, Locked, Log};
 use crate::usage::{Usage, unused_under};
-
-const TABLE_FILE: &str = "nodes.csv";
 
 /// Makes a folder with new keys, for a member of a cluster that may have no roster yet.
 pub fn create_member(folder: &Folder, api_listen: SocketAddr) -> Result<PublicKeys> {
@@ -103,11 +101,10 @@ pub fn create_cluster(dir: &Path, places: &[Place], api_port: u16) -> Result<Ros
 
     let stage = Stage::take(dir)?;
     // An earlier run may have been stopped as it moved this very cluster into place.
-    if stage.finish()? && fs::read_to_string(dir.join(TABLE_FILE)).is_ok_and(|it| it == table) {
+    if stage.resume()? && fs::read_to_string(dir.join(TABLE_FILE)).is_ok_and(|it| it == table) {
         return read_roster(&dir.join(ROSTER_FILE));
     }
-    let files = [ROSTER_FILE, OPERATOR_KEY_FILE, TABLE_FILE].map(|name| dir.join(name));
-    for path in files.into_iter().chain((0..places.len()).map(|slot| Folder::of(dir, slot).0)) {
+    for path in paths(dir, places.len()) {
         ensure!(
             path.symlink_metadata().is_err(),
             "{} already exists, and a cluster is never overwritten: choose another folder",
