@@ -54,6 +54,15 @@ async fn armed_sites_switch_at_the_time_and_a_cancelled_one_does_not() {
         let mut program = Command::new(folder.join("program"));
         cluster.nodes[node] = Some(Process::spawn(program.arg("node").arg("--dir").arg(folder)));
     }
+    // The same release, once more, leaves the way back.
+    let folder = cluster.folder(0);
+    fs::remove_file(folder.join("restart")).unwrap();
+    cluster.upgrade(0, &["stage", new.to_str().unwrap()]).unwrap();
+    fs::write(folder.join("program.armed"), at.to_string()).unwrap();
+    cluster.upgrade(0, &["wait", &at.to_string()]).unwrap();
+    assert!(folder.join("restart").exists());
+    assert_eq!(fs::read_link(folder.join("program.previous")).unwrap().to_str(), Some(PROGRAM));
+
     assert!(cluster.folder(3).join("program").is_symlink());
     assert!(!cluster.folder(3).join("restart").exists());
     cluster.start_all().await;
