@@ -9,6 +9,6 @@ A model tester found it.
 **Fix.** The move is completed only if every part is in one of the two places. Otherwise `init` refuses while a file is in its way, and else drops the hidden rest, on
 which no node has run, and makes a new cluster.
 
-**Test.** `an_init_that_was_killed_gives_a_whole_cluster_after_its_folder_is_cleared`, in `tests/cluster/commands.rs`.
+**Test.** `an_init_that_was_killed_gives_a_whole_cluster_after_its_folder_is_cleared`, in `tests/cluster/files.rs`.
 
 **Cost.** One read of the roster when a move is resumed.

@@ -54,6 +54,26 @@ fn an_init_that_is_killed_at_any_step_can_be_repeated_with_or_without_links() {
 }
 
 #[test]
+fn an_init_that_was_killed_gives_a_whole_cluster_after_its_folder_is_cleared() {
+    let aside = tempfile::tempdir().unwrap();
+    let (command, args) = (watched(aside.path()), "init --nodes=2 --dir=.");
+    for step in 1.. {
+        let disk = tempfile::tempdir().unwrap();
+        let first = command(disk.path(), args).env("DIE_AT", step.to_string()).output().unwrap();
+        if first.status.code().is_some() {
+            return assert!(first.status.success() && step > 5);
+        }
+        let mut clear = Command::new("sh");
+        succeed(clear.current_dir(&disk).args(["-c", "rm -rf ./*"]));
+        succeed(&mut command(disk.path(), args));
+        let names = fs::read_dir(&disk).unwrap().map(|entry| entry.unwrap().file_name());
+        let mut names = Vec::from_iter(names);
+        names.sort();
+        assert_eq!(names, ["node-0", "node-1", "nodes.csv", "operator.key", "roster.toml"]);
+    }
+}
+
+#[test]
 fn all_that_a_command_makes_is_synced_before_it_ends() {
     let (aside, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let (command, notes) = (watched(aside.path()), aside.path().join("notes"));
