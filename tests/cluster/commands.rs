@@ -127,4 +127,7 @@ async fn a_command_whose_output_is_full_still_does_its_work_and_says_so_by_its_s
     cluster.submit_once_all_are_heard(0).await;
     assert_eq!(status(&format!("roster submit {node}")), Some(0));
     assert_eq!(status("init --nodes=1 --dir=other"), Some(1));
+    // To print is all that these do.
+    assert_eq!(status("roster show"), Some(1));
+    assert_eq!(status("roster move 1 --region=east --dry-run"), Some(1));
 }

@@ -81,6 +81,11 @@ fn until_output_closes(outcome: Result<()>) -> Result<()> {
     })
 }
 
+/// Prints a text that is all that its command does, so that its loss is a failure.
+pub fn deliver(text: &str) -> Result<()> {
+    until_output_closes(print(text))
+}
+
 fn print(output: impl AsRef<[u8]>) -> Result<()> {
     let mut stdout = io::stdout().lock();
     stdout.write_all(output.as_ref())?;

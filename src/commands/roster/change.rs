@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use stillframe_cli::{note, say};
+use stillframe_cli::{deliver, note, say};
 use stillframe_config::{Address, check_addresses, keys};
 use stillframe_config::{read_roster_and_fate, replace_roster, replace_text};
 use stillframe_core::crypto::{SecretKeys, encode};
@@ -135,10 +135,10 @@ pub fn run(command: &Command) -> Result<()> {
     let summary = summary(earlier.as_ref().unwrap_or(&roster), &next, &remarks);
     let note = Signed::after(&roster, &key_path);
     note.check(&next)?;
-    say!("{}", summary.trim_end());
     if signing.dry_run {
-        say!("Nothing was written.");
+        deliver(&format!("{}\nNothing was written.\n", summary.trim_end()))?;
     } else {
+        say!("{}", summary.trim_end());
         if let (Command::Operator { new_key, .. }, Some(seed)) = (command, new_seed) {
             keys::write_secret(new_key, &seed)?;
         }

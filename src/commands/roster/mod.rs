@@ -99,6 +99,5 @@ fn show(file: &File) -> Result<()> {
     text.extend(
         roster.operator().map(|key| format!("Operator: {}\n", sites::outline_operator(key))),
     );
-    std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes()).ok();
-    Ok(())
+    stillframe_cli::deliver(&text)
 }
