@@ -74,6 +74,7 @@ One file for each bug that was found after 0.2.0. [cost-of-the-fixes](cost-of-th
 | [half-a-cluster](bug-half-a-cluster.md) | An interrupted `init` or `up` left half a cluster that blocked the next |
 | [hung-disk-not-shown](bug-hung-disk-not-shown.md) | A hung disk stayed in the margin |
 | [idle-memory-growth](bug-idle-memory-growth.md) | One liar made an idle node's memory grow without bound |
+| [init-again-half-a-cluster](bug-init-again-half-a-cluster.md) | A second `init` completed a cluster of which half had been removed |
 | [init-not-synced](bug-init-not-synced.md) | `init` ended before its keys and rosters were safe on disk |
 | [kept-log-overwritten](bug-kept-log-overwritten.md) | A second `begin` overwrote the only copy of the old log |
 | [large-alignment-stops-node](bug-large-alignment-stops-node.md) | A file system that wants over 4 KiB of alignment stopped the node |
@@ -82,6 +83,7 @@ One file for each bug that was found after 0.2.0. [cost-of-the-fixes](cost-of-th
 | [late-hand-over](bug-late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
 | [late-update-undoes-newer](bug-late-update-undoes-newer.md) | A client's older update replaced its newer, acknowledged one |
 | [lines-exit-status](bug-lines-exit-status.md) | `update --lines` said "no effect" after it had saved lines |
+| [lost-output-passes-for-success](bug-lost-output-passes-for-success.md) | `roster show` and `--dry-run` reported success although their output was lost |
 | [lost-sector-passes-for-torn](bug-lost-sector-passes-for-torn.md) | A synced sector that was lost together with the receipt passed for a torn tail |
 | [mark-shed-at-roster-change](bug-mark-shed-at-roster-change.md) | A liar shed its mark at the next change of the roster |
 | [no-alert-in-blackout](bug-no-alert-in-blackout.md) | No critical alert fired when every node was down |
@@ -106,7 +108,9 @@ One file for each bug that was found after 0.2.0. [cost-of-the-fixes](cost-of-th
 | [proxy-without-http2](bug-proxy-without-http2.md) | Behind a default nginx the commands gave the wrong advice and the wrong status |
 | [readiness-outlasts-quorum](bug-readiness-outlasts-quorum.md) | Readiness outlasted a lost quorum by 10 s |
 | [ready-before-disk-is-sound](bug-ready-before-disk-is-sound.md) | A node said that it was ready while its disk was still empty |
+| [real-hosts-refused](bug-real-hosts-refused.md) | Host lists that the release took were refused as holding a placeholder |
 | [refusals-starve-writer](bug-refusals-starve-writer.md) | A replaced program that went on sending made its successor's updates time out |
+| [repeated-upgrade-loses-previous](bug-repeated-upgrade-loses-previous.md) | A repeated upgrade overwrote the previous release |
 | [restart-enacts-refused-change](bug-restart-enacts-refused-change.md) | A restart carried out a refused change without a word |
 | [restart-loses-last-round](bug-restart-loses-last-round.md) | A restart lost an acknowledged update that the survivors' disks held |
 | [restarted-node-never-musters](bug-restarted-node-never-musters.md) | A restarted node never mustered |

@@ -12,3 +12,5 @@ or have the region that it lacks, and a last word with no region whose count is 
 **Test.** `a_row_that_stands_out_never_becomes_a_member`, in `crates/config/tests/hosts.rs`.
 
 **Cost.** A real short name among full ones now needs its port. An unknown placeholder among plain words, with a region, still cannot be told from a host.
+
+The refusal of every row that stands out also hit real lists, and is now [a note](bug-real-hosts-refused.md).
