@@ -6,6 +6,9 @@ one at a time. Site 6 is given the current file, and starts on its own data. CON
 Expected: it catches up and serves. Got: it dials only the addresses of its disk's roster, for ever.
 """
 
+import re
+from pathlib import Path
+
 from lib import *
 
 
@@ -24,7 +27,12 @@ def case():
         if not CONTROL:
             sh(f"ip addr del {outer(i)}/24 dev wan", f"s{i}")
         serve(*range(6), settle=1)
-    shutil.copy("fleet/roster.toml", "fleet/node-6/roster.toml")
+    # A file with its certificate works. One that 0.2.0 wrote has none.
+    text, count = re.subn(
+        r"(?m)^certificate = .*\n", "", Path("fleet/roster.toml").read_text()
+    )
+    need(count == 1, "the file has no certificate")
+    Path("fleet/node-6/roster.toml").write_text(text)
     need(
         all(can_dial(6, f"10.88.{i}.3") for i in range(3)),
         "site 6 cannot dial the new addresses",
