@@ -9,3 +9,5 @@
 **Test.** `no_scan_returns_a_view_that_only_the_operator_has_signed`.
 
 **Cost.** Those scans wait for the first round, which the nodes ask for anyway.
+
+Scans under a later roster now wait for a certified round, and that hid a broken muster from the one search that had noticed it. `a_member_that_has_mustered_states_the_highest_vote_that_it_heard_of` checks that rule directly.

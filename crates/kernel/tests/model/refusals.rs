@@ -269,6 +269,20 @@ fn a_liar_cannot_bind_a_muster_to_a_seal_beyond_its_life() {
     assert!(member.kernel.vote().is_ok());
 }
 
+/// R12: its own disk may have forgotten that vote, and a scan must still wait for it.
+#[test]
+fn a_member_that_has_mustered_states_the_highest_vote_that_it_heard_of() {
+    let (mut member, sealed) = (Member::born(0, OWNER), liars_seal(8, 14));
+    let voted = Height { round: 8, weight: 14 };
+    member.reach(7);
+    member.kernel.join(sealed.clone());
+    member.hear_from(1, Height::default(), &[], false);
+    member.hear_from(2, voted, &[&sealed], false);
+    assert!(member.kernel.muster());
+    member.flush();
+    assert_eq!(member.kernel.witness().answer(&[]).map(|(stated, _)| stated), Some(voted));
+}
+
 impl Member {
     /// It is shown a coded seal of `cut_round`, and then a certificate of `round` that covers that.
     fn take_in_coded(&mut self, cut_round: Round, round: Round) {
