@@ -2,7 +2,9 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use prometheus_client::registry::Registry;
@@ -56,8 +58,11 @@ struct End {
     config: Config,
 }
 
+/// Each has an address of its own, so that a call to one that has gone reaches no other test.
 fn any_port() -> std::net::TcpListener {
-    listen(([127, 0, 0, 1], 0).into(), "peers").unwrap()
+    static MADE: AtomicU16 = AtomicU16::new(1);
+    let [high, low] = MADE.fetch_add(1, Ordering::Relaxed).to_be_bytes();
+    listen(([127, 1, high, low], 0).into(), "peers").unwrap()
 }
 
 impl End {
@@ -71,12 +76,13 @@ impl End {
     /// The same member at the same address, told otherwise.
     fn restart(self, change: impl FnOnce(&mut Listing, &mut SecretKeys)) -> Self {
         let Self { transport, mut config, .. } = self;
+        // A port that is let go may be taken, or be held for a moment by another test's child process.
+        let listener = transport.listener.as_fd().try_clone_to_owned().unwrap();
         drop(transport);
         let mut listing = config.roster.listing().clone();
         change(&mut listing, &mut config.keys);
         config.roster = Arc::new(Roster::new(listing, None).unwrap());
-        let listener = listen(config.peer_listen, "peers").unwrap();
-        Self::new(config, listener)
+        Self::new(config, listener.into())
     }
 
     fn send(&mut self, to: NodeId, lane: Lane, message: &[u8]) {

@@ -15,26 +15,17 @@ impl Transport {
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
-    use std::net::{SocketAddr, TcpStream};
+    use std::net::TcpStream;
     use std::time::{Duration, Instant};
 
-    use socket2::{Domain, Socket, Type};
     use stillframe_config::hosts::{Host, places};
     use stillframe_config::{Config, Folder};
     use stillframe_core::message::WIRE_VERSION;
+    use stillframe_rig::Ports;
 
     use crate::provision::create_cluster;
     use crate::transport::queue::length_of;
     use crate::transport::tls::Tls;
-
-    /// A port that only a node can take, since it is bound but does not listen.
-    fn reserve() -> (Socket, SocketAddr) {
-        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.set_reuse_address(true).unwrap();
-        socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
-        let address = socket.local_addr().unwrap().as_socket().unwrap();
-        (socket, address)
-    }
 
     fn get(node: &Config, path: &str) -> std::io::Result<String> {
         let (mut stream, mut answer) = (TcpStream::connect(node.api.listen)?, String::new());
@@ -52,11 +43,11 @@ mod tests {
 
     #[test]
     fn a_running_node_names_a_member_of_another_version_until_it_is_upgraded() {
-        let (dir, ports) = (tempfile::tempdir().unwrap(), [(); 4].map(|()| reserve()));
-        let host = |at: usize| Host { port: Some(ports[at].1.port()), ..Host::loopback(1) };
+        let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim(2));
+        let host = |at: usize| Host { port: Some(ports.peer(at)), ..Host::loopback(1) };
         create_cluster(dir.path(), &places(&[host(0), host(1)], 1).unwrap(), 1).unwrap();
         let [node, other] = [0, 1].map(|slot| {
-            let listen = format!("api.listen={}", ports[2 + slot].1);
+            let listen = format!("api.listen=127.0.0.1:{}", ports.api(slot));
             Folder::of(dir.path(), slot).load(&[listen]).unwrap()
         });
         let run = |config: Config| std::thread::spawn(|| crate::run(config));
