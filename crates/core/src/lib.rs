@@ -15,7 +15,7 @@
 //! | `fetch` | pulls what a node lacks, and supplies it |
 //! | `agree` | cuts batches, and turns shares into seals and certificates |
 //! | `publisher`, `restart` | when to sign, and how to come back |
-//! | `nat` | stands between a site and its transport, for members that can only dial out |
+//! | `nat` | stands between a site and its transport, and finds a way to each member |
 //! | `node`, `handover` | the wiring, and the move to the next roster |
 
 mod agree;
@@ -34,6 +34,7 @@ mod read;
 mod restart;
 mod samples;
 mod spread;
+pub mod window;
 
 pub use base::Order;
 pub use handover::Site;

@@ -36,6 +36,8 @@ pub enum ForDriver {
     Parcel(Parcel),
     /// The reader's, which has to go through another member.
     Forward(Vec<NodeId>, Message),
+    /// A peer has begun to see this node's datagrams come from an address that is not the roster's.
+    Translated,
 }
 
 pub struct Driver<P> {
@@ -145,10 +147,18 @@ impl<P: Machine> Driver<P> {
                     delivery.handle_note(Note::Met(key, progress));
                     transport.note_met(from, is_new_process);
                 }
-                ForDriver::Parcel(parcel) => transport.send(parcel),
-                ForDriver::Forward(to, message) => {
-                    delivery.router.forward(&to, &message, |id| transport.is_silent(id))
+                ForDriver::Parcel(parcel) => {
+                    note_unvouched(delivery.router, transport, now, &parcel);
+                    transport.send(parcel)
                 }
+                ForDriver::Forward(mut to, message) => {
+                    delivery.router.route(now, &mut to, &message);
+                    // These have found a direct way since.
+                    if let Some(parcel) = self.post.send(now, to, &message) {
+                        transport.send(parcel);
+                    }
+                }
+                ForDriver::Translated => delivery.router.handle_upheaval(now),
             }
         }
         transport.receive(&mut delivery);
@@ -188,9 +198,7 @@ impl<P: Machine> Driver<P> {
                         self.transport.skip(&mut to);
                     }
                     self.allowances.note_sent(now, &to, &message);
-                    let far = to.extract_if(.., |id| self.router.indirect().contains(*id));
-                    let far = Vec::from_iter(far);
-                    self.router.forward(&far, &message, |id| self.transport.is_silent(id));
+                    self.router.route(now, &mut to, &message);
                     self.send(now, to, &message);
                 }
                 Output::Write(write) => self.store.push(write),
@@ -223,6 +231,7 @@ impl<P: Machine> Driver<P> {
         for dial in self.transport.take_dials() {
             match dial {
                 Dial::From(peer) => self.router.handle_dialled(now, peer),
+                Dial::Broken => self.router.handle_upheaval(now),
                 // Without datagrams, a request to be dialled would itself need that connection.
                 Dial::To { lane: Lane::Control, .. } if !self.config.datagrams => {}
                 Dial::To { peer, lane, is_barred } => {
@@ -235,6 +244,9 @@ impl<P: Machine> Driver<P> {
 
     fn send(&mut self, now: Time, to: Vec<NodeId>, message: &Message) {
         if let Some(parcel) = self.post.send(now, to, message) {
+            if Router::needs_way(message) {
+                note_unvouched(&mut self.router, &self.transport, now, &parcel);
+            }
             self.transport.send(parcel);
         }
     }
@@ -245,11 +257,11 @@ impl<P: Machine> Driver<P> {
             match errand {
                 Errand::Send(to, message) => self.send(now, to, &message),
                 Errand::Dial(peer, lane) => self.transport.call_back(peer, lane),
-                Errand::Routes { hidden, indirect } => {
+                Errand::Hidden(hidden) => {
                     self.requests.inbox.set_hidden(hidden.clone());
                     self.core.handle_message(now, self.config.me, Nat::Hidden(hidden).into());
-                    self.to_reads.tell(ForReads::Indirect(indirect));
                 }
+                Errand::Indirect(peers) => self.to_reads.tell(ForReads::Indirect(peers)),
             }
         }
     }
@@ -296,6 +308,16 @@ impl<P: Machine> Driver<P> {
     }
 }
 
+/// Datagrams watch their own path, and an open connection for bulk watches itself. Small messages
+/// cannot wait until a connection has timed out.
+fn note_unvouched(router: &mut Router, transport: &Transport, now: Time, parcel: &Parcel) {
+    for &peer in &parcel.to {
+        if parcel.lane != Lane::Bulk || !transport.is_connected(peer, Lane::Bulk) {
+            router.handle_unvouched(now, peer, parcel.lane);
+        }
+    }
+}
+
 struct Delivery<'a, P> {
     core: &'a mut P,
     router: &'a mut Router,
@@ -317,8 +339,11 @@ impl<P: Machine> Delivery<'_, P> {
         let message = match Nat::of(message) {
             Ok(nat) => {
                 let (writer, message) = self.router.handle_message(self.now, from, nat)?;
-                // The relay is not to blame for what it passes on, and rations that itself.
-                self.deliver(writer, message, length);
+                // The relay is not to blame for what it passes on.
+                let lane = message.lane();
+                if let Some(wait) = self.deliver(writer, message, length) {
+                    self.router.hush(from, writer, lane, wait);
+                }
                 return None;
             }
             Err(message) => message,

@@ -1,6 +1,7 @@
 //! Chooses between UDP and TCP for what one thread sends.
 
 use stillframe_core::message::Lane;
+use stillframe_core::nat::Nat;
 use stillframe_core::{Message, NodeId, Time};
 
 use crate::datagram::Sender;
@@ -14,6 +15,8 @@ pub struct Parcel {
     pub bytes: Vec<u8>,
     /// Whether it would have gone by UDP alone if the recipients answered there.
     pub is_detour: bool,
+    /// Who wrote it, if this node only passes it on.
+    pub writer: Option<NodeId>,
 }
 
 /// It holds nothing if datagrams are turned off.
@@ -26,7 +29,11 @@ impl Post {
         let sender = self.0.as_mut().filter(|_| lane != Lane::Bulk && Sender::can_carry(&bytes));
         let is_detour = sender.is_some();
         let to = sender.map(|sender| sender.send(now, &to, kind, &bytes)).unwrap_or(to);
-        (!to.is_empty()).then_some(Parcel { to, lane, kind, bytes, is_detour })
+        let writer = match Nat::within(message) {
+            Some(Nat::Forwarded { from, .. }) => Some(*from),
+            _ => None,
+        };
+        (!to.is_empty()).then_some(Parcel { to, lane, kind, bytes, is_detour, writer })
     }
 
     pub fn flush(&mut self) {

@@ -185,6 +185,10 @@ impl Host for Sorter {
         meeting.ends_sessions
     }
 
+    fn handle_translation(&mut self, peer: NodeId) {
+        self.to_driver.give(peer, ForDriver::Translated, 0);
+    }
+
     fn handle_message(&mut self, from: NodeId, key: SigningKey, bytes: &[u8]) {
         let message = Message::decode(bytes).ok().filter(|message| message.lane() != Lane::Bulk);
         match (message, &mut self.scans) {

@@ -1,10 +1,8 @@
 //! Open bugs that the simulator shows. Each test is expected to fail, and the README lists it.
 
 use clap::Parser;
-use stillframe_core::nat::{Errand, Nat, Router};
-use stillframe_core::{Message, NodeId, Time};
 use stillframe_sim::chaos::Plan;
-use stillframe_sim::{Setup, World, measure, ms};
+use stillframe_sim::{measure, ms};
 
 #[derive(Parser)]
 struct Arguments {
@@ -52,25 +50,4 @@ fn liars_that_cut_first_leave_an_owner_out() {
     let longest =
         longest_update("-n 49 --lie censor-slot --cutter-rounds 100000000 --span 6s --drain 30s");
     assert!(longest < 1500.0, "an update took {longest} ms");
-}
-
-#[test]
-#[should_panic(expected = "taken twice")]
-fn a_relay_can_repeat_a_forwarded_message() {
-    let world = World::new(Setup::new(4));
-    let router = |id: NodeId| {
-        let (keys, tuning) = (world.keys[usize::from(id)].clone(), world.setup.tuning.clone());
-        Router::new(world.roster.clone(), id, keys, tuning, [0; 32])
-    };
-    let sent = |router: &mut Router| match router.poll_errand() {
-        Some(Errand::Send(_, message)) => Nat::of(message).unwrap(),
-        other => unreachable!("{other:?}"),
-    };
-    let (mut writer, mut relay, mut reader) = (router(0), router(1), router(2));
-    writer.handle_message(Time::ZERO, 1, Nat::Open(None));
-    writer.forward(&[2], &Message::Skipping, |_| false);
-    relay.handle_message(Time::ZERO, 0, sent(&mut writer));
-    let forwarded = sent(&mut relay);
-    assert!(reader.handle_message(Time::ZERO, 1, forwarded.clone()).is_some());
-    assert!(reader.handle_message(ms(60_000), 1, forwarded).is_none(), "it was taken twice");
 }

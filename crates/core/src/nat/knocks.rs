@@ -52,6 +52,22 @@ impl Knocks {
         }
     }
 
+    pub fn public(&self) -> impl Iterator<Item = NodeId> {
+        self.public.keys().copied()
+    }
+
+    /// What `peer` said was of another place.
+    pub fn forget(&mut self, peer: NodeId) {
+        self.public.remove(&peer);
+        self.hidden.remove(&peer);
+        self.listed.remove(peer);
+    }
+
+    /// `peer` answers through a relay. If it has lost its open port, its knock cannot say so.
+    pub fn note_unreached(&mut self, peer: NodeId) {
+        self.public.remove(&peer);
+    }
+
     pub fn advance(&mut self, cx: &mut Context, is_hidden: bool) {
         for known in [&mut self.hidden, &mut self.public] {
             known.retain(|id, until| cx.roster.voters().contains(*id) && !cx.is_due(*until));
@@ -75,29 +91,13 @@ impl Knocks {
         cx.send_all(Vec::from_iter(self.lister), Nat::Knock { lists: true });
     }
 
-    /// Those to count as hidden, and those of them that this node reaches only through a relay.
-    pub fn routes(&self, cx: &Context) -> (Members, Members) {
+    /// Those to count as hidden, and those of them that this node tries through a relay first.
+    pub fn verdicts(&self, cx: &Context) -> (Members, Members) {
         if !self.is_hidden {
             return (self.hidden.keys().copied().collect(), Members::default());
         }
         let others = Members::from_iter(cx.others().filter(|id| !self.public.contains_key(id)));
         let hidden = others.iter().chain([cx.me]).collect();
         (hidden, if self.public.is_empty() { Members::default() } else { others })
-    }
-
-    /// Mostly the nearest public member. Each other has a chance, so no liar can cut this node off.
-    pub fn pick_relay(
-        &self,
-        cx: &mut Context,
-        is_silent: impl Fn(NodeId) -> bool,
-    ) -> Option<NodeId> {
-        let grid = cx.grid.clone();
-        let public = grid.outward_from(cx.me).filter(|id| self.public.contains_key(id));
-        let mut relays = Vec::from_iter(public);
-        if !relays.iter().all(|id| is_silent(*id)) {
-            relays.retain(|id| !is_silent(*id));
-        }
-        relays.sort_by_key(|id| grid.row_of(*id) != cx.row());
-        relays.iter().find(|_| cx.below(3) > 0).or(relays.last()).copied()
     }
 }

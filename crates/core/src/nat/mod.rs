@@ -1,14 +1,18 @@
-//! Lets members that can only dial out take part. See `journal/nat.md`.
+//! Finds a way to each member, also to those that can only dial out. See `journal/nat.md`.
 //!
 //! Such a member is **hidden**, and any other is **public**. A hidden member finds that out by
 //! asking peers to dial it (`test`). It then **knocks** at every public member, which keeps a path
-//! open each way (`knocks`). What it has for other hidden members goes through a public one.
+//! open each way (`knocks`). What it has for other hidden members goes through a public one, as
+//! does what any member has for a peer that it cannot reach (`ways`, `letters`, `tolls`).
 //!
 //! A [`Router`] stands between a site and its transport. The site only learns who is hidden, and
 //! gives those no work for others.
 
 mod knocks;
+mod letters;
 mod test;
+mod tolls;
+mod ways;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,16 +22,24 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use self::knocks::Knocks;
+use self::letters::Letters;
+pub use self::letters::{Echo, Label, Letter, Probe};
 use self::test::Test;
+use self::tolls::Tolls;
+use self::ways::Ways;
 use crate::context::{Budget, Context};
-use crate::crypto::{Digest, SecretKeys, encode};
+use crate::crypto::SecretKeys;
 use crate::handover::Note;
 use crate::members::Members;
 use crate::message::Lane;
 use crate::{Message, NodeId, Output, Roster, Status, Time, Tuning};
 
-/// One member may have this node forward as many bytes as the waves take, and save up this long.
-const FORWARDING_SAVED: Duration = Duration::from_secs(1);
+/// A member can draw one answer of a router's in this time, and save up this long. A relay pays for
+/// the probes that it brings, since it may be repeating them.
+const ANSWER_COSTS: Duration = Duration::from_micros(500);
+const ANSWERS_SAVED: Duration = Duration::from_secs(1);
+/// How long a relay is to drop a writer's letters after one that no correct writer sends.
+const HUSH_FOR_RUBBISH: Duration = Duration::from_secs(5);
 
 /// Between two routers. It belongs to no roster.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,18 +58,24 @@ pub enum Nat {
     Call {
         is_bulk: bool,
     },
-    /// Pass this on. Each recipient has a tag, by which it knows who wrote it.
+    /// Pass this on. Each recipient has a label, by which it knows who wrote it.
     Forward {
-        to: Vec<(NodeId, Digest)>,
-        is_bulk: bool,
-        message: Bytes,
+        to: Vec<(NodeId, Label)>,
+        letter: Letter,
     },
     Forwarded {
         from: NodeId,
-        tag: Digest,
-        is_bulk: bool,
-        message: Bytes,
+        label: Label,
+        letter: Letter,
     },
+    /// Pass on nothing of this member's in that lane, for so long.
+    Hush {
+        member: NodeId,
+        is_bulk: bool,
+        millis: u16,
+    },
+    Probe(Probe),
+    Echo(Echo),
     /// From a router to its own site: the members to count as hidden.
     Hidden(Members),
 }
@@ -69,9 +87,15 @@ impl Nat {
         if let Note::Nat(nat) = *note { Ok(nat) } else { Err(Message::Handover(note)) }
     }
 
+    pub fn within(message: &Message) -> Option<&Self> {
+        let Message::Handover(note) = message else { return None };
+        if let Note::Nat(nat) = &**note { Some(nat) } else { None }
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Forward { is_bulk, .. } | Self::Forwarded { is_bulk, .. } => lane(*is_bulk),
+            Self::Forward { letter, .. } | Self::Forwarded { letter, .. } => lane(letter.is_bulk),
+            Self::Probe(probe) | Self::Echo(Echo { probe, .. }) => lane(probe.is_bulk),
             _ => Lane::Control,
         }
     }
@@ -101,24 +125,29 @@ pub enum Errand {
     Send(Vec<NodeId>, Message),
     /// Make a new connection, even if there is one.
     Dial(NodeId, Lane),
-    /// The site is to be told that these are `hidden`. From now on, all that it sends to those that
-    /// are `indirect` goes to [`Router::forward`].
-    Routes { hidden: Members, indirect: Members },
+    /// The site is to be told that these are hidden.
+    Hidden(Members),
+    /// From now on, small messages for these must pass through [`Router::route`].
+    Indirect(Members),
 }
 
 pub struct Router {
     cx: Context,
-    keys: SecretKeys,
-    pair_keys: BTreeMap<NodeId, [u8; 32]>,
     test: Test,
     knocks: Knocks,
-    /// As last given in [`Errand::Routes`].
-    routes: (Members, Members),
-    forwarded: BTreeMap<NodeId, Budget>,
+    ways: Ways,
+    letters: Letters,
+    tolls: Tolls,
+    /// As last given by [`Knocks::verdicts`].
+    verdicts: (Members, Members),
+    /// As last given in [`Errand::Indirect`].
+    indirect: Members,
+    answers: BTreeMap<NodeId, Budget>,
     errands: VecDeque<Errand>,
 }
 
 impl Router {
+    /// `entropy` must be new for each process.
     pub fn new(
         roster: Arc<Roster>,
         me: NodeId,
@@ -126,16 +155,25 @@ impl Router {
         tuning: Tuning,
         entropy: [u8; 32],
     ) -> Self {
-        let (pair_keys, test, knocks, routes, forwarded, errands) = Default::default();
-        let cx = Context::new(roster, me, tuning, entropy, Time::ZERO);
-        Self { cx, keys, pair_keys, test, knocks, routes, forwarded, errands }
+        let (test, knocks, ways, tolls, verdicts, indirect, answers, errands) = Default::default();
+        let mut cx = Context::new(roster, me, tuning, entropy, Time::ZERO);
+        let letters = Letters::new(&mut cx, keys);
+        Self { cx, test, knocks, ways, letters, tolls, verdicts, indirect, answers, errands }
     }
 
     /// `roster` must list this member.
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
         let cx = &mut self.cx;
+        let (old, new) = (&cx.roster.listing().members, &roster.listing().members);
+        for (id, (old, new)) in (0..).zip(old.iter().zip(new)) {
+            if old.address != new.address || !roster.voters().contains(id) {
+                self.knocks.forget(id);
+                self.ways.forget(cx.now, id);
+            }
+        }
+        self.ways.retain(roster.voters());
         *cx = Context::new(roster, cx.me, cx.tuning.clone(), cx.entropy(), cx.now);
-        self.pair_keys.clear();
+        self.letters.forget_keys();
     }
 
     /// A handshake with `peer` has succeeded, by TCP or by UDP.
@@ -143,6 +181,7 @@ impl Router {
         if self.begin(now, peer) {
             self.test.note_met(&self.cx, peer);
             self.knocks.note_met(&mut self.cx, peer);
+            self.ways.note_heard((peer, false), peer);
         }
     }
 
@@ -155,16 +194,25 @@ impl Router {
 
     /// The transport has begun to dial `peer`. `is_barred`: that has failed, though the peer is up.
     pub fn handle_dialling(&mut self, now: Time, peer: NodeId, lane: Lane, is_barred: bool) {
-        let is_needed = !self.test.is_hidden() && (is_barred || self.routes.0.contains(peer));
-        if is_needed && self.begin(now, peer) {
+        if (is_barred || self.hidden().contains(peer)) && self.begin(now, peer) {
             self.cx.send(peer, Nat::Call { is_bulk: lane == Lane::Bulk });
         }
+    }
+
+    /// Something suggests that this node is now on another link.
+    pub fn handle_upheaval(&mut self, now: Time) {
+        (self.cx.now, self.cx.deadline) = (now, now);
+        self.test.note_unreached();
     }
 
     /// Sets the time, and says whether `peer` is another voter.
     fn begin(&mut self, now: Time, peer: NodeId) -> bool {
         (self.cx.now, self.cx.deadline) = (now, now);
-        peer != self.cx.me && self.cx.roster.voters().contains(peer)
+        self.is_peer(peer)
+    }
+
+    fn is_peer(&self, id: NodeId) -> bool {
+        id != self.cx.me && self.cx.roster.voters().contains(id)
     }
 
     /// `from` must be authenticated. Returns a message for the site, and who wrote it.
@@ -183,72 +231,146 @@ impl Router {
             }
             Nat::Testing => self.test.note_promise(cx, from),
             Nat::Knock { lists } => self.knocks.handle_knock(cx, from, lists),
-            Nat::Open(hidden) => self.knocks.handle_open(cx, from, hidden),
+            Nat::Open(hidden) => {
+                self.knocks.handle_open(cx, from, hidden);
+                self.ways.note_heard((from, false), from);
+            }
             Nat::Call { is_bulk } => {
                 self.errands.push_back(Errand::Dial(from, lane(is_bulk)));
-                self.test.note_called();
+                self.test.note_unreached();
             }
-            Nat::Forward { to, is_bulk, message } => {
-                let budget = self.forwarded.entry(from).or_default();
-                // A small message costs about as much work as a full packet.
-                let cost = cx.time_for(message.len().max(1500));
-                for (to, tag) in to {
-                    if to != cx.me
-                        && cx.roster.voters().contains(to)
-                        && budget.try_spend(now, cost, FORWARDING_SAVED)
-                    {
-                        let message = message.clone();
-                        cx.send(to, Nat::Forwarded { from, tag, is_bulk, message });
+            Nat::Forward { to, letter } => {
+                for (to, label) in to {
+                    if self.is_peer(to) && self.tolls.allows(&self.cx, from, to, &letter) {
+                        self.cx.send(to, Nat::Forwarded { from, label, letter: letter.clone() });
                     }
                 }
             }
-            Nat::Forwarded { from, tag, message, .. } => {
-                let right = self.tag(from, (from, self.cx.me), Digest::of(&message))?;
-                let message = Message::decode(&message).ok().filter(|_| right == tag.0)?;
-                return Some((from, Nat::of(message).err()?));
+            Nat::Forwarded { from: writer, label, letter } => {
+                return self.open(writer, from, label, &letter).map(|message| (writer, message));
             }
-            Nat::Hidden(_) => {}
+            Nat::Hush { member, is_bulk, millis } if cx.roster.voters().contains(member) => {
+                self.tolls.hush(cx, member, from, is_bulk, Duration::from_millis(millis.into()))
+            }
+            Nat::Probe(probe) => self.handle_probe(from, from, probe),
+            Nat::Echo(echo) => self.handle_echo(from, from, &echo),
+            Nat::Hush { .. } | Nat::Hidden(_) => {}
         }
         None
     }
 
-    /// Sends `message` through a public member, if possible one that has not fallen silent.
-    pub fn forward(
-        &mut self,
-        to: &[NodeId],
-        message: &Message,
-        is_silent: impl Fn(NodeId) -> bool,
-    ) {
-        if to.is_empty() {
+    fn open(&mut self, from: NodeId, via: NodeId, label: Label, it: &Letter) -> Option<Message> {
+        (self.is_peer(from) && from != via).then_some(())?;
+        let is_genuine = self.letters.is_genuine(&self.cx, from, label, it);
+        let message = is_genuine.then(|| Message::decode(&it.message).ok()).flatten();
+        let message = message.filter(|message| (message.lane() == Lane::Bulk) == it.is_bulk);
+        match (message.map(Nat::of), label.place) {
+            (Some(Err(message)), Some(place)) => {
+                if self.letters.take(from, it.is_bulk, place)? {
+                    self.ways.note_life(from, it.writer);
+                }
+                return Some(message);
+            }
+            (Some(Ok(Nat::Probe(probe))), None) => self.handle_probe(from, via, probe),
+            (Some(Ok(Nat::Echo(echo))), None) => self.handle_echo(from, via, &echo),
+            _ => self.hush(via, from, lane(it.is_bulk), HUSH_FOR_RUBBISH),
+        }
+        None
+    }
+
+    /// Has `relay` drop what `writer` sends this node in `lane`, for `wait`.
+    pub fn hush(&mut self, relay: NodeId, writer: NodeId, lane: Lane, wait: Duration) {
+        let (is_bulk, millis) = (lane == Lane::Bulk, wait.as_millis().min(60_000) as u16);
+        if self.may_answer(relay) {
+            self.cx.send(relay, Nat::Hush { member: writer, is_bulk, millis });
+        }
+    }
+
+    fn may_answer(&mut self, peer: NodeId) -> bool {
+        self.answers.entry(peer).or_default().try_spend(self.cx.now, ANSWER_COSTS, ANSWERS_SAVED)
+    }
+
+    /// `via` is `from` itself for a probe that came directly.
+    fn handle_probe(&mut self, from: NodeId, via: NodeId, probe: Probe) {
+        if probe.via == if via == from { self.cx.me } else { via } && self.may_answer(via) {
+            self.ways.note_heard((from, probe.is_bulk), via);
+            let echo = self.letters.echo(from, probe);
+            self.signal(from, via, Nat::Echo(echo));
+        }
+    }
+
+    fn handle_echo(&mut self, from: NodeId, via: NodeId, echo: &Echo) {
+        let id @ (_, is_bulk) = (from, echo.probe.is_bulk);
+        if (echo.probe.life, echo.probe.via) != (self.letters.life, via) {
             return;
         }
-        let Some(relay) = self.knocks.pick_relay(&mut self.cx, is_silent) else { return };
-        let (me, is_bulk) = (self.cx.me, message.lane() == Lane::Bulk);
-        let message = Bytes::from(message.encode());
-        let digest = Digest::of(&message);
-        let tagged = |to: &NodeId| Some((*to, Digest(self.tag(*to, (me, *to), digest)?.into())));
-        let to = to.iter().filter_map(tagged).collect();
-        self.cx.send(relay, Nat::Forward { to, is_bulk, message });
+        let held = self.ways.handle_echo(&self.cx, from, echo);
+        let relay = self.ways.relay(id);
+        if relay == Some(via) && !is_bulk {
+            self.knocks.note_unreached(from);
+        }
+        if let Some(held) = held {
+            match relay {
+                Some(relay) => self.forward(relay, &[from], is_bulk, &held),
+                None => Message::decode(&held).into_iter().for_each(|it| self.cx.send(from, it)),
+            }
+        }
+    }
+
+    /// Sends a probe or an echo by way of `via`, which may be `to` itself.
+    fn signal(&mut self, to: NodeId, via: NodeId, nat: Nat) {
+        if via == to {
+            return self.cx.send(to, nat);
+        }
+        let (writer, is_bulk) = (self.letters.life, nat.lane() == Lane::Bulk);
+        let letter = Letter { writer, is_bulk, message: Message::from(nat).encode().into() };
+        let to = Vec::from_iter(self.letters.label(&self.cx, to, None, letter.digest()));
+        self.cx.send(via, Nat::Forward { to, letter });
+    }
+
+    /// Takes out of `to` those whose way leads through a relay, and sends them `message` by it.
+    pub fn route(&mut self, now: Time, to: &mut Vec<NodeId>, message: &Message) {
+        let (is_bulk, mut relays) = (message.lane() == Lane::Bulk, BTreeMap::<_, Vec<_>>::new());
+        to.retain(|&peer| {
+            let relay = self.ways.relay((peer, is_bulk));
+            relay.map(|relay| relays.entry(relay).or_default().push(peer)).is_none()
+        });
+        if !relays.is_empty() {
+            self.cx.now = now;
+            let message = Bytes::from(message.encode());
+            relays.into_iter().for_each(|(relay, to)| self.forward(relay, &to, is_bulk, &message));
+        }
+    }
+
+    fn forward(&mut self, relay: NodeId, to: &[NodeId], is_bulk: bool, message: &Bytes) {
+        let letter = Letter { writer: self.letters.life, is_bulk, message: message.clone() };
+        let digest = letter.digest();
+        let to = Vec::from_iter(to.iter().filter_map(|&to| {
+            self.ways.note_used(&mut self.cx, (to, is_bulk));
+            let place = self.ways.place((to, is_bulk), message)?;
+            self.letters.label(&self.cx, to, Some(place), digest)
+        }));
+        if !to.is_empty() {
+            self.cx.send(relay, Nat::Forward { to, letter });
+        }
+    }
+
+    /// Whether [`Router::handle_unvouched`] is for such a message. What a router says unasked, or
+    /// passes on for others, is not worth a search.
+    pub fn needs_way(message: &Message) -> bool {
+        matches!(Nat::within(message), None | Some(Nat::Forward { .. }))
+    }
+
+    /// A message has gone directly to `peer`, and the transport has no sign that such messages arrive.
+    pub fn handle_unvouched(&mut self, now: Time, peer: NodeId, lane: Lane) {
+        if self.is_peer(peer) {
+            self.cx.now = now;
+            self.ways.note_used(&mut self.cx, (peer, lane == Lane::Bulk));
+        }
     }
 
     pub fn hidden(&self) -> &Members {
-        &self.routes.0
-    }
-
-    /// The recipients that [`Router::forward`] is for.
-    pub fn indirect(&self) -> &Members {
-        &self.routes.1
-    }
-
-    /// Only this node and `peer` can make it. Comparing it takes constant time.
-    fn tag(&mut self, peer: NodeId, way: (NodeId, NodeId), digest: Digest) -> Option<blake3::Hash> {
-        let Self { cx, keys, .. } = self;
-        let theirs = cx.roster.keys(peer).filter(|_| peer != cx.me)?;
-        let key = self.pair_keys.entry(peer).or_insert_with(|| {
-            let material = encode(&(cx.roster.listing().cluster, keys.shared_with(theirs)));
-            blake3::derive_key("stillframe forwarding key", &material)
-        });
-        Some(blake3::keyed_hash(key, &encode(&(way, digest))))
+        &self.verdicts.0
     }
 
     pub fn advance(&mut self, now: Time) {
@@ -258,11 +380,22 @@ impl Router {
         let cx = &mut self.cx;
         (cx.now, cx.deadline) = (now, Time::MAX);
         self.test.advance(cx);
+        self.test.scout(cx, self.knocks.public());
         self.knocks.advance(cx, self.test.is_hidden());
-        let routes = self.knocks.routes(cx);
-        if routes != self.routes {
-            self.routes = routes.clone();
-            self.errands.push_back(Errand::Routes { hidden: routes.0, indirect: routes.1 });
+        let verdicts = self.knocks.verdicts(cx);
+        if verdicts != self.verdicts {
+            self.verdicts = verdicts.clone();
+            self.errands.push_back(Errand::Hidden(verdicts.0.clone()));
+            self.ways.set_verdicts(cx, verdicts.0, verdicts.1);
+        }
+        let Some(probes) = self.ways.advance(cx, self.letters.life) else { return };
+        for (to, probe) in probes {
+            self.signal(to, probe.via, Nat::Probe(probe));
+        }
+        let indirect = Members::from_iter(self.ways.indirect());
+        if indirect != self.indirect {
+            self.indirect = indirect.clone();
+            self.errands.push_back(Errand::Indirect(indirect));
         }
     }
 

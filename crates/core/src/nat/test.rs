@@ -23,6 +23,9 @@ const JUST_DIALLED: Duration = Duration::from_secs(1);
 const GAP_MIN: Duration = Duration::from_secs(4);
 const GAP_MAX: Duration = Duration::from_secs(3600);
 const GAP_IN_DOUBT: Duration = Duration::from_secs(15);
+/// A hidden node asks one peer to dial it this often, in case its port has been opened. A dial that
+/// fails costs two packets.
+const SCOUT_GAP: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Test {
@@ -37,6 +40,7 @@ pub(super) struct Test {
     count: u32,
     is_in_doubt: bool,
     is_hidden: bool,
+    scout_at: Time,
 }
 
 /// Members on one machine, or behind one router, say nothing about the way in from outside.
@@ -58,7 +62,10 @@ impl Test {
     }
 
     pub fn note_dialled(&mut self, cx: &Context, peer: NodeId) {
-        self.dialled_at.extend(is_elsewhere(cx, peer).then_some((peer, cx.now)));
+        if is_elsewhere(cx, peer) {
+            self.dialled_at.insert(peer, cx.now);
+            self.is_in_doubt |= self.is_hidden;
+        }
     }
 
     pub fn note_promise(&mut self, cx: &Context, peer: NodeId) {
@@ -69,9 +76,22 @@ impl Test {
         }
     }
 
-    /// A peer could not dial this node, which may have moved to another link.
-    pub fn note_called(&mut self) {
-        self.is_in_doubt = !self.is_hidden;
+    /// This node may have moved to a link on which it cannot be dialled.
+    pub fn note_unreached(&mut self) {
+        self.is_in_doubt |= !self.is_hidden;
+    }
+
+    /// Asks one of the `public` members to dial, if it is time.
+    pub fn scout(&mut self, cx: &mut Context, public: impl Iterator<Item = NodeId>) {
+        if self.is_hidden && cx.is_due(self.scout_at) {
+            self.scout_at = cx.after(SCOUT_GAP);
+            let mut scouts = Vec::from_iter(public.filter(|id| is_elsewhere(cx, *id)));
+            if scouts.is_empty() {
+                scouts.extend(cx.others().filter(|id| self.met.contains(*id)));
+            }
+            let scout = cx.pick(&scouts);
+            cx.send_all(Vec::from_iter(scout), Nat::Test);
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context) {

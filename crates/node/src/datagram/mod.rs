@@ -55,6 +55,8 @@ pub trait Host {
     /// process than the last that spoke for that member.
     fn handle_meeting(&mut self, peer: NodeId, key: SigningKey, greeting: &[u8]) -> bool;
     fn handle_message(&mut self, from: NodeId, key: SigningKey, message: &[u8]);
+    /// `peer` has begun to see this node at an address that is not the roster's.
+    fn handle_translation(&mut self, _peer: NodeId) {}
 }
 
 pub struct Endpoint {

@@ -67,6 +67,9 @@ impl Local {
         if flags & ASKS != 0 {
             self.owed.push(from);
         }
+        if flags & HIDDEN != 0 && peer.keep_open_at.is_none() {
+            host.handle_translation(from);
+        }
         peer.keep_open_at = (flags & HIDDEN != 0).then(|| now + KEEP_OPEN_GAP);
 
         let whole;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use snow::{HandshakeState, StatelessTransportState};
+use stillframe_core::window::Window;
 use stillframe_core::{NodeId, Time};
 
 use super::socket::Batch;
@@ -14,7 +15,6 @@ use super::wire::{
 
 /// Half of what TLS 1.3 lets one AES-GCM key protect, in datagrams of the largest size.
 const NONCES_BEFORE_RENEWAL: u64 = 1 << 27;
-const WINDOW_WORDS: u64 = 16;
 
 /// The part of a session that every thread may send with.
 pub struct Cipher {
@@ -71,29 +71,7 @@ impl Session {
         plain: &'a mut [u8],
     ) -> Option<(&'a [u8], bool)> {
         let length = self.cipher.state.read_message(nonce, sealed, plain).ok()?;
-        self.window.admit(nonce).then(|| (&plain[..length], nonce == self.window.highest))
-    }
-}
-
-/// The ring of bits of RFC 6479. It takes nonces that are up to 960 behind the highest.
-#[derive(Default)]
-pub struct Window {
-    highest: u64,
-    words: [u64; WINDOW_WORDS as usize],
-}
-
-impl Window {
-    fn admit(&mut self, nonce: u64) -> bool {
-        let (word, top) = (nonce / 64, self.highest / 64);
-        if word + WINDOW_WORDS <= top {
-            return false;
-        }
-        for passed in top + 1..=word.min(top + WINDOW_WORDS) {
-            self.words[(passed % WINDOW_WORDS) as usize] = 0;
-        }
-        self.highest = self.highest.max(nonce);
-        let (word, bit) = (&mut self.words[(word % WINDOW_WORDS) as usize], 1 << (nonce % 64));
-        std::mem::replace(word, *word | bit) & bit == 0
+        self.window.admit(nonce).then(|| (&plain[..length], nonce == self.window.highest()))
     }
 }
 

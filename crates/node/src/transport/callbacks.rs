@@ -10,8 +10,10 @@ use super::{Fault, Transport};
 pub enum Dial {
     /// The peer has dialled this node.
     From(NodeId),
-    /// This node has begun to dial the peer. `is_barred`: that has failed, though datagrams pass.
+    /// This node has begun to dial the peer. `is_barred`: that has failed, though the peer is up.
     To { peer: NodeId, lane: Lane, is_barred: bool },
+    /// The network has broken a connection that was open, as it does all when this node moves.
+    Broken,
 }
 
 impl Transport {
@@ -32,7 +34,8 @@ impl Transport {
     pub(super) fn note_dialling(&mut self, id @ LinkId { peer, lane }: LinkId) {
         let (link, is_silent) = (&self.links[id], self.detours.silence.covers(peer));
         if !link.is_called && (lane == Lane::Bulk || !is_silent) {
-            self.dials.push(Dial::To { peer, lane, is_barred: link.failures > 0 && !is_silent });
+            let is_up = !is_silent || self.is_connected(peer, Lane::Control);
+            self.dials.push(Dial::To { peer, lane, is_barred: link.failures > 0 && is_up });
         }
     }
 
@@ -40,7 +43,7 @@ impl Transport {
         std::mem::take(&mut self.dials)
     }
 
-    pub fn is_silent(&self, peer: NodeId) -> bool {
-        self.detours.silence.covers(peer)
+    pub fn is_connected(&self, peer: NodeId, lane: Lane) -> bool {
+        self.links.peers().contains(&peer) && self.links[LinkId { peer, lane }].writer.is_some()
     }
 }

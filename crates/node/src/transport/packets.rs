@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use socket2::{Domain, SockRef, Socket, Type};
 
 use super::link::LinkId;
-use super::{Fault, Stage, Transport};
+use super::{Dial, Fault, Stage, Transport};
 
 /// Makes packets of at most 1,280 bytes, which every IPv6 path must carry and IPv4 paths do.
 const SAFE_SEGMENT_BYTES: u32 = 1220;
@@ -52,10 +52,9 @@ impl Transport {
     /// Jumbo frames save too much work to give up before they fail.
     pub(super) fn note_stall(&mut self, key: usize, fault: &Fault) {
         let connection = &self.connections[key];
-        if let (Stage::Open(id), Fault::Io(error)) = (connection.stage, fault)
-            && error.kind() == ErrorKind::TimedOut
-            && self.now - connection.began < YOUNG
-        {
+        let (Stage::Open(id), Fault::Io(error)) = (connection.stage, fault) else { return };
+        self.dials.push(Dial::Broken);
+        if error.kind() == ErrorKind::TimedOut && self.now - connection.began < YOUNG {
             self.links[id].loses_large_packets = true;
         }
     }

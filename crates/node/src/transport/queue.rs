@@ -1,9 +1,14 @@
 //! Messages that wait to be sent.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Instant;
+
+use stillframe_core::NodeId;
+
+/// What a forwarded frame counts as at least, so that many small ones make their writer the heaviest.
+const FORWARDED_BYTES_MIN: usize = 1024;
 
 /// The bytes of all frames that are alive. A frame that many peers wait for counts once.
 #[derive(Clone, Default)]
@@ -22,13 +27,28 @@ pub struct Frame {
     pub made: Instant,
     /// It is not worth a connection once its recipient answers by UDP.
     pub is_detour: bool,
+    /// Who wrote it, if this node only passes it on.
+    writer: Option<NodeId>,
     gauge: Gauge,
 }
 
 impl Frame {
-    pub fn new(body: Vec<u8>, is_detour: bool, gauge: &Gauge, made: Instant) -> Rc<Self> {
+    pub fn new(
+        body: Vec<u8>,
+        is_detour: bool,
+        writer: Option<NodeId>,
+        gauge: &Gauge,
+        made: Instant,
+    ) -> Rc<Self> {
         gauge.0.set(gauge.bytes() + body.len());
-        Rc::new(Self { length: length_of(&body), body, made, is_detour, gauge: gauge.clone() })
+        Rc::new(Self {
+            length: length_of(&body),
+            body,
+            made,
+            is_detour,
+            writer,
+            gauge: gauge.clone(),
+        })
     }
 
     pub fn bytes(&self) -> usize {
@@ -71,6 +91,26 @@ impl Queue {
             dropped += 1;
         }
         dropped
+    }
+
+    /// Brings the forwarded frames within `bytes_max` and `count_max`, or down to one, at the cost of
+    /// whoever wrote the most. Counts those that it drops.
+    pub fn shed_forwarded(&mut self, bytes_max: usize, count_max: usize) -> u64 {
+        let mut dropped = 0;
+        loop {
+            let (mut loads, mut count) = (BTreeMap::<NodeId, usize>::new(), 0);
+            for (writer, frame) in self.frames.iter().filter_map(|it| Some((it.writer?, it))) {
+                *loads.entry(writer).or_default() += frame.bytes().max(FORWARDED_BYTES_MIN);
+                count += 1;
+            }
+            if count <= 1 || (count <= count_max && loads.values().sum::<usize>() <= bytes_max) {
+                return dropped;
+            }
+            let heaviest = loads.into_iter().max_by_key(|(_, load)| *load).map(|(id, _)| id);
+            let oldest = self.frames.iter().position(|frame| frame.writer == heaviest);
+            self.bytes -= oldest.and_then(|at| self.frames.remove(at)).map_or(0, |it| it.bytes());
+            dropped += 1;
+        }
     }
 
     /// Drops every frame, and counts them.

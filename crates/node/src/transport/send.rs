@@ -8,12 +8,15 @@ use crate::post::Parcel;
 /// Caps on one link's queue. Each also has room for one message of the largest size.
 pub const QUEUE_FRAMES_MAX: usize = 1024;
 const QUEUE_BYTES_MAX: [usize; 2] = [1 << 20, 8 << 20];
+/// Of that, for what this node passes on for others, so that none can push out its own messages.
+const FORWARDED_FRAMES_MAX: usize = QUEUE_FRAMES_MAX / 4;
+const FORWARDED_BYTES_MAX: [usize; 2] = [256 << 10, 4 << 20];
 
 impl Transport {
     /// Queues a message, dropping older ones where there is no room.
-    pub fn send(&mut self, Parcel { to, lane, kind, bytes, is_detour }: Parcel) {
+    pub fn send(&mut self, Parcel { to, lane, kind, bytes, is_detour, writer }: Parcel) {
         let (lane, frame) =
-            (LANES[place(lane)], Frame::new(bytes, is_detour, &self.queued, self.now));
+            (LANES[place(lane)], Frame::new(bytes, is_detour, writer, &self.queued, self.now));
         let frame_bytes_max = self.directory.frame_bytes_max;
         if frame.body.len() > frame_bytes_max {
             let cause = format!("a message of {} bytes is too long to send", frame.body.len());
@@ -26,6 +29,10 @@ impl Transport {
             let id = LinkId { peer, lane };
             let queue = &mut self.links[id].queue;
             queue.push(frame.clone());
+            if writer.is_some() {
+                dropped +=
+                    queue.shed_forwarded(FORWARDED_BYTES_MAX[place(lane)], FORWARDED_FRAMES_MAX);
+            }
             dropped +=
                 queue.shed(|queue, _| queue.len() > QUEUE_FRAMES_MAX || queue.bytes() > bytes_max);
             self.links.make_due(id);

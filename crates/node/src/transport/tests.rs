@@ -87,7 +87,14 @@ impl End {
 
     fn send(&mut self, to: NodeId, lane: Lane, message: &[u8]) {
         let bytes = message.to_vec();
-        self.transport.send(Parcel { to: vec![to], lane, kind: "test", bytes, is_detour: false });
+        self.transport.send(Parcel {
+            to: vec![to],
+            lane,
+            kind: "test",
+            bytes,
+            is_detour: false,
+            writer: None,
+        });
     }
 
     fn turn(&mut self) {
@@ -145,6 +152,32 @@ fn connected(count: usize, lane: Lane) -> Vec<End> {
     }
     ends.iter_mut().for_each(|end| end.heard = Heard::default());
     ends
+}
+
+#[test]
+fn a_flood_that_is_forwarded_pushes_out_only_its_writers_messages() {
+    let mut ends = ends(2);
+    let forward = |end: &mut End, writer, bytes: &[u8]| {
+        let (to, bytes, writer) = (vec![1], bytes.to_vec(), Some(writer));
+        end.transport.send(Parcel {
+            to,
+            lane: Control,
+            kind: "test",
+            bytes,
+            is_detour: false,
+            writer,
+        });
+    };
+    ends[0].send(1, Control, b"its own");
+    forward(&mut ends[0], 2, b"another's");
+    (0..2 * QUEUE_FRAMES_MAX).for_each(|_| forward(&mut ends[0], 3, b"flood"));
+    (0..8).for_each(|_| forward(&mut ends[0], 4, &[0; 1 << 19]));
+    let queue = &mut ends[0].transport.links[LinkId { peer: 1, lane: Control }].queue;
+    assert!(queue.len() <= QUEUE_FRAMES_MAX / 2 && queue.bytes() < 1 << 20);
+    assert_eq!(
+        [(); 2].map(|()| queue.pop().unwrap().body.clone()),
+        [&b"its own"[..], b"another's"]
+    );
 }
 
 #[test]
@@ -387,7 +420,14 @@ fn detour_to_all(ends: &mut [End], count: usize) {
     let to = Vec::from_iter(1..count as NodeId);
     ends[0].transport.detours.silence.set_all(count, true);
     let bytes = b"detour".to_vec();
-    ends[0].transport.send(Parcel { to, lane: Control, kind: "test", bytes, is_detour: true });
+    ends[0].transport.send(Parcel {
+        to,
+        lane: Control,
+        kind: "test",
+        bytes,
+        is_detour: true,
+        writer: None,
+    });
 }
 
 #[test]

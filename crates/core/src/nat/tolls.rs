@@ -1,0 +1,67 @@
+//! Rations what this node forwards, so that no member can flood another through it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Letter;
+use crate::NodeId;
+use crate::context::{Budget, Context};
+
+/// One member may have this node forward as many bytes as the waves take, and save up this long.
+const SAVED: Duration = Duration::from_secs(1);
+/// A small message costs about as much work as a full packet.
+const BYTES_MIN: usize = 1500;
+/// The small messages of one writer for one reader may take one part in so many of that rate.
+const SMALL_SHARE: u32 = 16;
+/// Once all writers together have spent a reader's rate, each has one part in so many of its own.
+const CROWDED_SHARE: u32 = 16;
+/// The longest that a reader can have a writer's letters dropped by asking once.
+const HUSH_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Tolls {
+    writers: BTreeMap<NodeId, Budget>,
+    /// By reader and lane.
+    readers: BTreeMap<(NodeId, bool), Budget>,
+    /// By writer, reader and lane. One that is paid up is as good as none, and is swept away.
+    pairs: BTreeMap<(NodeId, NodeId, bool), Budget>,
+    swept_at: Duration,
+}
+
+impl Tolls {
+    pub fn allows(&mut self, cx: &Context, from: NodeId, to: NodeId, letter: &Letter) -> bool {
+        self.sweep(cx);
+        let (now, is_bulk) = (cx.now, letter.is_bulk);
+        let cost = cx.time_for(letter.message.len().max(BYTES_MIN));
+        let writer = self.writers.entry(from).or_default();
+        if writer.ready_at(SAVED) > now {
+            return false;
+        }
+        let reader = self.readers.entry((to, is_bulk)).or_default();
+        let is_crowded = reader.ready_at(SAVED) > now;
+        let share = if is_bulk { 1 } else { SMALL_SHARE };
+        let share = if is_crowded { share * CROWDED_SHARE } else { share };
+        let allows =
+            self.pairs.entry((from, to, is_bulk)).or_default().try_spend(now, cost * share, SAVED);
+        if allows {
+            writer.spend(now, cost);
+            reader.try_spend(now, cost, SAVED * 2);
+        }
+        allows
+    }
+
+    /// `to` wants nothing of `from` in that lane for a while.
+    pub fn hush(&mut self, cx: &Context, from: NodeId, to: NodeId, is_bulk: bool, wait: Duration) {
+        self.sweep(cx);
+        let pair = self.pairs.entry((from, to, is_bulk)).or_default();
+        *pair = Budget::default();
+        pair.spend(cx.now, SAVED + wait.min(HUSH_MAX));
+    }
+
+    fn sweep(&mut self, cx: &Context) {
+        if self.swept_at + SAVED <= cx.now {
+            self.swept_at = cx.now;
+            self.pairs.retain(|_, budget| budget.ready_at(Duration::ZERO) > cx.now);
+        }
+    }
+}

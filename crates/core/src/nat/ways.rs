@@ -1,0 +1,430 @@
+//! Chooses the **way** to each member in each lane: direct, or through a relay.
+//!
+//! Who is hidden only decides what is tried first. A way that is in use, and for which the transport
+//! cannot vouch, is probed. If no echo comes, or echoes show that letters go missing, it is **lost**:
+//! the direct way and one relay after another are probed, and the first to answer is taken. Only
+//! probes are added meanwhile, within budgets, so a search makes little work however many there are.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::letters::{Echo, Life, Probe};
+use crate::context::{Budget, Context, doubled};
+use crate::members::Members;
+use crate::{NodeId, Time};
+
+const REVIEW_GAP: Duration = Duration::from_millis(50);
+/// Between the probes of a way in use.
+const CHECK_GAP: Duration = Duration::from_millis(400);
+/// How much longer than its quickest round trip a way may leave its probes unanswered.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// A later echo shows nothing about the present.
+const ECHO_TAKES_MAX: Duration = Duration::from_secs(8);
+/// The gap between the steps of a search is an eighth of its age, within these.
+const STEP_GAP_MIN: Duration = Duration::from_millis(200);
+const STEP_GAP_MAX: Duration = Duration::from_secs(1);
+/// A search this old has had its chance, and goes after the newer ones.
+const SEARCH_OLD: Duration = Duration::from_secs(3);
+/// Nothing is sought for a way that has had no message for this long.
+const IDLE_AFTER: Duration = Duration::from_secs(10);
+/// While a relay works, the way that would be tried first is probed, at gaps that double between these.
+const RETRY_GAP_MIN: Duration = Duration::from_millis(500);
+const RETRY_GAP_MAX: Duration = Duration::from_secs(30);
+/// What a check costs, and a step or a retry: 200 and 20 a second, for all ways together.
+const CHECK_COSTS: Duration = Duration::from_millis(5);
+const STEP_COSTS: Duration = Duration::from_millis(50);
+const SAVED: Duration = Duration::from_secs(2);
+/// A relay may lose one letter in this time, and two at once.
+const LOSS_COSTS: Duration = Duration::from_secs(5);
+/// A relay that a way had to leave comes later for this long, and for longer if more did.
+const STRIKE_FOR: Duration = Duration::from_secs(60);
+const STRIKES_MAX: u32 = 4;
+/// Puts a new life's numbers past any of the last one's that a relay has kept back.
+const NUMBERS_SKIPPED: u64 = 1 << 24;
+
+/// A peer, and whether the lane is the bulk one.
+pub(super) type WayId = (NodeId, bool);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Guessed,
+    Proven,
+    Lost {
+        since: Time,
+    },
+}
+
+#[derive(Default)]
+struct Way {
+    relay: Option<NodeId>,
+    state: State,
+    /// When it last had a message for which the transport could not vouch, and whether a probe is owed.
+    used_at: Option<Time>,
+    is_unchecked: bool,
+    check_at: Time,
+    awaited_since: Option<Time>,
+    /// When the last probe that a relay has returned was sent.
+    echoed_micros: u64,
+    quickest: Option<Duration>,
+    /// When to take the next step of a search, or to retry, and how many there have been.
+    step_at: Time,
+    steps: u32,
+    /// A way by which the peer has just been heard.
+    hint: Option<NodeId>,
+    /// The relay that was last probed because it would be tried first.
+    retried: Option<NodeId>,
+    losses: Budget,
+    /// Relays that lost its letters. They are tried again when no other has served.
+    spoilers: Members,
+    /// The peer's life, the next letter's number, and the first that no echo has accounted for.
+    life: Option<Life>,
+    next: u64,
+    unaccounted: u64,
+    /// The latest message, while the life is unknown.
+    held: Option<Bytes>,
+}
+
+impl Way {
+    fn is_lost(&self) -> bool {
+        matches!(self.state, State::Lost { .. })
+    }
+
+    fn is_in_use(&self, now: Time) -> bool {
+        self.used_at.is_some_and(|at| now < at + IDLE_AFTER)
+    }
+
+    fn set(&mut self, now: Time, relay: Option<NodeId>, state: State) {
+        if std::mem::replace(&mut self.relay, relay) != relay {
+            (self.unaccounted, self.losses) = (self.next, Budget::default());
+        }
+        self.retried = None;
+        let wait = if state == State::Proven { RETRY_GAP_MIN } else { Duration::ZERO };
+        (self.state, self.awaited_since, self.step_at, self.steps) = (state, None, now + wait, 0);
+    }
+
+    fn probe(&self, now: Time, life: Life, (peer, is_bulk): WayId, via: NodeId) -> (NodeId, Probe) {
+        let numbers = if self.relay == Some(via) { self.unaccounted..self.next } else { 0..0 };
+        (peer, Probe { life, at_micros: now.as_micros() as u64, via, is_bulk, numbers })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Ways {
+    ways: BTreeMap<WayId, Way>,
+    /// Those that count as hidden, and those of them for which a relay is tried first.
+    hidden: Members,
+    far: Members,
+    /// When each relay's last strike will be forgiven.
+    forgiven_at: BTreeMap<NodeId, Time>,
+    checks: Budget,
+    steps: Budget,
+    is_busy: bool,
+    review_at: Time,
+}
+
+impl Ways {
+    pub fn relay(&self, id: WayId) -> Option<NodeId> {
+        self.ways.get(&id)?.relay
+    }
+
+    /// Those whose small messages go through a relay.
+    pub fn indirect(&self) -> impl Iterator<Item = NodeId> {
+        self.ways.iter().filter(|(id, way)| !id.1 && way.relay.is_some()).map(|(id, _)| id.0)
+    }
+
+    pub fn set_verdicts(&mut self, cx: &Context, hidden: Members, far: Members) {
+        for peer in cx.others().filter(|peer| far.contains(*peer) != self.far.contains(*peer)) {
+            for is_bulk in [false, true] {
+                let way = self.ways.entry((peer, is_bulk)).or_default();
+                match way.state {
+                    State::Proven => (way.step_at, way.steps) = (cx.now, 0),
+                    _ => way.set(cx.now, way.relay, State::Guessed),
+                }
+            }
+        }
+        (self.hidden, self.far, self.is_busy, self.review_at) = (hidden, far, true, cx.now);
+    }
+
+    /// What was found out about `peer` no longer holds, since it has moved or left.
+    pub fn forget(&mut self, now: Time, peer: NodeId) {
+        for (id, way) in &mut self.ways {
+            if id.0 == peer || way.relay == Some(peer) {
+                way.set(now, None, State::Guessed);
+            }
+        }
+        self.is_busy = true;
+    }
+
+    pub fn retain(&mut self, voters: &Members) {
+        self.ways.retain(|id, _| voters.contains(id.0));
+    }
+
+    /// A message has gone this way, and nothing else will show whether it arrives.
+    pub fn note_used(&mut self, cx: &mut Context, id: WayId) {
+        let way = self.ways.entry(id).or_default();
+        if way.is_lost() && !way.is_in_use(cx.now) {
+            way.state = State::Lost { since: cx.now };
+        }
+        (way.used_at, way.is_unchecked, self.is_busy) = (Some(cx.now), true, true);
+        cx.deadline = cx.deadline.min(self.review_at);
+    }
+
+    /// The place for a letter, or else `message` waits until there is one.
+    pub fn place(&mut self, id: WayId, message: &Bytes) -> Option<(Life, u64)> {
+        let way = self.ways.get_mut(&id)?;
+        way.held = way.life.is_none().then(|| message.clone());
+        let place = (way.life?, way.next);
+        way.next = way.next.saturating_add(1);
+        Some(place)
+    }
+
+    /// The peer's latest letter came from this life.
+    pub fn note_life(&mut self, peer: NodeId, life: Life) {
+        for (_, way) in self.ways.range_mut((peer, false)..=(peer, true)) {
+            if way.life.is_some_and(|known| known != life) {
+                (way.life, way.unaccounted) = (Some(life), way.next);
+            }
+        }
+    }
+
+    /// The peer has been heard by way of `via`, which may be itself. That may be a replay, or work
+    /// one way only, so it only draws a probe.
+    pub fn note_heard(&mut self, id @ (peer, _): WayId, via: NodeId) {
+        let Some(way) = self.ways.get_mut(&id) else { return };
+        let is_better = via == peer && way.relay.is_some() && !self.far.contains(peer);
+        if is_better || (way.is_lost() && !way.spoilers.contains(via)) {
+            (way.hint, self.is_busy) = (Some(via), true);
+        }
+    }
+
+    /// `echo` is the peer's own, for a probe of this life, and came back by the probe's way. Returns
+    /// a message that can now be sent.
+    pub fn handle_echo(&mut self, cx: &Context, peer: NodeId, echo: &Echo) -> Option<Bytes> {
+        let (&Probe { at_micros, via, is_bulk, ref numbers, .. }, now) = (&echo.probe, cx.now);
+        let way = self.ways.get_mut(&(peer, is_bulk))?;
+        let took = now.checked_sub(Time::from_micros(at_micros))?;
+        let relay = (via != peer).then_some(via);
+        if took > ECHO_TAKES_MAX || (relay.is_some() && at_micros <= way.echoed_micros) {
+            return None;
+        }
+        way.quickest = Some(way.quickest.map_or(took, |quickest| quickest.min(took)));
+        let is_same_life = way.life.replace(echo.life) == Some(echo.life);
+        if !is_same_life || echo.highest >= way.next {
+            way.next = way.next.max(echo.highest.saturating_add(NUMBERS_SKIPPED));
+            way.unaccounted = way.next;
+        }
+        if relay.is_some() && relay == way.relay && numbers.end > way.unaccounted {
+            // Probes that were out together name the same letters.
+            let missing = u64::from(echo.missing).min(numbers.end - way.unaccounted).min(3);
+            way.unaccounted = numbers.end;
+            way.losses.spend(now, LOSS_COSTS * missing as u32);
+            if way.losses.ready_at(LOSS_COSTS * 2) > now {
+                way.spoilers.insert(via);
+                way.losses = Budget::default();
+                if !way.is_lost() {
+                    way.set(now, relay, State::Lost { since: now });
+                }
+            }
+        }
+        let (left, was) = (way.relay, way.state);
+        let is_wanted = way.is_lost() || relay == left || relay.is_none() || relay == way.retried;
+        let held = way.held.take();
+        self.is_busy = true;
+        if !is_wanted || way.spoilers.contains(via) {
+            return held;
+        }
+        way.echoed_micros = way.echoed_micros.max(at_micros);
+        way.awaited_since = None;
+        if (relay, State::Proven) != (left, was) {
+            way.set(now, relay, State::Proven);
+        }
+        let was_lost = matches!(was, State::Lost { .. });
+        if was_lost && relay != left {
+            left.into_iter().for_each(|left| self.strike(now, left));
+        }
+        if !is_bulk && (relay != left || was_lost) {
+            self.note_found(now, peer, relay);
+        }
+        held
+    }
+
+    /// Small messages have found a way to `peer`. Bulk follows them, and searches have a new relay to try.
+    fn note_found(&mut self, now: Time, peer: NodeId, relay: Option<NodeId>) {
+        let bulk = self.ways.entry((peer, true)).or_default();
+        match relay {
+            Some(_) => bulk.set(now, relay, State::Guessed),
+            None => (bulk.step_at, bulk.steps) = (now, 0),
+        }
+        let is_seeking = |way: &&mut Way| relay.is_none() && way.is_lost() && way.is_in_use(now);
+        for way in self.ways.values_mut().filter(is_seeking) {
+            way.step_at = way.step_at.min(now + STEP_GAP_MIN);
+        }
+    }
+
+    fn strike(&mut self, now: Time, relay: NodeId) {
+        let at = self.forgiven_at.entry(relay).or_default();
+        *at = (now.max(*at) + STRIKE_FOR).min(now + STRIKE_FOR * STRIKES_MAX);
+    }
+
+    /// Whether `peer`'s direct way is lost, as of now or of when it was last used.
+    fn is_lost(&self, peer: NodeId) -> bool {
+        self.ways.get(&(peer, false)).is_some_and(Way::is_lost)
+    }
+
+    /// Those that may be able to relay, the likeliest and then the nearest first.
+    fn relays(&self, cx: &Context) -> Vec<NodeId> {
+        let is_out = |way: &Way| way.relay.is_some() || (way.is_lost() && way.is_in_use(cx.now));
+        let others = cx.grid.outward_from(cx.me);
+        let mut relays =
+            Vec::from_iter(others.filter(|id| !self.ways.get(&(*id, false)).is_some_and(is_out)));
+        relays.sort_by_cached_key(|&id| {
+            let owed = self.forgiven_at.get(&id).map_or(Time::ZERO, |at| at.saturating_sub(cx.now));
+            let strikes = owed.as_secs().div_ceil(STRIKE_FOR.as_secs());
+            (self.is_lost(id), self.hidden.contains(id), strikes, cx.grid.row_of(id) != cx.row())
+        });
+        relays
+    }
+
+    /// The public relay that comes first for a far peer.
+    fn first_of(&self, relays: &[NodeId], id: WayId) -> Option<NodeId> {
+        let spoilers = &self.ways.get(&id).filter(|_| self.far.contains(id.0))?.spoilers;
+        let first = relays.iter().find(|relay| **relay != id.0 && !spoilers.contains(**relay))?;
+        (!self.is_lost(*first) && !self.hidden.contains(*first)).then_some(*first)
+    }
+
+    /// Returns the probes to send, if it was time for a review.
+    pub fn advance(&mut self, cx: &mut Context, life: Life) -> Option<Vec<(NodeId, Probe)>> {
+        (self.is_busy && cx.is_due(self.review_at)).then_some(())?;
+        let (now, mut probes) = (cx.now, Vec::new());
+        let cut_off = self.notice_losses(now);
+        let relays = self.relays(cx);
+        self.leave(now, &cut_off, &relays);
+        self.guess(now, &relays);
+        self.check(now, life, &mut probes);
+        self.seek(now, life, &relays, &mut probes);
+        self.is_busy = self.ways.values().any(|way| way.is_in_use(now) || way.hint.is_some());
+        self.review_at = cx.after(REVIEW_GAP);
+        Some(probes)
+    }
+
+    /// Returns the peers that can no longer be reached directly.
+    fn notice_losses(&mut self, now: Time) -> Members {
+        let mut cut_off = Members::default();
+        for (&(peer, is_bulk), way) in &mut self.ways {
+            let patience = PATIENCE + way.quickest.unwrap_or_default();
+            if way.awaited_since.is_some_and(|since| since + patience <= now) {
+                way.set(now, way.relay, State::Lost { since: now });
+                way.held = None;
+                cut_off.extend((!is_bulk && way.relay.is_none()).then_some(peer));
+            }
+        }
+        cut_off
+    }
+
+    /// A way does not wait for its own turn to find out that its relay has gone.
+    fn leave(&mut self, now: Time, gone: &Members, relays: &[NodeId]) {
+        let stranded =
+            self.ways.iter().filter(|(_, way)| way.relay.is_some_and(|it| gone.contains(it)));
+        for id in Vec::from_iter(stranded.map(|(id, _)| *id)) {
+            let (first, way) = (self.first_of(relays, id), self.ways.entry(id).or_default());
+            if first.is_some() {
+                way.set(now, first, State::Guessed);
+            } else if !way.is_lost() {
+                way.set(now, way.relay, State::Lost { since: now });
+            }
+        }
+    }
+
+    /// Bulk goes as small messages do, and those go by the verdicts.
+    fn guess(&mut self, now: Time, relays: &[NodeId]) {
+        let is_open = |way: &Way| way.state == State::Guessed && way.awaited_since.is_none();
+        let open = self.ways.iter().filter(|(_, way)| is_open(way));
+        for id @ (peer, is_bulk) in Vec::from_iter(open.map(|(id, _)| *id)) {
+            let followed = self.relay((peer, false)).filter(|_| is_bulk);
+            let kept = self.relay(id).filter(|_| self.far.contains(peer));
+            let relay = followed.or_else(|| self.first_of(relays, id)).or(kept);
+            self.ways.entry(id).or_default().set(now, relay, State::Guessed);
+        }
+    }
+
+    /// Probes the ways in use, and those by which a peer was heard. They take turns at the budget.
+    fn check(&mut self, now: Time, life: Life, probes: &mut Vec<(NodeId, Probe)>) {
+        let is_owed =
+            |way: &Way| !way.is_lost() && (way.is_unchecked || way.awaited_since.is_some());
+        let is_due = |way: &Way| match way.hint {
+            Some(_) => way.check_at <= now + CHECK_GAP / 2,
+            None => way.check_at <= now && is_owed(way),
+        };
+        let mut due = Vec::from_iter(self.ways.iter_mut().filter(|(_, way)| is_due(way)));
+        due.sort_by_key(|(_, way)| way.check_at);
+        for (&id, way) in due {
+            if !self.checks.try_spend(now, CHECK_COSTS, SAVED) {
+                return;
+            }
+            way.check_at = now + CHECK_GAP;
+            probes.extend(way.hint.take().map(|via| way.probe(now, life, id, via)));
+            if is_owed(way) {
+                way.is_unchecked = false;
+                way.awaited_since.get_or_insert(now);
+                probes.push(way.probe(now, life, id, way.relay.unwrap_or(id.0)));
+            }
+        }
+    }
+
+    /// Takes a step for each way that is lost, and retries the first choice of each that has left it.
+    fn seek(
+        &mut self,
+        now: Time,
+        life: Life,
+        relays: &[NodeId],
+        probes: &mut Vec<(NodeId, Probe)>,
+    ) {
+        let turn = |(&id, way): (&WayId, &Way)| {
+            let urgency = match way.state {
+                _ if now < way.step_at || !way.is_in_use(now) => return None,
+                // Each try of bulk takes connections, so it waits for a sign of the peer.
+                State::Lost { .. } if id.1 && self.is_lost(id.0) => return None,
+                State::Lost { since } => u8::from(since + SEARCH_OLD <= now && way.steps >= 4),
+                State::Proven if way.relay.is_some() => 1,
+                _ => return None,
+            };
+            Some((urgency, way.step_at, id))
+        };
+        let mut due = Vec::from_iter(self.ways.iter().filter_map(turn));
+        due.sort();
+        for (.., id @ (peer, _)) in due {
+            let first =
+                if self.far.contains(peer) { self.first_of(relays, id) } else { Some(peer) };
+            let way = self.ways.entry(id).or_default();
+            let State::Lost { since } = way.state else {
+                let first = first.filter(|first| Some(*first) != way.relay);
+                if first.is_some() && !self.steps.try_spend(now, STEP_COSTS, SAVED) {
+                    return;
+                }
+                probes.extend(first.map(|via| way.probe(now, life, id, via)));
+                way.retried = first;
+                way.steps = way.steps.saturating_add(1);
+                way.step_at = now + doubled(RETRY_GAP_MIN, way.steps, RETRY_GAP_MAX);
+                continue;
+            };
+            if !self.steps.try_spend(now, STEP_COSTS, SAVED) {
+                return;
+            }
+            let is_new =
+                |it: &NodeId| *it != peer && Some(*it) != way.relay && !way.spoilers.contains(*it);
+            let others = Vec::from_iter(relays.iter().copied().filter(is_new));
+            let other = others.get(way.steps as usize % others.len().max(1)).copied();
+            if others.is_empty() || (way.steps as usize > others.len() && since + SEARCH_OLD <= now)
+            {
+                way.spoilers = Members::default();
+            }
+            let vias = [Some(peer), way.relay, other].into_iter().flatten();
+            probes.extend(vias.map(|via| way.probe(now, life, id, via)));
+            way.steps = way.steps.saturating_add(1);
+            way.step_at = now + ((now - since) / 8).clamp(STEP_GAP_MIN, STEP_GAP_MAX);
+        }
+    }
+}

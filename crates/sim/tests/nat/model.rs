@@ -1,0 +1,185 @@
+//! Sites behind their routers, and a model of the NATs between them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stillframe_core::crypto::Digest;
+use stillframe_core::members::Members;
+use stillframe_core::nat::{Errand, Nat, Router};
+use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Site, Status, Time};
+use stillframe_sim::{Setup, World, ms};
+
+pub const NAT_FORGETS_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+struct Facts {
+    /// The NAT of each member that has one. Members behind the same one can dial each other.
+    nats: BTreeMap<NodeId, NodeId>,
+    /// Those that each member counts as hidden.
+    found: BTreeMap<usize, Members>,
+}
+
+#[derive(Clone, Default)]
+pub struct Net(Arc<Mutex<Facts>>);
+
+impl Net {
+    pub fn put(&self, member: NodeId, nat: Option<NodeId>) {
+        let nats = &mut self.0.lock().unwrap().nats;
+        nats.remove(&member);
+        nats.extend(nat.map(|nat| (member, nat)));
+    }
+
+    pub fn hidden_at(&self, pid: usize) -> Members {
+        self.0.lock().unwrap().found.get(&pid).cloned().unwrap_or_default()
+    }
+
+    fn can_dial(&self, from: NodeId, to: NodeId) -> bool {
+        let nats = &self.0.lock().unwrap().nats;
+        nats.get(&to).is_none_or(|nat| nats.get(&from) == Some(nat))
+    }
+}
+
+/// What the daemon does with a router. Connections take no time, and nothing vouches for a way, as
+/// without datagrams.
+struct Routed {
+    site: Site,
+    router: Router,
+    me: NodeId,
+    net: Net,
+    sent_at: BTreeMap<NodeId, Time>,
+    met: Members,
+    outputs: VecDeque<Output>,
+}
+
+impl Routed {
+    fn send(&mut self, now: Time, to: Vec<NodeId>, message: Message) {
+        if Router::needs_way(&message) {
+            to.iter().for_each(|id| self.router.handle_unvouched(now, *id, message.lane()));
+        }
+        self.sent_at.extend(to.iter().map(|id| (*id, now)));
+        self.outputs.extend((!to.is_empty()).then_some(Output::Send { to, message }));
+    }
+}
+
+impl Machine for Routed {
+    fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
+        let is_open = self.sent_at.get(&from).is_some_and(|at| now < *at + NAT_FORGETS_AFTER);
+        let can_dial = self.net.can_dial(from, self.me);
+        if !(can_dial || (is_open && self.net.can_dial(self.me, from))) {
+            return;
+        }
+        if !self.met.contains(from) {
+            self.met.insert(from);
+            self.router.handle_meeting(now, from);
+        }
+        let nat = match Nat::of(message) {
+            Ok(nat) => nat,
+            Err(message) => return self.site.handle_message(now, from, message),
+        };
+        if nat == Nat::Testing && can_dial {
+            self.router.handle_dialled(now, from);
+        }
+        if let Some((writer, message)) = self.router.handle_message(now, from, nat) {
+            self.site.handle_message(now, writer, message);
+        }
+    }
+
+    fn handle_link(&mut self, now: Time, peer: NodeId, up: bool) {
+        self.site.handle_link(now, peer, up);
+        // The next message from it takes a handshake.
+        self.met.remove(peer);
+    }
+
+    fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes) {
+        self.site.handle_update(now, request, value);
+    }
+
+    fn handle_scan(&mut self, now: Time, request: RequestId) {
+        self.site.handle_scan(now, request);
+    }
+
+    fn handle_cancel(&mut self, request: RequestId) {
+        self.site.handle_cancel(request);
+    }
+
+    fn handle_synced(&mut self, now: Time, number: u64) {
+        self.site.handle_synced(now, number);
+    }
+
+    fn advance(&mut self, now: Time) {
+        self.site.advance(now);
+        while let Some(output) = self.site.poll_output() {
+            let Output::Send { mut to, message } = output else {
+                self.outputs.push_back(output);
+                continue;
+            };
+            self.router.route(now, &mut to, &message);
+            self.send(now, to, message);
+        }
+        self.router.advance(now);
+        while let Some(errand) = self.router.poll_errand() {
+            match errand {
+                Errand::Send(to, message) => self.send(now, to, message),
+                Errand::Dial(..) | Errand::Indirect(_) => {}
+                Errand::Hidden(hidden) => {
+                    self.net.0.lock().unwrap().found.insert(self.me.into(), hidden.clone());
+                    self.site.handle_message(now, self.me, Nat::Hidden(hidden).into())
+                }
+            }
+        }
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    fn deadline(&self) -> Time {
+        self.site.deadline().min(self.router.deadline())
+    }
+
+    fn status(&self, now: Time) -> Status {
+        self.site.status(now)
+    }
+}
+
+/// A world that has yet to start, in which each of the `hidden` has a NAT of its own.
+pub fn wire(setup: Setup, hidden: &Members) -> (World, Net) {
+    let (mut world, net) = (World::new(setup), Net::default());
+    hidden.iter().for_each(|id| net.put(id, Some(id)));
+    for me in 0..world.setup.members as NodeId {
+        let (keys, tuning) = (world.keys[usize::from(me)].clone(), world.setup.tuning.clone());
+        let (net, starts) = (net.clone(), AtomicU64::new(0));
+        let wrap = move |site: Site| {
+            let entropy = Digest::of(format!("{me} {}", starts.fetch_add(1, Relaxed)).as_bytes());
+            let roster = site.roster().clone();
+            let router = Router::new(roster, me, keys.clone(), tuning.clone(), entropy.0);
+            let (sent_at, met, outputs) = Default::default();
+            Routed { site, router, me, net: net.clone(), sent_at, met, outputs }
+        };
+        world.corrupt(me, Box::new(move |site| Box::new(wrap(site))));
+    }
+    world.watch.dishonest = Members::default();
+    (world, net)
+}
+
+pub fn fleet(setup: Setup, hidden: &Members) -> (World, Net) {
+    let (mut world, net) = wire(setup, hidden);
+    world.start_all();
+    world.run_for(ms(6000)).unwrap();
+    (world, net)
+}
+
+/// Whether an update and a scan at each of `members` finish within `limit`.
+pub fn serves(
+    world: &mut World,
+    members: impl IntoIterator<Item = usize>,
+    limit: Duration,
+) -> bool {
+    let asked =
+        Vec::from_iter(members.into_iter().flat_map(|pid| [world.update(pid), world.scan(pid)]));
+    let is_done = |world: &World| asked.iter().all(|it| world.clients.answer(*it).is_some());
+    world.run_until(limit, is_done).unwrap()
+}

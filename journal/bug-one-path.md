@@ -1,0 +1,30 @@
+# A message had one path, chosen by a guess, and a wrong guess stalled the fleet
+
+**Found by** model testers, with real nodes behind the kernel's NAT.
+
+**How it showed.** With a quorum in touch, operations failed for up to a minute, or for good, when:
+
+- sites on one private network took themselves for public;
+- a site moved behind a NAT, or had its port opened;
+- the last public site stopped, though the hidden ones could dial each other, or a public site started late;
+- relays were dead and the hidden sites had no UDP, or relays reached only one of two hidden sites.
+
+**Cause.** The verdict on who is hidden decided whether a message went directly or through a relay, and a relay was drawn by the sender's own links alone.
+Nothing looked at what arrived. [nat](nat.md) said that a wrong verdict costs only speed. It cost progress.
+
+**Fix.** `nat/ways.rs` keeps a way for each peer and lane, and verdicts only choose the first. A way that the transport cannot vouch for is probed while it is in use, and
+one that gives no echo is replaced by the first that does ([the rules](../docs/protocol.md#hidden-members)). Only probes are added, never copies of messages, and they
+have budgets for the whole node, so a fleet that is starting makes no [storm](blackouts.md). A calm public fleet sends none.
+
+The verdicts also follow a change sooner. A hidden node asks one peer to dial it every 10 s. A public one tests itself when the network breaks an open connection, or when
+a peer begins to see its datagrams come from another address. A member that the roster moves is forgotten. Any node that cannot dial a live peer asks to be dialled.
+
+**Tests.** `crates/sim/tests/nat/ways.rs` has each case, and the budget. Without the search, each of those that needs another way fails.
+
+**Cost.** The router's messages changed. A relayed pair adds 2.5 probes a second in each lane that it uses, as does a pair without UDP for its small messages. A node sends up to 60 probes a
+second in search of members that are dead. A hidden site's scouting takes about 100 MB a month, by reckoning. At 100 simulated sites, 66 of them hidden, the p99s are as they were.
+
+**Not built.** Sending a message by several ways at once makes work when the fleet is late. Taking the way by which a peer was last heard trusts a relay that carries one direction, or
+replays: it only draws a probe.
+
+**Left.** Sites on one private network still count as public if their neighbours outvote the outsiders, so the margin is too hopeful there. A way has one relay at most.
