@@ -1,7 +1,7 @@
 //! Two processes under one key: one of them stops, and says why.
 
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
@@ -12,11 +12,23 @@ const COPY: usize = 4;
 
 /// Starts a copy of node 3. It has ports of its own, so only the protocol can find it out.
 fn start_copy(cluster: &Cluster) -> Process {
+    Process::spawn(&mut copy(cluster))
+}
+
+fn copy(cluster: &Cluster) -> Command {
     succeed(Command::new("cp").arg("-r").args([cluster.folder(3), cluster.folder(COPY)]));
     let mut command = cluster.command(COPY);
     command.arg(format!("--set=api.listen=127.0.0.1:{}", cluster.ports.api(COPY)));
     command.arg(format!("--set=peers.listen=127.0.0.1:{}", cluster.ports.peer(COPY)));
-    Process::spawn(&mut command)
+    command
+}
+
+/// Of two that peers meet at about the same time, either may be taken for the elder.
+async fn until_all_know_the_original(cluster: &Cluster) {
+    let client = cluster.client(3);
+    let hears_all =
+        async || client.status().await.is_ok_and(|it| it.ready && it.unheard.is_empty());
+    until("node 3 hears every peer", hears_all).await;
 }
 
 #[tokio::test]
@@ -43,11 +55,27 @@ async fn a_copy_of_a_node_beside_the_original() {
 #[tokio::test]
 async fn a_copy_that_writes_nothing_gives_way_to_the_original() {
     let cluster = Cluster::running(4).await;
+    until_all_know_the_original(&cluster).await;
     let mut copy = start_copy(&cluster);
     assert_eq!(copy.exit().await.code(), Some(4));
     assert!(copy.log().contains(CAUSE));
     cluster.update(3, "original").await;
     assert_eq!(cluster.scan(3).await[3], "original");
+}
+
+#[tokio::test]
+async fn a_copy_gives_way_although_peers_meet_the_two_by_different_transports() {
+    const NO_UDP: &str = "--set=peers.datagrams=false";
+    for copy_has_udp in [false, true] {
+        let mut cluster = Cluster::init(4);
+        (0..3).for_each(|node| cluster.start(node));
+        let original = Process::spawn(cluster.command(3).args(copy_has_udp.then_some(NO_UDP)));
+        cluster.nodes[3] = Some(original);
+        until_all_know_the_original(&cluster).await;
+        let mut copy = Process::spawn(copy(&cluster).args((!copy_has_udp).then_some(NO_UDP)));
+        assert_eq!(copy.exit().await.code(), Some(4));
+        cluster.update(3, "original").await;
+    }
 }
 
 /// The two never run at once, so only the copy's entry can give it away (R2).
@@ -57,9 +85,10 @@ async fn a_node_halts_once_a_copy_of_it_has_signed() {
     cluster.update(3, "original").await;
     let mut original = cluster.nodes[3].take().unwrap();
     original.signal(Signal::STOP);
-    let process = start_copy(&cluster);
+    let (began, process) = (Instant::now(), start_copy(&cluster));
     cluster.ready(COPY).await;
     cluster.client(COPY).update("copy").await.unwrap();
+    assert!(began.elapsed() >= Duration::from_secs(3), "it signed before it could be found out");
     drop(process);
 
     original.signal(Signal::CONT);

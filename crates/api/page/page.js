@@ -24,6 +24,7 @@ const HEADLINES = {
   empty_disk: "Empty disk",
   catching_up: "Catching up",
   no_quorum: "No quorum",
+  timeout: "Timing out",
 };
 
 const $ = (id) => document.getElementById(id);

@@ -22,6 +22,7 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
     let mut report = Report {
         slot,
         ready: status.ready,
+        stalled: status.stalled,
         disk_hangs: status.disk_hangs,
         summary: String::new(),
         warnings: Vec::new(),
@@ -74,6 +75,10 @@ fn summary(report: &Report) -> String {
         Stage::CatchingUp => format!(
             "Node {slot} is catching up after a start, which takes a quorum ({quorum} of \
              {members} nodes)."
+        ),
+        Stage::Voting if report.stalled => format!(
+            "Node {slot} hears a quorum, but its operations do not finish: check that TCP and large \
+             packets pass between members, and that links and processors are not full."
         ),
         Stage::Voting if !report.ready => {
             let since = match report.quorum_heard_ago_ms {
@@ -155,11 +160,11 @@ pub(crate) fn diagnosis(report: &Report) -> (&'static str, String) {
         _ if report.disk_hangs => "disk_hangs",
         Stage::EmptyDisk => "empty_disk",
         Stage::CatchingUp => "catching_up",
-        Stage::Voting if !report.is_serving() => "no_quorum",
+        Stage::Voting if !report.is_serving() && !report.stalled => "no_quorum",
         Stage::Voting => "timeout",
     };
     let cause = match (code, report.quorum_heard_ago_ms) {
-        ("timeout", Some(ago)) => format!(
+        ("timeout", Some(ago)) if !report.stalled => format!(
             "Node {} last heard from a quorum {ago} ms ago, so the cluster is slow or has only \
              just lost its quorum: try again, or allow more time.",
             report.slot

@@ -142,8 +142,11 @@ pub struct OtherVersion {
 pub struct Status {
     /// The slot that this node owns.
     pub slot: u16,
-    /// It has caught up, has lately heard from a quorum, and its disk does not hang.
+    /// It has caught up, has lately heard from a quorum, its disk does not hang, and it is not stalled.
     pub ready: bool,
+    /// It hears a quorum, but has finished no update, no scan or no newer view in 5 s of waiting for one.
+    #[serde(default)]
+    pub stalled: bool,
     /// A write has waited seconds for its disk.
     #[serde(default)]
     pub disk_hangs: bool,

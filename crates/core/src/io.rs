@@ -28,6 +28,9 @@ pub trait Machine {
     /// `value` must not exceed [`VALUE_BYTES_MAX`](crate::VALUE_BYTES_MAX).
     fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes);
 
+    /// While this is set, updates wait and nothing is signed. A liar need not heed it.
+    fn hold_updates(&mut self, _are_held: bool) {}
+
     fn handle_scan(&mut self, now: Time, request: RequestId);
 
     /// Forgets a request whose client gave up. An update may still take effect.
@@ -111,10 +114,12 @@ pub struct Status {
     pub salvage: Salvage,
     /// The first cutter of the current round.
     pub lead: NodeId,
-    /// How long ago this node last saw a new certificate, which takes a quorum.
+    /// How long ago a quorum last answered a poll or made a certificate.
     pub quorum_heard_ago: Option<Duration>,
-    /// Caught up, has lately heard from a quorum, and its disk does not hang.
+    /// Caught up, has lately heard from a quorum, its disk does not hang, and it is not stalled.
     pub ready: bool,
+    /// It would be ready, but updates, scans or newer views have waited for 5 s and none has finished.
+    pub stalled: bool,
     /// A write of this node's has waited over [`DISK_HANGS_AFTER`] to be synced.
     pub disk_hangs: bool,
     /// Members of whom there has been no recent sign: no vote, entry or message.

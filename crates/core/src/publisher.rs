@@ -38,6 +38,8 @@ pub(crate) struct Publisher {
     /// The round and time since which there has been something to sign.
     ready: Option<(Round, Time)>,
     pub gauge: Gauge,
+    /// The driver does not know yet whether this process is the key's only one.
+    pub is_held: bool,
 }
 
 impl Publisher {
@@ -60,6 +62,7 @@ impl Publisher {
         // An acknowledgment tells its client that the node no longer counts among the f.
         let votes = matches!(base.kernel.saved_standing(), Standing::Mustered | Standing::Voting);
         if votes
+            && !self.is_held
             && base.kernel.may_sign()
             && self.has_reason(base)
             && is_own_turn(base, &stock.wave, bytes)

@@ -65,6 +65,7 @@ fn serve<P: Machine>(
     let protection = clients::protection(config.api.clone());
     protection.check(config.api.listen)?;
     let folder = Locked::take(&config.folder.data())?;
+    let place = folder.name().unwrap_or_else(|_| random());
     let volatile = volatile::check(&config.folder.data(), &config.roster)?;
     let peer_listener = listen(config.peer_listen, "peers")?;
     let socket = config.datagrams.then(|| listen_for_datagrams(config.peer_listen)).transpose()?;
@@ -109,6 +110,7 @@ fn serve<P: Machine>(
     let endpoint = endpoint.transpose()?;
     let silence = endpoint.as_ref().map(Endpoint::silence).unwrap_or_default();
     let transport = Transport::new(&config, peer_listener, strangers_max, silence, peers.clone())?;
+    transport.greeter().set_place(place);
     let (handle, mut inbox) =
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     inbox.set_volatile(volatile);

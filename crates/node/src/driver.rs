@@ -91,6 +91,7 @@ impl<P: Machine> Driver<P> {
             if !self.take_commands(now) {
                 return Ok(());
             }
+            self.core.hold_updates(self.transport.greeter().is_on_probation());
             self.core.advance(self.epoch.elapsed());
             self.carry_out()?;
 

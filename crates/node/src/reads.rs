@@ -81,6 +81,7 @@ impl Reads {
             let now = self.epoch.elapsed();
             self.carry_out(now);
             if let Some(endpoint) = &mut self.endpoint {
+                endpoint.end_sessions(self.sorter.greeter.take_replaced());
                 endpoint.advance(now, &mut self.sorter);
                 endpoint.flush();
             }

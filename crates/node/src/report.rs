@@ -58,6 +58,7 @@ impl Reporter {
         let (summary, is_trouble) = match status.standing {
             _ if self.is_retired => ("its key is retired: stop it once the others are ready", true),
             _ if status.disk_hangs => ("the disk does not answer, so this node cannot vote", true),
+            _ if status.stalled => ("operations do not finish here: see `stillframe status`", true),
             _ if status.ready => ("ready", false),
             Standing::Blank => {
                 ("its data is empty or old, so it needs a quorum of other nodes to catch up", true)

@@ -31,7 +31,8 @@ pub(super) async fn await_quorum(
         let has_partner = meets_partner(app, next, last_look_at).await;
         let (status, snapshot) =
             (app.status().await?, app.handle.newest().borrow().snapshot.clone());
-        let refusal = if status.is_serving() {
+        // A change may be the cure for a stall.
+        let refusal = if status.is_serving() || (status.stalled && status.margin >= 0) {
             let voters = next.previous().into_iter().flat_map(|current| current.voters().iter());
             let live = voters.filter(|id| status.has_vote_of(*id)).collect();
             let Some(why) = lack(&live, &status.hidden, &snapshot.view, next, has_partner) else {

@@ -90,6 +90,7 @@ pub fn healthy() -> Status {
         lead: 0,
         quorum_heard_ago: Some(Duration::from_millis(20)),
         ready: true,
+        stalled: false,
         disk_hangs: false,
         unheard: Vec::new(),
         not_voting: Vec::new(),

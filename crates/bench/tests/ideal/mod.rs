@@ -89,6 +89,7 @@ fn healthy(round: u64) -> Status {
         lead: 0,
         quorum_heard_ago: Some(ROUND),
         ready: true,
+        stalled: false,
         disk_hangs: false,
         unheard: Vec::new(),
         not_voting: Vec::new(),

@@ -39,6 +39,7 @@ pub struct Site {
     /// The last tidings: the progress, and whether any certificate named its roster.
     pub(super) told: Option<(Progress, Option<bool>)>,
     has_dropped_records: bool,
+    holds_updates: bool,
     /// Until the driver has taken the outputs, it still knows these slots by their old keys.
     rekeyed: Members,
     /// How many writes earlier nodes made, and all nodes.
@@ -125,6 +126,7 @@ impl Site {
         let reader = Reader::new(node.board.clone(), me, tuning, node.base.cx.entropy(), now);
         let mut site = Self {
             has_dropped_records: had_records && !node.base.kernel.has_read_records(),
+            holds_updates: false,
             reader: Some(reader),
             node,
             choosing: Choosing::resume(&header.choice),
@@ -288,6 +290,10 @@ impl Machine for Site {
         self.node.base.kernel.handle_update(request, value);
     }
 
+    fn hold_updates(&mut self, are_held: bool) {
+        self.holds_updates = are_held;
+    }
+
     fn handle_scan(&mut self, now: Time, request: RequestId) {
         self.reader
             .as_mut()
@@ -311,6 +317,7 @@ impl Machine for Site {
         while self.retirement.is_none() {
             let number = self.roster().number();
             self.node.base.cx.now = now;
+            self.node.publisher.is_held = self.holds_updates;
             self.node.advance();
             self.advance_doubt();
             self.advance_choice();

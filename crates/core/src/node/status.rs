@@ -32,6 +32,7 @@ impl Node {
         if self.base.cx.is_due(self.look_at) {
             self.look_at = self.base.cx.after(LOOK_EVERY);
             self.try_disk();
+            self.take_vitals(&notices, now);
             self.base.pace.age(now);
             let are_links_full = self.stock.wave.are_links_full(now);
             self.publisher.age(&mut self.base, are_links_full);
@@ -57,6 +58,16 @@ impl Node {
             self.base.peers.absent = if is_known { absent } else { Members::default() };
         }
         notices.awaits_view
+    }
+
+    fn take_vitals(&mut self, notices: &Notices, now: Time) {
+        let is_in_touch = self.is_in_touch(notices, now);
+        self.vitals.look(now, is_in_touch, self.silence_max());
+        let (kernel, snapshot) = (&self.base.kernel, self.base.kernel.snapshot());
+        let updates = (kernel.waiting_bytes().is_some(), snapshot.view.seq(self.base.cx.me));
+        let views = (self.views.lag(&self.base) > 0, snapshot.round());
+        let is_able = is_in_touch && self.can_vote(now);
+        self.vitals.note_work(now, is_able, [updates, notices.scans, views]);
     }
 
     /// A member that a certificate overtakes has nothing to write, and would not see its disk hang.
@@ -86,11 +97,25 @@ impl Node {
         (self.views.best_at > self.restart.started_at).then_some(self.views.best_at)
     }
 
+    fn lately_certified_at(&self, now: Time) -> Option<Time> {
+        self.certified_at().filter(|at| self.vitals.dates_certificate(now, *at))
+    }
+
+    fn quorum_heard_at(&self, notices: &Notices, now: Time) -> Option<Time> {
+        notices.quorum_heard_at.max(self.lately_certified_at(now))
+    }
+
+    fn is_in_touch(&self, notices: &Notices, now: Time) -> bool {
+        self.quorum_heard_at(notices, now).is_some_and(|at| now < at + self.silence_max())
+    }
+
     fn is_heard(&self, notices: &Notices, id: NodeId, now: Time) -> bool {
         // Just after a change of roster, its first certificate is all that there is to go by.
         let has_signed = self.views.best(&self.base).votes.signers.contains(id);
         let heard_at = (notices.heard_at[usize::from(id)].max(self.base.peers.heard_at(id)))
-            .max(self.certified_at().filter(|_| has_signed));
+            .filter(|at| self.vitals.dates_message(now, *at))
+            .max(notices.asked_at[usize::from(id)])
+            .max(self.lately_certified_at(now).filter(|_| has_signed));
         heard_at.is_some_and(|at| now < at + self.silence_max())
     }
 
@@ -102,8 +127,8 @@ impl Node {
 
     pub(crate) fn status(&self, now: Time) -> Status {
         let (cx, peers, notices) = (&self.base.cx, &self.base.peers, self.board.notices());
-        let quorum_heard_ago =
-            notices.quorum_heard_at.max(self.certified_at()).map(|at| now.saturating_sub(at));
+        let quorum_heard_ago = self.quorum_heard_at(&notices, now).map(|at| now.saturating_sub(at));
+        let is_able = self.can_vote(now) && self.is_in_touch(&notices, now);
         let abstains = |id: &NodeId| match *id == cx.me {
             true => !self.can_vote(now),
             false => self.is_heard(&notices, *id, now) && self.abstains(&notices, *id),
@@ -120,8 +145,8 @@ impl Node {
             salvage: self.base.kernel.salvage(),
             lead: Order::sparing(self.base.hidden(), layout, self.base.round()).members()[0],
             quorum_heard_ago,
-            ready: self.can_vote(now)
-                && quorum_heard_ago.is_some_and(|ago| ago < self.silence_max()),
+            ready: is_able && !self.vitals.is_stalled(),
+            stalled: is_able && self.vitals.is_stalled(),
             disk_hangs: self.disk_hangs(now),
             unheard: cx.others().filter(|id| !self.is_heard(&notices, *id, now)).collect(),
             not_voting: cx.roster.voters().iter().filter(abstains).collect(),

@@ -36,6 +36,8 @@ pub(crate) struct Notices {
     /// When each slot's member last answered a poll, and those that said that they cannot vote.
     pub heard_at: Vec<Option<Time>>,
     pub abstaining: Members,
+    /// When the newest poll that each answered was sent. It was alive after that.
+    pub asked_at: Vec<Option<Time>>,
     /// Until when each counts as able to vote, whatever a hub says.
     able_until: Vec<Time>,
     /// When the last poll that a quorum answered was sent.
@@ -43,6 +45,8 @@ pub(crate) struct Notices {
     pub census: Census,
     /// A scan has long had its answers, and they are above the snapshot.
     pub awaits_view: bool,
+    /// Whether any scan waits, and how many polls have been served.
+    pub scans: (bool, u64),
 }
 
 impl Notices {
@@ -50,12 +54,12 @@ impl Notices {
     pub(super) fn note_report(
         &mut self,
         cx: &Context,
-        hub: NodeId,
+        (hub, sent_at): (NodeId, Time),
         heard: &[NodeId],
         abstaining: &[NodeId],
     ) {
         for &id in heard {
-            self.heard_at[usize::from(id)] = Some(cx.now);
+            self.note_heard(id, sent_at, cx.now);
             if !abstaining.contains(&id) {
                 self.able_until[usize::from(id)] = cx.now + ABLE_FOR;
                 self.abstaining.remove(id);
@@ -63,10 +67,15 @@ impl Notices {
         }
         for &id in abstaining {
             if hub == cx.me || cx.now >= self.able_until[usize::from(id)] {
-                self.heard_at[usize::from(id)] = Some(cx.now);
+                self.note_heard(id, sent_at, cx.now);
                 self.abstaining.insert(id);
             }
         }
+    }
+
+    fn note_heard(&mut self, id: NodeId, sent_at: Time, now: Time) {
+        let at = usize::from(id);
+        (self.heard_at[at], self.asked_at[at]) = (Some(now), self.asked_at[at].max(Some(sent_at)));
     }
 
     pub(super) fn note_census(&mut self, cx: &Context, trips: RoundTrips, request: Request) {
@@ -82,9 +91,14 @@ impl Notices {
 impl Board {
     pub fn new(witness: Arc<Witness>) -> Arc<Self> {
         let heard_at = vec![None; witness.roster().slots()];
-        let able_until = vec![Time::ZERO; heard_at.len()];
-        let notices =
-            Mutex::new(Notices { heard_at, able_until, abstains: true, ..Notices::default() });
+        let (asked_at, able_until) = (heard_at.clone(), vec![Time::ZERO; heard_at.len()]);
+        let notices = Mutex::new(Notices {
+            heard_at,
+            asked_at,
+            able_until,
+            abstains: true,
+            ..Notices::default()
+        });
         Arc::new(Self { witness, successor: OnceLock::new(), notices })
     }
 

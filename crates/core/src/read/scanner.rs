@@ -57,6 +57,7 @@ pub(super) struct Scanner {
     thorough_until: Time,
     /// The polls for which this node is its own hub, by block.
     pub own_asks: Vec<(usize, Request)>,
+    served: u64,
 }
 
 impl Scanner {
@@ -77,6 +78,7 @@ impl Scanner {
             singly_until: Time::ZERO,
             thorough_until: Time::ZERO,
             own_asks: Vec::new(),
+            served: 0,
         }
     }
 
@@ -130,7 +132,7 @@ impl Scanner {
             heard.extend(right);
         }
         let mut notices = board.notices();
-        notices.note_report(cx, from, &heard, &ids(&report.abstaining));
+        notices.note_report(cx, (from, poll.sent_at), &heard, &ids(&report.abstaining));
         notices.census.note_report(cx, from, &report);
         if poll.quorum_at.is_none() && self.freshness.fresh_from(*nonce).is_some() {
             poll.quorum_at = Some(cx.now);
@@ -168,7 +170,8 @@ impl Scanner {
         self.retire(cx, trips);
         // After a blackout no poll can succeed, and hundreds of scanners would keep the voters from coming back.
         let is_starting = {
-            let notices = board.notices();
+            let mut notices = board.notices();
+            notices.scans = (self.freshness.has_scans(), self.served);
             notices.abstains && notices.quorum_heard_at.is_none()
         };
         if is_starting && cx.roster.voters().len() > PATIENT_FROM_VOTERS {
@@ -228,6 +231,7 @@ impl Scanner {
         self.polls.range_mut(..=at).for_each(|poll| poll.is_served = true);
         let (sent_at, quorum_at) =
             (self.polls[at].sent_at, self.polls[at].quorum_at.unwrap_or(cx.now));
+        self.served += 1;
         for request in scans {
             let stages = ScanStages {
                 queued: sent_at.saturating_sub(self.begun_at.remove(&request).unwrap_or(sent_at)),

@@ -163,6 +163,15 @@ impl Endpoint {
         self.paths.store(Arc::new(paths.collect()));
     }
 
+    /// Their processes are dead, or else twins, which will shake hands again and be found out.
+    pub fn end_sessions(&mut self, ids: BTreeSet<NodeId>) {
+        for id in ids {
+            if let Some(Some(peer)) = self.peers.get_mut(usize::from(id)) {
+                peer.sessions.clear();
+            }
+        }
+    }
+
     /// Gives what the roster's address of `id` stands for, whenever that changes.
     pub fn set_addresses(&mut self, id: NodeId, addresses: Vec<SocketAddr>) {
         let Some(Some(peer)) = self.peers.get_mut(usize::from(id)) else { return };

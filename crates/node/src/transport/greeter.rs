@@ -1,6 +1,8 @@
 //! What a node says of itself whenever it meets a peer, by TCP or by UDP, and what it remembers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use stillframe_config::Config;
@@ -10,7 +12,7 @@ use stillframe_core::message::Lane;
 
 use super::hello::{self, Hello};
 use super::lineage::Lineage;
-use super::twins::Twins;
+use super::twins::{Place, Twins};
 
 /// Two threads share it, and lock it for a moment in each handshake.
 #[derive(Clone)]
@@ -41,6 +43,21 @@ impl Greeter {
             progress: Progress::UNKNOWN,
             twins: Twins::new(config.me, &config.keys),
         })))
+    }
+
+    /// Call this before any peer is met.
+    pub fn set_place(&self, place: Place) {
+        self.0.lock().twins.place = place;
+    }
+
+    /// Whether this process must not sign yet, since it may be a copy of one that runs.
+    pub fn is_on_probation(&self) -> bool {
+        self.0.lock().twins.is_on_probation(Instant::now())
+    }
+
+    /// The peers whose sessions by UDP are with a process that another has followed.
+    pub fn take_replaced(&self) -> BTreeSet<NodeId> {
+        self.0.lock().twins.take_replaced()
     }
 
     /// `peer` is `None` for a key that the roster lacks.

@@ -302,7 +302,7 @@ fn only_a_key_that_was_once_listed_is_shown_a_later_roster() {
 fn another_wire_version_is_named() {
     let hello = || hello::Hello {
         is_bulk: true,
-        cards: Some([[2; _], [3; _]]),
+        cards: Some(Default::default()),
         lineage: Default::default(),
         progress: Progress::UNKNOWN,
     };

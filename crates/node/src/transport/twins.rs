@@ -1,24 +1,42 @@
 //! Finds out that two processes hold one key, whether or not either writes its slot.
 //!
 //! Each process has a random **life**, and shows peers a **card** that names it. A peer hands each
-//! card back at that member's next connection, so twins get each other's. The elder then adds the
-//! younger's life to its card. A process that gets back its own life on another's card knows that
-//! the other ran after it began. Only the key makes cards, so no peer can stop a node that has no twin.
+//! card back at that member's next connection, so twins get each other's. Each then adds to its card
+//! the other's life, and how old it was itself when it first saw that. A process that gets back its own
+//! life on another's card knows that the other ran after it began. Both compare the same two ages, so
+//! just one stops. Only the key makes cards, so no peer can stop a node that has no twin.
 
-use std::collections::HashMap;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::collections::{BTreeSet, HashMap};
+use std::time::{Duration, Instant};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use stillframe_config::keys::random;
 use stillframe_core::NodeId;
-use stillframe_core::crypto::SecretKeys;
+use stillframe_core::crypto::{SecretKeys, encode};
 
-/// The time at which a process began, then random bytes. A wrong clock only changes which twin stops.
-type Life = [u8; LIFE_BYTES];
-const LIFE_BYTES: usize = 24;
+/// After a process first meets a peer, a twin that runs has this long to be found out.
+const PROBATION: Duration = Duration::from_secs(3);
 
-/// A life, the younger life that it has met or zeros, and a keyed hash of both.
-pub type Card = [u8; CARD_BYTES];
-pub const CARD_BYTES: usize = 2 * LIFE_BYTES + blake3::OUT_LEN;
+type Life = [u8; 12];
+/// Names what a process has locked. Two that have the same cannot both run.
+pub type Place = [u8; 8];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Default)]
+pub struct Card {
+    face: Face,
+    /// A keyed hash of the face.
+    tag: [u8; blake3::OUT_LEN],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Default)]
+struct Face {
+    life: Life,
+    place: Place,
+    /// Another life with this key, or zeros.
+    other: Life,
+    /// This life's age when it first saw that one, in microseconds.
+    age: u64,
+}
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
@@ -31,53 +49,90 @@ pub struct Twins {
     me: NodeId,
     key: [u8; 32],
     life: Life,
-    younger: Life,
+    pub place: Place,
+    began: Instant,
+    first_met_at: Option<Instant>,
+    /// This process's age when it first saw each other life with its key.
+    ages: HashMap<Life, u64>,
+    /// Which of those each peer handed back last.
+    returned: HashMap<NodeId, Life>,
+    /// Whether one of them began in another place, and so may still run.
+    has_rival: bool,
+    has_elder: bool,
     /// The card that each peer showed last.
     held: HashMap<NodeId, Card>,
     /// The life that each peer showed last by UDP.
     in_session: HashMap<NodeId, Life>,
-    has_elder: bool,
+    /// The peers that have shown another since, by TCP.
+    replaced: BTreeSet<NodeId>,
 }
 
 impl Twins {
     pub fn new(me: NodeId, keys: &SecretKeys) -> Self {
-        let began = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let mut life: Life = random();
-        life[..8].copy_from_slice(&(began.as_micros() as u64).to_be_bytes());
-        let key = blake3::derive_key("stillframe twin card key", &keys.signing_secret());
-        let (younger, held, in_session) = Default::default();
-        Self { me, key, life, younger, held, in_session, has_elder: false }
+        Self {
+            me,
+            key: blake3::derive_key("stillframe twin card key", &keys.signing_secret()),
+            life: random(),
+            place: random(),
+            began: Instant::now(),
+            first_met_at: None,
+            ages: HashMap::new(),
+            returned: HashMap::new(),
+            has_rival: false,
+            has_elder: false,
+            held: HashMap::new(),
+            in_session: HashMap::new(),
+            replaced: BTreeSet::new(),
+        }
+    }
+
+    fn tag(&self, face: &Face) -> blake3::Hash {
+        blake3::keyed_hash(&self.key, &encode(face))
     }
 
     /// This process's card, and the one that goes back to `peer`.
     pub fn cards_for(&self, peer: NodeId) -> [Card; 2] {
-        let mut own = [0; CARD_BYTES];
-        let (lives, tag) = own.split_at_mut(2 * LIFE_BYTES);
-        lives.copy_from_slice([self.life, self.younger].as_flattened());
-        tag.copy_from_slice(blake3::keyed_hash(&self.key, lives).as_bytes());
-        [own, self.held.get(&peer).copied().unwrap_or([0; CARD_BYTES])]
+        let (other, age) =
+            self.returned.get(&peer).map(|life| (*life, self.ages[life])).unwrap_or_default();
+        let face = Face { life: self.life, place: self.place, other, age };
+        let own = Card { face, tag: self.tag(&face).into() };
+        [own, self.held.get(&peer).copied().unwrap_or_default()]
     }
 
     /// Takes what `peer` made with [`Twins::cards_for`]. Returns whether it is another process than
     /// the last that spoke for that member.
     pub fn handle_cards(&mut self, peer: NodeId, [theirs, returned]: [Card; 2]) -> bool {
-        let (lives, tag) = returned.split_at(2 * LIFE_BYTES);
-        if blake3::keyed_hash(&self.key, lives) == *tag {
-            let (life, younger) = lives.split_at(LIFE_BYTES);
-            self.has_elder |= younger == self.life;
-            if life > &self.life[..] {
-                self.younger.copy_from_slice(life);
-            }
+        self.first_met_at.get_or_insert_with(Instant::now);
+        let Card { face, tag } = returned;
+        if self.tag(&face) == tag && face.life != self.life {
+            let age = self.began.elapsed().as_micros() as u64;
+            let age = *self.ages.entry(face.life).or_insert(age);
+            self.returned.insert(peer, face.life);
+            self.has_rival |= face.place != self.place;
+            self.has_elder |= face.other == self.life && (face.age, face.life) > (age, self.life);
         }
-        let last = self.held.insert(peer, theirs);
-        last.is_some_and(|last| last[..LIFE_BYTES] != theirs[..LIFE_BYTES])
+        let life = theirs.face.life;
+        match self.in_session.get(&peer).is_some_and(|last| *last != life) {
+            true => self.replaced.insert(peer),
+            false => self.replaced.remove(&peer),
+        };
+        self.held.insert(peer, theirs).is_some_and(|last| last.face.life != life)
     }
 
     /// Notes that `card` opens a session by UDP, and says whether the peer's earlier ones are another
     /// process's. That holds even if TCP has met this process first.
     pub fn begin_session(&mut self, peer: NodeId, card: &Card) -> bool {
-        let life = *card.first_chunk().expect("a card begins with a life");
-        self.in_session.insert(peer, life).is_some_and(|last| last != life)
+        self.in_session.insert(peer, card.face.life).is_some_and(|last| last != card.face.life)
+    }
+
+    /// The peers whose sessions by UDP must end, since TCP has met another of their processes.
+    pub fn take_replaced(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.replaced)
+    }
+
+    /// Whether this process may yet have to give way. If it signed, its twin would stop too (R2).
+    pub fn is_on_probation(&self, now: Instant) -> bool {
+        self.has_rival && self.first_met_at.is_some_and(|at| now < at + PROBATION)
     }
 
     pub fn check(&self) -> Result<(), Twin> {
@@ -89,10 +144,10 @@ impl Twins {
 mod tests {
     use super::*;
 
-    /// A process of member `me` that began at `time`.
-    fn process(me: NodeId, time: u8) -> Twins {
+    /// A process of member `me` that has run for `seconds`.
+    fn process(me: NodeId, seconds: u64) -> Twins {
         let mut process = Twins::new(me, &SecretKeys::from_seed(&[me as u8; 32]));
-        process.life[0] = time;
+        process.began -= Duration::from_secs(seconds);
         process
     }
 
@@ -104,7 +159,7 @@ mod tests {
 
     #[test]
     fn one_peer_is_enough_to_stop_the_younger_twin_only() {
-        let (mut peer, mut elder, mut younger) = (process(0, 1), process(1, 1), process(1, 2));
+        let (mut peer, mut elder, mut younger) = (process(0, 60), process(1, 60), process(1, 0));
         for _ in 0..3 {
             meet(&mut peer, &mut elder);
             meet(&mut peer, &mut younger);
@@ -114,10 +169,22 @@ mod tests {
     }
 
     #[test]
-    fn no_card_of_an_earlier_process_stops_a_node_whatever_the_clock_did() {
+    fn just_one_of_two_that_start_together_stops_whatever_a_liar_hands_back() {
+        let (mut peer, mut earlier) = (process(0, 0), process(1, 60));
+        meet(&mut peer, &mut earlier);
+        let mut twins = [process(1, 0), process(1, 0)];
+        for turn in 0..8 {
+            meet(&mut peer, &mut twins[turn % 2]);
+            twins[turn % 2].handle_cards(2, [earlier.cards_for(2)[0]; 2]);
+        }
+        assert_ne!(twins[0].check().is_ok(), twins[1].check().is_ok());
+    }
+
+    #[test]
+    fn no_card_of_an_earlier_process_stops_a_node_however_long_that_ran() {
         let (mut peer, mut cards) = (process(0, 1), Vec::new());
-        for time in [5, 7, 2, 2, 9, 1] {
-            let mut node = process(1, time);
+        for seconds in [5, 7, 2, 2, 9, 1] {
+            let mut node = process(1, seconds);
             for _ in 0..3 {
                 meet(&mut peer, &mut node);
                 for card in cards.clone() {
@@ -131,19 +198,36 @@ mod tests {
     }
 
     #[test]
+    fn only_a_process_that_follows_one_in_another_place_waits_and_only_at_its_start() {
+        let (mut peer, mut first, began) = (process(0, 0), process(1, 0), Instant::now());
+        let mut restarted = Twins { place: first.place, ..process(1, 0) };
+        let mut copy = process(1, 0);
+        for node in [&mut first, &mut restarted, &mut copy] {
+            meet(&mut peer, node);
+        }
+        let waits = |at| [&first, &restarted, &copy].map(|node| node.is_on_probation(at));
+        assert_eq!(waits(began), [false, false, true]);
+        assert_eq!(waits(Instant::now() + PROBATION), [false; 3]);
+    }
+
+    #[test]
     fn twins_never_keep_sessions_side_by_side_whichever_way_they_were_met_first() {
-        let (mut peer, elder, mut younger) = (process(0, 1), process(1, 1), process(1, 2));
+        let (mut peer, elder, mut younger) = (process(0, 1), process(1, 60), process(1, 0));
         assert!(!peer.begin_session(1, &elder.cards_for(0)[0]));
         meet(&mut peer, &mut younger);
+        assert_eq!(peer.take_replaced(), [1].into());
         assert!(peer.begin_session(1, &younger.cards_for(0)[0]));
         assert!(!peer.begin_session(1, &younger.cards_for(0)[0]));
+        meet(&mut peer, &mut younger);
+        assert!(peer.take_replaced().is_empty());
     }
 
     #[test]
     fn another_member_cannot_make_a_card() {
-        let (mut liar, mut node) = (process(0, 1), process(1, 2));
-        liar.younger = node.life;
+        let (mut liar, mut node) = (process(0, 1), process(1, 0));
+        liar.ages.insert(node.life, u64::MAX);
+        liar.returned.insert(1, node.life);
         node.handle_cards(0, [liar.cards_for(1)[0]; 2]);
-        assert!(node.check().is_ok());
+        assert!(node.check().is_ok() && !node.is_on_probation(node.began));
     }
 }

@@ -1,0 +1,111 @@
+//! A node counts only recent signs of life, and is ready only while its operations finish.
+
+use std::time::Duration;
+
+use stillframe_core::Status;
+use stillframe_core::message::Lane;
+use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::process::Pid;
+use stillframe_sim::{Setup, Verdict, World, ms};
+
+fn fleet(members: usize, seed: u64) -> World {
+    let mut world = World::new(Setup { seed, ..Setup::new(members) });
+    world.start_all();
+    world.run_for(ms(6000)).unwrap();
+    world
+}
+
+fn save(world: &mut World, pid: Pid) {
+    let request = world.update(pid);
+    assert!(world.run_until(ms(5000), |world| world.clients.answer(request).is_some()).unwrap());
+}
+
+fn load(world: &mut World, pid: Pid, updates_per_second: f64, scans_per_second: f64) {
+    let values = ValueKind::Random(2000);
+    world.clients.loads[pid] =
+        Load { updates_per_second, scans_per_second, values, ..Load::default() };
+    world.begin_load(pid);
+}
+
+fn watch(world: &mut World, pid: Pid, span: Duration) -> Vec<Status> {
+    let look = |_| {
+        world.run_for(ms(20)).unwrap();
+        world.status(pid).unwrap()
+    };
+    (0..span.as_millis() / 20).map(look).collect()
+}
+
+/// Node 0 is away while others vote and then die. With three dead, there is no quorum.
+fn assert_the_dead_never_count(leave: fn(&mut World), come_back: fn(&mut World)) {
+    for (seed, dead) in (0..4).flat_map(|seed| [(seed, 4..7), (seed, 6..7)]) {
+        let mut world = fleet(7, seed);
+        leave(&mut world);
+        (1..7).for_each(|pid| save(&mut world, pid));
+        dead.clone().for_each(|pid| world.crash_keeping(pid, 0));
+        world.run_for(ms(6000)).unwrap();
+        come_back(&mut world);
+        let seen = watch(&mut world, 0, ms(6000));
+        for status in &seen {
+            assert!(
+                dead.clone().all(|pid| status.unheard.contains(&(pid as u16))),
+                "a dead one counts"
+            );
+            assert!(!status.ready || dead.len() == 1);
+        }
+        assert_eq!(seen.last().unwrap().unheard.len(), dead.len());
+    }
+}
+
+#[test]
+fn members_that_died_during_a_pause_do_not_count_after_it() {
+    assert_the_dead_never_count(|it| it.set_paused(0, true), |it| it.set_paused(0, false));
+}
+
+#[test]
+fn members_that_died_while_a_node_was_down_do_not_count_after_its_start() {
+    assert_the_dead_never_count(|it| it.crash_keeping(0, 0), |it| it.start(0));
+}
+
+/// Drops what `is_lost` picks of node 3's messages, while node `busy` has that load.
+fn assert_a_stall_shows_and_ends(
+    (busy, updates, scans): (Pid, f64, f64),
+    is_lost: fn(&stillframe_core::Message, bool) -> bool,
+) {
+    let mut world = fleet(4, 0);
+    world.filter(move |parcel, to| match parcel.from == 3 || to == 3 {
+        true if is_lost(&parcel.message, to == 3) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    load(&mut world, 0, 5.0, 0.0);
+    load(&mut world, busy, updates, scans);
+    world.run_for(ms(7000)).unwrap();
+    assert!(watch(&mut world, 3, ms(15_000)).iter().all(|it| it.stalled && !it.ready));
+    assert!(world.status(0).unwrap().ready);
+
+    world.filter(|_, _| Verdict::Pass);
+    assert!(world.run_until(ms(5000), |world| world.status(3).unwrap().ready).unwrap());
+}
+
+#[test]
+fn a_node_that_cannot_fetch_the_views_that_it_hears_of_is_not_ready() {
+    assert_a_stall_shows_and_ends((1, 5.0, 0.0), |message, _| message.lane() == Lane::Bulk);
+}
+
+#[test]
+fn a_node_whose_values_do_not_get_out_is_not_ready() {
+    assert_a_stall_shows_and_ends((3, 5.0, 0.0), |message, is_to_it| {
+        (message.lane() == Lane::Bulk || message.kind() == "plea") && !is_to_it
+    });
+}
+
+#[test]
+fn a_node_whose_polls_go_unanswered_is_not_ready() {
+    assert_a_stall_shows_and_ends((3, 0.0, 5.0), |message, _| message.lane() == Lane::Read);
+}
+
+#[test]
+fn a_node_that_is_only_busy_stays_ready() {
+    let mut world = fleet(7, 0);
+    (0..7).for_each(|pid| load(&mut world, pid, 200.0, 200.0));
+    assert!(watch(&mut world, 0, ms(12_000)).iter().all(|it| it.ready && it.unheard.is_empty()));
+}

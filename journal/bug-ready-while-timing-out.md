@@ -1,0 +1,15 @@
+# A node said that it served while every operation there timed out
+
+A model tester dropped TCP at one site, and left UDP. The node finished no update and no scan in 20 s, with `/readyz` at 200.
+
+**Cause.** Ready meant only that the node could vote and had heard a quorum. Both come in small datagrams.
+
+**Fix.** A node watches three kinds of work: its updates, its scans, and the views whose certificates it has seen. If one kind
+has waited for 5 s in all with none done, it is `stalled`, and not ready. That ends with the first that is done, or 10 s after
+the last wait, since a load balancer stops asking a node that is not ready. Time without a quorum does not count, so readiness
+returns with the quorum. What counts as done does not depend on a client still waiting, so short timeouts cannot cause it.
+A stalled node still takes a change of the roster, which may be the cure.
+
+**Tests.** `crates/sim/tests/readiness.rs` has one for each kind, and one for a node that is only busy.
+
+**Cost.** None on the path of an operation. A fleet so overloaded that nothing finishes in 5 s now says that it is not ready.
