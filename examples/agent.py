@@ -57,25 +57,22 @@ class Agent:
         """Takes over the slot, and shuts out every request that an earlier agent left behind."""
         self.slot = (await self.note_liars()).slot
         while True:
-            await self.scan()
-            own = self.fleet.view.slots[self.slot]
-            # The earlier agent may have sold all that it claimed, or anything if that is lost.
-            report = self.fleet.report(own)
-            self.sold = report.claim if report else Claim(self._horizon(), SITE_KW)
-            self._shelved = report.shelved if report else ()
-            # It may also have seen every retirement, which tells how long ago they were.
-            if report and report.retired[0] == len(self.fleet.view.retired):
-                self.fleet.note_retired(report.retired[1])
-            self._opened_at = own.seq
+            seq = await self._inherit()
+            self._opened_at = self.fleet.view.round
             try:
-                self._writer = (await self.node.update(self._value(), stamp=(own.seq, 0))).seq
+                ack = await self.node.update(self._value(), stamp=(seq, 0), keep=True)
+                # The earlier agent may have sold since that scan, and only now can sell no more.
+                if ack.superseded:
+                    await self._inherit()
+                    await self.node.update(self._value(), stamp=(ack.seq, next(self._steps)))
+                self._writer = ack.seq
                 return
             except stillframe.Refused as refusal:
                 # Something opened since the scan: a rival, or a request that was given up on.
                 if refusal.code not in STAMP_REFUSALS or await self._has_rival():
                     raise
             except stillframe.Unavailable as error:
-                # The earlier agent wrote while the opening was on its way, maybe a new claim.
+                # The earlier agent wrote while the opening was on its way, or the node restarted.
                 if error.code != "stale_ticket":
                     raise
 
@@ -155,6 +152,19 @@ class Agent:
         self.tally[call.__name__] += 1
         return True
 
+    async def _inherit(self) -> int:
+        """Takes on what the slot says of this site. Returns its seq."""
+        await self.scan()
+        own = self.fleet.view.slots[self.slot]
+        # The earlier agent may have sold all that it claimed, or anything if that is lost.
+        report = self.fleet.report(own)
+        self.sold = report.claim if report else Claim(self._horizon(), SITE_KW)
+        self._shelved = report.shelved if report else ()
+        # It may also have seen every retirement, which tells how long ago they were.
+        if report and report.retired[0] == len(self.fleet.view.retired):
+            self.fleet.note_retired(report.retired[1])
+        return own.seq
+
     async def _write(self, update: Callable[..., Awaitable[T]], **options: object) -> T:
         """Sends the present value, as this agent's next step."""
         while True:
@@ -181,16 +191,25 @@ class Agent:
             if self._writer is None and not is_first:
                 raise stillframe.Unavailable("reopening", "the agent has not got its slot back yet")
             while self._writer is None:
-                own = await self._own_slot()
-                report = self.fleet.report(own)
-                if report and self._opened_at < report.opened_at < own.seq:
-                    raise stillframe.Refused("fenced", "another program writes this slot")
+                seq = await self._check_not_replaced()
                 try:
-                    self._writer = (await self.node.update(self._value(), stamp=(own.seq, 0))).seq
+                    ack = await self.node.update(self._value(), stamp=(seq, 0), keep=True)
                 except stillframe.Refused as refusal:
                     if refusal.code not in STAMP_REFUSALS:
                         raise
+                    continue
+                if ack.superseded:
+                    await self._check_not_replaced()
+                self._writer = ack.seq
             return self._writer
+
+    async def _check_not_replaced(self) -> int:
+        """Refuses if the slot holds a later agent's report. Returns its seq."""
+        own = await self._own_slot()
+        report = self.fleet.report(own)
+        if report and self._opened_at < report.opened_at < own.seq:
+            raise stillframe.Refused("fenced", "another program writes this slot")
+        return own.seq
 
     async def _has_rival(self) -> bool:
         before = await self._own_slot()

@@ -52,7 +52,7 @@ class Report(Claim, frozen=True):
     shelved: Annotated[tuple[Claim, ...], msgspec.Meta(max_length=SHELVED_MAX)] = ()
     """Earlier claims, oldest first. Any of its clocks may have been wrong."""
     opened_at: int = 0
-    """The slot's seq when its agent opened, which tells a later agent from an earlier one."""
+    """The round in which its agent opened. Unlike a slot's seq, that never goes back."""
     retired: tuple[int, int] = (0, 0)
     """How many slots the site has seen retired, and the last period that any can have sold."""
 

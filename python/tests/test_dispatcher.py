@@ -365,3 +365,43 @@ async def test_a_sale_outlasts_a_clock_that_ran_ahead_in_small_steps(sites: Site
     await agent.scan()
     await agent.publish()
     await assert_room(await opened(sites[1], now=NOW), NOW, 400)
+
+
+@pytest.mark.parametrize("scanned_its_writer", [False, True])
+async def test_a_takeover_keeps_a_sale_that_came_after_its_scan(
+    sites: Sites, cluster: Cluster, scanned_its_writer: bool
+) -> None:
+    old = await opened(sites[0])
+
+    async def slow(request: Request) -> Any:
+        if scanned_its_writer:
+            # As if it had scanned between the two saves of the old agent's opening.
+            ack = await request(stamp=(old._writer, 0))
+            with pytest.raises(stillframe.Refused):
+                await old.reserve(PERIOD, 600)
+            return ack
+        assert await old.reserve(PERIOD, 600)
+        return await request()
+
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+        intercept(node, "update", slow)
+        await (await opened(node)).publish()
+    await assert_room(await opened(sites[1]), PERIOD, 600 if scanned_its_writer else 400)
+
+
+async def test_an_agent_that_opens_again_keeps_a_later_agents_sale(
+    sites: Sites, cluster: Cluster
+) -> None:
+    old = await opened(sites[0])
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+
+        async def slow(request: Request) -> Any:
+            assert await (await opened(node)).reserve(PERIOD, 600)
+            # Its seq is as high as a scan between the later agent's opening and first step gives.
+            return await request(stamp=((await node.scan()).slots[0].seq, 0))
+
+        old._writer = None
+        intercept(sites[0], "update", slow)
+        with pytest.raises(stillframe.Refused, match="another program"):
+            await old.publish()
+    await assert_room(await opened(sites[1]), PERIOD, 400)

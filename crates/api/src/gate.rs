@@ -7,7 +7,7 @@
 //! earlier process may have overruled: a ticket of another run, and a fence or a writer from before
 //! the slot's last seq of that time.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use axum::http::StatusCode;
@@ -30,6 +30,8 @@ pub(crate) struct Rank {
     pub ticket: Option<Ticket>,
     pub fence: Option<Round>,
     pub stamp: Option<Stamp>,
+    /// It is an opening that takes the slot over, and leaves a value of this run in place.
+    pub keeps: bool,
 }
 
 pub(crate) struct Gate {
@@ -44,6 +46,7 @@ pub(crate) struct Gate {
     /// The slot's lowest seq in any fresh view of this run. All that earlier runs acknowledged is at
     /// or below it, and had a lower writer and a fence of an earlier round.
     inherited: AtomicU64,
+    has_queued: AtomicBool,
 }
 
 #[derive(Default)]
@@ -64,6 +67,7 @@ pub(crate) struct Admitted<'a> {
     position: Option<Position>,
     fence: Option<Round>,
     stamp: Option<(Stamp, MutexGuard<'a, Stamps>)>,
+    keeps: bool,
 }
 
 /// An update that may take effect.
@@ -74,12 +78,14 @@ pub(crate) struct Passed<'a> {
     repeated: Option<Arc<OnceLock<Digest>>>,
     fence: Option<Fence<'a>>,
     opening: Option<(Stamp, MutexGuard<'a, Stamps>)>,
+    keeps: bool,
 }
 
 impl Gate {
     pub fn new(handle: Handle) -> Self {
-        let (tickets, fences, stamps, queued) = Default::default();
-        Self { handle, tickets, fences, stamps, queued, inherited: AtomicU64::new(Seq::MAX) }
+        let (tickets, fences, stamps, queued, has_queued) = Default::default();
+        let inherited = AtomicU64::new(Seq::MAX);
+        Self { handle, tickets, fences, stamps, queued, inherited, has_queued }
     }
 
     /// A fresh scan, whose round and seq are good for a fence and a stamp from then on.
@@ -97,6 +103,9 @@ impl Gate {
 
     /// The checks that may have to wait for other nodes.
     pub async fn admit(&self, rank: Rank) -> Result<Admitted<'_>, Failure> {
+        if rank.keeps && !rank.stamp.is_some_and(Stamp::opens) {
+            return Err(Failure::bad_request("`keep` is only for an opening: a stamp with step 0"));
+        }
         let position = rank.ticket.map(|ticket| self.tickets.check(ticket)).transpose()?;
         let mut stamp = match rank.stamp {
             Some(stamp) => Some((stamp, self.stamps.lock().await)),
@@ -120,7 +129,7 @@ impl Gate {
             // This update will be refused, and the next scan must show a fence that is free.
             self.save_again().await?;
         }
-        Ok(Admitted { gate: self, position, fence: rank.fence, stamp })
+        Ok(Admitted { gate: self, position, fence: rank.fence, stamp, keeps: rank.keeps })
     }
 
     /// Refuses a number that an earlier process may have overruled, and one that no scan has shown,
@@ -196,7 +205,7 @@ impl<'a> Admitted<'a> {
     /// Queues the update. If a later one has overtaken it, the newest value is queued in its place,
     /// so that its answer too waits until that value is saved.
     pub async fn pass(self, value: Bytes) -> Result<Passed<'a>, Failure> {
-        let Self { gate, position, fence, mut stamp } = self;
+        let Self { gate, position, fence, mut stamp, keeps } = self;
         let mut queued = gate.queued.lock().await;
         // An update with no ticket counts as begun now.
         let has_ticket = position.is_some();
@@ -225,6 +234,8 @@ impl<'a> Admitted<'a> {
         }
         // Among stamped updates, the stamps decide.
         let is_overtaken = match &stamp {
+            // Its scan showed all that earlier runs acknowledged, but may lack any value of this one.
+            Some(_) if keeps => gate.has_queued.load(Ordering::SeqCst),
             Some((stamp, stamps)) => {
                 stamps.judge(*stamp) == Verdict::Overtaken || position < queued.highest_unstamped
             }
@@ -236,6 +247,7 @@ impl<'a> Admitted<'a> {
             let pending = gate.handle.update(value.clone()).await?;
             (queued.value, queued.repeated) = (value, Arc::default());
             queued.highest = queued.highest.max(position);
+            gate.has_queued.store(true, Ordering::SeqCst);
             (pending, Some(queued.repeated.clone()))
         };
         let fence = fence.map(|fence| gate.fences.take(fence));
@@ -250,13 +262,13 @@ impl<'a> Admitted<'a> {
             None => queued.highest_unstamped = queued.highest_unstamped.max(position),
         }
         let opening = stamp.filter(|(stamp, _)| stamp.opens());
-        Ok(Passed { gate, pending, repeated, fence, opening })
+        Ok(Passed { gate, pending, repeated, fence, opening, keeps })
     }
 }
 
 impl Passed<'_> {
     pub async fn answer(self) -> Result<Saved, Stopped> {
-        let Self { gate, pending, repeated, fence, opening } = self;
+        let Self { gate, pending, repeated, fence, opening, keeps } = self;
         let mut saved = pending.answer().await?;
         gate.note_fresh(&saved.snapshot);
         if let Some(fence) = fence {
@@ -269,6 +281,10 @@ impl Passed<'_> {
         });
         if let Some((stamp, mut stamps)) = opening {
             stamps.open(stamp, saved.seq);
+            if keeps {
+                // Its program scans next, so even one whose writer it had scanned must be shut out.
+                stamps.take(Stamp::opening(saved.seq));
+            }
             stamps.reach(gate.save_again().await?.seq);
         }
         Ok(saved)

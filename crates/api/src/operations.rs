@@ -54,6 +54,9 @@ pub(crate) struct UpdateQuery {
     /// `WRITER.STEP`. An earlier step is superseded, and an earlier writer is refused.
     #[param(value_type = Option<String>, pattern = "^[0-9]{1,19}\\.[0-9]{1,19}$")]
     stamp: Option<Stamp>,
+    /// With step 0: takes the slot over, but is superseded by any value that this process has taken.
+    #[serde(default)]
+    keep: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -132,8 +135,8 @@ pub(crate) async fn update(
     Params(query): Params<UpdateQuery>,
     upload: Upload,
 ) -> Result<Json<Ack>, Failure> {
-    let UpdateQuery { timeout_ms, ticket, fence, stamp } = query;
-    let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp };
+    let UpdateQuery { timeout_ms, ticket, fence, stamp, keep } = query;
+    let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: keep };
     Ok(Json(save(&app, upload, timeout_ms.0, rank).await?.0))
 }
 
@@ -195,7 +198,7 @@ pub(crate) async fn update_then_scan(
     upload: Upload,
 ) -> Result<Response, Failure> {
     let UpdateThenScanQuery { timeout_ms, ticket, fence, stamp, since, proof } = query;
-    let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp };
+    let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: false };
     let (ack, snapshot) = save(&app, upload, timeout_ms.0, rank).await?;
     Ok(answer(&app, reader, &ScanQuery { timeout_ms, since, proof }, snapshot, Some(ack)))
 }

@@ -16,6 +16,10 @@ pub(crate) struct Stamp {
 }
 
 impl Stamp {
+    pub fn opening(writer: Seq) -> Self {
+        Self { writer, step: 0 }
+    }
+
     pub fn opens(self) -> bool {
         self.step == 0
     }
@@ -57,7 +61,7 @@ impl Stamps {
     pub fn judge(&self, stamp: Stamp) -> Verdict {
         // Whoever scanned before that opening was saved knows nothing of it.
         let is_barred = |&(scanned, writer): &(Seq, Seq)| {
-            Stamp { writer: scanned, step: 0 } == stamp
+            Stamp::opening(scanned) == stamp
                 || (scanned < stamp.writer && stamp.writer < writer)
         };
         if let Some((_, writer)) = self.opened.filter(is_barred) {
@@ -95,7 +99,7 @@ impl Stamps {
     /// writers that no scan will show again.
     pub fn observe(&mut self, seq: Seq) {
         if seq < self.reached {
-            *self = Self { highest: Stamp { writer: seq, step: 0 }, opened: None, reached: seq };
+            *self = Self { highest: Stamp::opening(seq), opened: None, reached: seq };
         }
     }
 }

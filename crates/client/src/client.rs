@@ -37,7 +37,8 @@ pub struct Client {
     proofs: bool,
     format: Format,
     fence: Option<u64>,
-    stamp: Option<(u64, u64)>,
+    /// The writer, the step, and whether it keeps the node's value.
+    stamp: Option<(u64, u64, bool)>,
 }
 
 impl Client {
@@ -97,7 +98,13 @@ impl Client {
     /// with the slot's scanned seq, takes the slot over. The seq of its acknowledgment is the
     /// `writer` of the later steps, until the node restarts. An earlier writer is refused.
     pub fn stamped(&self, writer: u64, step: u64) -> Self {
-        Self { stamp: Some((writer, step)), ..self.clone() }
+        Self { stamp: Some((writer, step, false)), ..self.clone() }
+    }
+
+    /// Like step 0, for an [`update`](Self::update) whose value builds on the scan that showed `seq`.
+    /// If the node may know a newer value, that stays and supersedes the update: scan again.
+    pub fn keeping(&self, seq: u64) -> Self {
+        Self { stamp: Some((seq, 0, true)), ..self.clone() }
     }
 
     /// Writes this node's slot, and returns once the value, or a newer one, is saved.
@@ -224,7 +231,9 @@ impl Client {
 
     fn order_keys(&self, ticket: &str) -> String {
         let fence = self.fence.map(|fence| format!("&fence={fence}"));
-        let stamp = self.stamp.map(|(writer, step)| format!("&stamp={writer}.{step}"));
+        let stamp = self.stamp.map(|(writer, step, keeps)| {
+            format!("&stamp={writer}.{step}{}", if keeps { "&keep=true" } else { "" })
+        });
         fence.into_iter().chain(stamp).chain([format!("&ticket={ticket}")]).collect()
     }
 

@@ -61,6 +61,7 @@ class AsyncClient:
         timeout: float | None = None,
         fence: int | None = None,
         stamp: Stamp | None = None,
+        keep: bool = False,
     ) -> Ack:
         """Writes this node's slot, and returns once the value is saved. Text is sent as UTF-8.
 
@@ -72,11 +73,14 @@ class AsyncClient:
         writer of the later steps, until the node restarts. An earlier writer is refused. So is a
         `fence`, which is a view's round, unless it is above that of every earlier update.
 
+        `keep` is for a step 0 whose value builds on the scanned one. If the node may know a newer
+        value, that stays and supersedes this update: scan again.
+
         Raises `OutcomeUnknown` if the update may still take effect. So may one that is cancelled.
         """
         data = _bytes(value)
         ticket, seconds = await self._take_ticket(timeout)
-        query = _query(ticket=ticket, fence=fence, stamp=stamp)
+        query = _query(ticket=ticket, fence=fence, stamp=stamp, keep=keep)
         return await self._transport.call(Ack, "PUT", "v1/slot", seconds, query, data)
 
     async def scan(
@@ -152,6 +156,7 @@ def _query(
     ticket: str | None = None,
     fence: int | None = None,
     stamp: Stamp | None = None,
+    keep: bool = False,
     proof: bool = False,
     since: View | None = None,
 ) -> Query:
@@ -159,6 +164,7 @@ def _query(
         "ticket": ticket,
         "fence": fence,
         "stamp": None if stamp is None else "{}.{}".format(*stamp),
+        "keep": "true" if keep else None,
         "proof": "true" if proof else None,
         "since": None if since is None else since.id,
     }

@@ -52,10 +52,11 @@ class Client:
         timeout: float | None = None,
         fence: int | None = None,
         stamp: Stamp | None = None,
+        keep: bool = False,
     ) -> Ack:
         """Writes this node's slot. See `AsyncClient.update`."""
         return self._worker.run(
-            lambda: self._client.update(value, timeout=timeout, fence=fence, stamp=stamp)
+            lambda: self._client.update(value, timeout=timeout, fence=fence, stamp=stamp, keep=keep)
         )
 
     def scan(

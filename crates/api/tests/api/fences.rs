@@ -222,6 +222,21 @@ async fn an_opening_that_a_later_step_has_passed_has_no_effect() {
 }
 
 #[tokio::test]
+async fn an_opening_that_keeps_replaces_no_value_of_this_run_and_shuts_out_its_writer() {
+    let (mut node, mut seq) = (in_round_nine().await, 9);
+    let client = node.client.clone();
+    assert!(!open(&mut node, client.keeping(9), "first").await.superseded);
+    drive(&mut node, &mut 11, client.stamped(10, 1).update("sale")).await.0.unwrap();
+    seq += 3;
+    let (ack, queued) = drive(&mut node, &mut seq, client.keeping(11).update("stale")).await;
+    assert_eq!((ack.unwrap().superseded, queued), (true, vec!["sale".into(); 2]));
+    refuse(&mut node, seq, client.stamped(10, 2), "fenced").await;
+    for query in ["keep=true", "keep=true&stamp=13.1"] {
+        assert_eq!(ask(node.address, &format!("PUT /v1/slot?{query}"), b"").await.0, 400);
+    }
+}
+
+#[tokio::test]
 async fn a_stamp_that_waits_for_its_refusal_holds_up_no_other() {
     let mut node = in_round_nine().await;
     let client = node.client.clone();
