@@ -117,6 +117,22 @@ class Cluster(Processes):
         with self.client(node) as client:
             wait_until_ready(client)
 
+    def restart(self, saved: stillframe.View) -> None:
+        """Every site loses its data, and follows "Restart after a disaster" in docs/roster.md."""
+        (self.folder / "saved.json").write_bytes(saved.to_json())
+
+        def roster(*words: str) -> None:
+            command = [self.program, "roster", *words, "saved.json"]
+            subprocess.run(command, cwd=self.folder, check=True)
+
+        with self.killed(*self.nodes):
+            roster("restart")
+            for home in map(self.home, self.nodes):
+                shutil.rmtree(home / "data")
+                shutil.copy(self.folder / "roster.toml", home)
+                roster("begin", f"--dir={home}")
+        self.wait_until_ready()
+
     def wait_until_ready(self) -> None:
         for node in self.nodes:
             with self.client(node) as client:

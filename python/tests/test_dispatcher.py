@@ -12,6 +12,7 @@ from agent import Agent
 from dispatcher import NaiveAgent
 from fleet import LINE_KW, PERIODS_AHEAD_MAX, SHELVED_MAX, SILENT_SECONDS, SITE_KW, Claim, Report
 from harness import PATIENCE, Cluster
+from test_order import restart
 
 import stillframe
 from stillframe import AsyncClient
@@ -405,3 +406,53 @@ async def test_an_agent_that_opens_again_keeps_a_later_agents_sale(
         with pytest.raises(stillframe.Refused, match="another program"):
             await old.publish()
     await assert_room(await opened(sites[1]), PERIOD, 400)
+
+
+async def test_nothing_that_a_disaster_may_have_lost_is_sold_again(
+    sites: Sites, cluster: Cluster
+) -> None:
+    running, lost = [await opened(site, now=NOW) for site in (sites[0], sites[3])]
+    saved, last = await sites[0].scan(proof=True), NOW + PERIODS_AHEAD_MAX
+    assert await sells(lost, last, 600)
+    await asyncio.to_thread(cluster.restart, saved)
+    assert (saved.restarted, (await sites[0].scan()).restarted) == (None, 1)
+
+    # The view that decides is the first that it sees of the restarted fleet.
+    assert not await running.reserve(last, 600)
+    assert not await sells(running, last, 600)
+    assert not await sells(await opened(sites[1], now=NOW), last, 600)
+
+    # A restarted agent waits for the rest of the time, and then no more.
+    running.clock = lambda: NOW + 1
+    assert await sells(running, last + 1, 1)
+    assert not await sells(running := await opened(sites[0], now=NOW + 1), last + 1, 1)
+    running.clock = lambda: last + 2
+    assert await sells(running, last + 2, 1)
+    assert await sells(await opened(sites[0], now=last + 2), last + 2, 1)
+
+
+async def test_a_disaster_is_waited_out_although_every_site_boots_in_1970(
+    sites: Sites, cluster: Cluster
+) -> None:
+    await sites[0].update(msgspec.json.encode(Claim(0, 0)))
+    await asyncio.to_thread(cluster.restart, await sites[0].scan(proof=True))
+    agent = await opened(sites[0], now=0)
+    agent.clock = lambda: NOW
+    assert not await sells(agent, NOW, 1)
+    assert not await sells(await opened(sites[0], now=NOW), NOW, 1)
+
+
+async def test_the_latest_agent_goes_on_although_a_disaster_set_its_seq_back(
+    sites: Sites, cluster: Cluster
+) -> None:
+    await opened(sites[0])
+    saved = await sites[0].scan(proof=True)
+    await sites[0].update(saved.slots[0].value or b"")
+    old = await opened(sites[0])
+    await asyncio.to_thread(cluster.restart, saved)
+    await sites[0].scan()
+    new = await opened(sites[0])
+    await asyncio.to_thread(restart, cluster, False)
+    with pytest.raises(stillframe.Refused, match="another program"):
+        await old.publish()
+    await new.publish()

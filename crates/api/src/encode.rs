@@ -26,6 +26,8 @@ pub(crate) struct Preamble {
     pub proof: Option<Proof>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     retired: Vec<NodeId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restarted: Option<u32>,
     /// Comes last, so that the encoded preamble ends with an empty list that can be reopened.
     slots: [(); 0],
 }
@@ -33,14 +35,15 @@ pub(crate) struct Preamble {
 impl Preamble {
     pub fn of(snapshot: &Snapshot, roster: &Roster) -> Self {
         let id = hex::encode(snapshot.certificate.ballot.view.0);
-        let retired = roster.retired_by(number_at(snapshot.round()));
+        let number = number_at(snapshot.round());
         Self {
             round: snapshot.round(),
             id,
             since: None,
             update: None,
             proof: None,
-            retired,
+            retired: roster.retired_by(number),
+            restarted: roster.restarted_by(number),
             slots: [],
         }
     }

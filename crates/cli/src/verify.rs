@@ -76,6 +76,7 @@ struct Keys {
     id: IgnoredAny,
     since: IgnoredAny,
     retired: IgnoredAny,
+    restarted: IgnoredAny,
     update: Option<AckKeys>,
     proof: Option<ProofKeys>,
     slots: Vec<SlotKeys>,
@@ -144,6 +145,9 @@ pub fn certificate_of(view: &View, roster: &Roster) -> Result<Certificate> {
     );
     ensure!(view.id == hex::encode(ballot.view.0), "its id is not the one that was certified");
     ensure!(view.retired == roster.retired_by(number), "its retired slots are not the roster's");
+    // Proofs that release 0.2.0 saved do not name it.
+    let is_true = view.restarted.is_none() || view.restarted == roster.restarted_by(number);
+    ensure!(is_true, "its last restart is not the roster's");
     ensure!(view.round == ballot.round, "its certificate is of round {}", ballot.round);
 
     // That includes round 0, whose empty view has a certificate that anyone can make.

@@ -90,6 +90,10 @@ pub struct View {
     /// Slots whose sites have left the roster. Each keeps its last value.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retired: Vec<u16>,
+    /// The number of the roster that the last restart after a disaster began. Updates from before
+    /// it may be lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restarted: Option<u32>,
     pub slots: Vec<Slot>,
 }
 
@@ -264,6 +268,7 @@ impl Answer {
             proof: Option<Proof>,
             #[serde(default)]
             retired: Vec<u16>,
+            restarted: Option<u32>,
             #[serde(borrow)]
             slots: Vec<BorrowedSlot<'a>>,
         }
@@ -278,7 +283,7 @@ impl Answer {
             void: bool,
         }
         let mut decoder = minicbor_serde::Deserializer::new(body);
-        let Borrowed { round, id, since, update, proof, retired, slots } =
+        let Borrowed { round, id, since, update, proof, retired, restarted, slots } =
             Borrowed::deserialize(&mut decoder).map_err(Error::garbled)?;
         if decoder.decoder().position() < body.len() {
             return Err(Error::garbled("there are more bytes after its end"));
@@ -291,7 +296,7 @@ impl Answer {
             void,
         };
         let slots = slots.into_iter().map(share).collect();
-        Ok(Self { view: View { round, id, proof, retired, slots }, since, update })
+        Ok(Self { view: View { round, id, proof, retired, restarted, slots }, since, update })
     }
 }
 

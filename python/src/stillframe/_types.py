@@ -44,6 +44,8 @@ class View(msgspec.Struct, frozen=True, omit_defaults=True):
     proof: Proof | None = None
     retired: tuple[int, ...] = ()
     """Slots whose sites have left the roster. Each keeps its last value."""
+    restarted: int | None = None
+    """The roster that the last restart after a disaster began. Earlier updates may be lost."""
 
     def to_json(self) -> bytes:
         """The view as `stillframe verify` reads it, if it was asked for with `proof=True`."""
@@ -82,7 +84,7 @@ class Answer(View, frozen=True):
             )
             if changed:
                 raise msgspec.ValidationError(f"slot {min(changed)} is out of place")
-        return View(self.round, self.id, slots, self.proof, self.retired)
+        return View(self.round, self.id, slots, self.proof, self.retired, self.restarted)
 
 
 def _unmarked(slot: Slot) -> Slot:

@@ -271,6 +271,12 @@ impl Roster {
         Members::from_iter(retired).iter().collect()
     }
 
+    /// The number of the last roster up to `number` that a restart began (H8).
+    pub fn restarted_by(&self, number: u32) -> Option<u32> {
+        let changes = self.changes().iter().take(number as usize).map(|it| &it.change);
+        changes.rev().find(|it| matches!(it.edits[..], [Edit::Restart { .. }])).map(|it| it.number)
+    }
+
     /// The round of this roster's empty view.
     pub fn first_round(&self) -> Round {
         Round::from(self.number()) << ROUND_BITS
