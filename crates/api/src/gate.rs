@@ -5,7 +5,7 @@
 //!
 //! All of this is in memory, and a request can outlive the process. So the gate refuses whatever an
 //! earlier process may have overruled: a ticket of another run, and a fence or a writer from before
-//! the slot's last seq of that time.
+//! this run's first fresh view.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -44,7 +44,7 @@ pub(crate) struct Gate {
     /// Held until an update is queued, so that the queue's order is the ranks' order.
     queued: Mutex<Queued>,
     /// The slot's lowest seq in any fresh view of this run. All that earlier runs acknowledged is at
-    /// or below it, and had a lower writer and a fence of an earlier round.
+    /// or below it, and had a lower writer.
     inherited: AtomicU64,
     has_queued: AtomicBool,
 }
@@ -95,6 +95,7 @@ impl Gate {
 
     fn note_fresh(&self, snapshot: &Snapshot) {
         self.inherited.fetch_min(self.seq_in(snapshot), Ordering::SeqCst);
+        self.fences.note_fresh(snapshot.round());
     }
 
     fn seq_in(&self, snapshot: &Snapshot) -> Seq {
@@ -137,13 +138,15 @@ impl Gate {
     fn within(&self, rank: Rank, snapshot: &Snapshot) -> Result<(), Failure> {
         let (round, seq) = (snapshot.round(), self.seq_in(snapshot));
         let inherited = self.inherited.load(Ordering::SeqCst);
+        // What an earlier run left unanswered can be saved late, in a round above its fence.
+        let saved_late = if self.has_queued.load(Ordering::SeqCst) { 0 } else { round_of(seq) };
         match (rank.fence, rank.stamp.map(|stamp| stamp.writer)) {
             (Some(fence), _) if fence > round => Err(fenced(format!(
                 "fence {fence} is ahead of the node's round, {round}: scan, and use the view's round"
             ))),
-            (Some(fence), _) if fence < round_of(inherited) => Err(fenced(format!(
-                "fence {fence} is from before the node's first scan since it started: scan, and \
-                 use the new view's round"
+            (Some(fence), _) if fence < self.fences.inherited().max(saved_late) => Err(fenced(format!(
+                "fence {fence} may have been used before the node restarted: scan, and use the \
+                 new view's round"
             ))),
             (_, Some(writer)) if writer > seq => Err(fenced(format!(
                 "writer {writer} is ahead of the slot's seq, {seq}: scan, and use that seq"

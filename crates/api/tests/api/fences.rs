@@ -110,11 +110,18 @@ fn assert_fenced<T: std::fmt::Debug>(outcome: Result<T, Error>) {
 async fn a_fence_must_rise_and_binds_only_updates_that_carry_one() {
     let mut node = in_round_nine().await;
     let client = node.client.clone();
-    for taken in [client.fenced(8), client.clone(), client.stamped(9, 1), client.fenced(9)] {
-        save(&mut node, taken, "new", "new").await;
+    let assert_used = async || {
         assert_fenced(client.fenced(7).update("old").await);
         assert_fenced(client.fenced(8).update_then_scan("old").await);
+    };
+    for taken in [client.fenced(8), client.clone(), client.stamped(8, 1)] {
+        save(&mut node, taken, "new", "new").await;
+        assert_used().await;
     }
+    open(&mut node, client.stamped(9, 0), "new").await;
+    assert_used().await;
+    save(&mut node, client.fenced(9), "new", "new").await;
+    assert_used().await;
     assert!(node.inbox.try_recv().is_none());
 }
 
@@ -170,12 +177,11 @@ async fn an_overtaken_step_is_superseded_and_only_an_earlier_writer_is_refused()
 
 #[tokio::test]
 async fn a_restarted_node_refuses_what_its_last_process_may_have_overruled() {
-    // Seq 20 is of round 8.
     let mut node = started_at(20).await;
     let client = node.client.clone();
-    refuse(&mut node, 20, client.fenced(7), "fenced").await;
+    refuse(&mut node, 20, client.fenced(19), "fenced").await;
     refuse(&mut node, 20, client.stamped(19, u64::MAX), "writer_forgotten").await;
-    for taken in [client.fenced(8), client.stamped(20, 0)] {
+    for taken in [client.fenced(20), client.stamped(20, 0)] {
         drive(&mut node, &mut 20, taken.update("new")).await.0.unwrap();
     }
 
@@ -183,7 +189,13 @@ async fn a_restarted_node_refuses_what_its_last_process_may_have_overruled() {
     let mut node = Served::start(4).await;
     node.inbox.advanced(nth(&node, 20));
     let client = node.client.clone();
-    refuse(&mut node, 20, client.fenced(7), "fenced").await;
+    refuse(&mut node, 20, client.fenced(19), "fenced").await;
+
+    // An update of the last process is saved after the first scan. Seq 24 is of round 10.
+    let mut node = started_at(9).await;
+    node.inbox.advanced(nth(&node, 24));
+    let client = node.client.clone();
+    refuse(&mut node, 24, client.fenced(9), "fenced").await;
 }
 
 #[tokio::test]
