@@ -1,4 +1,5 @@
-//! The client behind a proxy that ends its connections, as nginx does after 1,000 requests.
+//! The client behind a proxy that ends its connections, as nginx does after 1,000 requests, or
+//! refuses requests.
 
 use stillframe_client::{Client, Error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -8,8 +9,10 @@ use crate::common::PATIENCE;
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
 const GOAWAY: u8 = 7;
+const REFUSED_STREAM: u32 = 7;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 const TICKET: &str = r#"{"ticket":"a.1"}"#;
@@ -72,17 +75,39 @@ async fn proxy() -> (TcpListener, Client) {
 
 #[tokio::test]
 async fn requests_that_a_closing_connection_turns_away_go_on_the_next() {
-    let (listener, client) = proxy().await;
-    let proxy = tokio::spawn(async move {
-        Connection::accept(&listener).await.go_away(false).await;
-        let mut second = Connection::accept(&listener).await;
-        second.answer(TICKET).await;
-        second.go_away(false).await;
-        let mut third = Connection::accept(&listener).await;
-        (third.answer(ACK).await, third)
-    });
-    assert_eq!(client.update("value").await.unwrap().seq, 8);
-    assert_eq!(proxy.await.unwrap().0, b"value");
+    for value in ["value", ""] {
+        let (listener, client) = proxy().await;
+        let proxy = tokio::spawn(async move {
+            Connection::accept(&listener).await.go_away(false).await;
+            let mut second = Connection::accept(&listener).await;
+            second.answer(TICKET).await;
+            second.go_away(false).await;
+            let mut third = Connection::accept(&listener).await;
+            (third.answer(ACK).await, third)
+        });
+        assert_eq!(client.update(value).await.unwrap().seq, 8);
+        assert_eq!(proxy.await.unwrap().0, value.as_bytes());
+    }
+}
+
+#[tokio::test]
+async fn a_refused_request_is_sent_again_and_one_that_was_reset_is_not() {
+    for reason in [REFUSED_STREAM, REFUSED_STREAM + 1] {
+        let (listener, client) = proxy().await;
+        tokio::spawn(async move {
+            let mut only = Connection::accept(&listener).await;
+            only.answer(TICKET).await;
+            let stream = only.request().await.0;
+            only.write(RST_STREAM, 0, stream, &reason.to_be_bytes()).await;
+            only.answer(ACK).await;
+            std::future::pending::<()>().await;
+        });
+        match client.update("value").await {
+            Ok(ack) => assert_eq!((reason, ack.seq), (REFUSED_STREAM, 8)),
+            Err(Error::OutcomeUnknown(_)) => assert_ne!(reason, REFUSED_STREAM),
+            Err(other) => panic!("{other}"),
+        }
+    }
 }
 
 #[tokio::test]

@@ -144,10 +144,12 @@ impl Gate {
             (Some(fence), _) if fence > round => Err(fenced(format!(
                 "fence {fence} is ahead of the node's round, {round}: scan, and use the view's round"
             ))),
-            (Some(fence), _) if fence < self.fences.inherited().max(saved_late) => Err(fenced(format!(
-                "fence {fence} may have been used before the node restarted: scan, and use the \
+            (Some(fence), _) if fence < self.fences.inherited().max(saved_late) => {
+                Err(fenced(format!(
+                    "fence {fence} may have been used before the node restarted: scan, and use the \
                  new view's round"
-            ))),
+                )))
+            }
             (_, Some(writer)) if writer > seq => Err(fenced(format!(
                 "writer {writer} is ahead of the slot's seq, {seq}: scan, and use that seq"
             ))),

@@ -61,8 +61,7 @@ impl Stamps {
     pub fn judge(&self, stamp: Stamp) -> Verdict {
         // Whoever scanned before that opening was saved knows nothing of it.
         let is_barred = |&(scanned, writer): &(Seq, Seq)| {
-            Stamp::opening(scanned) == stamp
-                || (scanned < stamp.writer && stamp.writer < writer)
+            Stamp::opening(scanned) == stamp || (scanned < stamp.writer && stamp.writer < writer)
         };
         if let Some((_, writer)) = self.opened.filter(is_barred) {
             return Verdict::Replaced(writer);

@@ -7,13 +7,13 @@ use bytes::Bytes;
 use futures_util::future::join;
 use http::header::{ACCEPT, AUTHORIZATION};
 use http::{HeaderValue, Method, Request};
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use crate::order::Order;
-use crate::transport::Transport;
+use crate::transport::{Payload, Transport};
 use crate::wire::{Answer, CBOR_SEQUENCE, Issued, JSON, Problem, TIMEOUT_MS_MAX};
 use crate::{Ack, Error, Format, Scanner, Status, View, Watch};
 
@@ -27,7 +27,7 @@ const PREALLOCATED_BYTES_MAX: u64 = 64 << 20;
 ///
 /// Updates take effect in the order in which their futures were first polled, whatever happens to
 /// the connection or the node. One that was given up on cannot undo a later one, of any client.
-/// Nothing is retried.
+/// Nothing that may have had an effect is sent again.
 #[derive(Clone)]
 pub struct Client {
     transport: Arc<Transport>,
@@ -122,7 +122,7 @@ impl Client {
     /// A scan exactly as the node encoded it, to save or pass on. [`Answer::decode`] reads it.
     pub async fn scan_encoded(&self) -> Result<Bytes, Error> {
         let target = self.scan_target("/v1/scan", None);
-        self.call(Method::GET, &target, self.format.media_type(), Bytes::new()).await
+        self.call(Method::GET, &target, self.format.media_type(), Payload::NONE).await
     }
 
     /// An update and a scan that shows it, in the time of the update alone.
@@ -142,7 +142,7 @@ impl Client {
         let deadline = Instant::now() + self.timeout;
         // Views that are not read fill their connection's window.
         let alone = Self { transport: Arc::new(self.transport.another()), ..self.clone() };
-        let body = alone.open(Method::GET, &target, CBOR_SEQUENCE, Bytes::new(), deadline).await?;
+        let body = alone.open(Method::GET, &target, CBOR_SEQUENCE, Payload::NONE, deadline).await?;
         Ok(Watch::new(body))
     }
 
@@ -153,13 +153,13 @@ impl Client {
     /// Puts the next roster in force. `change` is the operator's signed change, in its binary form.
     pub async fn submit_roster(&self, change: impl Into<Bytes>) -> Result<Status, Error> {
         let target = format!("/v1/roster?timeout_ms={}", self.node_timeout_ms());
-        let body = self.call(Method::POST, &target, JSON, change.into()).await?;
+        let body = self.call(Method::POST, &target, JSON, Payload::of(change.into())).await?;
         serde_json::from_slice(&body).map_err(Error::garbled)
     }
 
     /// The newest view that the node holds, however old, with its proof and as the node encoded it.
     pub async fn salvage(&self) -> Result<Bytes, Error> {
-        self.call(Method::GET, "/v1/roster/salvage", self.format.media_type(), Bytes::new()).await
+        self.call(Method::GET, "/v1/roster/salvage", self.format.media_type(), Payload::NONE).await
     }
 
     /// Whether the node answers, has caught up, and has lately heard from a quorum.
@@ -174,7 +174,7 @@ impl Client {
 
     pub(crate) async fn scan_since(&self, since: Option<&str>) -> Result<Answer, Error> {
         let target = self.scan_target("/v1/scan", since);
-        let body = self.call(Method::GET, &target, self.format.media_type(), Bytes::new()).await?;
+        let body = self.call(Method::GET, &target, self.format.media_type(), Payload::NONE).await?;
         Answer::decode(self.format, &body)
     }
 
@@ -210,7 +210,7 @@ impl Client {
         // Later updates wait for this one to leave, though its caller may not poll it meanwhile.
         let mut task = JoinSet::new();
         task.spawn(async move {
-            let issued = client.open(Method::POST, "/v1/ticket", JSON, Bytes::new(), deadline);
+            let issued = client.open(Method::POST, "/v1/ticket", JSON, Payload::NONE, deadline);
             let issued = client.read(issued.await?, deadline).await?;
             let issued: Issued = serde_json::from_slice(&issued).map_err(Error::garbled)?;
             let keys = client.order_keys(&place.ticket(&issued.ticket)?);
@@ -222,7 +222,8 @@ impl Client {
             let rest = client.with_timeout(left);
             let target = target(&rest) + &keys;
             // The call joins the connection's queue when it is first polled.
-            let call = join(rest.call(method, &target, accept, value), async { drop(turn) });
+            let call =
+                join(rest.call(method, &target, accept, Payload::of(value)), async { drop(turn) });
             call.await.0.map_err(Error::after_update)
         });
         let ended = task.join_next().await.expect("it has one task");
@@ -242,7 +243,7 @@ impl Client {
     }
 
     async fn get(&self, path: &str) -> Result<Bytes, Error> {
-        self.call(Method::GET, path, "*/*", Bytes::new()).await
+        self.call(Method::GET, path, "*/*", Payload::NONE).await
     }
 
     async fn call(
@@ -250,7 +251,7 @@ impl Client {
         method: Method,
         target: &str,
         accept: &'static str,
-        body: Bytes,
+        body: Payload,
     ) -> Result<Bytes, Error> {
         let deadline = Instant::now() + self.timeout;
         self.read(self.open(method, target, accept, body, deadline).await?, deadline).await
@@ -262,7 +263,7 @@ impl Client {
         method: Method,
         target: &str,
         accept: &'static str,
-        body: Bytes,
+        body: Payload,
         deadline: Instant,
     ) -> Result<Incoming, Error> {
         let uri = format!("{}{target}", self.transport.origin());
@@ -270,7 +271,7 @@ impl Client {
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
-        let request = request.body(Full::new(body)).map_err(Error::garbled)?;
+        let request = request.body(body).map_err(Error::garbled)?;
         let (head, body) = self.transport.send(request, deadline).await?.into_parts();
         if head.status.is_success() {
             return Ok(body);

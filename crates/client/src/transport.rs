@@ -1,14 +1,16 @@
 //! One HTTP/2 connection to a node, made on demand.
 
+use std::convert::Infallible;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::select_all;
 use http::uri::{Authority, Scheme};
 use http::{Request, Response, Uri};
-use http_body_util::Full;
-use hyper::body::{Body, Incoming};
+use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::client::conn::TrySendError;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -27,8 +29,8 @@ use tower_service::Service;
 use crate::error::{Error, causes};
 use crate::wire::pem_in;
 
-type Sender = SendRequest<Full<Bytes>>;
-type SendFailure = TrySendError<Request<Full<Bytes>>>;
+type Sender = SendRequest<Payload>;
+type SendFailure = TrySendError<Request<Payload>>;
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// Lets a node send several whole views of 600 slots before it hears back.
@@ -41,7 +43,7 @@ const PING_GAP: Duration = Duration::from_secs(10);
 const SILENCE_MIN: Duration = Duration::from_secs(1);
 const DIAL_GAP: Duration = Duration::from_millis(50);
 const DIALS_MAX: u32 = 16;
-/// How many connections in a row may turn a request away.
+/// How often in a row a request may be turned away.
 const TRIES_MAX: u32 = 32;
 
 const ADVICE: &str = "check that the node is running, that the URL has its client port and the \
@@ -91,11 +93,11 @@ impl Transport {
         &self.origin
     }
 
-    /// Fails with [`Error::Unreachable`] only if the request has had no effect. One that a closing
-    /// connection turns away goes on the next: a proxy ends each after so many requests.
+    /// Fails with [`Error::Unreachable`] only if the request has had no effect. One that is turned
+    /// away is sent again: a proxy ends each connection after so many requests.
     pub async fn send(
         &self,
-        request: Request<Full<Bytes>>,
+        request: Request<Payload>,
         deadline: Instant,
     ) -> Result<Response<Incoming>, Error> {
         let mut tries = 0;
@@ -107,7 +109,7 @@ impl Transport {
                 Err(failure) => failure,
             };
             let cause = causes(failure.error());
-            if !is_turned_away(&request, &failure) {
+            if !is_refused(&failure) && !is_closing(&failure) {
                 let origin = &self.origin;
                 return Err(Error::Broken(format!(
                     "the connection to {origin} failed ({cause}): {ADVICE}"
@@ -115,6 +117,10 @@ impl Transport {
             }
             if tries == TRIES_MAX {
                 return Err(self.unreachable(format!("{cause}: {ADVICE}")));
+            }
+            if is_refused(&failure) {
+                timeout_at(deadline, sleep(DIAL_GAP)).await.map_err(|_| self.unreachable(cause))?;
+                continue;
             }
             // It may not know yet that it is closed. Calls that it has taken go on.
             let Ok(mut connection) = timeout_at(deadline, self.connection.lock()).await else {
@@ -127,7 +133,7 @@ impl Transport {
     /// What the connection said, and when it was given the request.
     async fn send_once(
         &self,
-        request: Request<Full<Bytes>>,
+        request: Request<Payload>,
         deadline: Instant,
     ) -> Result<(Result<Response<Incoming>, SendFailure>, Instant), Error> {
         let begin = async {
@@ -177,17 +183,59 @@ impl Transport {
     }
 }
 
-/// Whether `request` has surely had no effect, because its connection was closing.
-fn is_turned_away(request: &Request<Full<Bytes>>, failure: &SendFailure) -> bool {
-    let error = failure.error();
-    let frame = std::error::Error::source(error).and_then(|it| it.downcast_ref::<h2::Error>());
-    let is_gone = error.is_canceled() || frame.is_some_and(|it| it.is_go_away() && it.is_remote());
-    // hyper says the same of a request whose head has left and whose body never will. An update to
-    // the empty value needs no more than its head.
-    let head_has_no_effect = !request.body().is_end_stream()
-        || request.method().is_safe()
-        || request.uri().path() == "/v1/ticket";
-    failure.message().is_some() || is_gone && head_has_no_effect
+/// A request's body. An update's head never ends its request, even if the value is empty: hyper does
+/// not say whether the head of a request that failed has left.
+#[derive(Clone)]
+pub(crate) struct Payload(Option<Bytes>);
+
+impl Payload {
+    pub const NONE: Self = Self(None);
+
+    pub fn of(bytes: Bytes) -> Self {
+        Self(Some(bytes))
+    }
+}
+
+impl Body for Payload {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        Poll::Ready(self.0.take().map(|bytes| Ok(Frame::data(bytes))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_none()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        match self.0.as_ref().map(Bytes::len) {
+            // A proxy that is told a length of 0 need not wait for the body.
+            Some(0) => SizeHint::new(),
+            length => SizeHint::with_exact(length.unwrap_or(0) as u64),
+        }
+    }
+}
+
+fn remote_frame(failure: &SendFailure) -> Option<&h2::Error> {
+    let source = std::error::Error::source(failure.error())?;
+    source.downcast_ref::<h2::Error>().filter(|it| it.is_remote())
+}
+
+/// Whether the request has surely had no effect, because its connection was closing.
+fn is_closing(failure: &SendFailure) -> bool {
+    failure.message().is_some()
+        || failure.error().is_canceled()
+        || remote_frame(failure).is_some_and(h2::Error::is_go_away)
+}
+
+/// Whether the other end said that it had no room for the request, and did nothing with it.
+fn is_refused(failure: &SendFailure) -> bool {
+    remote_frame(failure)
+        .is_some_and(|it| it.is_reset() && it.reason() == Some(h2::Reason::REFUSED_STREAM))
 }
 
 /// A node whose port is flooded drops some attempts unseen, and TCP repeats one only after a second.
@@ -230,6 +278,8 @@ async fn handshake(
 ) -> Result<Sender, Failure> {
     let (sender, connection) = Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
+        // Until the other end has stated its limit.
+        .initial_max_send_streams(1)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(4 * WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES_MAX)
