@@ -103,13 +103,14 @@ class Fleet:
         if restart is None:
             return
         if self.waited_out and self.waited_out[0] == restart:
-            # A thief or a fast clock may have dated it.
-            self._doubt = restart, min(self.waited_out[1], horizon - PERIODS_AHEAD_MAX - 1)
+            self._doubt = self.waited_out
         elif self._doubt[0] != restart or has_jumped:
             # Sites that come back from a disaster may all have booted in 1970.
             self._doubt = restart, horizon
-        elif horizon - PERIODS_AHEAD_MAX > self._doubt[1]:
-            self.waited_out = restart, self._doubt[1]
+        # A thief or a fast clock may have dated it.
+        last = min(self._doubt[1], horizon)
+        self._doubt = restart, last
+        self.waited_out = (restart, last) if last < horizon - PERIODS_AHEAD_MAX else None
 
     def retired(self) -> tuple[int, int]:
         """For `Report.retired`."""
