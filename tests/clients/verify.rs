@@ -70,6 +70,8 @@ async fn only_a_view_that_a_quorum_of_this_roster_signed_is_verified() {
     assert_fails(&changed(&|view| view.slots.truncate(3)), 1, "3 slots");
     assert_fails(&changed(&|view| view.round += 1), 1, "is of round");
     assert_fails(&changed(&|view| view.restarted = Some(1)), 1, "last restart");
+    let noted = |view: &mut View| view.proof.as_mut().unwrap().beyond = Some("9 MW".into());
+    assert_fails(&changed(&noted), 1, "proof.beyond");
     assert_fails(&changed(&|view| view.proof = None), 1, "no proof");
     assert_fails(&changed(&|view| view.proof.as_mut().unwrap().roster = 1), 1, "roster number 1");
     let rehashed = |view: &mut View| {

@@ -31,6 +31,12 @@ impl Verify {
         let name = self.scan.display();
         let view = read(&self.scan)?;
         let roster = stillframe_config::read_roster(&self.roster)?;
+        // Its shards have no signatures, and can hold anything.
+        ensure!(
+            view.proof.as_ref().is_none_or(|proof| proof.beyond.is_none()),
+            "{name} is NOT verified: it is a salvage, with more in `proof.beyond` than a quorum \
+             has signed. `stillframe roster restart --dry-run` checks what a restart can use of it"
+        );
         let roster = earlier_for(&view, &roster).unwrap_or(roster);
         let check =
             || anyhow::Ok((certificate_of(&view, &roster)?, equivocations(&view, &roster)?));
