@@ -195,7 +195,7 @@ impl Gate {
 
     async fn save_again(&self) -> Result<Saved, Stopped> {
         let pending = self.queued.lock().await.repeat(&self.handle).await?;
-        pending.answer().await
+        self.handle.while_member(pending.answer()).await
     }
 }
 
@@ -274,7 +274,7 @@ impl<'a> Admitted<'a> {
 impl Passed<'_> {
     pub async fn answer(self) -> Result<Saved, Stopped> {
         let Self { gate, pending, repeated, fence, opening, keeps } = self;
-        let mut saved = pending.answer().await?;
+        let mut saved = gate.handle.while_member(pending.answer()).await?;
         gate.note_fresh(&saved.snapshot);
         if let Some(fence) = fence {
             fence.saved();

@@ -345,7 +345,8 @@ impl Handle {
     /// The update has no effect unless this returns `Ok`.
     pub(crate) async fn update(&self, value: Bytes) -> Result<Pending<'_, Saved>, Stopped> {
         self.check_membership()?;
-        self.ask(|request| Command::Update { request, value }, Reply::Update).await
+        self.while_member(self.ask(|request| Command::Update { request, value }, Reply::Update))
+            .await
     }
 
     /// Begins a scan for the sake of the values' ages, unless such a scan is under way.
@@ -394,6 +395,29 @@ impl Handle {
         if self.0.roster.clone().wait_for(drops).await.is_err() {
             std::future::pending().await
         }
+    }
+
+    /// Ends `call` once a roster has dropped this node's key, since no quorum will answer it.
+    pub(crate) async fn while_member<T>(
+        &self,
+        call: impl Future<Output = Result<T, Stopped>>,
+    ) -> Result<T, Stopped> {
+        tokio::select! {
+            biased;
+            outcome = call => outcome,
+            () = self.retired() => Err(Stopped(self.retirement().unwrap_or_default())),
+        }
+    }
+
+    /// The proofs of equivocation that hold under the roster of `snapshot`, which may have ended.
+    pub(crate) fn evidence_for(&self, snapshot: &Snapshot) -> Vec<Equivocation> {
+        let mut evidence = self.0.newest.borrow().evidence.clone();
+        let (roster, number) = (self.roster(), number_at(snapshot.round()));
+        if number < roster.number() && !evidence.is_empty() {
+            let earlier = roster.earlier(number);
+            evidence.retain(|proof| earlier.as_ref().is_some_and(|it| proof.is_valid(it)));
+        }
+        evidence
     }
 
     /// Why the node serves no client, if a roster has dropped its key.

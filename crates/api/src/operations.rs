@@ -290,7 +290,7 @@ fn answer(
     update: Option<Ack>,
 ) -> Response {
     let since = query.since.map(|id| id.0);
-    let evidence = app.handle.newest().borrow().evidence.clone();
+    let evidence = app.handle.evidence_for(&snapshot);
     let shown = Shown::new(snapshot.clone(), &evidence);
     let held = app.sent.exchange(&shown, since);
     let mut preamble = Preamble::of(&snapshot, &app.handle.roster());

@@ -114,7 +114,7 @@ pub(crate) async fn salvage(
         let message = "this node holds no view that a quorum has certified";
         Failure::new(StatusCode::NOT_FOUND, "not_found", message)
     })?;
-    let evidence = app.handle.newest().borrow().evidence.clone();
+    let evidence = app.handle.evidence_for(&snapshot);
     let mut preamble = Preamble::of(&snapshot, &app.handle.roster());
     preamble.proof = Some(Proof { beyond, ..proof_of(&snapshot, &evidence) });
     Ok(reader.answer(&preamble, Shown::new(snapshot, &evidence), None, &app.prepared))

@@ -3,6 +3,7 @@
 use std::sync::{Arc, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use stillframe_core::Snapshot;
 use stillframe_core::lattice::Height;
 use stillframe_core::roster::number_at;
@@ -36,8 +37,8 @@ impl Handle {
         let scans = self.0.scans.get();
         let way = scans.map_or(self, |scans| &scans.handle);
         let ask = way.ask(|request| Command::Scan { request }, Reply::Scan);
-        let answer = async { ask.await?.answer().await }.await;
-        let (snapshot, answered) = answer.map_err(|_| self.0.stopped())?;
+        let answer = async { ask.await?.answer().await }.map_err(|_| self.0.stopped());
+        let (snapshot, answered) = self.while_member(answer).await?;
         scans.inspect(|scans| (scans.note_hand_over)(answered.elapsed()));
         // The first view under a roster can overtake the driver's word of that roster.
         let (mut roster, number) = (self.0.roster.clone(), number_at(snapshot.round()));

@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde_json::json;
 use stillframe_client::{Format, View};
-use stillframe_core::Snapshot;
-use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::Entry;
+use stillframe_core::crypto::{Digest, SecretKeys, Statement};
+use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
+use stillframe_core::roster::Edit;
+use stillframe_core::{Roster, Snapshot};
 
 use crate::fixture::{Served, ask, assert_shows, equivocation, healthy};
-use crate::snapshots::{after, refilled};
+use crate::snapshots::{after, refilled, roster, second_roster};
 
 /// `base` with a rival of the slot's value joined in. Its seq must be even.
 fn voided(base: &Snapshot, slot: u16) -> Arc<Snapshot> {
@@ -87,4 +88,23 @@ async fn a_mark_comes_and_goes_though_the_view_stays_the_same() {
             assert!(watch.next().await.unwrap() == view);
         }
     }
+}
+
+#[tokio::test]
+async fn a_view_of_an_ended_roster_has_only_the_evidence_that_holds_under_it() {
+    let mut node = Served::start(5).await;
+    let second = second_roster(5, Edit::Retire(4));
+    let lie = |slot, roster: &Roster| {
+        let signed = |value: &[u8]| {
+            let entry = Entry { slot, seq: 4, digest: Digest::of(value) };
+            let topic = Statement::Entry(&entry).topic(roster);
+            SignedEntry { entry, signature: SecretKeys::stand_in(slot, 0).sign(topic) }
+        };
+        Equivocation(signed(b"a"), signed(b"b"))
+    };
+    node.inbox.set_evidence(vec![lie(1, &roster(5)), lie(2, &second)]);
+    node.inbox.set_roster(second);
+    let (client, old) = (node.client.clone().with_proofs(true), refilled(&node.genesis, 8));
+    let view = node.showing(&old, client.scan()).await.unwrap();
+    assert_eq!((marked(&view), view.proof.unwrap().equivocations.len()), (vec![1], 1));
 }

@@ -10,7 +10,7 @@ use stillframe_core::io::Standing;
 use stillframe_core::{Snapshot, Status};
 
 use crate::fixture::{Served, ask, assert_shows, equivocation, healthy, send};
-use crate::snapshots::{after, random, refilled};
+use crate::snapshots::{after, random, refilled, second_roster};
 
 #[tokio::test]
 async fn a_scan_has_the_documented_shape() {
@@ -258,5 +258,19 @@ async fn proven_liars_are_no_part_of_the_margin_though_their_votes_may_serve() {
         let report = node.stalled(&status, client.status()).await.unwrap();
         assert_eq!((report.margin, report.is_serving()), (margin, is_serving));
         assert!(report.summary.contains(words), "{}", report.summary);
+    }
+}
+
+#[tokio::test]
+async fn calls_in_flight_end_when_the_node_is_retired() {
+    let mut node = Served::start(5).await;
+    let update = tokio::spawn(ask(node.address, "PUT /v1/slot?timeout_ms=60000", b"value"));
+    node.next_update().await;
+    let scan = tokio::spawn(ask(node.address, "GET /v1/scan?timeout_ms=60000", b""));
+    node.next_scan().await;
+    node.inbox.set_roster(second_roster(5, stillframe_core::roster::Edit::Retire(0)));
+    for (call, expected) in [(update, 504), (scan, 503)] {
+        let (status, problem) = call.await.unwrap();
+        assert_eq!((status, problem["error"].as_str()), (expected, Some("stopped")));
     }
 }

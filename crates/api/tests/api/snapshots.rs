@@ -3,12 +3,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stillframe_core::crypto::Digest;
+use stillframe_core::crypto::{Digest, SecretKeys};
 use stillframe_core::lattice::Version;
+use stillframe_core::roster::Edit;
 use stillframe_core::{Roster, Snapshot};
 
 pub fn roster(slots: usize) -> Arc<Roster> {
     Arc::new(Roster::stand_in(slots, 1).0)
+}
+
+/// The roster that follows [`roster`] by `edit`.
+#[allow(dead_code, reason = "the benchmark shares this file")]
+pub fn second_roster(slots: usize, edit: Edit) -> Arc<Roster> {
+    let first = roster(slots);
+    let change = first.propose(vec![edit]).sign(&SecretKeys::from_seed(&[0; 32]));
+    Arc::new(first.follow(&[change]).unwrap())
 }
 
 pub fn random(length: usize) -> Bytes {
