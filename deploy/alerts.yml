@@ -8,7 +8,7 @@ groups:
   - name: stillframe-fleet
     rules:
       - record: stillframe:half
-        expr: count(group by (instance) (up{job="stillframe"} or stillframe_ready)) / 2
+        expr: count(group by (instance) (up{job="stillframe"} or stillframe_ready)) / 2 or vector(0)
 
       - record: stillframe:ready
         expr: count(group by (instance) (stillframe_ready == 1)) or vector(0)

@@ -106,6 +106,21 @@ tests:
               summary: Half of the nodes or more are down or not ready, so updates and scans fail
               runbook: No quorum
 
+  - name: a fleet whose targets have all been dropped has no quorum
+    interval: 1m
+    input_series:
+      - { series: 'up{job="stillframe",instance="a"}', values: 1x9 stale }
+      - { series: 'stillframe_ready{instance="a"}', values: 1x9 stale }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: StillframeNoQuorum }
+      - eval_time: 20m
+        alertname: StillframeNoQuorum
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Half of the nodes or more are down or not ready, so updates and scans fail
+              runbook: No quorum
+
   - name: one site raises no alert, by wild values, many series, recorded names or idle peers
     interval: 1m
     input_series:
