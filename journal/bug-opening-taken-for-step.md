@@ -12,5 +12,4 @@
 
 **Dropped.** Telling the two apart by the ticket: a second program's opening can have the lower ticket too.
 
-**Left.** If such an opening arrives before the first program's step 1, it is saved and gets a writer of its own, but the first is shut out only by the second's step 1.
-Closing that would refuse every program that counts from 0.
+That left out an opening which arrives before the first program's step 1: see [bug-replaced-writer-still-writes.md](bug-replaced-writer-still-writes.md).

@@ -6,7 +6,7 @@
 a restart of its node had the same gap.
 
 **Fix.** An opening with `keep=true` takes the slot over and leaves the node's newest value in place. The agent scans after that, and only then writes. A process that has taken no
-value saves the opening's own, since a scan that it accepts shows all that earlier processes acknowledged. Such an opening also shuts out a program whose writer it had scanned.
+value saves the opening's own, since a scan that it accepts shows all that earlier processes acknowledged.
 
 **Tests.** `test_a_takeover_keeps_a_sale_that_came_after_its_scan`, `test_an_agent_that_opens_again_keeps_a_later_agents_sale` and
 `an_opening_that_keeps_replaces_no_value_of_this_run_and_shuts_out_its_writer`.

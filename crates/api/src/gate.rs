@@ -78,7 +78,6 @@ pub(crate) struct Passed<'a> {
     repeated: Option<Arc<OnceLock<Digest>>>,
     fence: Option<Fence<'a>>,
     opening: Option<(Stamp, MutexGuard<'a, Stamps>)>,
-    keeps: bool,
 }
 
 impl Gate {
@@ -267,13 +266,13 @@ impl<'a> Admitted<'a> {
             None => queued.highest_unstamped = queued.highest_unstamped.max(position),
         }
         let opening = stamp.filter(|(stamp, _)| stamp.opens());
-        Ok(Passed { gate, pending, repeated, fence, opening, keeps })
+        Ok(Passed { gate, pending, repeated, fence, opening })
     }
 }
 
 impl Passed<'_> {
     pub async fn answer(self) -> Result<Saved, Stopped> {
-        let Self { gate, pending, repeated, fence, opening, keeps } = self;
+        let Self { gate, pending, repeated, fence, opening } = self;
         let mut saved = gate.handle.while_member(pending.answer()).await?;
         gate.note_fresh(&saved.snapshot);
         if let Some(fence) = fence {
@@ -286,10 +285,6 @@ impl Passed<'_> {
         });
         if let Some((stamp, mut stamps)) = opening {
             stamps.open(stamp, saved.seq);
-            if keeps {
-                // Its program scans next, so even one whose writer it had scanned must be shut out.
-                stamps.take(Stamp::opening(saved.seq));
-            }
             stamps.reach(gate.save_again().await?.seq);
         }
         Ok(saved)

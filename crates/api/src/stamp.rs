@@ -16,7 +16,7 @@ pub(crate) struct Stamp {
 }
 
 impl Stamp {
-    pub fn opening(writer: Seq) -> Self {
+    fn opening(writer: Seq) -> Self {
         Self { writer, step: 0 }
     }
 
@@ -82,6 +82,10 @@ impl Stamps {
     }
 
     pub fn open(&mut self, stamp: Stamp, writer: Seq) {
+        // It scanned between the two saves of the last opening, so its number is that one's writer.
+        if self.opened.is_some_and(|(_, last)| last == stamp.writer) {
+            self.take(Stamp::opening(writer));
+        }
         self.opened = Some((stamp.writer, writer));
         self.reach(writer);
     }

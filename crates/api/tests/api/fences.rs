@@ -304,6 +304,17 @@ async fn an_opening_that_scanned_a_running_writers_number_is_refused() {
 }
 
 #[tokio::test]
+async fn an_opening_that_scanned_a_new_writers_number_shuts_that_writer_out() {
+    let (mut node, mut seq) = (in_round_nine().await, 11);
+    let client = node.client.clone();
+    let first = open(&mut node, client.stamped(9, 0), "first").await.seq;
+    let (ack, _) = drive(&mut node, &mut seq, client.stamped(first, 0).update("second")).await;
+    refuse(&mut node, seq, client.stamped(first, 1), "fenced").await;
+    let step = client.stamped(ack.unwrap().seq, 1);
+    assert!(!drive(&mut node, &mut seq, step.update("step")).await.0.unwrap().superseded);
+}
+
+#[tokio::test]
 async fn a_slot_whose_seq_has_gone_back_can_be_opened() {
     for restored in [5, 9, 10] {
         let mut node = in_round_nine().await;
