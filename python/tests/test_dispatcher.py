@@ -425,7 +425,8 @@ async def test_nothing_that_a_disaster_may_have_lost_is_sold_again(
     # A restarted agent waits for the rest of the time, and then no more.
     running.clock = lambda: NOW + 1
     assert await sells(running, last + 1, 1)
-    assert not await sells(running := await opened(sites[0], now=NOW + 1), last + 1, 1)
+    running = await opened(sites[0], now=NOW + 1)
+    assert not await sells(running, last + 1, 1)
     running.clock = lambda: last + 2
     assert await sells(running, last + 2, 1)
     assert await sells(await opened(sites[0], now=last + 2), last + 2, 1)

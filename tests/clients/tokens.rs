@@ -23,20 +23,21 @@ async fn the_read_only_token_reads_everything_and_changes_nothing() {
     let node = Guarded::running(1).await;
     let (writer, reader) = (node.client(TOKEN), node.client(READ_TOKEN));
     // A node takes no fence from before its first scan or update.
-    reader.scan().await.unwrap();
+    let round = reader.scan().await.unwrap().round;
+    let fenced = format!("/v1/slot?fence={round}");
     let seq = writer.update("mine").await.unwrap().seq;
     for path in ["/v1/scan", "/v1/status", "/v1/overview", "/metrics", "/readyz"] {
         assert!(curl(&node, READ_TOKEN, "GET", path).ends_with("200"), "{path}");
     }
     reader.watch(Duration::ZERO).await.unwrap().next().await.unwrap();
     for (method, path) in
-        [("PUT", "/v1/slot?fence=9"), ("POST", "/v1/update-then-scan"), ("POST", "/v1/roster")]
+        [("PUT", &*fenced), ("POST", "/v1/update-then-scan"), ("POST", "/v1/roster")]
     {
         let answer = curl(&node, READ_TOKEN, method, path);
         assert!(answer.contains("read_only") && answer.ends_with("403"), "{path}: {answer}");
     }
     assert_eq!(reader.scan().await.unwrap().slots[0].seq, seq);
-    writer.fenced(1).update("still mine").await.unwrap();
+    writer.fenced(round).update("still mine").await.unwrap();
 }
 
 #[tokio::test]
