@@ -67,8 +67,7 @@ Two findings needed no change, and now have tests:
 ## Not fixed
 
 - **A visit (H7) carries one note.** A member that has missed over 1 MiB of changes, and has no link left to any member, needs a new roster file.
-- **Forwarding for hidden members,** from a second reading, and not reproduced. A lying relay can repeat a forwarded message, which is charged to its writer's rations. Five lying nearest relays get
-  99.6% of a hidden member's messages. Any member can have a public one forward 8.5 MB/s into its control queue to a third.
+- **Forwarding for hidden members** could be repeated, dropped and flooded. That was [fixed later](bug-forwarding.md).
 
 ## The caps
 

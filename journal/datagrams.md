@@ -68,7 +68,6 @@ and 73 / 87 by TCP, and with 2% loss 71 / 179 and 75 / 165.
 
 ## What is left
 
-- All members share one socket, so a member that sends faster than the read thread can read costs others their datagrams.
+- All members share one socket, so a flood costs the others their datagrams. They then [turn to TCP](bug-lossy-udp.md).
 - Nothing slows datagrams down on a full link. The core's own budgets must.
 - A router that keeps the port's number looks like none, so the site behind it sends nothing to keep its paths open.
-- A host with several addresses answers from the one that the kernel picks. A peer's firewall may drop that, and the pair uses TCP.

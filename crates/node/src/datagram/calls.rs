@@ -5,6 +5,7 @@ use stillframe_core::{NodeId, Time};
 
 use super::path::Route;
 use super::peer::{Calling, Peer};
+use super::socket::Ends;
 use super::{Endpoint, Host, Local};
 
 const REVIEW_GAP: Time = Time::from_millis(100);
@@ -42,7 +43,7 @@ impl Endpoint {
             for (id, peer) in (0..).zip(&mut self.peers) {
                 let Some(peer) = peer else { continue };
                 self.local.review(now, (id, peer), host);
-                silent += i64::from(peer.path.is_silent.get());
+                silent += i64::from(peer.path.needs_detour());
             }
             self.local.metrics.silent.set(silent);
         }
@@ -92,6 +93,7 @@ impl Endpoint {
 impl Local {
     fn review(&mut self, now: Time, (id, peer): (NodeId, &mut Peer), host: &mut impl Host) {
         peer.parts.expire(now);
+        peer.quality.review(now, &peer.path, &mut self.batch);
         let Some(calling) = peer.calling else {
             let Some(route) = peer.path.route.load_full() else { return };
             peer.needs_session |= route.cipher.is_worn();
@@ -116,19 +118,20 @@ impl Local {
         self.call(now, (id, peer), host);
     }
 
-    /// Tries each of the peer's addresses in turn.
+    /// Tries each of the peer's addresses in turn, also from whichever local one the kernel now picks.
     fn call(&mut self, now: Time, (id, peer): (NodeId, &mut Peer), host: &mut impl Host) {
         let Calling { since, calls, .. } =
             peer.calling.unwrap_or(Calling { since: now, next_at: now, calls: 0 });
         let gap = (now.saturating_sub(since) / 4).clamp(CALL_GAP_MIN, CALL_GAP_MAX);
         peer.calling = Some(Calling { since, next_at: now + gap, calls: calls + 1 });
-        let last = peer.address();
-        let listed = peer.addresses.iter().copied().filter(|address| Some(*address) != last);
-        let Some(address) = last.into_iter().chain(listed).cycle().nth(calls) else { return };
+        let (last, heard_at) = (peer.ends(), peer.ends().map(|ends| ends.remote));
+        let listed = peer.addresses.iter().copied().filter(|address| Some(*address) != heard_at);
+        let others = listed.chain(heard_at).map(|remote| Ends { remote, local: None });
+        let Some(ends) = last.into_iter().chain(others).cycle().nth(calls) else { return };
         if peer.needs_session {
-            self.send_hello(now, (id, peer), address, host);
+            self.send_hello(now, (id, peer), ends, host);
         } else if let Some(route) = &*peer.path.route.load() {
-            peer.path.seal(&Route { address, ..Route::clone(route) }, true, &[], &mut self.batch);
+            peer.path.seal(&Route { ends, ..Route::clone(route) }, true, &[], &mut self.batch);
         }
     }
 }

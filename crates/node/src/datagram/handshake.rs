@@ -1,12 +1,11 @@
 //! Opens sessions: a hello, a reply, and the first data, which shows that the hello was no replay.
 
-use std::net::SocketAddr;
-
 use stillframe_config::keys::random;
 use stillframe_core::{NodeId, Time};
 
 use super::peer::{Attempt, Offer, Peer};
 use super::session::Session;
+use super::socket::Ends;
 use super::wire::{Header, Index, Kind};
 use super::{Host, Local, noise};
 
@@ -26,7 +25,7 @@ impl Local {
         &mut self,
         now: Time,
         (id, peer): (NodeId, &mut Peer),
-        to: SocketAddr,
+        to: Ends,
         host: &mut impl Host,
     ) -> Option<()> {
         if peer.attempt.is_none() && self.affords(now, peer, FOR_ATTEMPTS) {
@@ -48,7 +47,7 @@ impl Local {
         &mut self,
         now: Time,
         peer: &mut Peer,
-        (header, body, source): (Header, &[u8], SocketAddr),
+        (header, body, source): (Header, &[u8], Ends),
         host: &mut impl Host,
     ) -> Option<()> {
         let class = usize::from(header.number <= peer.latest_hello);
@@ -86,7 +85,7 @@ impl Local {
         &mut self,
         now: Time,
         peer: &mut Peer,
-        (header, body, source): (Header, &[u8], SocketAddr),
+        (header, body, source): (Header, &[u8], Ends),
         host: &mut impl Host,
     ) -> Option<()> {
         let (their_index, message) = body.split_first_chunk()?;
@@ -108,7 +107,7 @@ impl Local {
         &mut self,
         now: Time,
         (id, peer): (NodeId, &mut Peer),
-        (session, source): (Session, SocketAddr),
+        (session, source): (Session, Ends),
         greeting: &[u8],
         host: &mut impl Host,
     ) {

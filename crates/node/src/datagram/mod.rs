@@ -10,6 +10,7 @@ mod noise;
 mod parts;
 mod path;
 mod peer;
+mod quality;
 mod receive;
 mod sender;
 mod session;
@@ -99,7 +100,7 @@ impl Endpoint {
         waker: Waker,
         metrics: PeerMetrics,
     ) -> std::io::Result<Self> {
-        socket::enlarge_buffers(&socket, config.roster.voters().len())?;
+        socket::prepare(&socket, config.roster.voters().len())?;
         let (socket, cluster) = (Arc::new(socket), config.roster.listing().cluster);
         let (early_sender, early) = sync_channel(EARLY_MAX);
         let local = Local {
@@ -181,7 +182,7 @@ impl Endpoint {
         (peer.addresses, peer.calling) = (addresses, None);
         self.ungreeted.insert(id);
         if let Some(route) = peer.path.route.load_full() {
-            let is_hidden = peer.is_hidden_at(route.address);
+            let is_hidden = peer.is_hidden_at(route.ends.remote);
             peer.path.route.store(Some(Arc::new(Route { is_hidden, ..Route::clone(&route) })));
         }
     }

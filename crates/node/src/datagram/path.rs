@@ -4,30 +4,43 @@
 //! show the path to work at no cost. When a datagram has gone unanswered for [`ASK_AFTER`], the
 //! next one asks. The endpoint then asks again until it gives up, and calls the path **silent**.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use stillframe_core::{NodeId, Time};
 
 use super::session::Cipher;
-use super::socket::Batch;
-use super::wire::{ASKS, HEARD, HIDDEN};
+use super::socket::{Batch, Ends};
+use super::wire::{ASKS, FULL, HEARD, HIDDEN, PART_BYTES_MAX, SMALL_PART_BYTES};
 
 const ASK_AFTER: Time = Time::from_millis(250);
 
 /// By slot. This node's own and retired ones are empty.
 pub type Paths = Arc<ArcSwap<Vec<Option<Arc<Path>>>>>;
 
-/// The peers that have left this node's datagrams unanswered for about a second. By default, none.
+/// The peers whose path is silent or [poor](super::quality). By default, none.
 #[derive(Default)]
 pub struct Silence(pub(super) Paths);
 
 impl Silence {
     pub fn covers(&self, peer: NodeId) -> bool {
-        matches!(self.0.load().get(usize::from(peer)), Some(Some(path)) if path.is_silent.get())
+        self.holds(peer, Path::needs_detour)
+    }
+
+    /// Whether `peer` has left this node's datagrams unanswered for about a second.
+    pub fn is_total(&self, peer: NodeId) -> bool {
+        self.holds(peer, |path| path.is_silent.get())
+    }
+
+    /// Whether `peer` has a session, and answers by it as far as this node knows.
+    pub fn answers(&self, peer: NodeId) -> bool {
+        self.holds(peer, |path| path.route.load().is_some() && !path.is_silent.get())
+    }
+
+    fn holds(&self, peer: NodeId, test: impl Fn(&Path) -> bool) -> bool {
+        matches!(self.0.load().get(usize::from(peer)), Some(Some(path)) if test(path))
     }
 
     #[cfg(test)]
@@ -41,8 +54,8 @@ impl Silence {
 #[derive(Clone)]
 pub struct Route {
     pub cipher: Arc<Cipher>,
-    pub address: SocketAddr,
-    /// Whether that is none of the addresses that the roster gives.
+    pub ends: Ends,
+    /// Whether the remote one is none of the addresses that the roster gives.
     pub is_hidden: bool,
 }
 
@@ -54,6 +67,10 @@ pub struct Path {
     pub has_asked: Flag,
     pub has_heard: Flag,
     pub is_silent: Flag,
+    pub is_poor: Flag,
+    pub has_sent_large: Flag,
+    /// Flags for the next datagram.
+    untold: AtomicU8,
     /// Whether there has been a message for the peer since the endpoint last called it.
     pub is_wanted: Flag,
 }
@@ -76,11 +93,24 @@ impl Flag {
 }
 
 impl Path {
+    pub fn needs_detour(&self) -> bool {
+        self.is_silent.get() || self.is_poor.get()
+    }
+
+    pub fn tell(&self, flags: u8) {
+        if flags != 0 {
+            self.untold.fetch_or(flags, Relaxed);
+        }
+    }
+
     pub fn send(&self, now: Time, route: &Route, message: &[u8], batch: &mut Batch) {
         let asks_from = self.asks_from.load(Relaxed);
         let asks = asks_from != 0 && asks_from <= now.as_micros() as u64;
         if asks_from == 0 {
             self.asks_from.store((now + ASK_AFTER).as_micros() as u64, Relaxed);
+        }
+        if message.len() > SMALL_PART_BYTES {
+            self.has_sent_large.set(true);
         }
         self.seal(route, asks, message, batch);
     }
@@ -92,6 +122,15 @@ impl Path {
         }
     }
 
+    /// Sends a datagram of the largest size, and a small one that shows whether the path answers at all.
+    pub fn send_full(&self, batch: &mut Batch) {
+        if let Some(route) = &*self.route.load() {
+            let flags = FULL | ASKS | if route.is_hidden { HIDDEN } else { 0 };
+            route.cipher.seal(flags, &[0; PART_BYTES_MAX], route.ends, batch);
+            self.seal(route, true, &[], batch);
+        }
+    }
+
     pub fn seal(&self, route: &Route, asks: bool, message: &[u8], batch: &mut Batch) {
         if asks {
             self.has_asked.set(true);
@@ -99,7 +138,10 @@ impl Path {
         let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
         let flags =
             flag(self.has_heard.take(), HEARD) | flag(asks, ASKS) | flag(route.is_hidden, HIDDEN);
-        route.cipher.seal(flags, message, route.address, batch);
+        // What rides on a large datagram may never arrive.
+        let is_small = message.len() <= SMALL_PART_BYTES;
+        let flags = flags | if is_small { self.untold.swap(0, Relaxed) } else { 0 };
+        route.cipher.seal(flags, message, route.ends, batch);
     }
 
     pub fn note_answered(&self) {

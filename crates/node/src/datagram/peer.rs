@@ -11,8 +11,9 @@ use stillframe_core::crypto::PublicKeys;
 use super::noise::Noise;
 use super::parts::Parts;
 use super::path::{Path, Route};
+use super::quality::Quality;
 use super::session::Session;
-use super::socket::Batch;
+use super::socket::{Batch, Ends};
 use super::wire::{Index, MESSAGE_BYTES_MAX, PairKey};
 use crate::budget::Budget;
 
@@ -66,6 +67,7 @@ pub struct Peer {
     /// Messages that wait for the first session.
     pub held: VecDeque<Arc<[u8]>>,
     pub parts: Parts,
+    pub quality: Quality,
 }
 
 impl Peer {
@@ -85,6 +87,7 @@ impl Peer {
             keep_open_at: None,
             held: VecDeque::new(),
             parts: Parts::default(),
+            quality: Quality::default(),
         }
     }
 
@@ -113,28 +116,28 @@ impl Peer {
     }
 
     /// Sends by `session` from now on. Its handshake has shown that datagrams pass both ways.
-    pub fn adopt(&mut self, now: Time, session: Session, address: SocketAddr) {
+    pub fn adopt(&mut self, now: Time, session: Session, ends: Ends) {
         if self.sessions.len() == SESSIONS_MAX {
             self.sessions.sort_by_key(|session| session.heard_at);
             self.sessions.remove(0);
         }
-        self.set_route(&session, address);
+        self.set_route(&session, ends);
         self.sessions.push(Session { heard_at: now, ..session });
         (self.needs_session, self.attempt) = (false, None);
         self.note_answered();
     }
 
-    pub fn set_route(&self, session: &Session, address: SocketAddr) {
-        let (cipher, is_hidden) = (session.cipher.clone(), self.is_hidden_at(address));
-        self.path.route.store(Some(Arc::new(Route { cipher, address, is_hidden })));
+    pub fn set_route(&self, session: &Session, ends: Ends) {
+        let (cipher, is_hidden) = (session.cipher.clone(), self.is_hidden_at(ends.remote));
+        self.path.route.store(Some(Arc::new(Route { cipher, ends, is_hidden })));
     }
 
     pub fn is_hidden_at(&self, address: SocketAddr) -> bool {
         !self.addresses.is_empty() && !self.addresses.contains(&address)
     }
 
-    pub fn address(&self) -> Option<SocketAddr> {
-        self.path.route.load().as_ref().map(|route| route.address)
+    pub fn ends(&self) -> Option<Ends> {
+        self.path.route.load().as_ref().map(|route| route.ends)
     }
 
     pub fn note_answered(&mut self) {

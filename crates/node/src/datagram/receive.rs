@@ -1,12 +1,11 @@
 //! Takes datagrams off the socket.
 
-use std::net::SocketAddr;
-
 use stillframe_core::Time;
 
 use super::calls::KEEP_OPEN_GAP;
 use super::peer::{Offer, Peer};
-use super::wire::{ASKS, DATAGRAM_BYTES_MAX, HEARD, HIDDEN, Header, Kind, TAG_BYTES};
+use super::socket::Ends;
+use super::wire::{ASKS, DATAGRAM_BYTES_MAX, FULL, HEARD, HIDDEN, Header, Kind, TAG_BYTES};
 use super::{Endpoint, Host, Local, socket};
 
 impl Endpoint {
@@ -40,7 +39,7 @@ impl Local {
         &mut self,
         now: Time,
         peer: &mut Peer,
-        (header, sealed, source): (Header, &[u8], SocketAddr),
+        (header, sealed, source): (Header, &[u8], Ends),
         host: &mut impl Host,
     ) -> Option<()> {
         let (Header { from, index, number, .. }, mut plain) = (header, [0; DATAGRAM_BYTES_MAX]);
@@ -50,15 +49,16 @@ impl Local {
             self.handle_stray(peer, (header, sealed, source));
             return None;
         };
-        let (plain, is_newest) = session.open(number, sealed, &mut plain)?;
+        let (plain, skipped) = session.open(number, sealed, &mut plain)?;
         let (&[flags, at, count], part) = plain.split_first_chunk()?;
         session.heard_at = now;
         peer.path.has_heard.set(true);
+        peer.quality.note_arrival(now, &peer.path, skipped, flags);
 
         let is_its = |offer: &mut Offer| offer.session.index == index;
         if let Some(offer) = peer.offers.iter_mut().find_map(|offer| offer.take_if(is_its)) {
             self.meet(now, (from, peer), (offer.session, source), &offer.greeting, host);
-        } else if is_newest && peer.address() != Some(source) {
+        } else if skipped.is_some() && peer.ends() != Some(source) {
             peer.set_route(peer.sessions.iter().find(|it| it.index == index)?, source);
         }
         if flags & HEARD != 0 {
@@ -80,7 +80,7 @@ impl Local {
         } else {
             part
         };
-        if !message.is_empty() {
+        if !message.is_empty() && flags & FULL == 0 {
             self.metrics.messages_received.inc();
             host.handle_message(from, peer.keys.signing, message);
         }
@@ -88,12 +88,8 @@ impl Local {
     }
 
     /// Data for no session: it was meant for this node's last process, or it is forged.
-    fn handle_stray(
-        &mut self,
-        peer: &mut Peer,
-        (header, body, source): (Header, &[u8], SocketAddr),
-    ) {
-        if peer.needs_session && peer.calling.is_none() && peer.addresses.contains(&source) {
+    fn handle_stray(&mut self, peer: &mut Peer, (header, body, source): (Header, &[u8], Ends)) {
+        if peer.needs_session && peer.calling.is_none() && peer.addresses.contains(&source.remote) {
             self.lost.insert(header.from);
         } else if body.len() >= TAG_BYTES {
             // This is no longer than the datagram, so any source may have it.

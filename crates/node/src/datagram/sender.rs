@@ -28,7 +28,7 @@ impl Sender {
     }
 
     /// Sends a message that it [can carry](Sender::can_carry), by the next [`Sender::flush`] at the
-    /// latest. Returns the recipients whose path is silent, to whom it must also go another way.
+    /// latest. Returns the recipients whose path is silent or poor, to whom it must also go another way.
     pub fn send(
         &mut self,
         now: Time,
@@ -48,7 +48,7 @@ impl Sender {
                 None => early.push(peer),
             }
             path.is_wanted.set(true);
-            silent.extend(is_silent.then_some(peer));
+            silent.extend(path.needs_detour().then_some(peer));
             recipients += 1;
         }
         if !early.is_empty() {

@@ -1,6 +1,5 @@
 //! What a handshake leaves: keys, a counter of nonces, and a memory of the nonces received.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -8,7 +7,7 @@ use snow::{HandshakeState, StatelessTransportState};
 use stillframe_core::window::Window;
 use stillframe_core::{NodeId, Time};
 
-use super::socket::Batch;
+use super::socket::{Batch, Ends};
 use super::wire::{
     DATAGRAM_BYTES_MAX, HEADER_BYTES, Header, Index, Kind, PART_BYTES_MAX, PREFIX_BYTES, TAG_BYTES,
 };
@@ -26,7 +25,7 @@ pub struct Cipher {
 
 impl Cipher {
     /// An empty `message` carries only its flags. A message's parts have consecutive nonces.
-    pub fn seal(&self, flags: u8, message: &[u8], to: SocketAddr, batch: &mut Batch) {
+    pub fn seal(&self, flags: u8, message: &[u8], to: Ends, batch: &mut Batch) {
         let count = message.len().div_ceil(PART_BYTES_MAX).max(1);
         let first = self.next_nonce.fetch_add(count as u64, Relaxed);
         let (mut parts, mut plain) = (message.chunks(PART_BYTES_MAX), [0; DATAGRAM_BYTES_MAX]);
@@ -63,15 +62,17 @@ impl Session {
         Self { index, cipher, heard_at: Time::ZERO, window: Window::default() }
     }
 
-    /// The plaintext, unless it is forged or replayed, and whether no later one has come before it.
+    /// The plaintext, unless it is forged or replayed, and how many nonces it skips, unless a later
+    /// one has come before it.
     pub fn open<'a>(
         &mut self,
         nonce: u64,
         sealed: &[u8],
         plain: &'a mut [u8],
-    ) -> Option<(&'a [u8], bool)> {
+    ) -> Option<(&'a [u8], Option<u64>)> {
         let length = self.cipher.state.read_message(nonce, sealed, plain).ok()?;
-        self.window.admit(nonce).then(|| (&plain[..length], nonce == self.window.highest()))
+        let skipped = nonce.checked_sub(self.window.highest()).map(|ahead| ahead.saturating_sub(1));
+        self.window.admit(nonce).then(|| (&plain[..length], skipped))
     }
 }
 

@@ -1,15 +1,19 @@
 //! The system calls, each of which moves many datagrams.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
-use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
-use rustix::io::Errno;
-use rustix::net::addr::SocketAddrArg;
-use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, sendmmsg};
+use nix::cmsg_space;
+use nix::errno::Errno;
+use nix::libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo};
+use nix::sys::socket::sockopt::{Ipv4PacketInfo, Ipv6RecvPacketInfo};
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg,
+    sendmmsg, setsockopt,
+};
 use socket2::SockRef;
 
 use super::wire::DATAGRAM_BYTES_MAX;
@@ -21,8 +25,21 @@ pub const BATCH_MAX: usize = 32;
 const CHARGE_BYTES: usize = 2304;
 const BUFFER_BYTES: usize = 8 << 20;
 
-/// Asks for room for several bursts from all members, and warns if there is not room for one.
-pub fn enlarge_buffers(socket: &UdpSocket, members: usize) -> io::Result<()> {
+/// The two addresses of a datagram. A NAT or a firewall passes an answer only from the one that was asked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Ends {
+    pub remote: SocketAddr,
+    /// Without it, the kernel picks one.
+    pub local: Option<IpAddr>,
+}
+
+/// Asks to be told each datagram's local address, and for room for several bursts from all members.
+/// Warns if there is not room for one.
+pub fn prepare(socket: &UdpSocket, members: usize) -> io::Result<()> {
+    match socket.local_addr()? {
+        SocketAddr::V4(_) => setsockopt(socket, Ipv4PacketInfo, &true)?,
+        SocketAddr::V6(_) => setsockopt(socket, Ipv6RecvPacketInfo, &true)?,
+    }
     let socket = SockRef::from(socket);
     socket.set_recv_buffer_size(BUFFER_BYTES)?;
     socket.set_send_buffer_size(BUFFER_BYTES)?;
@@ -40,7 +57,7 @@ pub fn enlarge_buffers(socket: &UdpSocket, members: usize) -> io::Result<()> {
 pub struct Batch {
     socket: Arc<UdpSocket>,
     bytes: Vec<u8>,
-    datagrams: Vec<(SocketAddr, Range<usize>)>,
+    datagrams: Vec<(Ends, Range<usize>)>,
     metrics: PeerMetrics,
 }
 
@@ -50,7 +67,7 @@ impl Batch {
     }
 
     /// The place for another datagram.
-    pub fn reserve(&mut self, to: SocketAddr, length: usize) -> &mut [u8] {
+    pub fn reserve(&mut self, to: Ends, length: usize) -> &mut [u8] {
         if self.datagrams.len() == BATCH_MAX {
             self.flush();
         }
@@ -60,44 +77,64 @@ impl Batch {
         &mut self.bytes[start..]
     }
 
-    pub fn push(&mut self, to: SocketAddr, datagram: &[u8]) {
+    pub fn push(&mut self, to: Ends, datagram: &[u8]) {
         self.reserve(to, datagram.len()).copy_from_slice(datagram);
     }
 
     /// Never blocks. What the kernel refuses is lost, as it could be on the way.
     pub fn flush(&mut self) {
-        let mut pieces = Vec::from_iter(self.datagrams.drain(..).map(|(to, place)| {
-            (to.as_any(), [IoSlice::new(&self.bytes[place])], SendAncillaryBuffer::default())
-        }));
-        let headers = pieces.iter_mut();
-        let mut headers =
-            Vec::from_iter(headers.map(|(to, data, none)| MMsgHdr::new_with_addr(to, data, none)));
-        let mut left = &mut headers[..];
-        while !left.is_empty() {
-            let done = match sendmmsg(&self.socket, left, SendFlags::DONTWAIT) {
-                Ok(sent) => {
-                    let bytes = left[..sent].iter().map(MMsgHdr::bytes_sent).sum::<usize>();
-                    self.metrics.bytes_sent.inc_by(bytes as u64);
-                    self.metrics.datagrams_sent.inc_by(sent as u64);
-                    sent
-                }
-                Err(error) => {
-                    let lost = if error == Errno::AGAIN { left.len() } else { 1 };
-                    self.metrics.datagrams_unsent.inc_by(lost as u64);
-                    lost
-                }
-            };
-            left = &mut left[done..];
+        for mut left in self.datagrams.chunk_by(|a, b| a.0.local == b.0.local) {
+            while !left.is_empty() {
+                let done = match self.send(left) {
+                    Ok(sent) => {
+                        let bytes = left[..sent].iter().map(|(_, place)| place.len() as u64).sum();
+                        self.metrics.bytes_sent.inc_by(bytes);
+                        self.metrics.datagrams_sent.inc_by(sent as u64);
+                        sent
+                    }
+                    Err(error) => {
+                        let lost = if error == Errno::EAGAIN { left.len() } else { 1 };
+                        self.metrics.datagrams_unsent.inc_by(lost as u64);
+                        lost
+                    }
+                };
+                left = &left[done..];
+            }
         }
+        self.datagrams.clear();
         self.bytes.clear();
+    }
+
+    /// The `datagrams` have one local address. Returns how many were sent.
+    fn send(&self, datagrams: &[(Ends, Range<usize>)]) -> nix::Result<usize> {
+        let (four, six);
+        let (source, space) = match datagrams[0].0.local {
+            Some(IpAddr::V4(ip)) => {
+                let ip = in_addr { s_addr: ip.to_bits().to_be() };
+                four = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: ip, ipi_addr: ip };
+                (Some(ControlMessage::Ipv4PacketInfo(&four)), Some(cmsg_space!(in_pktinfo)))
+            }
+            Some(IpAddr::V6(ip)) => {
+                six = in6_pktinfo { ipi6_ifindex: 0, ipi6_addr: in6_addr { s6_addr: ip.octets() } };
+                (Some(ControlMessage::Ipv6PacketInfo(&six)), Some(cmsg_space!(in6_pktinfo)))
+            }
+            None => (None, None),
+        };
+        let (to, slices): (Vec<_>, Vec<_>) = (datagrams.iter())
+            .map(|(ends, at)| (Some(ends.remote.into()), [IoSlice::new(&self.bytes[at.clone()])]))
+            .unzip();
+        let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(datagrams.len(), space);
+        let (socket, flags) = (self.socket.as_raw_fd(), MsgFlags::MSG_DONTWAIT);
+        Ok(sendmmsg(socket, &mut headers, &slices, to, source.as_slice(), flags)?.count())
     }
 }
 
 pub type Buffers = [[u8; DATAGRAM_BYTES_MAX]; BATCH_MAX];
 
-/// Fills the first buffers with what is waiting. Returns each datagram's source and length.
-pub fn receive(socket: &UdpSocket, buffers: &mut Buffers) -> Vec<(SocketAddr, usize)> {
-    let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(BATCH_MAX, None);
+/// Fills the first buffers with what is waiting. Returns each datagram's addresses and length.
+pub fn receive(socket: &UdpSocket, buffers: &mut Buffers) -> Vec<(Ends, usize)> {
+    let space = Some(cmsg_space!(in6_pktinfo));
+    let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(BATCH_MAX, space);
     let mut slices = buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
     let flags = MsgFlags::MSG_DONTWAIT;
     let received = recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, flags, None);
@@ -108,6 +145,19 @@ pub fn receive(socket: &UdpSocket, buffers: &mut Buffers) -> Vec<(SocketAddr, us
         },
         None => address.as_sockaddr_in().map(|four| SocketAddr::from(*four)),
     };
-    let received = received.into_iter().flatten();
-    received.map_while(|datagram| Some((source(datagram.address?)?, datagram.bytes))).collect()
+    let local = |control| match control {
+        ControlMessageOwned::Ipv4PacketInfo(it) => {
+            Some(it.ipi_spec_dst.s_addr.to_ne_bytes().into())
+        }
+        ControlMessageOwned::Ipv6PacketInfo(it) => {
+            Some(Ipv6Addr::from(it.ipi6_addr.s6_addr).to_canonical())
+        }
+        _ => None,
+    };
+    (received.into_iter().flatten())
+        .map_while(|datagram| {
+            let local = datagram.cmsgs().into_iter().flatten().find_map(local);
+            Some((Ends { remote: source(datagram.address?)?, local }, datagram.bytes))
+        })
+        .collect()
 }

@@ -17,6 +17,8 @@ pub const HEADER_BYTES: usize = 15;
 pub const TAG_BYTES: usize = 16;
 pub const PREFIX_BYTES: usize = 3;
 pub const PART_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - HEADER_BYTES - PREFIX_BYTES - TAG_BYTES;
+/// A part that makes a packet of 576 bytes, which every IPv4 path carries.
+pub const SMALL_PART_BYTES: usize = PART_BYTES_MAX - (DATAGRAM_BYTES_MAX - 548);
 pub const PARTS_MAX: usize = 15;
 pub const MESSAGE_BYTES_MAX: usize = PARTS_MAX * PART_BYTES_MAX;
 
@@ -27,6 +29,14 @@ pub const ASKS: u8 = 2;
 /// A flag: the recipient's datagrams do not come from its address in the roster, so it is likely
 /// behind a router that forgets an idle path.
 pub const HIDDEN: u8 = 4;
+/// A flag: a datagram of the recipient's has failed to arrive since the sender last said so.
+pub const MISSED: u8 = 8;
+/// A flag: the path loses so much that both ends should use TCP too.
+pub const LOSSY: u8 = 16;
+/// A flag: the datagram holds only padding, to the largest size.
+pub const FULL: u8 = 32;
+/// A flag: such a one has arrived.
+pub const GOT_FULL: u8 = 64;
 
 /// The random number by which one end knows a session.
 pub type Index = u32;

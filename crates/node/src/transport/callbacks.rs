@@ -24,6 +24,7 @@ impl Transport {
             if self.now - self.connections[key].began < CROSSING {
                 return;
             }
+            self.note_given_up(key);
             self.close(key, Fault::Parted);
         }
         self.links[id].is_called = true;
@@ -34,7 +35,8 @@ impl Transport {
     pub(super) fn note_dialling(&mut self, id @ LinkId { peer, lane }: LinkId) {
         let (link, is_silent) = (&self.links[id], self.detours.silence.covers(peer));
         if !link.is_called && (lane == Lane::Bulk || !is_silent) {
-            let is_up = !is_silent || self.is_connected(peer, Lane::Control);
+            let is_up =
+                !self.detours.silence.is_total(peer) || self.is_connected(peer, Lane::Control);
             self.dials.push(Dial::To { peer, lane, is_barred: link.failures > 0 && is_up });
         }
     }

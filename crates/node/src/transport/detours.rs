@@ -2,7 +2,7 @@
 //!
 //! Most such peers are dead, cut off or overloaded, and hundreds become so at once. So they take
 //! turns, a few a second. Only a peer that answers by TCP and stays silent by UDP shows that dialling
-//! helps, and each of those earns more turns.
+//! helps, and each of those earns more turns. A path that only loses much earns none, as overload does that too.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -42,7 +42,7 @@ impl Detours {
 
     /// Call this when a connection that this node dialled has opened.
     pub fn note_reached(&mut self, now: Instant, peer: NodeId) {
-        if self.silence.covers(peer) {
+        if self.silence.is_total(peer) {
             self.reached.push_back((now, peer));
         }
     }
@@ -79,7 +79,7 @@ impl Transport {
         let (now, detours) = (self.now, &mut self.detours);
         let is_ripe = |(at, _): &mut (Instant, NodeId)| *at + STAYS_SILENT_FOR <= now;
         while let Some((_, peer)) = detours.reached.pop_front_if(is_ripe) {
-            detours.earned += TURNS_EARNED * usize::from(detours.silence.covers(peer));
+            detours.earned += TURNS_EARNED * usize::from(detours.silence.is_total(peer));
         }
         while let Some(&id) = detours.waiting.front() {
             let link = &mut self.links[id];

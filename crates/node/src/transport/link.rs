@@ -42,7 +42,10 @@ pub struct Link {
     pub accepted: Option<usize>,
     /// Which of the two carries what this node sends.
     pub writer: Option<usize>,
-    pub loses_large_packets: bool,
+    /// The segments that it dials with, once larger ones have stalled.
+    pub segment_bytes: Option<u32>,
+    /// They did so while the peer answered datagrams.
+    pub has_stalled_alone: bool,
     /// The peer has asked to be dialled, and that has yet to succeed or fail.
     pub is_called: bool,
     /// Whether the next flush will visit it.

@@ -2,7 +2,7 @@
 //! cellular networks do. See `journal/packet-size.md`.
 //!
 //! TCP agrees on a segment size only as it connects, and takes the smaller offer for both ways. So
-//! the end that dials decides alone.
+//! either end can decide alone, but only the one that dials can do so for each peer.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -11,23 +11,31 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use rustix::io::Errno;
 use socket2::{Domain, SockRef, Socket, Type};
+use stillframe_core::NodeId;
+use stillframe_core::message::Lane;
 
 use super::link::LinkId;
-use super::{Dial, Fault, Stage, Transport};
+use super::stream::UNACKNOWLEDGED_MAX;
+use super::{Dial, Fault, LANES, Stage, Transport};
 
 /// Makes packets of at most 1,280 bytes, which every IPv6 path must carry and IPv4 paths do.
 const SAFE_SEGMENT_BYTES: u32 = 1220;
+/// Makes packets of 576 bytes, which every IPv4 path must carry.
+const LEAST_SEGMENT_BYTES: u32 = 536;
 /// What fits a packet of 1,500 bytes. Only loopback and jumbo frames have more.
 const ORDINARY_SEGMENT_BYTES: u32 = 1460;
 
 /// A connection that stalls this soon after its handshake got through has lost only large packets.
 const YOUNG: Duration = Duration::from_secs(10);
+/// Stalls with so many peers, or with half of them, show that this node's own line is narrow.
+const STALLED_PEERS_ENOUGH: usize = 8;
 
 impl Transport {
     pub(super) fn dial_socket(&self, id: LinkId, remote: SocketAddr) -> io::Result<TcpStream> {
         let socket = Socket::new(Domain::for_address(remote), Type::STREAM.nonblocking(), None)?;
-        if self.has_ordinary_links || self.links[id].loses_large_packets {
-            socket.set_tcp_mss(SAFE_SEGMENT_BYTES)?;
+        let usual = self.has_ordinary_links.then_some(SAFE_SEGMENT_BYTES);
+        if let Some(bytes) = self.links[id].segment_bytes.or(usual) {
+            socket.set_tcp_mss(bytes)?;
         }
         match socket.connect(&remote.into()) {
             Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
@@ -49,13 +57,45 @@ impl Transport {
         }
     }
 
-    /// Jumbo frames save too much work to give up before they fail.
+    /// Each size saves too much work to give up before it fails.
     pub(super) fn note_stall(&mut self, key: usize, fault: &Fault) {
         let connection = &self.connections[key];
         let (Stage::Open(id), Fault::Io(error)) = (connection.stage, fault) else { return };
         self.dials.push(Dial::Broken);
-        if error.kind() == ErrorKind::TimedOut && self.now - connection.began < YOUNG {
-            self.links[id].loses_large_packets = true;
+        let is_alone = self.detours.silence.answers(id.peer);
+        if error.kind() == ErrorKind::TimedOut && (is_alone || self.now - connection.began < YOUNG)
+        {
+            self.shrink(key, id.peer, is_alone);
+        }
+    }
+
+    /// The peer has given up a connection for bulk that this node dialled. If that was young, the peer's
+    /// packets stalled, and it may be unable to dial with smaller ones itself.
+    pub(super) fn note_given_up(&mut self, key: usize) {
+        let connection = &self.connections[key];
+        if let Stage::Open(id @ LinkId { lane: Lane::Bulk, .. }) = connection.stage
+            && (UNACKNOWLEDGED_MAX..YOUNG).contains(&(self.now - connection.began))
+        {
+            self.shrink(key, id.peer, self.detours.silence.answers(id.peer));
+        }
+    }
+
+    fn shrink(&mut self, key: usize, peer: NodeId, is_alone: bool) {
+        let used = SockRef::from(&self.connections[key].stream.socket).tcp_mss();
+        let is_jumbo = used.is_ok_and(|bytes| bytes > SAFE_SEGMENT_BYTES);
+        let bytes = if is_jumbo { SAFE_SEGMENT_BYTES } else { LEAST_SEGMENT_BYTES };
+        for id in LinkId::both(peer) {
+            let link = &mut self.links[id];
+            link.segment_bytes = Some(link.segment_bytes.map_or(bytes, |old| old.min(bytes)));
+            link.has_stalled_alone |= is_alone && !is_jumbo;
+        }
+        let stalled = self.links.iter().filter(|link| link.has_stalled_alone).count() / LANES.len();
+        if stalled >= (self.links.peers().len() / 2).clamp(2, STALLED_PEERS_ENOUGH) {
+            // Otherwise each of the other peers would have to find that out by a stall of its own.
+            SockRef::from(&self.listener).set_tcp_mss(LEAST_SEGMENT_BYTES).ok();
+            for id in self.links.peers().flat_map(LinkId::both) {
+                self.links[id].segment_bytes = Some(LEAST_SEGMENT_BYTES);
+            }
         }
     }
 }

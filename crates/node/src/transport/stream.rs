@@ -14,7 +14,7 @@ use super::queue::{Frame, Queue, length_of};
 
 /// A connection is given up when sent data goes unacknowledged for this long. Otherwise TCP's
 /// back-off would outlast a partition by as long again.
-const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(4);
+pub const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(4);
 
 /// How much is encrypted ahead of the socket, and how much the kernel holds unsent. The rest stays
 /// in the queue, where newer messages can still displace it.

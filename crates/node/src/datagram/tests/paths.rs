@@ -1,4 +1,11 @@
-use super::net::Net;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::task::Waker;
+use std::time::Instant;
+
+use socket2::SockRef;
+
+use super::net::{End, HOP, Net, socket};
+use crate::datagram::Endpoint;
 
 /// Sends from 0 to 1 at every step. Returns for how many the path was silent.
 fn stream(net: &mut Net, ms: u64) -> u64 {
@@ -97,4 +104,81 @@ fn each_address_of_a_name_is_tried() {
     }
     net.run(400);
     assert!(net.passes(0, 1) && net.passes(1, 0));
+}
+
+#[test]
+fn a_path_that_loses_much_but_answers_takes_detours_at_both_ends_until_it_has_mended() {
+    for losing in [0, 1] {
+        let (mut net, mut random) = (Net::settled(2), fastrand::Rng::with_seed(1));
+        net.loses = Box::new(move |datagram| datagram.from == losing && random.u8(..10) < 4);
+        let both = |net: &mut Net| [net.send(1, 0, b"back"), stream(net, 10) > 0];
+        (0..100).for_each(|_| _ = both(&mut net));
+        assert!((0..1000).all(|_| both(&mut net) == [true; 2]));
+        net.loses = Box::new(|_| false);
+        (0..3200).for_each(|_| _ = both(&mut net));
+        assert!((0..100).all(|_| both(&mut net) == [false; 2]));
+    }
+}
+
+#[test]
+fn a_path_that_loses_only_its_rare_large_datagrams_takes_detours_until_they_pass() {
+    let mut net = Net::settled(2);
+    let second = |net: &mut Net| (net.send(0, 1, &[0; 1000]), stream(net, 1000)).1;
+    assert!((0..5).all(|_| second(&mut net) == 0));
+    assert_eq!(net.log.iter().filter(|datagram| datagram.bytes.len() > 548).count(), 5);
+    net.loses = Box::new(|datagram| datagram.bytes.len() > 548);
+    (0..3).for_each(|_| _ = second(&mut net));
+    assert!((0..40).all(|_| second(&mut net) == 100) && net.send(1, 0, b"back"));
+    net.loses = Box::new(|_| false);
+    (0..5).for_each(|_| _ = second(&mut net));
+    assert_eq!(second(&mut net), 0);
+    assert!(net.got(1).iter().all(|message| [6, 1000].contains(&message.len())));
+}
+
+/// Linux gives loopback all of 127.0.0.0/8, and would answer from 127.0.0.1.
+#[test]
+fn a_host_with_several_addresses_answers_from_the_one_that_was_asked() {
+    for any in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
+        let mut net = Net::new(2);
+        let end = &mut net.ends[0];
+        let (waker, metrics) = (Waker::noop().clone(), end.metrics.clone());
+        end.endpoint = Endpoint::new(&end.config, socket(any), waker, metrics).unwrap();
+        end.sender = end.endpoint.sender();
+        let asked = SocketAddr::from(([127, 0, 0, 2], end.address().port()));
+        net.ends[1].endpoint.set_addresses(0, vec![asked]);
+        // Like a NAT, it now takes nothing from any other address.
+        net.ends[1].endpoint.socket.connect(asked).unwrap();
+        let began = Instant::now();
+        while net.ends[1].heard.messages.is_empty() {
+            assert!(began.elapsed().as_secs() < 30, "no answer came from {asked}");
+            net.now += HOP;
+            net.send(0, 1, b"answer");
+            for End { endpoint, sender, heard, .. } in &mut net.ends {
+                endpoint.receive(net.now, heard);
+                endpoint.advance(net.now, heard);
+                sender.flush();
+                endpoint.flush();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_member_whose_datagrams_a_flood_drowns_is_told_to_take_a_detour() {
+    let mut net = Net::settled(2);
+    let (flooder, address) = (net.stranger(), net.ends[1].address());
+    SockRef::from(&*net.ends[1].endpoint.socket).set_recv_buffer_size(0).unwrap();
+    let takes_detour = (0..400).any(|turn| {
+        let takes_detour = net.send(0, 1, b"drowned");
+        net.step();
+        if turn % 2 == 0 {
+            let front = net.ends[0].front.try_clone().unwrap();
+            (0..100).for_each(|_| _ = flooder.send_to(&[0; 100], address));
+            net.flying.retain(|it| it.from != 0 || front.send_to(&it.bytes, address).is_err());
+            let End { endpoint, heard, .. } = &mut net.ends[1];
+            while endpoint.receive(net.now, heard) {}
+        }
+        takes_detour
+    });
+    assert!(takes_detour && !net.ends[0].endpoint.silence().is_total(1));
 }
