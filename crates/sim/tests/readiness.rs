@@ -109,3 +109,18 @@ fn a_node_that_is_only_busy_stays_ready() {
     (0..7).for_each(|pid| load(&mut world, pid, 200.0, 200.0));
     assert!(watch(&mut world, 0, ms(12_000)).iter().all(|it| it.ready && it.unheard.is_empty()));
 }
+
+#[test]
+fn a_hung_disk_shows_in_time_at_a_member_that_is_too_late_for_every_vote_under_load() {
+    let mut world = fleet(7, 0);
+    world.set_disk(6, ms(1), true);
+    world.filter(|parcel, to| match parcel.message.kind() {
+        "cut" | "seal" | "share" | "recap" if to == 6 => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    for _ in 0..11 {
+        world.update(0);
+        world.run_for(ms(500)).unwrap();
+    }
+    assert!(world.status(6).unwrap().disk_hangs);
+}

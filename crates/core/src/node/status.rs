@@ -14,7 +14,7 @@ const HEARD_WITHIN: Duration = Duration::from_millis(2500);
 const SILENCE_MAX: Duration = Duration::from_millis(4500);
 /// A disk is tried once there has been no round for the first, or no write for the second.
 const IDLE_AFTER: Duration = Duration::from_millis(750);
-const UNTRIED_MAX: Duration = Duration::from_secs(10);
+const UNTRIED_MAX: Duration = Duration::from_secs(1);
 /// A fleet of up to this many can afford a hub for each member, and then loses no poll to a dead one.
 const EXCUSED_FREELY: usize = 100;
 
