@@ -21,8 +21,25 @@ A counter of starts outside `data/` would catch every old copy. It was not used:
 
 **Tests.** `tests/cluster/first_logs.rs`.
 
-**Cost.** One small synced file for each roster. A copy of `data/` from before the first start no longer resets a trial cluster. Three cases are still old disks: a writable
-`data/` that is bound into a read-only mount, a log of `begin`'s in a locked folder, and one that 0.2.0's `begin` made.
+**Cost.** One small synced file for each roster. A copy of `data/` from before the first start no longer resets a trial cluster.
 
-**Still open.** Model testers showed two of those cases, and a fourth: where the volume holds the whole folder, or sites boot an image from before the first start, the note is lost with the log. No file of the node's
-can tell that from a first start. Only a first start that the operator asks for could. The tests are `first_log_under_whole_folder`, `first_log_in_read_only_folder` and `begun_log_in_locked_folder`.
+## The note was lost with the log
+
+Model testers then showed three cases: the volume holds the whole folder, the folder is read-only, and a log of `begin`'s lies in a locked folder.
+
+**Cause.** The folder is then byte for byte that of a true first start, and so are those of its peers. No rule that reads only the folders can serve in one case and refuse in the other.
+
+**Fix.** The evidence comes from the running machine. A first log names the boot in which it was made, and counts as empty in any other, which covers every image and every
+mount that fails after a blackout. Within that boot, a note in `/dev/shm` outlasts the folder. `stillframe first-start` names the present boot in the log. It is a command and
+no flag, since a flag would end up in the unit, and so in the image. A node that believes the log takes the boot out of it at once, so a fleet may be rolled out over weeks.
+
+**Tests.** Those of `tests/cluster/first_logs.rs` from `so_it_does_where_the_whole_folder_falls_back` on.
+
+**Cost.** One more command in the set-up, where a folder is moved to another machine or that reboots before the first start. A site that joins a serving fleet does without it.
+One more write at a first start, and two empty files in memory for each key until the next boot. A copy of a whole new cluster starts a second time only after `first-start --again`.
+
+**Not used.** Waiting to hear from peers with state: n−f first logs must serve without the rest. A note in `/var/tmp`: it is in the image, and is cleaned after 30 days.
+A ticket in `/dev/shm` that the first start destroys: `keygen` and the node may run as different users or in different containers.
+
+**What cannot be told.** A copy from after a first start, which is an old disk like any backup. A whole machine that is rolled back with its memory, or a container that loses its
+folder and its own `/dev/shm` within the boot of its `keygen`. A first log of 0.2.0 that has lost its folder's note: refusing those would stop folders that the release made.

@@ -15,7 +15,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use stillframe_cli::note;
 use stillframe_core::message::WIRE_VERSION;
 
-use crate::commands::{init, keygen, node, roster, up};
+use crate::commands::{first_start, init, keygen, node, roster, up};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -40,6 +40,8 @@ enum Command {
     Keygen(keygen::Args),
     /// Assemble a first roster, or add, retire, re-key or move sites
     Roster(Box<roster::Args>),
+    /// Declare that a folder, made on another machine or before a reboot, has never been started
+    FirstStart(first_start::Args),
     /// Run one node in the foreground
     Node(node::Args),
     #[command(flatten)]
@@ -58,6 +60,7 @@ fn main() -> ExitCode {
         Command::Init(args) => init::run(&args),
         Command::Keygen(args) => keygen::run(&args),
         Command::Roster(args) => block_on(roster::run(*args)),
+        Command::FirstStart(args) => first_start::run(&args),
         Command::Node(args) => return node::run(&args),
         Command::Client(command) => block_on(stillframe_cli::run(command)),
         Command::Bench(args) => stillframe_bench::bench(*args),

@@ -43,6 +43,7 @@ pub fn run(args: &Args) -> Result<()> {
         create(&args.dir, &read_hosts(path)?, &args.ports)?;
         advise_on_operator_key(&args.dir.join(OPERATOR_KEY_FILE));
         say!("Copy each folder to the host that {dir}/nodes.csv names, and there run:");
+        say!("  stillframe first-start --dir FOLDER     # once, and never from a start script");
         say!("  stillframe node --dir FOLDER");
     } else {
         create(&args.dir, &[Host::loopback(args.nodes.unwrap_or_default())], &args.ports)?;

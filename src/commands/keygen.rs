@@ -23,5 +23,9 @@ pub fn run(args: &Args) -> Result<()> {
     create_member(&folder, (Ipv4Addr::LOCALHOST, args.api_port).into())?;
     say!("Send {} to whoever runs `stillframe roster`.", folder.public_key().display());
     say!("Save the roster that comes back as {}.", folder.roster().display());
+    say!(
+        "Just before the node first starts, run: stillframe first-start --dir {}",
+        args.dir.display()
+    );
     Ok(())
 }

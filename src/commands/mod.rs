@@ -1,5 +1,6 @@
 //! The operator's commands.
 
+pub mod first_start;
 pub mod init;
 pub mod keygen;
 pub mod node;

@@ -9,6 +9,7 @@ use stillframe_cli::{note, say};
 use stillframe_client::Client;
 use stillframe_config::hosts::Host;
 use stillframe_config::{Folder, ROSTER_FILE, read_roster};
+use stillframe_node::provision::permit_first_start;
 use tokio::process::Command;
 use tokio::task::JoinSet;
 
@@ -70,13 +71,18 @@ fn prepare(args: &Args) -> Result<(Vec<usize>, Vec<String>)> {
         let hosts = [Host::loopback(args.nodes.unwrap_or(NODES_DEFAULT))];
         init::create(&args.dir, &hosts, &args.ports)?;
     }
-    let slots: Vec<_> = read_roster(&roster)?.voters().iter().map(usize::from).collect();
+    let roster = read_roster(&roster)?;
+    let slots: Vec<_> = roster.voters().iter().map(usize::from).collect();
     let count = slots.len();
     ensure!(
         args.nodes.is_none_or(|asked| asked == count),
         "{} already holds a cluster of {count}: leave out --nodes, or choose another --dir",
         args.dir.display()
     );
+    for slot in &slots {
+        // Each node says for itself what is wrong with its folder.
+        permit_first_start(&Folder::of(&args.dir, *slot), &roster, false).ok();
+    }
     let url =
         |slot| Ok(format!("http://{}", Folder::of(&args.dir, slot).read_settings(&[])?.api.listen));
     let urls = slots.iter().copied().map(url).collect::<Result<_>>()?;

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use crate::common::{Cluster, PROGRAM, Process, succeed, until};
+use crate::common::{Cluster, PROGRAM, Process, stillframe, succeed, until};
 use crate::disks::start_faulty;
 use crate::rosters::assert_says;
 
@@ -98,4 +98,122 @@ async fn a_first_start_that_is_cut_short_can_be_repeated() {
     cluster.kill(0);
     cluster.start_all().await;
     cluster.update(0, "saved").await;
+}
+
+impl Cluster {
+    /// Starts node 0 in namespaces of its own, after the shell commands `mounts`.
+    fn start_after(&mut self, mounts: &str) {
+        let mut unshare = Command::new("unshare");
+        unshare.current_dir(&self.dir).args(["--map-root-user", "--mount", "sh", "-c"]);
+        unshare.args([&format!("{mounts} && exec \"$0\" node --dir node-0"), PROGRAM]);
+        self.nodes[0] = Some(Process::spawn(&mut unshare));
+    }
+
+    /// The commands that make it seem that the machine has booted again.
+    fn reboot(&self, boot: &str) -> String {
+        fs::write(self.dir.path().join(boot), boot).unwrap();
+        format!(
+            "mount --bind {boot} /proc/sys/kernel/random/boot_id && mount -t tmpfs none /dev/shm"
+        )
+    }
+
+    fn copy_folder(&self) {
+        succeed(Command::new("cp").current_dir(&self.dir).args(["-a", "node-0", "volume"]));
+    }
+
+    async fn assert_it_counts_as_empty(&mut self, cause: &str) {
+        self.process(0).logs(cause).await;
+        self.process(0).logs("its data is empty").await;
+        assert!(!self.client(0).is_ready().await);
+        self.kill(0);
+    }
+
+    async fn use_key_after(&mut self, mounts: &str) {
+        self.start_after(mounts);
+        self.ready(0).await;
+        self.update(0, "saved").await;
+        self.kill(0);
+    }
+}
+
+const VOLUME: &str = "mount --bind volume node-0";
+const READ_ONLY: &str = "mount --bind node-0 node-0 && mount --bind node-0/data node-0/data && \
+                         mount -o remount,bind,ro node-0";
+
+#[tokio::test]
+async fn so_it_does_where_the_whole_folder_falls_back() {
+    for is_restart in [false, true] {
+        let mut cluster = Cluster::init(1);
+        if is_restart {
+            cluster.use_key_after("true").await;
+            cluster.operate("roster restart --empty").unwrap();
+            cluster.copy("roster.toml", "node-0/roster.toml");
+            cluster.operate("roster begin --dir=node-0").unwrap();
+        }
+        cluster.copy_folder();
+        cluster.use_key_after(VOLUME).await;
+
+        cluster.start(0);
+        cluster.assert_it_counts_as_empty("this key has been in use").await;
+        assert_says(cluster.operate("first-start --dir=node-0").unwrap_err(), "has been in use");
+        cluster.start_after(&cluster.reboot("second"));
+        cluster.assert_it_counts_as_empty("before this one's boot").await;
+
+        cluster.start_after(&format!("{} && {VOLUME}", cluster.reboot("third")));
+        cluster.ready(0).await;
+        assert_eq!(cluster.scan(0).await, ["saved"]);
+    }
+}
+
+#[tokio::test]
+async fn so_it_does_in_a_folder_that_is_mounted_read_only() {
+    let mut cluster = Cluster::init(1);
+    cluster.copy_folder();
+    cluster.use_key_after(&format!("{READ_ONLY} && mount --bind volume/data node-0/data")).await;
+    cluster.start_after(READ_ONLY);
+    cluster.assert_it_counts_as_empty("this key has been in use").await;
+}
+
+#[tokio::test]
+async fn a_first_start_that_can_be_noted_nowhere_is_refused() {
+    let mut cluster = Cluster::init(1);
+    cluster.start_after(&format!("{READ_ONLY} && mount -t tmpfs -o ro none /dev/shm"));
+    cluster.process(0).logs("a first start must be noted").await;
+}
+
+#[tokio::test]
+async fn in_another_boot_a_first_start_takes_the_operators_word() {
+    let mut cluster = Cluster::init(1);
+    cluster.start_after(&cluster.reboot("second"));
+    cluster.assert_it_counts_as_empty("stillframe first-start").await;
+    let permit = format!("{} && \"$0\" first-start --dir node-0", cluster.reboot("second"));
+    cluster.use_key_after(&permit).await;
+
+    assert_says(cluster.operate("first-start --dir=node-0").unwrap(), "was not changed");
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(0).await, ["saved"]);
+    cluster.kill(0);
+    fs::remove_dir_all(cluster.folder(0).join("data")).unwrap();
+    assert!(!stillframe("first-start", &cluster.folder(0)).output().unwrap().status.success());
+}
+
+#[tokio::test]
+async fn a_node_that_has_been_started_may_wait_for_its_peers_through_a_reboot() {
+    let mut cluster = Cluster::init(2);
+    cluster.start(0);
+    cluster.ready_to_listen(0).await;
+    cluster.kill(0);
+    cluster.start_after(&cluster.reboot("second"));
+    cluster.start_all().await;
+    cluster.update(0, "saved").await;
+}
+
+#[tokio::test]
+async fn a_trial_cluster_can_be_told_to_start_over() {
+    let mut cluster = Cluster::init(1);
+    cluster.copy_folder();
+    cluster.use_key_after(VOLUME).await;
+    cluster.operate("first-start --again --dir=node-0").unwrap();
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(0).await, [""]);
 }

@@ -72,10 +72,10 @@ fn serve<P: Machine>(
     let api_listener = listen(config.api.listen, "clients")?;
     let listing = config.roster.listing();
     let member = listing.members[usize::from(config.me)].keys.signing;
-    let (log, mut found) = Log::open(folder, Identity { cluster: listing.cluster, member })?;
-    let usage = Usage::of(&config);
+    let (mut log, mut found) = Log::open(folder, Identity { cluster: listing.cluster, member })?;
+    let usage = Usage::of(&config.folder, &config.keys);
     let has_written = match &mut found {
-        Found::Records(records) => usage.vet(records)?,
+        Found::Records(records) => usage.vet(&mut log, records)?,
         Found::Damage(_) => false,
     };
 

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use stillframe_config::hosts::Place;
-use stillframe_config::keys::{create_secret, random};
+use stillframe_config::keys::{create_secret, random, read_secret};
 use stillframe_config::{
     Config, Folder, OPERATOR_KEY_FILE, ROSTER_FILE, read_proof, read_roster, replace_text,
     write_roster,
@@ -21,7 +21,7 @@ use stillframe_core::{Node, Roster, Salvage};
 use crate::staging::{Stage, TABLE_FILE, paths};
 use crate::store::format::Identity;
 use crate::store::{Held, Locked, Log};
-use crate::usage::{Usage, unused_under};
+use crate::usage::{Unused, Usage, permit, unused_under};
 
 /// Makes a folder with new keys, for a member of a cluster that may have no roster yet.
 pub fn create_member(folder: &Folder, api_listen: SocketAddr) -> Result<PublicKeys> {
@@ -32,8 +32,34 @@ fn create_in(cluster: [u8; 16], folder: &Folder, api_listen: SocketAddr) -> Resu
     let keys = folder.create(api_listen)?;
     // R12: a key that has never voted has a sound disk.
     let identity = Identity { cluster, member: keys.signing };
-    Log::create(Locked::take(&folder.data())?, identity, &[&Node::first_record()])?;
+    Log::create(Locked::take(&folder.data())?, identity, &[&Node::first_record(), &permit()])?;
     Ok(keys)
+}
+
+/// Takes the operator's word that no node has used the folder's log or a copy of it, until this
+/// machine next boots. False if a node has written to that log. `again` drops the machine's own note.
+pub fn permit_first_start(folder: &Folder, roster: &Roster, again: bool) -> Result<bool> {
+    let (keys, shown) = (read_secret(&folder.secret_key())?, folder.0.display());
+    let identity = Identity { cluster: roster.listing().cluster, member: keys.public().signing };
+    let data = Locked::take(&folder.data())?;
+    let records = match data.read(identity)? {
+        Held::Whole(found) if !found.records.is_empty() => found.records,
+        _ => bail!(
+            "{shown} was not changed, for its data/ lacks the log that `keygen`, `init` or `roster \
+             begin` made: put that there. Without it, a node catches up from a fleet that serves"
+        ),
+    };
+    let Some(unused) = Unused::of(&records) else { return Ok(false) };
+    let usage = Usage::of(folder, &keys);
+    if again {
+        usage.forget(&unused)?;
+    }
+    ensure!(
+        !usage.has_outlived(&unused)?,
+        "{shown} was not changed, for its key has been in use since its log was made. If a volume \
+         belongs there, mount it"
+    );
+    Log::create(data, identity, &unused.with(&permit())).map(|_| true)
 }
 
 /// H8: replaces a stopped node's data with the view that its roster restarts from. False if the
@@ -49,14 +75,15 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
         Held::Nothing | Held::Damaged(..) => Vec::new(),
     };
     let cause = match restart_record(roster, from, records, read_proof(folder)) {
-        Ok(_) if Usage::of(config).has_begun(roster)? => return Ok(false),
+        Ok(_) if Usage::of(folder, &config.keys).has_begun(roster)? => return Ok(false),
         Ok(record) => {
             match held {
                 Held::Whole(_) => _ = data.keep_copy("log.before-restart")?,
                 Held::Damaged(..) => _ = data.set_aside()?,
                 Held::Nothing => {}
             }
-            return Log::create(data, identity, &[&record, &unused_under(roster)]).map(|_| true);
+            let records = [&record[..], &unused_under(roster), &permit()];
+            return Log::create(data, identity, &records).map(|_| true);
         }
         Err(RestartError::Begun) => return Ok(false),
         Err(RestartError::NoRestart) => {

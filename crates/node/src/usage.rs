@@ -1,20 +1,32 @@
 //! Lets a log that a command made count as sound only once (R12).
 //!
 //! `keygen`, `init` and `roster begin` make a log which says that the key has signed nothing. A copy
-//! of it would say so for ever, as in an image or beneath a volume that fails to mount. So a node notes
-//! outside `data/` that its key is in use: once it has replaced that log, so that a crash leaves it a
-//! sound one, and before anything rests on the new one.
+//! of it would say so for ever, as in an image or beneath a volume that fails to mount, and any file
+//! beside it may be as old. So such a log names the boot of the machine in which it may be started.
+//! And a node notes that its key is in use, both in its folder and in memory that lasts for that boot:
+//! once it has replaced the log, so that a crash leaves it a sound one, and before anything rests on
+//! the new one.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
-use stillframe_config::{Config, Folder, replace_text};
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{Access, access};
+use stillframe_config::{Folder, replace_text};
+use stillframe_core::crypto::{SecretKeys, hash_of};
 use stillframe_core::{Node, Roster};
+
+use crate::store::Log;
 
 /// Has a line for each key and roster under which a node has begun to write.
 const FILE: &str = "secret.used";
+/// It is in no image and on no volume, and any user may write to it.
+const MEMORY: &str = "/dev/shm";
+/// Begins a log's last record, which the core never sees. The id of a boot follows, or nothing
+/// once a node has been started on the log.
+const PERMIT: &[u8] = b"\xfdfirst start in boot ";
 
 /// What `secret.key` is dated in a folder that the node cannot write to. That takes only its owner.
 fn date_of_use() -> SystemTime {
@@ -23,39 +35,103 @@ fn date_of_use() -> SystemTime {
 
 pub struct Usage {
     folder: Folder,
-    key: String,
+    keys: SecretKeys,
 }
 
-/// The last record of a log that says that its key has signed nothing under the restart `roster`.
+/// The record of a log that says that its key has signed nothing under the restart `roster`.
 /// The core never sees it.
 pub fn unused_under(roster: &Roster) -> Vec<u8> {
     [&Node::first_record()[..], &roster.digest().0].concat()
 }
 
-impl Usage {
-    pub fn of(config: &Config) -> Self {
-        Self { folder: config.folder.clone(), key: hex::encode(config.keys.public().signing) }
+/// The record that lets a node be started on an unused log until this machine next boots.
+pub fn permit() -> Vec<u8> {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or("unknown".into());
+    [PERMIT, &boot].concat()
+}
+
+/// A log that no node has written to.
+pub struct Unused {
+    /// Those before its permit.
+    records: Vec<Vec<u8>>,
+    /// The digest of the restart that it begins, or empty for a new key.
+    roster: Vec<u8>,
+    /// Release 0.2.0 gave none.
+    permit: Option<Vec<u8>>,
+}
+
+impl Unused {
+    pub fn of(records: &[Vec<u8>]) -> Option<Self> {
+        let permit = records.last().filter(|last| last.starts_with(PERMIT)).cloned();
+        let records = &records[..records.len() - usize::from(permit.is_some())];
+        let roster = records.last()?.strip_prefix(&Node::first_record()[..])?.to_vec();
+        Some(Self { records: records.to_vec(), roster, permit })
     }
 
-    /// Leaves in `records` what the core may believe. Returns whether a node wrote them.
-    pub fn vet(&self, records: &mut Vec<Vec<u8>>) -> Result<bool> {
-        let first = Node::first_record();
-        let Some(roster) = records.last().and_then(|last| last.strip_prefix(&first[..])) else {
-            return Ok(!records.is_empty());
-        };
-        let is_new_key = roster.is_empty();
-        let dated = self.folder.secret_key().metadata()?.modified()?;
-        if self.has_noted(roster)? || (is_new_key && dated == date_of_use()) {
+    pub fn with<'a>(&'a self, permit: &'a [u8]) -> Vec<&'a [u8]> {
+        self.records.iter().map(Vec::as_slice).chain([permit]).collect()
+    }
+}
+
+impl Usage {
+    pub fn of(folder: &Folder, keys: &SecretKeys) -> Self {
+        Self { folder: folder.clone(), keys: keys.clone() }
+    }
+
+    /// Leaves in `records`, which are those of `log`, what the core may believe. Returns whether a
+    /// node wrote them.
+    pub fn vet(&self, log: &mut Log, records: &mut Vec<Vec<u8>>) -> Result<bool> {
+        let Some(mut unused) = Unused::of(records) else { return Ok(!records.is_empty()) };
+        let (dir, data) = (self.folder.0.display(), self.folder.data());
+        let data = data.display();
+        records.clear();
+        if self.has_outlived(&unused)? {
             tracing::error!(
-                "{} holds a log that no node has used, but this key has been in use since it was \
-                 made, so it counts as empty. If a volume belongs there, stop the node and mount it",
-                self.folder.data().display()
+                "{data} holds a log that no node has used, but this key has been in use since it \
+                 was made, so it counts as empty. If a volume belongs there, stop the node and mount it"
             );
-            records.clear();
-        } else if !is_new_key {
-            records.pop();
+            return Ok(false);
         }
+        if let Some(held) = unused.permit.as_ref().filter(|it| *it != PERMIT) {
+            if *held != permit() {
+                tracing::error!(
+                    "{data} holds a log that no node has used, but it was made on another machine \
+                     or before this one's boot, so it counts as empty. If a volume belongs there, \
+                     stop the node and mount it. Only if no node has ever run on this log or a \
+                     copy of it, stop the node and run `stillframe first-start --dir {dir}`"
+                );
+                return Ok(false);
+            }
+            let is_writable = |path: &Path| access(path, Access::WRITE_OK).is_ok();
+            ensure!(
+                is_writable(&self.folder.0) || is_writable(MEMORY.as_ref()),
+                "a first start must be noted outside data/: let this node write to {dir} or {MEMORY}"
+            );
+            // It may wait for its peers through many boots.
+            log.commit(true, &unused.with(PERMIT))?;
+        }
+        if !unused.roster.is_empty() {
+            unused.records.pop();
+        }
+        *records = unused.records;
         Ok(false)
+    }
+
+    /// Whether any note shows that the key has been in use since that log was made.
+    pub fn has_outlived(&self, unused: &Unused) -> Result<bool> {
+        let dated = self.folder.secret_key().metadata()?.modified()?;
+        Ok(self.has_noted(&unused.roster)?
+            || (unused.roster.is_empty() && dated == date_of_use())
+            || (unused.permit.is_some() && self.in_memory(&unused.roster).exists()))
+    }
+
+    /// Drops the note in memory, as a boot would.
+    pub fn forget(&self, unused: &Unused) -> Result<()> {
+        let path = self.in_memory(&unused.roster);
+        if path.exists() {
+            fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        Ok(())
     }
 
     pub fn has_begun(&self, roster: &Roster) -> Result<bool> {
@@ -64,10 +140,18 @@ impl Usage {
 
     /// Notes that the key is in use under `roster`, durably.
     pub fn note(&self, roster: &Roster) -> Result<()> {
+        let remember = |roster| {
+            let path = self.in_memory(roster);
+            path.exists() || File::create_new(path).is_ok()
+        };
+        let digest = roster.digest().0;
+        if !(remember(&[]) && remember(&digest)) {
+            tracing::warn!("cannot note in {MEMORY} that this key is in use");
+        }
         if self.has_begun(roster)? {
             return Ok(());
         }
-        let text = format!("{}{}\n", self.read()?, self.line(&roster.digest().0));
+        let text = format!("{}{}\n", self.read()?, self.line(&digest));
         let Err(error) = replace_text(&self.folder.0.join(FILE), &text) else { return Ok(()) };
         let date = |key: File| key.set_modified(date_of_use()).and_then(|()| key.sync_all());
         match File::open(self.folder.secret_key()).and_then(date).map_err(|it| it.kind()) {
@@ -77,6 +161,12 @@ impl Usage {
         }
     }
 
+    /// An empty file, whose name no other user can guess.
+    fn in_memory(&self, roster: &[u8]) -> PathBuf {
+        let name = hash_of("key in use", &(self.keys.signing_secret(), roster));
+        Path::new(MEMORY).join(format!("stillframe-used-{}", hex::encode(&name.0[..16])))
+    }
+
     /// `roster` is a digest, or empty for any.
     fn has_noted(&self, roster: &[u8]) -> Result<bool> {
         let line = self.line(roster);
@@ -84,7 +174,7 @@ impl Usage {
     }
 
     fn line(&self, roster: &[u8]) -> String {
-        format!("{} {}", self.key, hex::encode(roster))
+        format!("{} {}", hex::encode(self.keys.public().signing), hex::encode(roster))
     }
 
     fn read(&self) -> Result<String> {
