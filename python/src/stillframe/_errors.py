@@ -18,7 +18,7 @@ class StillframeError(Exception):
 
 
 class Refused(StillframeError):
-    """The node turned the request down, and would turn the same request down again."""
+    """The node turned the request down, and waiting alone does not help."""
 
 
 class Unavailable(StillframeError):

@@ -63,7 +63,7 @@ class Status(msgspec.Struct, frozen=True):
     members: int
     quorum: int
     margin: int
-    """How many more nodes may fail before the cluster stalls."""
+    """How many more nodes may fail while a quorum is left that was not caught lying."""
     unheard: tuple[int, ...]
     equivocators: tuple[int, ...]
 
