@@ -19,7 +19,7 @@ import time
 
 import lib
 
-TRIES, SECONDS = 30, 70
+TRIES, SECONDS = 30, 60
 
 
 class FarPath(lib.SlowPath):
