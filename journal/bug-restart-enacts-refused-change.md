@@ -12,5 +12,8 @@
 
 **Cost.** None.
 
-**Not done.** A way to restart without that change. `withdraw` needs a quorum. A restart that took the change's number could use its seqs again, if another copy of the
-file had been submitted.
+**The rest.** The operator still had no way to restart without that change, since `withdraw` needs a quorum. Now a 503 to a change's first submission puts the file's
+`unsubmitted` back, which also spares its readers the doubt of H6, and adds `refused`. A restart leaves such a change out, unless it is given `--with-refused`.
+It does not take the change's number: if another copy of the file had been submitted, seqs would be used again. It signs an empty change in that place, and
+the check for a roster that could serve beside it covers the refused one too. The test is `a_restart_leaves_out_a_refused_change_and_submit_then_makes_the_file_current`.
+It costs a roster number for each change that is left out, and other commands in the folder now wait for a `submit`'s answer.

@@ -3,6 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
+use stillframe_config::read_roster_and_fate;
+
 use crate::common::{Cluster, until};
 use crate::rosters::assert_says;
 
@@ -270,4 +272,35 @@ async fn a_restart_after_a_new_key_takes_a_view_that_shows_the_old_one_gone() {
     cluster.update(0, "later").await;
     cluster.salvage(0, "after.json").unwrap();
     cluster.operate("roster restart before.json after.json").unwrap();
+}
+
+#[tokio::test]
+async fn a_restart_leaves_out_a_refused_change_and_submit_then_makes_the_file_current() {
+    let mut cluster = Cluster::running(5).await;
+    cluster.update(0, "kept").await;
+    [2, 3].into_iter().for_each(|node| cluster.lose_data(node));
+    let (client, path) = (cluster.client(0), cluster.dir.path().join("roster.toml"));
+    until("the quorum is gone", async || !client.is_ready().await).await;
+    let fate = || read_roster_and_fate(&path).unwrap().1;
+    cluster.operate("roster retire 1").unwrap();
+    for _ in 0..2 {
+        assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "quorum");
+        assert_eq!((fate().unsubmitted, fate().is_refused), (1, true));
+    }
+
+    cluster.salvage(0, "view.json").unwrap();
+    let asked = "roster restart view.json --with-refused --dry-run";
+    assert_says(cluster.operate(asked).unwrap(), "slot 1 is retired");
+    cluster.copy("roster.toml", "copy.toml");
+    assert_says(cluster.operate("roster restart view.json").unwrap(), "LEFT OUT: roster 1");
+    let rival = cluster.operate(&format!("{asked} --roster=copy.toml"));
+    assert_says(rival.unwrap_err(), "already signed another roster 2");
+    (0..5).for_each(|node| drop(cluster.begin(node, " view.json").unwrap()));
+    cluster.start_all().await;
+    cluster.update(1, "a member").await;
+    assert_eq!(cluster.scan(1).await[..2], ["kept", "a member"]);
+
+    assert_eq!(fate().in_force(), 0);
+    assert_says(cluster.submit(0, "roster.toml").unwrap(), "Roster 2 is in force");
+    assert_eq!(fate().in_force(), 2);
 }

@@ -63,12 +63,12 @@ pub(crate) async fn submit(
     })??;
     let signed: SignedChange = borsh::from_slice(&body)
         .map_err(|_| conflict("the body is not a signed change: use `stillframe roster submit`"))?;
-    if matches!(signed.change.edits[..], [Edit::Restart { .. }]) {
-        let advice = "a restart is not submitted: run `stillframe roster begin` at each site";
-        return Err(conflict(advice));
-    }
     let (number, current) = (signed.change.number, app.handle.roster());
     if current.changes().last() != Some(&signed) {
+        if matches!(signed.change.edits[..], [Edit::Restart { .. }]) {
+            let advice = "this node is not under that restart: first run `stillframe roster begin` at each site";
+            return Err(conflict(advice));
+        }
         let next = follow(current, signed.clone()).await?;
         await_quorum(&app, &next, deadline).await?;
         check_open(&app, number, deadline).await?;

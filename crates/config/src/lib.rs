@@ -13,8 +13,9 @@ mod text;
 pub use address::Address;
 pub use folder::{Config, Folder};
 pub use roster::{
-    OPERATOR_KEY_FILE, ROSTER_FILE, check_addresses, note_submitted, parse_certificate, read_proof,
-    read_roster, read_roster_and_fate, replace_proof, replace_roster, write_roster,
+    OPERATOR_KEY_FILE, ROSTER_FILE, check_addresses, note_refused, note_submitted,
+    parse_certificate, read_proof, read_roster, read_roster_and_fate, replace_proof,
+    replace_roster, write_roster,
 };
 pub use settings::{ApiSettings, Settings};
 pub use text::{create_folder, replace as replace_text};

@@ -31,8 +31,9 @@ struct File {
     cluster: [u8; 16],
     /// That of the last roster, so that a file that has lost its end is noticed.
     number: u32,
-    /// These two are its [`Fate`].
+    /// These three are its [`Fate`].
     unsubmitted: Option<u32>,
+    refused: Option<bool>,
     certificate: Option<String>,
     faults: u16,
     operator: Option<Operator>,
@@ -131,8 +132,17 @@ fn member(address: &str, region: String, key: &str) -> Result<Member> {
 }
 
 fn parse(file: File) -> Result<(Roster, Fate)> {
-    let File { cluster, number, unsubmitted, certificate, faults, operator, member: rows, change } =
-        file;
+    let File {
+        cluster,
+        number,
+        unsubmitted,
+        refused,
+        certificate,
+        faults,
+        operator,
+        member: rows,
+        change,
+    } = file;
     let mut members = Vec::new();
     for (place, Row { slot, address, region, key }) in rows.into_iter().enumerate() {
         ensure!(slot == place, "slots must be listed in order: found {slot} in place of {place}");
@@ -149,16 +159,21 @@ fn parse(file: File) -> Result<(Roster, Fate)> {
         roster => roster?,
     };
     check_addresses(&roster)?;
-    let fate = parse_fate(&roster, unsubmitted.unwrap_or(0), certificate).context(
+    let fate = parse_fate(&roster, unsubmitted.unwrap_or(0), refused == Some(true), certificate).context(
         "its `certificate` or `unsubmitted` does not fit its changes, so the file has been edited: \
          take the copy in any node's folder",
     )?;
     Ok((roster, fate))
 }
 
-fn parse_fate(roster: &Roster, unsubmitted: u32, certificate: Option<String>) -> Option<Fate> {
+fn parse_fate(
+    roster: &Roster,
+    unsubmitted: u32,
+    refused: bool,
+    certificate: Option<String>,
+) -> Option<Fate> {
     let certificate = certificate.map_or(Some(None), |text| parse_certificate(&text).map(Some))?;
-    let fate = Fate { unsubmitted, certificate };
+    let fate = Fate { unsubmitted, is_refused: refused && unsubmitted > 0, certificate };
     let number = fate.in_force();
     let is_true = fate.certificate.iter().all(|certificate| match number == roster.number() {
         true => certificate.proves(roster),
@@ -202,6 +217,7 @@ fn format(roster: &Roster, fate: &Fate) -> Result<String> {
         cluster,
         number: roster.number(),
         unsubmitted: Some(fate.unsubmitted).filter(|count| *count > 0),
+        refused: (fate.is_refused && fate.unsubmitted > 0).then_some(true),
         certificate: fate.certificate.as_ref().map(|it| hex::encode(encode(it))),
         faults,
         operator: roster.first_operator().map(Operator),
@@ -241,21 +257,37 @@ pub fn replace_roster(path: &Path, roster: &Roster, fate: &Fate) -> Result<()> {
 }
 
 /// If the file lists `roster`, it comes to say that this may be in force, or by `certificate` that it is.
+/// Returns whether it had said that it was unsubmitted.
 pub fn note_submitted(
     path: &Path,
     roster: &Roster,
     certificate: Option<&Certificate>,
-) -> Result<()> {
+) -> Result<bool> {
     let (listed, old) = read_unproven(path)?;
     if !listed.descends_from(roster) {
-        return Ok(());
+        return Ok(false);
     }
     let newer = certificate.filter(|_| old.in_force() < roster.number());
+    let unsubmitted = old.unsubmitted.min(listed.number() - roster.number());
     let fate = Fate {
-        unsubmitted: old.unsubmitted.min(listed.number() - roster.number()),
+        unsubmitted,
+        is_refused: old.is_refused && unsubmitted == old.unsubmitted,
         certificate: newer.or(old.certificate.as_ref()).cloned(),
     };
-    if fate == old { Ok(()) } else { replace_roster(path, &listed, &fate) }
+    if fate != old {
+        replace_roster(path, &listed, &fate)?;
+    }
+    Ok(unsubmitted < old.unsubmitted)
+}
+
+/// Undoes [`note_submitted`], after the only submission of `roster` has had no effect.
+pub fn note_refused(path: &Path, roster: &Roster) -> Result<()> {
+    let (listed, old) = read_unproven(path)?;
+    if !listed.descends_from(roster) || old.in_force() >= roster.number() {
+        return Ok(());
+    }
+    let unsubmitted = listed.number() - roster.number() + 1;
+    replace_roster(path, &listed, &Fate { unsubmitted, is_refused: true, ..old })
 }
 
 /// What shows the newest roster that the folder's node has seen in force. It lies outside `data/`,

@@ -81,7 +81,7 @@ impl Writer {
             return;
         }
         self.certificate.take_if(|it| !roster.digests().any(|own| own == it.ballot.challenge));
-        let fate = Fate { unsubmitted: 0, certificate: self.certificate.clone() };
+        let fate = Fate { certificate: self.certificate.clone(), ..Fate::default() };
         match replace_roster(&self.folder.roster(), &roster, &fate) {
             Ok(()) => self.folder.note_checked(&roster),
             Err(error) => tracing::warn!("copy the new roster by hand: {error:#}"),
@@ -99,7 +99,9 @@ impl Writer {
             self.save_proof().unwrap_or_else(warn);
         }
         if self.listed.descends_from(roster) && !self.certificate.iter().any(names) {
-            note_submitted(&self.folder.roster(), roster, Some(&proof)).unwrap_or_else(warn);
+            note_submitted(&self.folder.roster(), roster, Some(&proof))
+                .map(drop)
+                .unwrap_or_else(warn);
         }
         // A node that enters a roster on a certificate has that first.
         self.certificate = Some(proof);

@@ -101,7 +101,13 @@ pub fn run(command: &Command) -> Result<()> {
     | Command::Restart { signing, .. }) = command;
     let (path, key_path) = (&signing.operator.file.roster, signing.operator.key_path());
     let _turn = signing.operator.take_turn()?;
-    let (roster, mut fate) = read_roster_and_fate(path)?;
+    let (listed, mut fate) = read_roster_and_fate(path)?;
+    let left_out = match command {
+        Command::Restart { views, .. } => views.left_out(&fate),
+        _ => 0,
+    };
+    let kept = listed.number() - left_out;
+    let mut roster = listed.earlier(kept).expect("it leads to the file's last");
     let public = roster.operator().ok_or(RosterError::NoOperator)?;
     let operator = keys::read_secret(&key_path)?;
     ensure!(
@@ -111,13 +117,18 @@ pub fn run(command: &Command) -> Result<()> {
         path.display()
     );
 
+    // Another copy of the file may have been submitted, so their numbers and seqs stay spent.
+    for _ in 0..left_out {
+        roster = roster.follow(&[roster.propose(Vec::new()).sign(&operator)])?;
+    }
+
     let (mut remarks, mut new_seed, mut joined) = (String::new(), None, None);
     let mut from = roster.number();
     let signed = roster
         .propose(edits(
             command,
             &roster,
-            &fate,
+            (&listed, &fate),
             &mut from,
             &mut remarks,
             &mut new_seed,
@@ -132,9 +143,16 @@ pub fn run(command: &Command) -> Result<()> {
     let next = roster.follow(&[signed]).context("nothing was changed")?;
     check_addresses(&next).context("nothing was changed")?;
     let earlier = (from < roster.number()).then(|| roster.earlier(from)).flatten();
+    if left_out > 0 {
+        remarks += &format!(
+            "  LEFT OUT: roster {}, which `submit` refused, and any after it. To carry those out, \
+             give --with-refused.\n",
+            kept + 1
+        );
+    }
     let summary = summary(earlier.as_ref().unwrap_or(&roster), &next, &remarks);
-    let note = Signed::after(&roster, &key_path);
-    note.check(&next)?;
+    let notes = [&roster, &listed].map(|last| Signed::after(last, &key_path));
+    notes.iter().try_for_each(|note| note.check(&next))?;
     if signing.dry_run {
         deliver(&format!("{}\nNothing was written.\n", summary.trim_end()))?;
     } else {
@@ -145,17 +163,18 @@ pub fn run(command: &Command) -> Result<()> {
         if let Some((view, text)) = joined {
             replace_text(&view, &text).context("nothing was changed")?;
         }
-        // Nothing tells the file when a restart is carried out.
+        // A restart is carried out with no word to this file.
         let is_restart = matches!(command, Command::Restart { .. });
         fate.unsubmitted = if is_restart { 0 } else { fate.unsubmitted + 1 };
         replace_roster(path, &next, &fate)?;
         // The key may be on a medium that is read-only.
-        if let Err(error) = note.record(&next, &summary) {
+        if let Err(error) = notes.iter().try_for_each(|note| note.record(&next, &summary)) {
             note!("warning: nothing will stop this key from signing a rival: {error:#}");
         }
         let advice = match command {
             Command::Restart { .. } => {
-                "Stop each site, copy it there, and run `stillframe roster begin`"
+                "Stop each site, copy it there, and run `stillframe roster begin`. Once they serve, \
+                 run `stillframe roster submit`, which makes this file current"
             }
             _ => "Put it in force with `stillframe roster submit`",
         };
@@ -171,7 +190,7 @@ pub fn run(command: &Command) -> Result<()> {
 fn edits(
     command: &Command,
     roster: &Roster,
-    fate: &Fate,
+    (listed, fate): (&Roster, &Fate),
     from: &mut u32,
     remarks: &mut String,
     new_seed: &mut Option<[u8; 32]>,
@@ -223,7 +242,7 @@ fn edits(
         Command::Restart { views, .. } => {
             let edit;
             Choice { edit, remarks: *remarks, joined: *joined, shown: *from } =
-                views.choose(roster, fate.in_force())?;
+                views.choose(roster, listed, fate)?;
             Ok(vec![edit])
         }
     }

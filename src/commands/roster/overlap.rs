@@ -4,13 +4,15 @@ use anyhow::{Context, Result, ensure};
 use stillframe_core::{NodeId, Roster};
 
 /// `shown` is the number of the newest roster that is known to have been in force. Any from there
-/// on may still be, since a signed change need not have been submitted.
-pub fn check(last: &Roster, shown: u32, stopped: &[NodeId]) -> Result<()> {
-    if let Some(slot) = stopped.iter().find(|slot| usize::from(**slot) >= last.slots()) {
+/// on in `listed`, the file's last, may still be, since a signed change need not have been submitted.
+/// The restart has the members of `last`.
+pub fn check(listed: &Roster, last: &Roster, shown: u32, stopped: &[NodeId]) -> Result<()> {
+    if let Some(slot) = stopped.iter().find(|slot| usize::from(**slot) >= listed.slots()) {
         anyhow::bail!("nothing was changed: --stopped names slot {slot}, and there is none");
     }
-    let mut earlier = last.earlier(shown).context("the view is of a later roster than the file")?;
-    for change in &last.changes()[shown as usize..] {
+    let mut earlier =
+        listed.earlier(shown).context("the view is of a later roster than the file")?;
+    loop {
         let (number, quorum) = (earlier.number(), earlier.quorum());
         let left = left_serving(&earlier, last, stopped);
         ensure!(
@@ -21,9 +23,9 @@ pub fn check(last: &Roster, shown: u32, stopped: &[NodeId]) -> Result<()> {
              {number}, old keys' nodes included, keep each stopped until it has run `begin`, and \
              name their slots with --stopped"
         );
+        let Some(change) = listed.changes().get(number as usize) else { return Ok(()) };
         earlier = earlier.follow(std::slice::from_ref(change))?;
     }
-    Ok(())
 }
 
 /// The most members that can still vote under `earlier` once a quorum of `last` has begun.

@@ -3,11 +3,11 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use stillframe_cli::{Connection, Saved, say};
 use stillframe_client::Format;
 use stillframe_config::Folder;
-use stillframe_core::handover::restart_edit;
+use stillframe_core::handover::{Fate, restart_edit};
 use stillframe_core::roster::Edit;
 use stillframe_core::{NodeId, Roster, Salvage};
 use stillframe_node::provision::begin_restart;
@@ -25,6 +25,9 @@ pub struct Views {
     /// Slots whose nodes you have stopped, and will keep stopped until they have run `begin`
     #[arg(long, value_delimiter = ',', value_name = "SLOTS")]
     stopped: Vec<NodeId>,
+    /// Also carry out a change that `submit` refused, and those signed after it
+    #[arg(long)]
+    with_refused: bool,
 }
 
 #[derive(clap::Args)]
@@ -53,15 +56,25 @@ pub struct Choice {
 }
 
 impl Views {
-    /// Joins them all. `proven` is the number of the roster that the file has a certificate of.
-    pub fn choose(&self, roster: &Roster, proven: u32) -> Result<Choice> {
-        let saved = self.views.iter().map(|path| Ok((read(path, roster)?, path)));
+    /// How many of the file's last changes the restart leaves out.
+    pub fn left_out(&self, fate: &Fate) -> u32 {
+        if fate.is_refused && !self.with_refused { fate.unsubmitted } else { 0 }
+    }
+
+    /// Joins them all, for a restart that follows `roster`. The file has `listed` and `fate`.
+    pub fn choose(&self, roster: &Roster, listed: &Roster, fate: &Fate) -> Result<Choice> {
+        let saved = self.views.iter().map(|path| Ok((read(path, listed)?, path)));
         let saved = saved.collect::<Result<Vec<_>>>()?;
         let mut all = Salvage::default();
         saved.iter().for_each(|(it, _)| all.extend(&it.salvage));
-        let all = all.decoded(roster);
-        let shown = all.in_force().max(proven);
-        overlap::check(roster, shown, &self.stopped)?;
+        let all = all.decoded(listed);
+        let shown = all.in_force().max(fate.in_force());
+        ensure!(
+            shown <= listed.number() - self.left_out(fate),
+            "nothing was changed: a view shows that roster {shown} came into force, though this \
+             file has it as refused. Give --with-refused"
+        );
+        overlap::check(listed, roster, shown, &self.stopped)?;
         let edit = restart_edit(roster, &all);
         let is_enough = |it: &Saved| restart_edit(roster, &it.salvage) == edit;
         let rank = |it: &Saved| (is_enough(it), it.snapshot.height());

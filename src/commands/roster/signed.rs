@@ -28,7 +28,8 @@ impl Signed {
             digest == hex::encode(next.digest().0),
             "this key has already signed another roster {}, and either might come into force. \
              Nothing was changed. Add to the newest roster file, which any node's folder has once \
-             it is in force, or take that change back with `stillframe roster withdraw`. It was:\n{}",
+             it is in force, or take that change back with `stillframe roster withdraw`. A restart on the newest file \
+             leaves out a change that `submit` refused. It was:\n{}",
             next.number(),
             summary.trim_end()
         );

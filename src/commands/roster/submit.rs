@@ -2,10 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use stillframe_cli::{Connection, note, say};
-use stillframe_config::{note_submitted, parse_certificate, read_roster};
-use stillframe_core::Roster;
+use stillframe_client::Error;
+use stillframe_config::{note_refused, note_submitted, parse_certificate, read_roster};
 use stillframe_core::crypto::encode;
-use stillframe_core::lattice::Certificate;
 use stillframe_core::roster::number_at;
 
 use super::{File, Operator};
@@ -29,8 +28,18 @@ pub async fn run(Args { file, connection }: &Args) -> Result<()> {
     for signed in &roster.changes()[first..] {
         let number = signed.change.number;
         let next = roster.earlier(number).expect("it leads to the file's last");
-        file.note(&next, None);
-        let status = client.submit_roster(encode(signed)).await?;
+        // No other command may submit it between this one's notes.
+        let signer = Operator { file: File { roster: file.roster.clone() }, operator_key: None };
+        let _turn = noted(signer.take_turn());
+        let is_first_try = noted(note_submitted(&file.roster, &next, None));
+        let outcome = client.submit_roster(encode(signed)).await;
+        // A node that stops may have taken it first.
+        if matches!(&outcome, Err(Error::Refused { status: 503, code, .. }) if code != "stopped")
+            && is_first_try
+        {
+            noted(note_refused(&file.roster, &next));
+        }
+        let status = outcome?;
         let certificate = status.certificate.as_deref().and_then(parse_certificate);
         // Another change may have followed at once.
         if let Some(certificate) = certificate.filter(|it| number_at(it.ballot.round) == number) {
@@ -38,7 +47,7 @@ pub async fn run(Args { file, connection }: &Args) -> Result<()> {
                 certificate.proves(&next),
                 "the node's certificate is not of this roster {number}"
             );
-            file.note(&next, Some(&certificate));
+            noted(note_submitted(&file.roster, &next, Some(&certificate)));
         }
         if connection.json {
             say!("{}", serde_json::to_string(&status)?);
@@ -50,13 +59,10 @@ pub async fn run(Args { file, connection }: &Args) -> Result<()> {
     Ok(())
 }
 
-impl File {
-    /// The file may be on a medium that is read-only.
-    fn note(&self, roster: &Roster, certificate: Option<&Certificate>) {
-        let signer = Operator { file: Self { roster: self.roster.clone() }, operator_key: None };
-        let note = |_turn| note_submitted(&self.roster, roster, certificate);
-        if let Err(error) = signer.take_turn().and_then(note) {
-            note!("warning: this copy will not be current, so give sites a member's: {error:#}");
-        }
-    }
+/// The file may be on a medium that is read-only.
+fn noted<T: Default>(outcome: Result<T>) -> T {
+    outcome.unwrap_or_else(|error| {
+        note!("warning: this copy will not be current, so give sites a member's: {error:#}");
+        T::default()
+    })
 }

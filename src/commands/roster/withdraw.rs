@@ -67,7 +67,7 @@ pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
     );
 
     let number = in_force.number();
-    replace_roster(path, &in_force, &Fate { unsubmitted: 0, certificate: Some(certificate) })?;
+    replace_roster(path, &in_force, &Fate { certificate: Some(certificate), ..Fate::default() })?;
     if connection.json {
         say!("{}", serde_json::json!({ "roster": number }));
     } else {

@@ -14,6 +14,8 @@ use crate::roster::number_at;
 pub struct Fate {
     /// How many of the last ones had not been submitted when the file was written.
     pub unsubmitted: u32,
+    /// Whether a node has refused the first of those, with no effect.
+    pub is_refused: bool,
     /// It proves the newest roster that is known to have come into force (H9).
     pub certificate: Option<Certificate>,
 }
