@@ -17,7 +17,7 @@ one that gives no echo is replaced by the first that does ([the rules](../docs/p
 have budgets for the whole node, so a fleet that is starting makes no [storm](blackouts.md). A calm public fleet sends none.
 
 The verdicts also follow a change sooner. A hidden node asks one peer to dial it every 10 s. A public one tests itself when the network breaks an open connection, or when
-a peer begins to see its datagrams come from another address. A member that the roster moves is forgotten. Any node that cannot dial a live peer asks to be dialled.
+a peer begins to see its datagrams come from another address. Members whose private addresses differ only in the last byte do not test each other, unless all are such. A member that the roster moves is forgotten. Any node that cannot dial a live peer asks to be dialled.
 
 **Tests.** `crates/sim/tests/nat/ways.rs` has each case, and the budget. Without the search, each of those that needs another way fails.
 
@@ -27,4 +27,4 @@ second in search of members that are dead. A hidden site's scouting takes about 
 **Not built.** Sending a message by several ways at once makes work when the fleet is late. Taking the way by which a peer was last heard trusts a relay that carries one direction, or
 replays: it only draws a probe.
 
-**Left.** Sites on one private network still count as public if their neighbours outvote the outsiders, so the margin is too hopeful there. A way has one relay at most.
+**Left.** Sites on one private network count as public if their neighbours outvote the outsiders and the roster does not show them to be neighbours, so the margin is too hopeful there. A way has one relay at most.

@@ -1,19 +1,22 @@
 //! Limits what a peer can make this node read in vain.
 //!
-//! A correct relay may send more than a flooder does, so bytes as such are not limited. Only those
-//! count that no correct peer keeps sending: replies to no request, what the core does not read from a
+//! A correct relay may send more than a flooder does, so bundles and offers are limited only to what
+//! no wave needs. A much lower limit is for the bytes that no correct peer keeps sending: replies to no request, what the core does not read from a
 //! shunned peer, and the bundles of an owner that has equivocated, which it drops.
 
 use std::collections::HashMap;
 
 use stillframe_core::members::Members;
-use stillframe_core::{Message, NodeId, Roster, Time};
+use stillframe_core::{Message, NodeId, Roster, Time, Tuning};
 
 /// Enough for a shunned peer's votes and tags, so that its requests behind them are still read.
 const BYTES_PER_SECOND: f64 = 32_000.0;
 /// Requests that were answered with little pay for at most this many later replies of the
 /// largest size, which is more than a peer's queue holds.
 const REQUESTS_SAVED_MAX: f64 = 16.0;
+/// One peer may push so many times what all waves together take, and save up for this long.
+const PUSHED_WAVES_MAX: u32 = 2;
+const PUSHES_SAVED: Time = Time::from_secs(1);
 
 /// What a peer had left at a time, in bytes. It is negative for a debt.
 struct Balance {
@@ -25,6 +28,9 @@ pub struct Allowances {
     balances: HashMap<NodeId, Balance>,
     /// What a request adds. It is also the most that time alone adds, and the largest debt.
     message_bytes_max: f64,
+    /// When each peer will have earned all that it has pushed.
+    pushes_paid_at: HashMap<NodeId, Time>,
+    wave_bytes_per_second: u64,
     shunned: Members,
     convicted: Members,
 }
@@ -35,8 +41,19 @@ impl Allowances {
     }
 
     fn for_messages_of(bytes_max: usize) -> Self {
-        let (shunned, convicted) = Default::default();
-        Self { balances: HashMap::new(), message_bytes_max: bytes_max as f64, shunned, convicted }
+        Self {
+            balances: HashMap::new(),
+            message_bytes_max: bytes_max as f64,
+            pushes_paid_at: HashMap::new(),
+            wave_bytes_per_second: Tuning::default().wave_bytes_per_second,
+            shunned: Members::default(),
+            convicted: Members::default(),
+        }
+    }
+
+    /// It only raises the limit, since others may have kept the default where this site has lowered it.
+    pub fn allow_for(&mut self, tuning: &Tuning) {
+        self.wave_bytes_per_second = self.wave_bytes_per_second.max(tuning.wave_bytes_per_second);
     }
 
     pub fn set_roster(&mut self, roster: &Roster) {
@@ -73,12 +90,22 @@ impl Allowances {
             || (self.shunned.contains(from) && !message.is_read_from_shunned())
             || (self.convicted.contains(from) && matches!(message.bare(), Message::Bundle(_)));
         if !is_counted {
-            return None;
+            let is_pushed = matches!(message.bare(), Message::Bundle(_) | Message::Cut(_));
+            return is_pushed.then(|| self.note_pushed(now, from, length)).flatten();
         }
         let debt_max = self.message_bytes_max;
         let bytes = self.balance(now, from);
         *bytes = (*bytes - length as f64).max(-debt_max);
         (*bytes < 0.0).then(|| Time::from_secs_f64(-*bytes / BYTES_PER_SECOND))
+    }
+
+    fn note_pushed(&mut self, now: Time, from: NodeId, length: usize) -> Option<Time> {
+        let cost = Time::from_secs_f64(length as f64 / self.wave_bytes_per_second as f64)
+            / PUSHED_WAVES_MAX;
+        let paid_at = self.pushes_paid_at.entry(from).or_default();
+        // What comes by UDP cannot be held back, and must not run up a debt without end.
+        *paid_at = (now.max(*paid_at) + cost).min(now + PUSHES_SAVED * 2);
+        paid_at.checked_sub(now + PUSHES_SAVED)
     }
 
     fn balance(&mut self, now: Time, peer: NodeId) -> &mut f64 {
@@ -135,6 +162,19 @@ mod tests {
         allowances.set_convicted([1].into_iter().collect());
         assert!(flood(&mut allowances, &bundle.under(1)) < 3 << 20);
         assert_eq!(flood(&mut allowances, &Message::Proofs(Vec::new())), 60_000 * 16_000);
+    }
+
+    #[test]
+    fn bundles_are_read_at_twice_the_waves_rate_at_most_and_only_their_sender_waits() {
+        let (mut allowances, bundle) = (allowances(), Message::Bundle(Vec::new()).under(1));
+        let (mut now, mut bytes) = (Time::ZERO, 0);
+        while now < Time::from_secs(10) {
+            bytes += LARGEST;
+            now += allowances.note_received(now, 1, &bundle, LARGEST).unwrap_or_default();
+            now += Time::from_millis(1);
+            assert_eq!(allowances.note_received(now, 2, &bundle, 8500), None);
+        }
+        assert!((170_000_000..190_000_000).contains(&bytes), "{bytes}");
     }
 
     #[test]

@@ -65,6 +65,7 @@ pub struct Driver<P> {
 impl<P: Machine> Driver<P> {
     /// Call this before any peer is met, so that it is told what the disk says.
     pub fn start(&mut self) -> Result<()> {
+        self.allowances.allow_for(&self.config.tuning);
         // This brings the driver to the core's roster, under which the proofs must be given.
         self.carry_out()?;
         self.remind_of_evidence(self.epoch.elapsed(), &[]);

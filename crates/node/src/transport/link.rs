@@ -52,6 +52,8 @@ pub struct Link {
     is_due: bool,
     /// When this node asked the peer to reset the connection. Meanwhile nothing more is put into it.
     pub discarded_at: Option<Instant>,
+    /// How long its last dial took to connect, which is a round trip.
+    pub connecting_took: Duration,
     pub turn: Turn,
     pub failures: u32,
     /// The addresses at which it has reached no member since it last did, oldest first.

@@ -268,7 +268,10 @@ impl Transport {
             }
             connection.line_up(key, &mut self.lines);
         }
-        connected.into_iter().for_each(|key| self.check_packet_size(key));
+        for key in connected {
+            self.time_connecting(key);
+            self.check_packet_size(key);
+        }
         self.accept();
         self.redial();
         self.give_turns();

@@ -502,3 +502,30 @@ fn a_call_is_answered_past_dead_and_mute_addresses_and_the_one_that_worked_stays
     transport.flush();
     assert_eq!(transport.connections[transport.links[bulk].dialled.unwrap()].remote, good);
 }
+
+#[test]
+fn a_first_try_on_a_slow_link_has_time_for_its_handshake() {
+    let (mute, own, folder) = (any_port(), any_port(), tempfile::tempdir().unwrap());
+    let (host, at) = ("quay\0", mute.local_addr().unwrap());
+    let mut config = configs(&[own.local_addr().unwrap(), at]).swap_remove(0);
+    config.routes.insert(1, Address { host: host.into(), port: at.port() });
+    let mut transport = End::new(config, own).transport;
+    let file = folder.path().join("addresses");
+    std::fs::write(&file, format!("{host} {} ::1\n", at.ip())).unwrap();
+    transport.resolver = Resolver::new(file, std::task::Waker::noop().clone());
+    transport.call_back(1, Control);
+    transport.flush();
+
+    // As if connecting had taken 1.6 s.
+    let key = transport.links[LinkId { peer: 1, lane: Control }].dialled.unwrap();
+    run_until(&mut [], |_| transport.connections[key].stream.socket.peer_addr().is_ok());
+    transport.connections[key].began -= Duration::from_millis(1600);
+    transport.wait(Instant::now()).unwrap();
+    let (began, took) =
+        (transport.connections[key].began, transport.now - transport.connections[key].began);
+    for (round_trips, is_kept) in [(3, true), (5, false)] {
+        transport.now = began + took * round_trips;
+        transport.keep_up();
+        assert_eq!(transport.connections.contains(key), is_kept);
+    }
+}

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use super::link::LinkId;
 use super::queue::Queue;
 use super::{Connection, Fault, Stage, Transport};
 
@@ -13,6 +14,8 @@ const CONNECT_TIME_MAX: Duration = Duration::from_millis(2200);
 const OPENING_TIME_MAX: Duration = Duration::from_secs(10);
 /// While the host has addresses that have not been tried. The next pass gives each its full time.
 const FIRST_TRY_TIME_MAX: Duration = Duration::from_millis(1500);
+/// A slow link adds so many of its round trips to that, or it would never finish a first try.
+const FIRST_TRY_ROUND_TRIPS: u32 = 3;
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// A message that has waited this long, for a connection or behind others on a slow one, is of no
@@ -20,7 +23,7 @@ const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 const UNSENT_TIME_MAX: Duration = Duration::from_secs(3);
 
 impl Connection {
-    fn overdue(&self, now: Instant, has_other_address: bool) -> Option<Fault> {
+    fn overdue(&self, now: Instant, first_try: Option<Duration>) -> Option<Fault> {
         let timed_out = |what| Fault::Io(io::Error::new(io::ErrorKind::TimedOut, what));
         if let Stage::Open(_) = self.stage {
             let active = self.used.max(self.heard.unwrap_or(self.began));
@@ -29,13 +32,27 @@ impl Connection {
         if !self.stream.writable && now - self.began > CONNECT_TIME_MAX {
             return Some(timed_out("it does not answer"));
         }
-        let is_first_try = has_other_address && matches!(self.stage, Stage::Handshake);
-        let most = if is_first_try { FIRST_TRY_TIME_MAX } else { OPENING_TIME_MAX };
+        let first_try = first_try.filter(|_| matches!(self.stage, Stage::Handshake));
+        let most = first_try.unwrap_or(OPENING_TIME_MAX);
         (now - self.began > most).then(|| timed_out("the handshake timed out"))
     }
 }
 
 impl Transport {
+    /// Call this once a dialled socket has connected.
+    pub(super) fn time_connecting(&mut self, key: usize) {
+        let Connection { dialled_for, began, stream, .. } = &self.connections[key];
+        if let Some(id) = dialled_for.filter(|_| stream.socket.peer_addr().is_ok()) {
+            for id in LinkId::both(id.peer) {
+                self.links[id].connecting_took = self.now - *began;
+            }
+        }
+    }
+
+    fn first_try_time(&self, id: LinkId) -> Duration {
+        FIRST_TRY_TIME_MAX + self.links[id].connecting_took * FIRST_TRY_ROUND_TRIPS
+    }
+
     pub(super) fn keep_up(&mut self) {
         let now = self.now;
         if now < self.upkeep_at {
@@ -45,10 +62,9 @@ impl Transport {
         self.listener_is_ready = true;
         let overdue: Vec<_> = (self.connections.iter())
             .filter_map(|(key, connection)| {
-                let has_other = connection
-                    .dialled_for
-                    .is_some_and(|id| self.has_other_address(id, connection.remote.ip()));
-                Some((key, connection.overdue(now, has_other)?))
+                let id = connection.dialled_for;
+                let id = id.filter(|id| self.has_other_address(*id, connection.remote.ip()));
+                Some((key, connection.overdue(now, id.map(|id| self.first_try_time(id)))?))
             })
             .collect();
         overdue.into_iter().for_each(|(key, fault)| self.close(key, fault));
