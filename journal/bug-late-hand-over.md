@@ -14,10 +14,25 @@ entry that was signed after the first, and that the correct members can still ma
 
 **Cost.** An update that is not sealed when a roster closes waits for the next roster, as most did already.
 
-**What is left.** A voucher checks no other owner's signature (R3). So before the roster closes, a liar can have a quorum vouch for a guess at the old key's next entry. If that node, cut off,
-later signs exactly that value at exactly that seq, the seal becomes valid. A closed voter cannot refuse it, since it cannot tell it from a seal that was certified. `nor_does_one_that_a_liar_has_guessed_and_had_vouched_for`
-shows it in the simulator, and is expected to fail. Three fixes would do, and none has been tried:
+## The second way: a guess
 
-- Every voter checks every signature before it vouches. That is 600 checks a round at each node, which R4 exists to save.
-- Voters check signatures from when they hold a bid, and commit (H5) only four rounds later, when all earlier cuts are dead.
-- Hand-overs lapse and are renewed as other seals are, and `submit` returns only once they are dead.
+**How it showed.** A voucher checks no other owner's signature (R3). So before the roster closed, a liar could have a quorum vouch for a guess at the old key's next entry. A steady battery's is easy to guess.
+If that node, cut off, later signed that value at that seq, the seal became valid. A closed voter cannot refuse it, since it cannot tell it from a seal that was certified. The model that made the first fix found this.
+
+**Fix (H10).** A voter that holds a bid checks every signature before it vouches, and commits only when its snapshot is four rounds past the one in which it began to, and past all that an earlier life can have signed.
+It asks for those rounds. So when a decision exists, every cut that a quorum vouched for unchecked is dead. It holds for every change, since a site that is cut off may miss one change and be retired by the next.
+
+**Tests.** `nor_does_one_that_a_liar_has_guessed_and_had_vouched_for` and `no_one_who_holds_a_bid_vouches_for_a_guess` in `retirements.rs`. On the real kernel, `nor_one_that_the_liar_has_guessed` visits 888,282 states, and
+fails under the weakenings `vouch-for-a-guess` and `commit-too-soon`. `walks_to_a_choice` adds crashes, and checks that the correct members can always commit by themselves.
+
+**Cost.** A change takes five more rounds, in which the fleet serves and each node checks every entry's signature. No stored format changed.
+
+**A stall that the first try made.** A store from before H5 may be closed with no decision. If half were, the rest had no quorum for their five rounds. Such a member now says that it has closed (`Note::Closed`),
+and more than f of those close the rest. With at most f of them, the rest need a quorum of their own.
+
+**Ways not taken.**
+
+- Every voter always checks every signature. That is 600 checks a round at each node, which R4 exists to save.
+- Hand-overs lapse and are renewed as other seals are. A renewal needs all values, which a hand-over may lack, and released logs hold hand-overs of any age.
+- Waiting after the decision and not before it. Those who close first then leave the rest no quorum for their rounds.
+- A search in which members may bid and sign in any round did not end in 100 s. Later bids and entries give the liar nothing, so the search leaves them out.

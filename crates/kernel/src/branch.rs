@@ -16,6 +16,7 @@ impl Kernel {
             shards: self.shards.clone(),
             acceptor: self.acceptor.clone(),
             recovery: self.recovery.clone(),
+            wary_since: self.wary_since,
             kept: self.kept.clone(),
             log: self.log.clone(),
             witness: Arc::new(self.witness.fork()),
@@ -41,7 +42,7 @@ impl Kernel {
             pending,
             records.then_some(stored),
         );
-        let member = (self.roster.digest(), self.witness.stated());
+        let member = (self.roster.digest(), self.witness.stated(), self.wary_since);
         let held = (acceptor.snapshot.certificate.ballot, seals, lock, inherited, shards);
         hash_of("kernel", &(member, held, votes, rest))
     }

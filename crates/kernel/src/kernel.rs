@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::acceptor::Acceptor;
-use crate::crypto::{Digest, MultiSignature, Rank, SecretKeys, Statement};
+use crate::crypto::{Digest, SecretKeys};
 use crate::lattice::{Certificate, Height, Round, Seq};
 use crate::log::{self, Log, Stored};
 use crate::owner::Owner;
@@ -61,6 +61,8 @@ pub struct Kernel {
     pub(crate) shards: Shards,
     pub(crate) acceptor: Acceptor,
     pub(crate) recovery: Recovery,
+    /// H10: the round in which it began to check every signature.
+    pub(crate) wary_since: Option<Round>,
     /// R16: what an earlier roster, or a rebuild that failed, left beyond the snapshot.
     pub(crate) kept: Salvage,
     pub(crate) log: Log,
@@ -103,6 +105,7 @@ impl Kernel {
             shards: Shards::new(stored.shards),
             acceptor: Acceptor::new(snapshot, stored.voted, stored.closed_for),
             recovery: Recovery::new(stored.sound, stored.rebuild, stored.best, nonce),
+            wary_since: None,
             kept: stored.kept,
             log: Log::new(checkpoint_after_bytes, me),
             effects: VecDeque::new(),
@@ -165,12 +168,6 @@ impl Kernel {
 
     pub fn closed_for(&self) -> Option<Digest> {
         self.acceptor.closed_for
-    }
-
-    /// H5: its backing for a bid, or its commitment to it. Neither is a vote.
-    pub fn pledge(&self, rank: Rank, commits: bool) -> MultiSignature {
-        let statement = if commits { Statement::Commit(rank) } else { Statement::Back(rank) };
-        self.keys.sign_share(self.me, statement.topic(&self.roster))
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {

@@ -14,6 +14,7 @@
 //! | `acceptor` | the snapshot, the seals, the last vote | votes |
 //! | `freshness` | nonces and answers | which scans may return which view |
 //! | `recovery` | the steps of a restart | the floor, the right to vote |
+//! | `ending` | since when it checks every signature | pledges for a successor |
 //! | `salvage` | what no later view on disk covers | all that a restart can begin from |
 //! | `log` | write numbers | records. It alone releases a share, once that is synced |
 
@@ -24,6 +25,7 @@ mod acceptor;
 mod branch;
 mod coding;
 pub mod crypto;
+mod ending;
 mod freshness;
 mod kernel;
 pub mod lattice;

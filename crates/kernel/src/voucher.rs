@@ -74,6 +74,8 @@ impl Kernel {
             || cut.renewed
             // H1: a second hand-over could hold an entry that was signed after the roster had ended.
             || self.closed_for().is_some()
+            // H10: so could a guess at an entry, which its owner may sign at any later time.
+            || self.is_wary() && !filled.items().iter().all(|held| held.is_signed(&self.roster))
             || !filled
                 .batch()
                 .entries()

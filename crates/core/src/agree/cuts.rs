@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stillframe_kernel::{Filled, NoVouch};
+use stillframe_kernel::{Filled, Held, NoVouch};
 
 use super::vouched::Vouched;
 use super::{Pleas, Stock, Voter};
@@ -47,6 +47,19 @@ fn has_a_liars_entry(base: &mut Base, cutter: NodeId, filled: &Filled) -> bool {
     let has_any = !proofs.is_empty();
     has_any.then(|| base.cx.send(cutter, Message::Proofs(proofs)));
     has_any
+}
+
+/// H10. A relay may have spoilt this node's copy of a signature, so it is fetched from the cutter.
+fn lacks_signatures(base: &mut Base, stock: &mut Stock, cutter: &Members, filled: &Filled) -> bool {
+    Held::check_all(&base.cx.roster, filled.items(), &mut base.cx.rng);
+    let unsigned = filled.items().iter().filter(|held| held.verdict() == Some(false));
+    let slots = Vec::from_iter(unsigned.map(|held| held.entry().slot));
+    if slots.is_empty() {
+        return false;
+    }
+    slots.iter().for_each(|slot| stock.pool.drop_forged(base, *slot));
+    stock.batches.mend(base, &mut stock.fetcher, filled.batch().id(), &slots, cutter);
+    true
 }
 
 struct Offer {
@@ -335,6 +348,9 @@ impl Cuts {
         else {
             return;
         };
+        if base.kernel.is_wary() && lacks_signatures(base, stock, &holders, &filled) {
+            return;
+        }
         self.first.iter_mut().for_each(|first| first.is_filled |= first.cut == cut);
         let is_repeated = self.vouched.cuts().any(|vouched| *vouched == cut);
         let is_needless = cut.round < self.round && !filled.raises(&base.kernel.joined_view());

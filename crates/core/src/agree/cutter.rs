@@ -260,6 +260,9 @@ impl Cutter {
         state: &RoundState,
         mut entries: Vec<Arc<Held>>,
     ) {
+        if base.kernel.is_wary() {
+            Held::check_all(&base.cx.roster, &entries, &mut base.cx.rng);
+        }
         for forged in entries.extract_if(.., |held| held.verdict() == Some(false)) {
             stock.pool.drop_forged(base, forged.entry().slot);
         }

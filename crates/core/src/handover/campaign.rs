@@ -149,6 +149,9 @@ impl Site {
         if missing.contains(&self.node.base.cx.me) {
             self.on_want_pledge(self.node.base.cx.me, campaign.rank);
         }
+        if let Some(successor) = self.node.base.kernel.closed_for() {
+            self.send(missing.clone(), Note::Closed(successor));
+        }
         self.send(missing, Note::WantPledge(campaign.rank));
         self.choosing.campaign = Some(campaign);
     }

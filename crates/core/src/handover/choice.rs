@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_kernel::Kernel;
 
 use super::campaign::Campaign;
 use super::news::Favour;
 use super::{Note, Site};
-use crate::crypto::{MultiSignature, Rank, Statement};
+use crate::crypto::{Digest, MultiSignature, Rank, Statement};
 use crate::lattice::Certificate;
 use crate::roster::SignedChange;
 use crate::{NodeId, Roster, Time};
@@ -75,6 +76,8 @@ pub(super) struct Choosing {
     asked: BTreeMap<NodeId, Rank>,
     /// Those made since the best bid last changed, by level, so that asking again costs no signing.
     pledges: BTreeMap<u32, Pledge>,
+    /// What each peer has said that it has closed for.
+    closed: BTreeMap<NodeId, Digest>,
     /// Whether the operator gave this process a change.
     pub is_submitter: bool,
     pub campaign: Option<Campaign>,
@@ -83,7 +86,8 @@ pub(super) struct Choosing {
 }
 
 impl Choosing {
-    pub fn resume(choice: &Choice) -> Self {
+    pub fn resume(choice: &Choice, kernel: &mut Kernel) -> Self {
+        choice.best.is_some().then(|| kernel.grow_wary());
         Self { best: choice.best.as_ref().map(Bid::rank), ..Self::default() }
     }
 }
@@ -130,6 +134,7 @@ impl Site {
         }
         (header.choice.best, self.is_header_new) = (Some(bid), true);
         choosing.pledges.clear();
+        self.node.base.kernel.grow_wary();
         choosing.saved_in = self.node.base.kernel.save_state();
     }
 
@@ -149,6 +154,20 @@ impl Site {
     /// The bid comes by way of a row mate, and may be just behind the request.
     pub(super) fn on_want_pledge(&mut self, from: NodeId, rank: Rank) {
         self.choosing.asked.insert(from, rank);
+    }
+
+    /// H1: of more than f, one is correct. They may leave the rest no quorum for the rounds of H10.
+    pub(super) fn on_closed(&mut self, from: NodeId, successor: Digest) {
+        self.choosing.closed.insert(from, successor);
+        let count = self.choosing.closed.values().filter(|it| **it == successor).count();
+        if count > self.roster().faults()
+            && self.may_choose()
+            && self.header.next.is_none()
+            && self.choosing.best.is_some_and(|best| best.successor == successor)
+            && let Some(best) = &self.header.choice.best
+        {
+            self.close_for(best.next.clone(), None);
+        }
     }
 
     pub(super) fn on_chosen(&mut self, from: NodeId, next: SignedChange, decision: Decision) {
@@ -200,7 +219,10 @@ impl Site {
         let saved = choosing.saved.filter(|it| it.successor == best.successor);
         // A node that has lost its disk does not know what it has pledged.
         let Some(saved) = saved.filter(|_| self.node.base.kernel.is_sound()) else { return false };
-        let is_met = |rank: &Rank| rank.successor == best.successor && *rank <= saved;
+        // H10. Backing alone would only make the campaign climb.
+        let is_ripe = |rank: &Rank| rank.level == 0 || self.node.base.kernel.may_commit();
+        let is_met =
+            |rank: &Rank| rank.successor == best.successor && *rank <= saved && is_ripe(rank);
         let met: Vec<_> = self.choosing.asked.extract_if(.., |_, rank| is_met(rank)).collect();
         let me = self.node.base.cx.me;
         for &(peer, rank) in &met {
@@ -221,8 +243,8 @@ impl Site {
         let (kernel, outbid) = (&self.node.base.kernel, self.header.choice.outbid);
         let make = || Pledge {
             rank,
-            backing: kernel.pledge(rank, false),
-            commitment: (outbid < rank.below()).then(|| kernel.pledge(rank, true)),
+            backing: kernel.back(rank),
+            commitment: (outbid < rank.below()).then(|| kernel.commit(rank)).flatten(),
         };
         self.choosing.pledges.entry(rank.level).or_insert_with(make).clone()
     }

@@ -105,6 +105,7 @@ impl Site {
             Note::Next(next) => self.on_bid(from, Bid::first(next)),
             Note::Bid(bid) => self.on_bid(from, bid),
             Note::WantPledge(rank) => self.on_want_pledge(from, rank),
+            Note::Closed(successor) => self.on_closed(from, successor),
             Note::Pledge(pledge) => self.on_pledge(from, pledge),
             Note::Chosen(next, decision) => self.on_chosen(from, next, decision),
             Note::InForce { changes, proof } => self.on_in_force(from, &changes, proof, None),

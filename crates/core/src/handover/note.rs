@@ -61,6 +61,8 @@ pub enum Note {
     /// A [`Note::InForce`] from the holder of this key, who may be no member yet (H7). Only a driver
     /// submits one, as a note from its own node.
     Shown(SigningKey, Vec<SignedChange>, Certificate),
+    /// The sender has closed for the roster with this digest, and has no decision to show (H1).
+    Closed(Digest),
 }
 
 impl Note {

@@ -24,6 +24,8 @@ pub enum Pick {
     Owners(usize),
     /// One in the owner's slot that it never signed.
     Forged,
+    /// The owner's first value at the first round's seq, whether or not it has signed that yet.
+    Guess,
 }
 
 /// How often each thing may happen.
@@ -58,6 +60,8 @@ pub struct Bounds {
     pub is_coded: bool,
     /// None, roster 1, or a rival as well.
     pub successors: usize,
+    /// Members close only once a quorum has committed (H10). Otherwise they may at any time.
+    pub chooses: bool,
     /// It begins with keys that were just made, and not with members that vote.
     pub is_first_start: bool,
     /// In every state the liar also falls silent, and a round must still end, or the roster if it has a successor.
@@ -82,6 +86,8 @@ pub struct State {
     pub signed: Vec<Entry>,
     /// Those that were signed under roster 0 when it had a hand-over already.
     pub late: Vec<Entry>,
+    /// Those that have committed to a successor.
+    pub committed: Set,
     pub left: Budget,
     pub copies: [MemberId; 3],
     /// The member whose disk was lost, until it has caught up.
@@ -180,6 +186,12 @@ impl Cluster {
         shares[at].1 = if is_alike && self.is_quorum(signers) { ALL } else { signers };
     }
 
+    /// Whether the cut has an entry that the owner may yet sign, and has not.
+    pub fn is_guess(&self, state: &State, cut: CutId) -> bool {
+        let owners = self.table.cuts[cut].1.item(OWNER).filter(|_| !self.table.is_forged(cut));
+        owners.is_some_and(|held| !state.signed.contains(held.entry()))
+    }
+
     pub fn is_quorum(&self, signers: Set) -> bool {
         signers.count_ones() >= self.quorum
     }
@@ -197,7 +209,8 @@ impl Cluster {
         let mut seals = Vec::new();
         for &(cut, vouchers) in &state.vouches {
             let round = self.table.cuts[cut].0.round;
-            if self.is_quorum(vouchers) && world::roster_at(round).number() == number {
+            let is_valid = self.is_quorum(vouchers) && !self.is_guess(state, cut);
+            if is_valid && world::roster_at(round).number() == number {
                 let with_owner = self.table.is_forged(cut) && vouchers & 1 << OWNER != 0;
                 seals.extend(self.table.seal(cut, with_owner));
             }
@@ -226,7 +239,8 @@ impl Cluster {
             let is_scanned = state.scan.is_some_and(|it| usize::from(it.2.0) == who);
             let disks =
                 [state.members[who], state.copies[who]].map(|it| self.table.members[it].likeness);
-            (disks, is_owner, is_scanned, state.lost == Some(who)).hash(&mut own);
+            (disks, is_owner, is_scanned, state.lost == Some(who), state.committed >> who & 1)
+                .hash(&mut own);
             own.finish()
         });
         members.sort_unstable();
@@ -245,13 +259,14 @@ impl Cluster {
     /// With no restart to come, a snapshot never falls. A vote that no other member can still second is then
     /// of no account, and nor is a certificate below every snapshot.
     pub fn forget(&self, state: &mut State) {
-        if state.left.has_restarts() || self.bounds.successors > 0 {
+        if state.left.has_restarts() || self.bounds.successors > 0 && !self.bounds.chooses {
             return;
         }
         let heights: [Height; 3] = std::array::from_fn(|who| self.known(state, who).height);
         state.votes.retain(|&(ballot, voters)| {
             let height = self.table.height(ballot);
             match self.is_quorum(voters) {
+                true if self.table.ballots[ballot].0.successor.is_some() => true,
                 true => heights.iter().any(|it| *it <= height),
                 false => (0..3).any(|who| voters != 1 << who && heights[who].round < height.round),
             }

@@ -50,7 +50,9 @@ impl Member {
     }
 
     pub fn restart_on(&self, disk: Disk) -> Self {
-        Self::start(self.slot, disk, self.life + 1)
+        let mut next = Self::start(self.slot, disk, self.life + 1);
+        self.kernel.is_wary().then(|| next.kernel.grow_wary());
+        next
     }
 
     pub fn number(&self) -> u32 {

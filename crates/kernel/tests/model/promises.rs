@@ -89,6 +89,9 @@ impl Cluster {
     fn check_progress(&mut self, mut state: State, top: BallotId) -> Result<(), Violation> {
         if self.settled.insert((state.members.clone(), top)) {
             let reached = if self.bounds.successors > 0 {
+                if self.bounds.chooses && !self.is_quorum(state.committed) {
+                    self.commit(&mut state, self.table.height(top).round)?;
+                }
                 self.hand_over(&mut state)?
             } else {
                 self.settle(&mut state, self.table.height(top).round + 1)?;
@@ -97,6 +100,18 @@ impl Cluster {
             ensure(covers(self.view(reached), self.view(top)), "P1: a certified value was lost")?;
         }
         Ok(())
+    }
+
+    /// The liar is silent. The correct founders take a bid, and make rounds until all may commit.
+    fn commit(&mut self, state: &mut State, round: Round) -> Result<(), Violation> {
+        (0..3).try_for_each(|who| self.give_all(state, who, [Input::Bid]))?;
+        for more in 1..2 * EXCHANGES_SPARE {
+            self.settle(state, round + more)?;
+            if (0..3).all(|who| self.kernel(state, who).may_commit()) {
+                return Ok(());
+            }
+        }
+        Err("P5: no successor can be chosen without the liar")
     }
 
     /// The liar is silent. The correct founders close, and tell each other all until they vote alike.

@@ -27,9 +27,13 @@ pub enum Sight {
     Rejoin,
     /// The owner has signed again.
     SecondUpdate,
+    /// A quorum has committed to a successor.
+    Decision,
     TwoHandOvers,
     /// The owner has signed under a roster that has a hand-over.
     LateEntry,
+    /// A quorum has vouched for it.
+    LateGuess,
     /// A certificate of roster 1 shows an entry of roster 0.
     Inheritance,
 }
@@ -41,6 +45,9 @@ impl Cluster {
         let sealed = || state.vouches.iter().filter(|it| self.is_quorum(it.1)).map(|it| it.0);
         let kernels = || (0..state.members.len()).map(|who| self.kernel(state, who));
         let first_round = world::roster(1).first_round();
+        let is_late = |cut| {
+            self.table.cuts[cut].1.item(OWNER).is_some_and(|it| state.late.contains(it.entry()))
+        };
         let seen = [
             (Sight::Void, view.entries().any(|it| it.slot == LIAR && it.is_void())),
             (Sight::OwnersEntry, view.seq(OWNER) > 0),
@@ -53,8 +60,10 @@ impl Cluster {
                 state.left.lost_disks < self.bounds.budget.lost_disks && state.lost.is_none(),
             ),
             (Sight::SecondUpdate, state.signed.len() > 1),
+            (Sight::Decision, self.is_quorum(state.committed)),
             (Sight::TwoHandOvers, hand_overs.len() > 1),
             (Sight::LateEntry, !state.late.is_empty()),
+            (Sight::LateGuess, sealed().any(is_late)),
             (
                 Sight::Inheritance,
                 ballot.round > first_round && view.entries().any(|it| it.seq < first_round),
@@ -119,20 +128,18 @@ pub fn search(bounds: Bounds, expected: &[Sight]) {
 fn odds(step: &Step) -> usize {
     match step {
         Step::Vote { .. } => 40,
-        Step::Vouch { .. } | Step::Enter { .. } => 12,
+        Step::Vouch { .. } | Step::Bid { .. } | Step::Commit { .. } => 12,
         Step::Inquire { .. } | Step::Rebuild { .. } | Step::CatchUp { .. } | Step::Sync { .. } => 8,
-        Step::Sign { .. } | Step::Checkpoint { .. } => 4,
+        // Members that close late, or leave at once, make no second hand-over.
+        Step::Sign { .. } | Step::Checkpoint { .. } | Step::Close { .. } => 4,
+        Step::Enter { .. } => 2,
         _ => 1,
     }
 }
 
-/// Takes every one of `seeds`, and then up to four times as many more while something is unseen.
 pub fn walk(bounds: Bounds, seeds: std::ops::Range<u64>, expected: &[Sight]) {
-    let (mut sights, mut taken, mut walks) = (BTreeSet::new(), 0, 0);
-    for seed in seeds.start..seeds.end + 4 * (seeds.end - seeds.start) {
-        if seed >= seeds.end && expected.iter().all(|it| sights.contains(it)) {
-            break;
-        }
+    let (mut sights, mut taken, walks) = (BTreeSet::new(), 0, seeds.end - seeds.start);
+    for seed in seeds {
         let (mut rng, mut path) = (fastrand::Rng::with_seed(seed), Vec::new());
         let (mut cluster, mut state) = Cluster::new(bounds).unwrap();
         let mut steps = cluster.steps(&state);
@@ -158,7 +165,7 @@ pub fn walk(bounds: Bounds, seeds: std::ops::Range<u64>, expected: &[Sight]) {
             cluster.note_sights(&state, &mut sights);
             steps = cluster.steps(&state);
         }
-        (taken, walks) = (taken + path.len(), walks + 1);
+        taken += path.len();
     }
     println!("{walks} walks, {taken} steps");
     assert_seen(&sights, expected);

@@ -1,6 +1,6 @@
 //! The bounds of each search. `docs/testing.md` has their sizes.
 
-use crate::cluster::Pick::{Forged, Liars, Owners};
+use crate::cluster::Pick::{Forged, Guess, Liars, Owners};
 use crate::cluster::{Bounds, Budget, Pick};
 use crate::search::Sight::*;
 use crate::search::{search, walk};
@@ -186,6 +186,24 @@ fn a_roster_that_has_ended_takes_no_later_entry() {
     let budget = Budget { updates: 1, slow_cuts: 1, ..ONE_CUT };
     let bounds = Bounds { batches: &[&[Owners(0)]], successors: 1, ..plain(1, budget) };
     search(Bounds { settles: true, ..bounds }, &[LateEntry, OwnersEntry, TwoHandOvers]);
+}
+
+/// The liar has a guess at the owner's entry vouched for, in any of the first `cut_rounds` rounds.
+fn guesses(cut_rounds: u64, rounds: u64, budget: Budget) -> Bounds {
+    let bounds = plain(rounds, Budget { updates: 1, ..budget });
+    let (batches, cut_rounds): (&[&[Pick]], _) = (&[&[Guess]], [cut_rounds, 0]);
+    Bounds { batches, cut_rounds, successors: 1, chooses: true, ..bounds }
+}
+
+#[test]
+fn nor_one_that_the_liar_has_guessed() {
+    search(guesses(1, 6, ONE_CUT), &[LateGuess, OwnersEntry, Renewal]);
+}
+
+#[test]
+fn walks_to_a_choice() {
+    let budget = Budget { cuts: 2, crashes: 1, slow_writes: 2, slow_cuts: 1, ..NOTHING };
+    walk(Bounds { settles: true, ..guesses(3, 12, budget) }, 0..100, &[Decision, OwnersEntry]);
 }
 
 #[test]

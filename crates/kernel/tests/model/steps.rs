@@ -68,6 +68,13 @@ pub enum Step {
     BeginScan {
         who: usize,
     },
+    Bid {
+        who: usize,
+    },
+    Commit {
+        who: usize,
+        base: Option<BallotId>,
+    },
     Close {
         who: usize,
         rival: bool,
@@ -101,11 +108,21 @@ impl Cluster {
             self.add_votes(state, who, &bases, &mut steps);
             self.add_faults(state, who, &bases, &mut steps);
             self.add_recovery(state, who, &bases, &mut steps);
+            // A later entry is none that a cut can have, and a later bid only puts the choice off.
+            let round = self.known(state, who).height.round + 1;
+            let is_early = round <= self.start_of(0) + self.bounds.cut_rounds[0];
             if who == usize::from(OWNER) && state.left.updates > 0 {
-                steps.extend(bases.iter().map(|&base| Step::Sign { base }));
+                let count = if self.bounds.chooses { is_early.into() } else { bases.len() };
+                steps.extend(bases[..count].iter().map(|&base| Step::Sign { base }));
             }
             if state.left.slow_scans > 0 && self.known(state, who).stated.is_some() {
                 steps.push(Step::BeginScan { who });
+            }
+            if self.bounds.chooses && !self.is_quorum(state.committed) {
+                match self.kernel(state, who).is_wary() {
+                    true => steps.extend(bases.iter().map(|&base| Step::Commit { who, base })),
+                    false => steps.extend(is_early.then_some(Step::Bid { who })),
+                }
             }
             self.add_moves(state, who, [&certificates[..], &hand_overs], &mut steps);
         }
@@ -160,6 +177,7 @@ impl Cluster {
                 Pick::Liars(above, value) => Some(world::entry(LIAR, seq + above, value)),
                 Pick::Owners(nth) => state.signed.get(nth).copied(),
                 Pick::Forged => Some(world::entry(OWNER, seq, FORGED)),
+                Pick::Guess => Some(world::entry(OWNER, seq, 1)),
             };
             let Some(entries) = batch.iter().map(entry).collect::<Option<Vec<_>>>() else {
                 continue;
@@ -260,7 +278,8 @@ impl Cluster {
             return;
         }
         let kernel = self.kernel(state, who);
-        if kernel.closed_for().is_none() && !kernel.is_rebuilding() {
+        let is_decided = !self.bounds.chooses || self.is_quorum(state.committed);
+        if is_decided && kernel.closed_for().is_none() && !kernel.is_rebuilding() {
             let rivals = &[false, true][..self.bounds.successors];
             steps.extend(rivals.iter().map(|&rival| Step::Close { who, rival }));
         }
@@ -342,6 +361,12 @@ impl Cluster {
                 state.scan = known.stated.map(|at| (top, known.number, (known.member.slot, at)));
                 state.left.slow_scans -= 1;
             }
+            Step::Bid { who } => _ = self.give(state, who, Input::Bid)?,
+            Step::Commit { who, base } => {
+                self.adopt(state, who, base)?;
+                state.committed |= 1 << who;
+                return Ok(self.kernel(state, who).may_commit());
+            }
             Step::Close { who, rival } => {
                 self.give_all(state, who, [Input::Close { rival }, Input::Sync])?
             }
@@ -408,18 +433,24 @@ impl Cluster {
     ) -> Result<bool, Violation> {
         let (before, certificates) = (state.vouches.clone(), self.certified(state).0);
         let opener = certificates.into_iter().find(|it| self.table.height(*it).round + 1 == round);
+        let offer = match input {
+            Input::Vouch(cut) if self.is_guess(state, cut) => Input::Guess(cut),
+            input => input,
+        };
         for who in picked(vouchers) {
             let member = state.members[who];
-            if !self.give(state, who, input)? {
+            if !self.give(state, who, offer)? {
                 self.adopt(state, who, opener)?;
-                if !self.give(state, who, input)? {
+                if !self.give(state, who, offer)? {
                     return Ok(false);
                 }
             }
             self.give_all(state, who, (!is_slow).then_some(Input::Sync))?;
             // A vouch with no shard leaves no trace. To forget the certificate as well, as a restart
             // would, only adds to what the member may do next.
-            if !self.bounds.is_coded && self.table.members[member].member.unsynced.is_empty() {
+            // But it would grow wary in too early a round.
+            let is_traceless = !self.bounds.is_coded && !self.bounds.chooses;
+            if is_traceless && self.table.members[member].member.unsynced.is_empty() {
                 state.members[who] = member;
             }
         }

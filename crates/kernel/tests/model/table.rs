@@ -24,6 +24,8 @@ pub enum Input {
     Join(SealId),
     Vote,
     Vouch(CutId),
+    /// The same with no good signature on the owner's entry.
+    Guess(CutId),
     Renew(SealId),
     /// An update with this value comes, and is signed if it may be.
     Sign(u8),
@@ -37,6 +39,8 @@ pub enum Input {
     Hear(Option<MemberId>, bool),
     Muster,
     TakeShardFrom(MemberId),
+    /// It stores a bid.
+    Bid,
     /// For roster 1, or for a rival of it.
     Close {
         rival: bool,
@@ -246,6 +250,10 @@ impl Table {
                 }
             }
             Input::Vouch(cut) => _ = kernel.vouch(&self.cuts[cut].0, &self.cuts[cut].1),
+            Input::Guess(cut) => {
+                _ = kernel.vouch(&self.cuts[cut].0, &world::unsigned(&self.cuts[cut].1))
+            }
+            Input::Bid => kernel.grow_wary(),
             Input::Renew(seal) => {
                 let sealed = &self.seals[seal];
                 if let (Ok(()), Some(cut)) = (kernel.renew(sealed), sealed.warrant().cut()) {

@@ -85,6 +85,15 @@ pub fn filled(entries: &[Entry]) -> Arc<Filled> {
     Arc::new(Filled::new(entries.iter().map(held).collect()).unwrap())
 }
 
+/// The same batch, without the owner's signature.
+pub fn unsigned(filled: &Filled) -> Filled {
+    let blank = |held: &Arc<Held>| match held.entry().slot {
+        OWNER => Held::new(Published { signature: [0; 64], ..held.published() }).unwrap(),
+        _ => held.clone(),
+    };
+    Filled::new(filled.items().iter().map(blank).collect()).unwrap()
+}
+
 pub fn contents(view: &View) -> Arc<Contents> {
     Contents::gather(view.clone(), |entry| Some(held(entry))).unwrap()
 }

@@ -6,7 +6,7 @@ use stillframe_core::message::Subject;
 use stillframe_sim::changes::Step;
 use stillframe_sim::{Setup, Verdict, ms, wire};
 
-use crate::script::{Mode, Script, entries_of, vote_in, vouch_in};
+use crate::script::{Mode, Script, entries_of, has_signed, vote_in, vouch_in};
 
 /// Whether it shows that the first roster has a hand-over.
 fn has_ended(message: &Message) -> bool {
@@ -48,25 +48,35 @@ fn an_update_that_begins_at_a_retired_site_gets_into_no_second_hand_over() {
     assert_eq!(script.snapshot().view.seq(5), seq);
 }
 
-/// An open bug, which `journal/bug-late-hand-over.md` explains. Sites 4 and 5 are retired, and site 3 lies.
-#[test]
-#[should_panic(expected = "the late update took effect")]
-fn nor_does_one_that_a_liar_has_guessed_and_had_vouched_for() {
+/// Sites 4 and 5 are retired, and site 3 lies. It has a guess at site 5's next entry vouched for, `is_early`
+/// or when the others hold the bid. If that entry could then make a second hand-over, it makes one.
+fn guess_at_a_retired_sites_entry(is_early: bool) {
     let mut script = Script::settled(Setup::new(6));
     let next = script.sign(&script.roster, &[4, 5].map(Step::Retire)).unwrap();
     script.cast(&[3], Mode::Honest);
-    // Sites 0 to 3 close, and site 2 does not learn of the hand-over. Sites 4 and 5 hear nothing.
-    script.block(Verdict::Drop, |from, to, message| {
-        from > 3
-            || to > 3
-            || (to == 2 && (has_ended(message) || vote_in(message).is_some()))
-            || (!has_ended(message) && vouch_in(message).is_some())
-    });
     let (round, value) =
         (script.round() + 1, format!("{{\"n\":{:10}", script.clients.operations.len()));
     let guess = Published { signature: [0; 64], ..script.entry(5, script.seq(), value) };
-    let seal = script.seal(3, &[0, 1, 2], &[guess]);
-    script.submit(0, &next);
+    let cut = script.cut_of(&[guess]);
+    // Sites 0 to 3 close, and site 2 does not learn of the hand-over. Sites 4 and 5 hear nothing.
+    let is_lost = move |from, to, message: &Message| {
+        let ends = has_ended(message) || vote_in(message).is_some_and(|it| it.successor.is_some());
+        from > 3 || to > 3 || (to == 2 && ends) || vouch_in(message) == Some(&cut)
+    };
+    if is_early {
+        script.block(Verdict::Drop, is_lost);
+        script.seal_cut(3, &[0, 1, 2], cut);
+        script.submit(0, &next);
+    } else {
+        script.freeze_and(move |from, to, it| is_lost(from, to, it) || vouch_in(it).is_some());
+        script.submit(0, &next);
+        script.wait(ms(50));
+        script.propose(3, &[0, 1, 2], cut);
+        script.wait(ms(3000));
+        assert!(script.was_asked_by(2), "the cut was looked at");
+        assert!((0..3).all(|pid| !has_signed(&script, &[pid], Subject::Cut(cut))));
+        script.block(Verdict::Drop, is_lost);
+    }
     script.until("the new roster serves", |world| world.roster_in_force() == 1);
     let seq = script.snapshot().view.seq(5);
 
@@ -75,16 +85,34 @@ fn nor_does_one_that_a_liar_has_guessed_and_had_vouched_for() {
     script.until("it is signed", |world| !entries_of(world, 5).is_empty());
     script.cancel(late);
     let signed = entries_of(&script, 5);
-    script.cut_of(&signed);
+    assert_eq!(script.cut_of(&signed).batch, cut.batch, "the guess was right");
     script.plot().mode = Mode::Silent;
     script.block(Verdict::Drop, |from, to, _| (from < 2) != (to < 2));
-    script.show(3, &[2, 4, 5], &seal);
+    if is_early {
+        let seal = script.forged_seal(&[0, 1, 2, 3], cut);
+        script.show(3, &[2, 4, 5], &seal);
+    }
+    script.wait(ms(3000));
     let mut view = script.watch.snapshot(2).unwrap().view.clone();
     view.join(&signed[0].signed_entry().entry);
-    let ballot = Ballot::new(round, view.hash(), view.weight(), Some(next.digest()));
-    let votes = script.sum(&[2, 4, 5], Subject::Ballot(ballot));
-    script.announce(3, &[2], &Certificate { ballot, votes });
-    script.until("a second hand-over", |world| world.processes[2].roster.number() == 1);
+    for round in round..=script.watch.snapshot(2).unwrap().round() + 1 {
+        let ballot = Ballot::new(round, view.hash(), view.weight(), Some(next.digest()));
+        if has_signed(&script, &[2, 4, 5], Subject::Ballot(ballot)) {
+            let votes = script.sum(&[2, 4, 5], Subject::Ballot(ballot));
+            script.announce(3, &[2], &Certificate { ballot, votes });
+            script.until("a second hand-over", |world| world.processes[2].roster.number() == 1);
+        }
+    }
     script.finish(&[0, 1, 2]);
     assert_eq!(script.snapshot().view.seq(5), seq, "the late update took effect");
+}
+
+#[test]
+fn nor_does_one_that_a_liar_has_guessed_and_had_vouched_for() {
+    guess_at_a_retired_sites_entry(true);
+}
+
+#[test]
+fn no_one_who_holds_a_bid_vouches_for_a_guess() {
+    guess_at_a_retired_sites_entry(false);
 }

@@ -100,13 +100,22 @@ fn a_larger_hand_over_that_surfaces_late_is_joined() {
     let (next, early) = (renewal(&script), script.update(y));
     script.answer(early);
 
+    // All are ready to commit, and no pledge to do so arrives.
+    let commits = |message: &Message| matches!(note_in(message), Some(Note::Pledge(it)) if it.commitment.is_some());
+    script.block(Verdict::Drop, move |_, _, message| commits(message));
+    script.submit(b, &next);
+    script.until("they commit", |world| {
+        [x, y, z].iter().all(|pid| sent_by(world, *pid).any(commits))
+    });
+    script.wait(ms(200));
+
     // Z alone has a seal on an entry of X's, so the others hand over without it.
     let (maker, weight) = (z, script.watch.height().weight);
     let hides_seal = move |from, to, message: &Message| {
         (to != z && vouch_in(message).is_some())
             || (from == z && matches!(message, Message::Seal(_)))
     };
-    script.block(Verdict::Drop, hides_seal);
+    script.block(Verdict::Drop, move |from, to, it| hides_seal(from, to, it) || commits(it));
     let late = script.update(x);
     script.until("Z votes for it", |world| votes_of(world, z).any(|it| it.weight > weight));
     script.cancel(late);
@@ -118,7 +127,6 @@ fn a_larger_hand_over_that_surfaces_late_is_joined() {
     script.block(Verdict::Drop, move |from, to, message| {
         hides_seal(from, to, message) || hides_hand_overs(b, to, message)
     });
-    script.submit(b, &next);
     script.until("a hand-over", |world| is_under(world, b, 1));
 
     // The other three then come to Z's ballot, and only Z learns that.
