@@ -1,7 +1,7 @@
 //! A fleet's host list: a table of host, region and number of nodes, as a spreadsheet saves it.
 
 use std::collections::{HashMap, HashSet};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -197,7 +197,10 @@ pub fn parse(text: &str) -> Result<HostList> {
     // A column of ports may be filled down over any row, so only the host's own cell vouches for it.
     let column = columns.iter().position(|it| *it == Some(Column::Host)).unwrap_or(0);
     let is_short = |at: &usize| !is_full(&body[*at].1[column]);
-    let names_no_host = |at: &usize| NO_HOSTS.contains(&hosts[*at].name.as_str());
+    let names_no_host = |at: &usize| {
+        let name = hosts[*at].name.trim_end_matches('.');
+        NO_HOSTS.contains(&name) || is_dotted_filler(name)
+    };
     if let Some(at) = (0..hosts.len()).filter(is_short).find(names_no_host) {
         bail!(
             "line {}: {:?} looks like a row of totals or a placeholder: remove it, or give the \
@@ -211,7 +214,20 @@ pub fn parse(text: &str) -> Result<HostList> {
 }
 
 fn is_full(name: &str) -> bool {
-    name.trim_end_matches('.').contains(['.', ':']) || name == "localhost"
+    let name = name.trim_end_matches('.');
+    (name.contains(['.', ':']) && !is_dotted_filler(name)) || name == "localhost"
+}
+
+/// As `t.b.d`, `xxx.xxx.xxx.xxx` and `0.0.0.0`, none of which can be dialled.
+fn is_dotted_filler(name: &str) -> bool {
+    let is_letter = |label: &str| label.len() == 1 && label.chars().all(char::is_alphabetic);
+    let is_crossed_out = |label: &str| label.chars().all(|c| "xX".contains(c));
+    let is_nowhere = |ip: IpAddr| ip.is_unspecified() || ip == Ipv4Addr::BROADCAST;
+    let last = name.rsplit_once('.').map(|(_, last)| last).filter(|it| !it.contains(':'));
+    last.is_some_and(|last| {
+        name.split('.').all(is_letter) || last.len() == 1 && is_crossed_out(last)
+    }) || (last.is_some() && name.split('.').all(is_crossed_out))
+        || name.parse().is_ok_and(is_nowhere)
 }
 
 /// The rows that may name no host. No list of words is complete, so each is judged against the others.
@@ -228,7 +244,14 @@ fn odd_ones(hosts: &[Host]) -> impl Iterator<Item = usize> {
         nodes_above += host.nodes;
         let lacks_region = have_regions && !has_region(host);
         let is_odd_word = are_numbered || lacks_region || (is_sum && !has_region(host));
-        let is_odd = are_full || (!is_numbered(host) && is_odd_word);
+        let is_near = |other: &&Host| other.region == host.region;
+        let above = || hosts[..at].iter().rev().take_while(is_near);
+        let is_subtotal = has_region(host)
+            && hosts.get(at + 1).is_none_or(|next| !is_near(&next))
+            && above().count() >= 2
+            && host.nodes == above().map(|it| it.nodes).sum();
+        let says_total = host.name.split(['-', '_']).any(|word| NO_HOSTS.contains(&word));
+        let is_odd = are_full || says_total || (!is_numbered(host) && (is_odd_word || is_subtotal));
         is_odd.then_some(at)
     })
 }

@@ -89,6 +89,12 @@ fn a_word_for_a_total_or_a_placeholder_never_becomes_a_member() {
         let error = format!("{:#}", read(&format!("{list}{row}")).unwrap_err());
         assert!(error.contains("line 5") && error.contains("a placeholder"), "{row}: {error}");
     }
+    for name in
+        ["t.b.d.", "N.A.", "tbd.", "x.x.x.x", "10.0.0.x", "xxx.xxx.xxx.xxx", "0.0.0.0", "::"]
+    {
+        let error = format!("{:#}", read(&format!("{list}{name};south;1")).unwrap_err());
+        assert!(error.contains("line 5") && error.contains("a placeholder"), "{name}: {error}");
+    }
     assert_eq!(read(&format!("{list}tbd:7;south;1")).unwrap().len(), 4);
 }
 
@@ -100,6 +106,8 @@ fn a_row_that_stands_out_is_taken_and_named() {
         ("site1;north\nsite2;north", "hq", ";south;1"),
         ("quay;north\nmill;north", "weir", ";;1"),
         ("quay;;2\nmill;;3", "dune", ";;5"),
+        ("quay;north;2\nmill;north;3", "zwischensumme", ";north;5"),
+        ("quay;north\nmill;north", "north-total", ";north;1"),
     ] {
         let list = |port| parse(&format!("host;region;nodes;port\n{rows}\n{name}{port}{rest}"));
         let (short, full) = (list("").unwrap(), list(":7").unwrap());
