@@ -129,6 +129,15 @@ impl Locked {
         self.keep(LOG, DAMAGED).with_context(|| self.failure())
     }
 
+    /// The intact records of the log that was last set aside.
+    pub(super) fn remains(&self) -> Vec<Vec<u8>> {
+        let kept = numbered(DAMAGED).map_while(|name| File::open(self.path.join(name)).ok());
+        let mut bytes = Vec::new();
+        // What comes before a bad block is of use.
+        kept.last().and_then(|mut file| file.read_to_end(&mut bytes).ok());
+        remains(&bytes)
+    }
+
     /// Keeps a copy of the log beside it, unless there is one already, and returns its name.
     pub fn keep_copy(&self, name: &str) -> Result<String> {
         let copy = || {

@@ -40,6 +40,16 @@ impl Log {
     }
 
     pub fn open(folder: Locked, identity: Identity) -> Result<(Self, Found)> {
+        let (log, found) = Self::open_or_begin(folder, identity)?;
+        if found != Found::Records(Vec::new()) {
+            return Ok((log, found));
+        }
+        // An earlier start may have set a log aside, and ended before it had saved what that holds.
+        let remains = log.folder.remains();
+        Ok((log, if remains.is_empty() { found } else { Found::Damage(remains) }))
+    }
+
+    fn open_or_begin(folder: Locked, identity: Identity) -> Result<(Self, Found)> {
         let found = match folder.read(identity)? {
             Held::Whole(found) => found,
             Held::Nothing => {

@@ -302,6 +302,22 @@ fn a_damaged_log_is_set_aside_for_good() {
 }
 
 #[test]
+fn the_remains_of_a_log_are_given_until_something_else_is_saved() {
+    let (folder, mut bytes, ends) = written(&[vec![vec![1; 50]], vec![vec![2; 50]]]);
+    bytes[ends[1] - 1] ^= 1;
+    fs::write(folder.path().join("log"), &bytes).unwrap();
+    let remains = Found::Damage(vec![vec![1; 50]]);
+    for is_new_log_lost in [false, true, false] {
+        assert_eq!(open(folder.path(), IDENTITY).unwrap().1, remains);
+        if is_new_log_lost {
+            fs::remove_file(folder.path().join("log")).unwrap();
+        }
+    }
+    open(folder.path(), IDENTITY).unwrap().0.commit(true, &[&[3]]).unwrap();
+    assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Records(vec![vec![3]]));
+}
+
+#[test]
 fn a_kept_log_is_never_replaced_or_kept_twice() {
     let folder = tempfile::tempdir().unwrap();
     let read = |name| fs::read(folder.path().join(name)).unwrap();
