@@ -54,6 +54,31 @@ fn an_init_that_is_killed_at_any_step_can_be_repeated_with_or_without_links() {
 }
 
 #[test]
+fn a_keygen_that_is_killed_at_any_step_can_be_repeated_and_keeps_the_settings() {
+    let aside = tempfile::tempdir().unwrap();
+    let (command, args) = (watched(aside.path()), "keygen --dir=.");
+    for step in 1.. {
+        let disk = tempfile::tempdir().unwrap();
+        let folder = Folder(disk.path().into());
+        fs::write(folder.settings(), "# mine").unwrap();
+        let first = command(disk.path(), args).env("DIE_AT", step.to_string()).output().unwrap();
+        let was_killed = first.status.code().is_none();
+        if was_killed {
+            succeed(&mut command(disk.path(), args));
+        }
+        let public = keys::read_secret(&folder.secret_key()).unwrap().public();
+        assert_eq!(keys::read_public(&folder.public_key()).unwrap(), public);
+        assert!(folder.data().join("log").exists());
+        assert_eq!(fs::read_to_string(folder.settings()).unwrap(), "# mine");
+        assert_eq!(fs::read_dir(&disk).unwrap().count(), 4);
+        assert!(!command(disk.path(), args).output().unwrap().status.success());
+        if !was_killed {
+            return assert!(first.status.success() && step > 3);
+        }
+    }
+}
+
+#[test]
 fn an_init_that_was_killed_gives_a_whole_cluster_after_its_folder_is_cleared() {
     let aside = tempfile::tempdir().unwrap();
     let (command, args) = (watched(aside.path()), "init --nodes=2 --dir=.");

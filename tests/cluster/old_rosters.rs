@@ -359,3 +359,45 @@ async fn a_cluster_of_one_grows() {
     cluster.update(new, "second").await;
     assert_eq!(cluster.scan(0).await, ["alone", "second"]);
 }
+
+#[tokio::test]
+async fn an_unsubmitted_change_shuts_out_no_site_that_it_concerns() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(3, "kept").await;
+    let (_, site) = cluster.new_site();
+    let port = cluster.ports.peer(5);
+    for change in
+        [format!("rekey 2 {site}"), "retire 3".into(), format!("move 1 --address=127.0.0.1:{port}")]
+    {
+        cluster.operate(&format!("roster {change}")).unwrap();
+    }
+    cluster.blackout();
+    for node in 0..4 {
+        cluster.copy("roster.toml", &format!("node-{node}/roster.toml"));
+        cluster.start(node);
+    }
+    cluster.await_ready(0..4).await.unwrap();
+    assert_eq!(cluster.scan(3).await[3], "kept");
+    std::net::TcpStream::connect(("127.0.0.1", cluster.ports.peer(1))).unwrap();
+}
+
+#[tokio::test]
+async fn a_fleet_of_one_takes_no_second_site_whose_data_is_empty() {
+    let mut cluster = Cluster::running(1).await;
+    let (second, site) = cluster.new_site();
+    cluster.operate(&format!("roster add {site}")).unwrap();
+    cluster.copy("roster.toml", "node-1/roster.toml");
+    let (data, aside) = (cluster.folder(second).join("data"), cluster.dir.path().join("aside"));
+    fs::rename(&data, &aside).unwrap();
+    assert_says(cluster.operate("node --dir=node-1").unwrap_err(), "cannot start on empty data");
+    assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "a pair needs both");
+    cluster.update(0, "alone").await;
+
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&aside, &data).unwrap();
+    cluster.start(second);
+    cluster.ready_to_listen(second).await;
+    cluster.submit(0, "roster.toml").unwrap();
+    cluster.ready(second).await;
+    assert_eq!(cluster.scan(second).await[0], "alone");
+}

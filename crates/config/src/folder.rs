@@ -8,10 +8,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
-use stillframe_core::handover::Fate;
+use stillframe_core::handover::{Fate, Listed};
 use stillframe_core::{NodeId, Roster, Tuning};
 
 use crate::{Address, ApiSettings, ROSTER_FILE, Settings, keys, roster, text};
+
+pub const SECRET_KEY_FILE: &str = "secret.key";
 
 /// Names the files in a node's folder.
 #[derive(Clone, Debug)]
@@ -20,8 +22,12 @@ pub struct Folder(pub PathBuf);
 /// All that a node is told at its start.
 #[derive(Clone)]
 pub struct Config {
+    /// The file's last but for unsubmitted changes, unless those bring this node's key.
     pub roster: Arc<Roster>,
+    /// That of the changes up to `roster`.
     pub fate: Fate,
+    /// The file's very last. It may have been submitted since the file was copied.
+    pub last_signed: Arc<Roster>,
     pub me: NodeId,
     pub keys: SecretKeys,
     pub tuning: Tuning,
@@ -45,7 +51,7 @@ impl Folder {
     }
 
     pub fn secret_key(&self) -> PathBuf {
-        self.0.join("secret.key")
+        self.0.join(SECRET_KEY_FILE)
     }
 
     pub fn public_key(&self) -> PathBuf {
@@ -69,17 +75,12 @@ impl Folder {
         self.0.join("roster.checked")
     }
 
-    /// Makes the folder, with new keys, and with settings unless it has some.
+    /// Makes the folder, with new keys and settings.
     pub fn create(&self, api_listen: SocketAddr) -> Result<PublicKeys> {
         text::create_folder(&self.0)?;
-        for path in [self.secret_key(), self.public_key(), self.data()] {
-            ensure!(!path.exists(), "{} exists, and will not be overwritten", path.display());
-        }
         let public = keys::create_secret(&self.secret_key())?.public();
         keys::create_public(&self.public_key(), &public)?;
-        if !self.settings().exists() {
-            Settings::create(&self.settings(), api_listen)?;
-        }
+        Settings::create(&self.settings(), api_listen)?;
         Ok(public)
     }
 
@@ -110,12 +111,16 @@ impl Folder {
     pub fn load(&self, overrides: &[String]) -> Result<Config> {
         let settings = self.read_settings(overrides)?;
         let keys = keys::read_secret(&self.secret_key())?;
+        let public = keys.public();
         let (roster, fate) = roster::read_unproven(&self.roster())?;
+        let listed = Listed { roster: Arc::new(roster), fate, proof: None };
+        let roster = listed.awaited_by(&public);
+        let Listed { roster: last_signed, mut fate, .. } = listed;
+        fate.unsubmitted -= last_signed.number() - roster.number();
         if fs::read_to_string(self.checked()).ok() != Some(fingerprint(&roster)) {
             roster::check_proofs(&roster, &self.roster())?;
             self.note_checked(&roster);
         }
-        let public = keys.public();
         let shown = self.roster().display().to_string();
         let Some(me) = roster.voters().iter().find(|id| roster.keys(*id) == Some(&public)) else {
             ensure!(roster.arrival_of(&public).is_none(), "{shown} has retired this node's key");
@@ -139,8 +144,9 @@ impl Folder {
             api: settings.api,
             routes: HashMap::new(),
             folder: self.clone(),
-            roster: Arc::new(roster),
+            roster,
             fate,
+            last_signed,
         })
     }
 }

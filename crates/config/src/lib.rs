@@ -11,7 +11,7 @@ mod settings;
 mod text;
 
 pub use address::Address;
-pub use folder::{Config, Folder};
+pub use folder::{Config, Folder, SECRET_KEY_FILE};
 pub use roster::{
     OPERATOR_KEY_FILE, ROSTER_FILE, check_addresses, note_refused, note_submitted,
     parse_certificate, read_proof, read_roster, read_roster_and_fate, replace_proof,

@@ -6,7 +6,7 @@ use std::task::Waker;
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use prometheus_client::registry::Registry;
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -90,6 +90,9 @@ fn serve<P: Machine>(
     let is_damaged = remains.is_some();
     let Config { roster, fate, me, keys, tuning, api, peer_listen, .. } = config.clone();
     let listed = Listed { roster: roster.clone(), fate, proof: read_proof(&config.folder) };
+    if records.is_empty() {
+        check_not_half_of_a_pair(&config, &listed)?;
+    }
     let mut site = Site::new(listed, me, keys, tuning, records, random(), Time::ZERO);
     remains.into_iter().for_each(|records| site.keep_remains(&roster, records));
     if site.has_dropped_records() {
@@ -172,6 +175,20 @@ fn serve<P: Machine>(
     stop.send(()).ok();
     outcome.and(server.join().expect("a panic ends the process"))?;
     tracing::info!("stopped");
+    Ok(())
+}
+
+/// H4: the other site takes a change to a pair once it meets this one, which on an empty disk could
+/// never vote, for it would take two others to catch up from.
+fn check_not_half_of_a_pair(config: &Config, listed: &Listed) -> Result<()> {
+    let (roster, data) = (&listed.roster, config.folder.data());
+    let is_awaited = roster.arrival_of(&config.keys.public()) > Some(listed.fate.in_force());
+    ensure!(
+        roster.voters().len() != 2 || !is_awaited || listed.proof.is_some(),
+        "a new site of a pair cannot start on empty data: put the log that `keygen` made in {}, \
+         and run `stillframe first-start`. If the site has run before, give it a member's roster.toml",
+        data.display()
+    );
     Ok(())
 }
 

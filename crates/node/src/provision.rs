@@ -4,14 +4,14 @@ use std::collections::HashSet;
 use std::fmt::Write;
 use std::fs;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use stillframe_config::hosts::Place;
 use stillframe_config::keys::{create_secret, random, read_secret};
 use stillframe_config::{
-    Config, Folder, OPERATOR_KEY_FILE, ROSTER_FILE, read_proof, read_roster, replace_text,
-    write_roster,
+    Config, Folder, OPERATOR_KEY_FILE, ROSTER_FILE, SECRET_KEY_FILE, read_proof, read_roster,
+    replace_text, write_roster,
 };
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{RestartError, restart_record};
@@ -23,9 +23,26 @@ use crate::store::format::Identity;
 use crate::store::{Held, Locked, Log};
 use crate::usage::{Unused, Usage, permit, unused_under};
 
-/// Makes a folder with new keys, for a member of a cluster that may have no roster yet.
-pub fn create_member(folder: &Folder, api_listen: SocketAddr) -> Result<PublicKeys> {
-    create_in(Identity::NO_CLUSTER, folder, api_listen)
+/// Makes a folder with new keys, for a member of a cluster that may have no roster yet. It keeps
+/// any settings that are there.
+pub fn create_member(folder: &Folder, api_listen: SocketAddr) -> Result<()> {
+    let files = |it: &Folder| [it.secret_key(), it.public_key(), it.data()];
+    let stage = Stage::take(&folder.0, SECRET_KEY_FILE)?;
+    if stage.resume(|_| Ok(files(&Folder(PathBuf::new())).into()))? {
+        return Ok(());
+    }
+    for path in files(folder) {
+        let shown = path.display();
+        ensure!(path.symlink_metadata().is_err(), "{shown} exists, and will not be overwritten");
+    }
+    stage.fill(|dir| {
+        let aside = Folder(dir.into());
+        create_in(Identity::NO_CLUSTER, &aside, api_listen)?;
+        if folder.settings().symlink_metadata().is_ok() {
+            fs::remove_file(aside.settings())?;
+        }
+        Ok(())
+    })
 }
 
 fn create_in(cluster: [u8; 16], folder: &Folder, api_listen: SocketAddr) -> Result<PublicKeys> {
@@ -126,9 +143,11 @@ pub fn create_cluster(dir: &Path, places: &[Place], api_port: u16) -> Result<Ros
         writeln!(table, "node-{slot},{},{},{api}", address.host, address.port)?;
     }
 
-    let stage = Stage::take(dir)?;
+    let stage = Stage::take(dir, ROSTER_FILE)?;
+    let needed = |roster: &Path| Ok(paths("".as_ref(), read_roster(roster)?.slots()).collect());
     // An earlier run may have been stopped as it moved this very cluster into place.
-    if stage.resume()? && fs::read_to_string(dir.join(TABLE_FILE)).is_ok_and(|it| it == table) {
+    if stage.resume(needed)? && fs::read_to_string(dir.join(TABLE_FILE)).is_ok_and(|it| it == table)
+    {
         return read_roster(&dir.join(ROSTER_FILE));
     }
     for path in paths(dir, places.len()) {

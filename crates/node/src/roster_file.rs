@@ -39,7 +39,8 @@ impl RosterFile {
     /// `waker` is woken whenever [`RosterFile::poll_proof`] has news.
     pub fn spawn(config: &Config, waker: Waker) -> Result<Self> {
         let (sender, chores) = mpsc::channel();
-        let Config { folder, roster: listed, fate: Fate { certificate, .. }, .. } = config.clone();
+        let Config { folder, last_signed: listed, fate: Fate { certificate, .. }, .. } =
+            config.clone();
         let mut writer = Writer { folder, listed, certificate, unsaved: None };
         let (tell, tried) = mpsc::channel();
         let write_all = move || {

@@ -1,11 +1,11 @@
-//! Makes a cluster's files aside, and moves them into its folder only once all are there.
+//! Makes a cluster's files, or one node's, aside, and moves them into its folder only once all are there.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use stillframe_config::{Folder, OPERATOR_KEY_FILE, ROSTER_FILE, create_folder, read_roster};
+use stillframe_config::{Folder, OPERATOR_KEY_FILE, ROSTER_FILE, create_folder};
 
 pub const TABLE_FILE: &str = "nodes.csv";
 
@@ -21,22 +21,24 @@ pub fn paths(dir: &Path, nodes: usize) -> impl Iterator<Item = PathBuf> {
     files.into_iter().chain((0..nodes).map(|slot| Folder::of(dir, slot).0))
 }
 
-/// A cluster's folder, in which no other command makes a cluster while this lives.
+/// A folder in which no other command makes a cluster or a node while this lives.
 pub struct Stage {
     dir: PathBuf,
+    /// The file that is moved last, so that a folder which has it has all.
+    last: &'static str,
     handle: File,
 }
 
 impl Stage {
-    pub fn take(dir: &Path) -> Result<Self> {
+    pub fn take(dir: &Path, last: &'static str) -> Result<Self> {
         create_folder(dir)?;
         let lock = |handle: File| handle.lock().map(|()| handle);
         let handle = File::open(dir).and_then(lock);
         let handle = handle.with_context(|| format!("cannot lock {}", dir.display()))?;
-        Ok(Self { dir: dir.into(), handle })
+        Ok(Self { dir: dir.into(), last, handle })
     }
 
-    /// Runs `make` on an empty folder, and gives the cluster what it puts there, or else nothing.
+    /// Runs `make` on an empty folder, and gives this one what it puts there, or else nothing.
     /// It drops what `resume` could not use.
     pub fn fill<T>(&self, make: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
         let aside = self.dir.join(UNFINISHED);
@@ -53,22 +55,22 @@ impl Stage {
         self.finish().map(|()| made)
     }
 
-    /// Completes an earlier command's move if that gives a whole cluster, and returns whether it did.
-    pub fn resume(&self) -> Result<bool> {
+    /// Completes an earlier command's move if that gives all the `needed` names, and returns whether
+    /// it did. `needed` is shown the last file.
+    pub fn resume(&self, needed: impl FnOnce(&Path) -> Result<Vec<PathBuf>>) -> Result<bool> {
         let from = self.dir.join(FINISHED);
-        if !from.join(ROSTER_FILE).exists() {
+        if !from.join(self.last).exists() {
             return Ok(false);
         }
-        let nodes = read_roster(&from.join(ROSTER_FILE))?.listing().members.len();
-        let mut places = paths(&from, nodes).zip(paths(&self.dir, nodes));
-        let is_whole = places.all(|(waiting, moved)| waiting.exists() || moved.exists());
+        let is_there = |name: &PathBuf| from.join(name).exists() || self.dir.join(name).exists();
+        let is_whole = needed(&from.join(self.last))?.iter().all(is_there);
         if is_whole {
             self.finish()?;
         }
         Ok(is_whole)
     }
 
-    /// Moves what waits to be moved. The roster goes last, so a folder that has one has a whole cluster.
+    /// Moves what waits to be moved.
     fn finish(&self) -> Result<()> {
         let from = self.dir.join(FINISHED);
         let move_in = |name: &Path| match self.dir.join(name) {
@@ -77,15 +79,15 @@ impl Stage {
         };
         let move_all = || {
             for entry in fs::read_dir(&from)?.collect::<io::Result<Vec<_>>>()? {
-                if entry.file_name() != ROSTER_FILE {
+                if entry.file_name() != self.last {
                     move_in(entry.file_name().as_ref())?;
                 }
             }
             self.handle.sync_all()?;
-            move_in(ROSTER_FILE.as_ref())?;
+            move_in(self.last.as_ref())?;
             fs::remove_dir(&from)?;
             self.handle.sync_all()
         };
-        move_all().with_context(|| format!("cannot move the cluster in {}", from.display()))
+        move_all().with_context(|| format!("cannot move the files in {}", from.display()))
     }
 }

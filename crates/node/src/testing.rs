@@ -25,6 +25,7 @@ pub fn configs(addresses: &[SocketAddr]) -> Vec<Config> {
     let config = |id: usize| Config {
         roster: roster.clone(),
         fate: Default::default(),
+        last_signed: roster.clone(),
         me: id as NodeId,
         keys: keys(id),
         tuning: Tuning::default(),

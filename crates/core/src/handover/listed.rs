@@ -49,7 +49,7 @@ impl Listed {
     }
 
     /// The roster that a site with no store waits for.
-    pub(super) fn awaited_by(&self, keys: &PublicKeys) -> Arc<Roster> {
+    pub fn awaited_by(&self, keys: &PublicKeys) -> Arc<Roster> {
         let number = self.submitted().max(self.roster.arrival_of(keys).unwrap_or(0));
         let earlier = (number < self.roster.number()).then(|| self.roster.earlier(number));
         earlier.flatten().map_or(self.roster.clone(), Arc::new)
