@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use stillframe_config::{read_roster, read_roster_and_fate, replace_roster};
 use stillframe_core::handover::Fate;
 
-use crate::common::{Cluster, until};
+use crate::common::{Cluster, Process, until};
 use crate::rosters::assert_says;
 
 /// Long enough for a quorum of old disks to muster and serve, if they would.
@@ -378,7 +378,9 @@ async fn an_unsubmitted_change_shuts_out_no_site_that_it_concerns() {
     }
     cluster.await_ready(0..4).await.unwrap();
     assert_eq!(cluster.scan(3).await[3], "kept");
-    std::net::TcpStream::connect(("127.0.0.1", cluster.ports.peer(1))).unwrap();
+    for port in [cluster.ports.peer(1), port] {
+        std::net::TcpStream::connect(("127.0.0.1", port)).unwrap();
+    }
 }
 
 #[tokio::test]
@@ -400,4 +402,61 @@ async fn a_fleet_of_one_takes_no_second_site_whose_data_is_empty() {
     cluster.submit(0, "roster.toml").unwrap();
     cluster.ready(second).await;
     assert_eq!(cluster.scan(second).await[0], "alone");
+}
+
+impl Cluster {
+    /// Four founders, of which the last has kept its first log and roster.
+    async fn with_a_backup_of_the_last() -> Self {
+        let mut cluster = Self::running(4).await;
+        cluster.kill(3);
+        cluster.copy("node-3/data/log", "log-3");
+        cluster.copy("roster.toml", "first.toml");
+        cluster.start_all().await;
+        cluster
+    }
+
+    async fn submit_at_the_last(&self) {
+        let client = self.client(3);
+        until("all can vote", async || client.status().await.unwrap().counted() == 4).await;
+        self.submit(3, "roster.toml").unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_site_that_no_one_can_dial_tries_the_addresses_of_a_file_with_no_certificate() {
+    let mut cluster = Cluster::with_a_backup_of_the_last().await;
+    for node in 0..3 {
+        let port = cluster.ports.peer(4 + node);
+        cluster.operate(&format!("roster move {node} --address=127.0.0.1:{port}")).unwrap();
+        cluster.submit_at_the_last().await;
+        cluster.kill(node);
+        cluster.start_with_roster(node).await;
+    }
+    cluster.copy_without_fate("roster.toml", "bare.toml");
+    cluster.restore(3, "bare.toml");
+    let elsewhere = format!("--set=peers.listen=127.0.0.1:{}", cluster.ports.peer(7));
+    cluster.nodes[3] = Some(Process::spawn(cluster.command(3).arg(elsewhere)));
+    cluster.ready(3).await;
+    cluster.reaches(3, 3).await;
+}
+
+#[tokio::test]
+async fn a_site_that_knows_no_member_catches_up_on_a_history_of_any_length() {
+    let mut cluster = Cluster::with_a_backup_of_the_last().await;
+    for slot in 0..3 {
+        let (node, site) = cluster.new_site();
+        cluster.operate(&format!("roster rekey {slot} {site}")).unwrap();
+        cluster.submit_at_the_last().await;
+        cluster.kill(slot);
+        cluster.start_with_roster(node).await;
+    }
+    for count in 0..20 {
+        let region = format!("{count}{}", "x".repeat(60_000));
+        cluster.operate(&format!("roster move 1 --region={region}")).unwrap();
+    }
+    cluster.submit_at_the_last().await;
+    cluster.restore(3, "first.toml");
+    cluster.start(3);
+    cluster.ready(3).await;
+    cluster.reaches(3, 23).await;
 }

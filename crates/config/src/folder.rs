@@ -33,6 +33,8 @@ pub struct Config {
     pub tuning: Tuning,
     pub api: ApiSettings,
     pub peer_listen: SocketAddr,
+    /// Where `last_signed` has it listen, if that is another port.
+    pub later_listen: Option<SocketAddr>,
     pub datagrams: bool,
     pub bulk_nice: u8,
     /// Addresses to dial in place of the roster's. No file sets these.
@@ -131,14 +133,17 @@ impl Folder {
             );
         };
         let member = &roster.listing().members[usize::from(me)];
+        let later = &last_signed.listing().members[usize::from(me)].address;
+        let is_held = |id| roster.listing().members[usize::from(id)].address == *later;
+        let is_moved = settings.peers.listen.is_none() && !roster.voters().iter().any(is_held);
+        let listen = member.address.parse::<Address>()?.listen();
+        let later_listen = Some(later.parse::<Address>()?.listen());
         Ok(Config {
+            later_listen: later_listen.filter(|it| is_moved && it.port() != listen.port()),
             me,
             keys,
             tuning: settings.tuning(),
-            peer_listen: settings
-                .peers
-                .listen
-                .unwrap_or(member.address.parse::<Address>()?.listen()),
+            peer_listen: settings.peers.listen.unwrap_or(listen),
             datagrams: settings.peers.datagrams,
             bulk_nice: settings.peers.bulk_nice,
             api: settings.api,

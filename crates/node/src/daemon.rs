@@ -112,8 +112,14 @@ fn serve<P: Machine>(
     let endpoint = socket.map(|it| Endpoint::new(&config, it, wakes_reads.clone(), peers.clone()));
     let endpoint = endpoint.transpose()?;
     let silence = endpoint.as_ref().map(Endpoint::silence).unwrap_or_default();
-    let transport = Transport::new(&config, peer_listener, strangers_max, silence, peers.clone())?;
+    let mut transport =
+        Transport::new(&config, peer_listener, strangers_max, silence, peers.clone())?;
     transport.greeter().set_place(place);
+    match config.later_listen.map(|address| listen(address, "peers after a signed move")) {
+        Some(Ok(listener)) => transport.also_listen(listener)?,
+        Some(Err(error)) => tracing::warn!("{error:#}"),
+        None => {}
+    }
     let (handle, mut inbox) =
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     inbox.set_volatile(volatile);

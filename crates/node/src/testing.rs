@@ -31,6 +31,7 @@ pub fn configs(addresses: &[SocketAddr]) -> Vec<Config> {
         tuning: Tuning::default(),
         api: ApiSettings::default(),
         peer_listen: addresses[id],
+        later_listen: None,
         datagrams: true,
         bulk_nice: 0,
         routes: Default::default(),

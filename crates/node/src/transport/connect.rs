@@ -34,8 +34,9 @@ impl Transport {
             return;
         }
         self.note_dialling(id);
+        let later = self.later_address(id);
         let address = &self.directory.addresses[usize::from(id.peer)];
-        let remote = address.literal().or_else(|| {
+        let remote = later.or(address.literal()).or_else(|| {
             // The answer is for the next attempt, unless there has never been one.
             self.resolver.look_up(&address.host);
             let ips = self.resolver.known(&address.host)?;
@@ -49,6 +50,17 @@ impl Transport {
         {
             self.miss(id, remote.ip(), &fault);
         }
+    }
+
+    /// Every other attempt goes where the node's file says, in case its changes are in force.
+    fn later_address(&mut self, id: LinkId) -> Option<SocketAddr> {
+        let failures = self.links[id].failures as usize;
+        let address = self.directory.later.get(&id.peer).filter(|_| failures % 2 == 1)?;
+        address.literal().or_else(|| {
+            self.resolver.look_up(&address.host);
+            let ips = self.resolver.known(&address.host)?;
+            Some(SocketAddr::new(ips[(failures / 2).checked_rem(ips.len())?], address.port))
+        })
     }
 
     /// Whether the peer's host has an address besides `tried` that the link has not missed.
@@ -135,7 +147,9 @@ impl Transport {
             if !self.listener_is_ready {
                 return;
             }
-            match self.listener.accept() {
+            let or_spare =
+                |error| self.spare_listener.as_ref().map_or(Err(error), |it| it.accept());
+            match self.listener.accept().or_else(or_spare) {
                 Ok((socket, remote)) => {
                     let remote = SocketAddr::new(remote.ip().to_canonical(), remote.port());
                     self.limit_strangers();
@@ -196,7 +210,9 @@ impl Transport {
         // The end that dialled need not wait a round trip for the other's hello.
         if let Some(id) = connection.dialled_for.filter(|_| peer.is_some()) {
             let host = &self.directory.addresses[usize::from(id.peer)].host;
-            self.resolver.note_worked(host, connection.remote.ip());
+            if !self.directory.later.contains_key(&id.peer) {
+                self.resolver.note_worked(host, connection.remote.ip());
+            }
             self.links[id].missed.clear();
             self.choose_writer(id, key);
         }

@@ -7,6 +7,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use stillframe_config::Config;
 use stillframe_core::NodeId;
+use stillframe_core::crypto::Digest;
 use stillframe_core::handover::Progress;
 use stillframe_core::message::Lane;
 
@@ -22,6 +23,7 @@ pub(super) struct Introduction {
     pub cluster: [u8; 16],
     pub lineage: Lineage,
     pub progress: Progress,
+    pub ahead: Option<Digest>,
     pub twins: Twins,
 }
 
@@ -41,6 +43,7 @@ impl Greeter {
             cluster: config.roster.listing().cluster,
             lineage: Lineage::of(&config.roster),
             progress: Progress::UNKNOWN,
+            ahead: None,
             twins: Twins::new(config.me, &config.keys),
         })))
     }
@@ -68,6 +71,7 @@ impl Greeter {
             cards: peer.map(|peer| own.twins.cards_for(peer)),
             lineage: own.lineage.clone(),
             progress: own.progress,
+            ahead: own.ahead,
         };
         hello::encode(&own.cluster, hello)
     }

@@ -1,7 +1,7 @@
 //! The first frame on a connection, in each direction.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stillframe_core::crypto::encode as to_bytes;
+use stillframe_core::crypto::{Digest, encode as to_bytes};
 use stillframe_core::handover::Progress;
 use stillframe_core::message::{Lane, WIRE_VERSION};
 
@@ -17,6 +17,8 @@ pub struct Hello {
     pub cards: Option<[Card; 2]>,
     pub lineage: Lineage,
     pub progress: Progress,
+    /// The roster up to which the sender has been given later changes, in visits.
+    pub ahead: Option<Digest>,
 }
 
 impl Hello {

@@ -11,6 +11,7 @@ mod detours;
 mod discard;
 mod greeter;
 mod hello;
+mod history;
 mod lineage;
 mod link;
 mod packets;
@@ -48,6 +49,7 @@ pub use self::callbacks::Dial;
 use self::complaints::Complaints;
 use self::detours::Detours;
 pub use self::greeter::{Greeter, Meeting};
+use self::history::Ahead;
 use self::link::{LinkId, Links};
 use self::queue::Gauge;
 use self::resolver::Resolver;
@@ -134,10 +136,12 @@ pub struct Transport {
     directory: Directory,
     /// What this node says of rosters to whomever it meets.
     tidings: Tidings,
+    ahead: Ahead,
     poll: Poll,
     events: Events,
     waker: Waker,
     listener: TcpListener,
+    spare_listener: Option<TcpListener>,
     listener_is_ready: bool,
     resolver: Resolver,
     /// Whether any connection has had packets of 1,500 bytes or a little less.
@@ -192,12 +196,14 @@ impl Transport {
             me: config.me,
             directory: Directory::new(&config.roster, config)?,
             tidings: Tidings::default(),
+            ahead: Ahead::default(),
             poll,
             events: Events::with_capacity(1024),
             resolver: Resolver::new(config.folder.addresses(), waker.clone()),
             has_ordinary_links: false,
             waker,
             listener,
+            spare_listener: None,
             listener_is_ready: true,
             connections: Slab::new(),
             links: Links::new(config.roster.slots()),
@@ -219,6 +225,12 @@ impl Transport {
             complaints: Complaints::default(),
             metrics,
         })
+    }
+
+    /// Takes connections at a second address too.
+    pub fn also_listen(&mut self, listener: std::net::TcpListener) -> Result<()> {
+        let listener = self.spare_listener.insert(TcpListener::from_std(listener));
+        Ok(self.poll.registry().register(listener, LISTENER, Interest::READABLE)?)
     }
 
     /// Ends [`Transport::wait`] from another thread.

@@ -1,5 +1,6 @@
 //! What the transport takes from a roster, and how it follows a change.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -18,6 +19,8 @@ pub struct Directory {
     pub lineage: Lineage,
     pub tls: Tls,
     pub addresses: Vec<Address>,
+    /// Where a link may find a member instead, by the later changes in the node's file.
+    pub later: HashMap<NodeId, Address>,
     pub frame_bytes_max: usize,
 }
 
@@ -34,9 +37,25 @@ impl Directory {
             lineage: Lineage::of(roster),
             tls: Tls::new(roster, &config.keys)?,
             addresses: addresses.collect::<Result<_>>()?,
+            later: later_addresses(roster, &config.last_signed),
             frame_bytes_max: Message::bytes_max(roster),
         })
     }
+}
+
+/// A member that has moved has its new address, and one that is retired that of an added site, the newest first.
+fn later_addresses(roster: &Roster, last: &Roster) -> HashMap<NodeId, Address> {
+    if !last.descends_from(roster) {
+        return HashMap::new();
+    }
+    let address = |roster: &Roster, id| roster.listing().members[usize::from(id)].address.clone();
+    let mut added = Vec::from_iter(last.voters().iter().filter(|id| roster.keys(*id).is_none()));
+    let later = roster.voters().iter().filter_map(|peer| {
+        let heir = last.keys(peer).map(|_| peer).or_else(|| added.pop())?;
+        let later = Some(address(last, heir)).filter(|it| *it != address(roster, peer))?;
+        Some((peer, later.parse().ok()?))
+    });
+    later.collect()
 }
 
 impl Transport {
@@ -67,6 +86,8 @@ impl Transport {
             link.forget_failures();
         }
         self.links.grow_to(new.slots());
+        self.ahead = Default::default();
+        self.greeter.0.lock().ahead = None;
         self.set_directory(directory);
         Ok(())
     }

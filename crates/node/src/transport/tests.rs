@@ -301,6 +301,7 @@ fn only_a_key_that_was_once_listed_is_shown_a_later_roster() {
 #[test]
 fn another_wire_version_is_named() {
     let hello = || hello::Hello {
+        ahead: None,
         is_bulk: true,
         cards: Some(Default::default()),
         lineage: Default::default(),

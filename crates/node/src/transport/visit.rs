@@ -7,10 +7,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use stillframe_core::crypto::encode;
 use stillframe_core::handover::Note;
-use stillframe_core::roster::SigningKey;
+use stillframe_core::lattice::Certificate;
+use stillframe_core::roster::{SignedChange, SigningKey, number_at};
 
 use super::hello::Hello;
-use super::{Fault, Sink, Stage, Transport, lineage};
+use super::{Fault, Sink, Stage, Transport, history, lineage};
 
 /// No message begins with this. The end that dialled may have sent some before it knew better.
 const MARK: u8 = 0xff;
@@ -22,7 +23,9 @@ const DISOWNED: &str = "this node's key is not in its roster";
 enum Word {
     Nothing,
     /// The recipient's roster has ended.
-    Proof(Box<Note>),
+    Proof(Vec<SignedChange>, Box<Certificate>),
+    /// Changes for which that has no room. The next visit carries on from them.
+    Part(Vec<SignedChange>),
     Outline(Vec<String>),
 }
 
@@ -46,11 +49,15 @@ impl Transport {
         let (directory, connection) = (&self.directory, &mut self.connections[key]);
         let is_listed = matches!(connection.stage, Stage::Proven(_));
         let word = if directory.lineage.agrees_with(&hello.lineage) {
-            let is_owed = self.tidings.in_force.iter().any(|(it, _)| it.has_ever_listed(visitor));
-            is_owed
-                .then(|| self.tidings.proof_for(hello.lineage.number))
-                .flatten()
-                .map(|proof| Word::Proof(proof.into()))
+            let theirs = hello.lineage.number;
+            let owed = self.tidings.in_force.as_ref();
+            let owed = owed.filter(|(it, _)| it.number() > theirs && it.has_ever_listed(visitor));
+            owed.map(|(roster, proof)| match history::part(roster, theirs, hello.ahead) {
+                part @ [.., last] if last.change.number < roster.number() => {
+                    Word::Part(part.into())
+                }
+                part => Word::Proof(part.into(), proof.clone().into()),
+            })
         } else {
             is_listed.then(|| Word::Outline(lineage::outline(&directory.roster)))
         };
@@ -83,10 +90,13 @@ impl Transport {
         };
         match connection.stream.take_frame(directory.frame_bytes_max, self.now, parse)?.flatten() {
             None => return Ok(()),
-            Some(Word::Proof(proof)) => {
-                if let Note::InForce { changes, proof } = *proof {
-                    sink.handle_note(Note::Shown(visit.visitor, changes, proof));
-                }
+            Some(Word::Proof(last, proof)) => {
+                let changes = self.ahead.lead_up_to(last, number_at(proof.ballot.round));
+                sink.handle_note(Note::Shown(visit.visitor, changes, *proof));
+            }
+            Some(Word::Part(part)) => {
+                self.ahead.take(&directory.roster, &part);
+                self.greeter.0.lock().ahead = self.ahead.digest();
             }
             Some(Word::Outline(theirs)) if visit.is_listed => {
                 visit.cause = lineage::difference(&directory.roster, &theirs);
