@@ -303,9 +303,8 @@ fn a_damaged_log_is_set_aside_for_good() {
 
 #[test]
 fn the_remains_of_a_log_are_given_until_something_else_is_saved() {
-    let (folder, mut bytes, _) = written(&[vec![vec![1; 50]], vec![vec![2; 50]]]);
-    let second = bytes.windows(50).position(|it| it == [2; 50]).unwrap();
-    bytes[second + 25] ^= 1;
+    let (folder, mut bytes, ends) = written(&[vec![vec![1; 50]], vec![vec![2; 50]]]);
+    bytes[after(ends[0])..].fill(0);
     fs::write(folder.path().join("log"), &bytes).unwrap();
     let remains = Found::Damage(vec![vec![1; 50]]);
     for is_new_log_lost in [false, true, false] {
