@@ -310,11 +310,11 @@ impl<P: Machine> Driver<P> {
     }
 }
 
-/// Datagrams watch their own path, and an open connection for bulk watches itself. Small messages
+/// Datagrams watch their own path, and a connection for bulk watches itself. Small messages
 /// cannot wait until a connection has timed out.
 fn note_unvouched(router: &mut Router, transport: &Transport, now: Time, parcel: &Parcel) {
     for &peer in &parcel.to {
-        if parcel.lane != Lane::Bulk || !transport.is_connected(peer, Lane::Bulk) {
+        if parcel.lane != Lane::Bulk || transport.cannot_connect(peer, Lane::Bulk) {
             router.handle_unvouched(now, peer, parcel.lane);
         }
     }

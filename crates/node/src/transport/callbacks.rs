@@ -1,11 +1,16 @@
 //! Dials peers at their request, and tells the router what it needs to know of dialling.
 
+use std::time::Duration;
+
 use stillframe_core::NodeId;
 use stillframe_core::message::Lane;
 
 use super::connect::CROSSING;
 use super::link::LinkId;
 use super::{Fault, Transport};
+
+/// The kernel answers a dial however busy its process is.
+const CONNECTS_WITHIN: Duration = Duration::from_millis(400);
 
 pub enum Dial {
     /// The peer has dialled this node.
@@ -35,8 +40,8 @@ impl Transport {
     pub(super) fn note_dialling(&mut self, id @ LinkId { peer, lane }: LinkId) {
         let (link, is_silent) = (&self.links[id], self.detours.silence.covers(peer));
         if !link.is_called && (lane == Lane::Bulk || !is_silent) {
-            let is_up =
-                !self.detours.silence.is_total(peer) || self.is_connected(peer, Lane::Control);
+            let is_up = !self.detours.silence.is_total(peer)
+                || self.links[LinkId { peer, lane: Lane::Control }].writer.is_some();
             self.dials.push(Dial::To { peer, lane, is_barred: link.failures > 0 && is_up });
         }
     }
@@ -45,7 +50,17 @@ impl Transport {
         std::mem::take(&mut self.dials)
     }
 
-    pub fn is_connected(&self, peer: NodeId, lane: Lane) -> bool {
-        self.links.peers().contains(&peer) && self.links[LinkId { peer, lane }].writer.is_some()
+    /// Whether the network seems to let no connection through. A slow handshake is no such sign: it
+    /// shows a busy peer, to which a relay would only bring more work.
+    pub fn cannot_connect(&self, peer: NodeId, lane: Lane) -> bool {
+        if !self.links.peers().contains(&peer) {
+            return false;
+        }
+        let link = &self.links[LinkId { peer, lane }];
+        let is_unanswered = link.dialled.is_some_and(|key| {
+            let connection = &self.connections[key];
+            !connection.stream.writable && self.now - connection.began > CONNECTS_WITHIN
+        });
+        link.writer.is_none() && (link.failures > 0 || is_unanswered)
     }
 }
