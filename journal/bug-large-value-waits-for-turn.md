@@ -9,6 +9,6 @@
 **Test.** `a_large_value_does_not_wait_for_its_turn_on_idle_links`: 4.9 s without the fix. In the tester's script the longest took 0.39 s.
 
 **Cost.** For some rounds after a quiet spell, large values take no turns. A second model tester found more on round trips of 60 ms: with twenty owners of 64 KiB, small updates take about 5 s, where they took up to 2
-and a third of the large ones timed out. That is open, as `large_values_stall_small_ones`.
+and a third of the large ones timed out. [Its fix](bug-turns-follow-unshared-measure.md) replaced this one.
 
 **Dropped.** An owner that asks for rounds still needs up to 48 of them, and makes the whole fleet write.

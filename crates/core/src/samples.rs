@@ -9,6 +9,12 @@ use crate::Time;
 /// this. That is less than the default timeout.
 pub(crate) const LAPSE_AFTER: Duration = Duration::from_secs(4);
 pub(crate) const SAMPLE_MAX: Duration = Duration::from_secs(2);
+/// A link is slow if even its quickest round trip takes this much longer than a quorum's do.
+pub(crate) const SLOW_BY: Duration = Duration::from_millis(50);
+
+pub(crate) fn is_slower(trip: Duration, other: Duration) -> bool {
+    trip >= other * 3 / 2 + SLOW_BY
+}
 
 /// The last few measurements of something that liars can stretch at most a third of.
 #[derive(Clone, Default)]

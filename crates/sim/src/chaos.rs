@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use stillframe_core::members::Members;
-use stillframe_core::{NodeId, Site, Tuning, VALUE_BYTES_MAX};
+use stillframe_core::{NodeId, Site, Time, Tuning, VALUE_BYTES_MAX};
 use stillframe_history::{Assumptions, Excuse, check};
 use stillframe_liars::{Choice, Kind, Liar, Plot, Seat};
 
@@ -18,6 +18,8 @@ use crate::{Fault, Hints, Setup, Violation, World, any_magnitude, any_ms, ms};
 
 /// How long the healed members have to finish an operation.
 pub const RECOVERY_MAX: Duration = Duration::from_secs(60);
+/// The clients' default. It is what they have without liars, once they have been in touch for as long.
+pub const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// All that a seed decides before the run begins.
 #[derive(Clone, Debug)]
@@ -173,6 +175,9 @@ impl Plan {
         world.clients.loads.fill(Load::default());
         world.serve(healed)?;
         world.check_history()?;
+        if self.lies.is_none() && !self.hostile_cutters && !self.asynchronous {
+            world.check_timeouts(healed, healed_at + TIMEOUT)?;
+        }
         let operations = world.clients.operations.iter().filter(|op| healed.contains(&op.pid));
         let waits =
             operations.filter_map(|op| op.answer.as_ref()?.at.checked_sub(op.start.max(healed_at)));
@@ -298,6 +303,17 @@ impl World {
         }
         self.check_statuses();
         self.watch.verdict()
+    }
+
+    /// Checks that no operation at `pids` has taken over [`TIMEOUT`], counted from `since` at the earliest.
+    pub fn check_timeouts(&self, pids: &[Pid], since: Time) -> Result<(), Violation> {
+        let all = self.clients.operations.iter().enumerate().filter(|it| pids.contains(&it.1.pid));
+        let waits = all.filter_map(|(request, op)| {
+            Some((op.answer.as_ref()?.at.checked_sub(op.start.max(since))?, request, op.node))
+        });
+        waits.max().filter(|(wait, ..)| *wait > TIMEOUT).map_or(Ok(()), |(wait, request, node)| {
+            Err(self.stall(&format!("request {request} at node {node} took {wait:.3?}")))
+        })
     }
 
     /// Checks all that clients have been told against P1 to P4.

@@ -1,8 +1,7 @@
 //! Open bugs that the simulator shows. Each test is expected to fail, and the README lists it.
 
 use clap::Parser;
-use stillframe_sim::chaos::Plan;
-use stillframe_sim::{measure, ms};
+use stillframe_sim::measure;
 
 #[derive(Parser)]
 struct Arguments {
@@ -16,16 +15,6 @@ fn longest_update(flags: &str) -> f64 {
     let report = measure::run(&options, None).unwrap();
     let row = report.lines().find(|line| line.starts_with(" update")).unwrap();
     row.split_whitespace().nth(5).unwrap().parse().unwrap()
-}
-
-#[test]
-#[should_panic(expected = "after the healing")]
-fn some_seeds_stall_with_no_liar() {
-    for seed in [1711, 756, 1571, 261] {
-        let plan = Plan { lies: None, ..Plan::new(seed, None) };
-        let waited = plan.run(None).unwrap().longest_wait;
-        assert!(waited < ms(10_000), "seed {seed} waited {waited:?} after the healing");
-    }
 }
 
 #[test]

@@ -29,6 +29,15 @@ fn the_quick_set_passes() {
     run(0..600, |_| {});
 }
 
+/// Each of these once waited over 5 s after the healing.
+#[test]
+fn no_operation_stalls_without_liars() {
+    [1711, 330, 756, 1571, 261, 10524, 13310].into_par_iter().for_each(|seed| {
+        let waited = passes(&Plan { lies: None, ..Plan::new(seed, None) }).longest_wait;
+        assert!(waited < ms(10_000), "seed {seed} waited {waited:?} after the healing");
+    });
+}
+
 #[test]
 fn larger_clusters_pass() {
     let sizes = [(1, 25), (2, 31), (3, 40), (4, 100)];

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use clap::Parser;
+use rayon::prelude::*;
 use stillframe_core::grid::Grid;
 use stillframe_core::members::Members;
 use stillframe_core::{Message, NodeId};
@@ -134,17 +135,7 @@ fn sixteen_members_on_full_links_finish_their_updates() {
 
 #[test]
 fn a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips() {
-    assert_few_slow_round_trips(0..4);
-}
-
-#[test]
-#[should_panic(expected = "at member")]
-fn known_issue_a_quorum_that_needs_slow_members_stalls_on_some_seeds() {
-    assert_few_slow_round_trips(4..24);
-}
-
-fn assert_few_slow_round_trips(seeds: std::ops::Range<u64>) {
-    for seed in seeds {
+    (0..24).into_par_iter().for_each(|seed| {
         let (mut world, pids) = with_a_slow_third(seed);
         let paused = &pids[5..10];
         paused.iter().for_each(|pid| world.set_paused(*pid, true));
@@ -157,7 +148,7 @@ fn assert_few_slow_round_trips(seeds: std::ops::Range<u64>) {
             assert!(wait < SLOW_ROUND_TRIP * trips, "seed {seed}: {wait:?} at member {}", op.pid);
         }
         world.check_history().unwrap();
-    }
+    });
 }
 
 /// They might as well be liars. Every wait of a node follows the round trip that it has found.

@@ -179,6 +179,44 @@ fn a_large_value_does_not_wait_for_its_turn_on_idle_links() {
     });
 }
 
+/// Rounds are five times as long here as turns are worked out for.
+#[test]
+fn large_values_on_long_round_trips_hold_up_neither_themselves_nor_small_ones() {
+    assert_quick(|seed| {
+        let mut fleet = Fleet::new(40, seed);
+        fleet.0.network.lag.fill(ms(15));
+        (0..40).for_each(|pid| fleet.0.set_link_rate(pid, Some(20_000_000)));
+        fleet.load(20..40, 10.0, 100);
+        fleet.wait(TIMEOUT);
+        let first = fleet.0.clients.operations.len();
+        for step in 0..40 {
+            fleet.ask(step % 20, 64 << 10);
+            fleet.wait(ms(250));
+        }
+        fleet.load(20..40, 0.0, 100);
+        assert!(fleet.0.run_until(ms(60_000), |it| it.clients.pending().count() == 0).unwrap());
+        let operations = fleet.0.clients.operations[first..].iter();
+        operations.map(|op| op.answer.as_ref().unwrap().at - op.start).max().unwrap()
+    });
+}
+
+#[test]
+fn an_owner_that_is_cut_off_from_a_standing_cutter_is_not_left_out() {
+    assert_quick(|seed| {
+        let mut setup = Setup { seed, ..Setup::new(7) };
+        setup.tuning.cutter_rounds = u64::MAX;
+        let mut fleet = Fleet(World::new(setup));
+        fleet.0.network.lag.fill(ms(15));
+        fleet.0.start_all();
+        fleet.load(0..7, 10.0, 100);
+        fleet.wait(ms(3000));
+        let cutter = fleet.0.status(0).unwrap().lead;
+        let (owner, to) = ((cutter + 1) % 7, [cutter].into_iter().collect());
+        fleet.0.cut(Cut { from: [owner].into_iter().collect(), to, holds: false });
+        (0..3).map(|_| fleet.save([owner.into()], 100)).max().unwrap()
+    });
+}
+
 #[test]
 fn a_lost_quorum_shows_in_time_although_the_last_pongs_were_late() {
     let mut fleet = Fleet::new(4, 0);

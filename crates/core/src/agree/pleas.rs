@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::{Filled, Held};
 
-use super::Stock;
+use super::{Recaps, Stock};
 use crate::base::{Base, Chore};
 use crate::lattice::{Cut, LIVE_ROUNDS, Published, Round, may_cut};
 use crate::spread::may_spread;
@@ -17,6 +17,7 @@ use crate::{Message, NodeId};
 
 /// A plea counts only once it is this old, so a liar that pleads with only some voters seldom costs a cut.
 const PLEA_ROUNDS_MIN: Round = 16;
+const PASSED_ON_BY: usize = 4;
 
 struct Plea {
     /// What this node insists on, and since which round.
@@ -71,11 +72,24 @@ impl Pleas {
     }
 
     /// The snapshot has risen.
-    pub fn forget_covered(&mut self, base: &Base) {
+    pub fn note_snapshot(&mut self, base: &mut Base) {
         let (view, round) = (&base.kernel.snapshot().view, base.round());
         self.pleaded.retain(|slot, Plea { first, .. }| {
             first.entry().seq > view.seq(*slot) && may_cut(first.entry().seq, round)
         });
+        self.pass_on(base);
+    }
+
+    /// An owner may be cut off from a cutter that the rest can reach. So in each round a few voters
+    /// send it one of the pleas that have long been left out.
+    fn pass_on(&self, base: &mut Base) {
+        let old = self.pleaded.values().filter(|it| it.since + LIVE_ROUNDS <= base.round());
+        let (old, voters) = (Vec::from_iter(old), base.cx.roster.voters().len());
+        if !old.is_empty() && base.cx.below(voters) < PASSED_ON_BY {
+            let plea = old[base.cx.below(old.len())].highest.published();
+            let cutter = Recaps::stand_in_at(base, 0);
+            base.cx.send_all(Vec::from_iter(cutter), Message::Plea(Box::new(plea)));
+        }
     }
 
     /// The plea of the slot whose run `round` is in.

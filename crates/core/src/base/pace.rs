@@ -23,6 +23,8 @@ pub(crate) struct Pace {
     /// From a cut's arrival to its seal's, and from a vote to its certificate.
     pub to_seal: Samples<9>,
     pub to_certify: Samples<9>,
+    /// The round trip of the slowest member that a quorum needs, if some say that they are slow.
+    pub needed_trip: Duration,
     /// How long values queue for full links.
     pub queueing: Duration,
     /// Until when this node's last entry may be queuing, unless a quorum says sooner that it has it.
@@ -40,6 +42,7 @@ impl Pace {
             sync: Samples::default(),
             to_seal: Samples::default(),
             to_certify: Samples::default(),
+            needed_trip: Duration::ZERO,
             queueing: Duration::ZERO,
             queued_until: Time::ZERO,
             round_at: cx.now,
@@ -72,7 +75,7 @@ impl Pace {
         } else {
             self.usual(&self.to_certify)
         };
-        measured.max(self.trips.far)
+        measured.max(self.trips.far).max(self.needed_trip)
     }
 
     /// The first round or two may have met a fault, and no further sample comes while a round lasts.

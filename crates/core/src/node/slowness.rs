@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::base::Base;
+use crate::samples::{SLOW_BY, is_slower};
 use crate::{Message, NodeId, Time};
 
-/// A link is slow if even its quickest round trip takes this much longer than a quorum's do.
-const SLOW_BY: Duration = Duration::from_millis(50);
 const SAID_FOR: Duration = Duration::from_secs(60);
+/// A liar's word counts once correct members are absent too.
+const NEEDED_TRIP_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Slowness {
@@ -19,10 +20,6 @@ pub(super) struct Slowness {
     is_counted: bool,
     /// What this node last said, and when.
     own: Option<(Duration, Time)>,
-}
-
-fn is_slower(trip: Duration, other: Duration) -> bool {
-    trip >= other * 3 / 2 + SLOW_BY
 }
 
 impl Slowness {
@@ -46,6 +43,14 @@ impl Slowness {
         if !std::mem::replace(&mut self.is_counted, true) {
             self.count(base);
         }
+        // It would take several rounds to measure this, and stand-ins would split the votes meanwhile.
+        let peers = &base.peers;
+        let spare = base.cx.roster.voters().len() - base.cx.roster.quorum();
+        let present = peers.slow.iter().filter(|id| !peers.absent.contains(*id));
+        let mut trips = Vec::from_iter(present.map(|id| self.said[&id].0));
+        trips.sort_unstable();
+        let needed = trips.into_iter().nth_back(spare.saturating_sub(peers.absent.len()));
+        base.pace.needed_trip = needed.unwrap_or_default().min(NEEDED_TRIP_MAX);
     }
 
     /// What a quorum cannot do without is the fleet's own pace.

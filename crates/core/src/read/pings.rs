@@ -8,22 +8,32 @@ use rand_chacha::rand_core::Rng;
 use super::RoundTrips;
 use crate::context::Context;
 use crate::message::Read;
-use crate::samples::Samples;
+use crate::samples::{SAMPLE_MAX, Samples, is_slower};
 use crate::{NodeId, Time};
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// Until there are enough samples, and after a round trip that is unlike them, so many times as often.
 const HASTE: u32 = 16;
 const OPEN_MAX: usize = 32;
+const LAST_MAX: usize = 8;
+const CHECK_AFTER: usize = 3;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Near,
+    Far,
+    /// To a peer that was quick, since only that tells a slow link of this node's from a run of slow peers.
+    Check,
+}
 
 #[derive(Default)]
 pub(super) struct Pings {
     far: Samples<15>,
     near: Samples<7>,
     /// Of either kind. They are few, so that a link which turns slow soon shows it.
-    last: Samples<8>,
-    /// Each ping's number, peer and time, and whether it went to the row.
-    open: VecDeque<(u64, NodeId, Time, bool)>,
+    last: VecDeque<(Duration, NodeId)>,
+    /// Each ping's number, peer and time.
+    open: VecDeque<(u64, NodeId, Time, Kind)>,
     sent: u32,
     ping_at: Time,
 }
@@ -34,7 +44,7 @@ impl Pings {
         let far = if self.far.is_empty() { near } else { far };
         // A few slow row mates must not make this node wait as if it were slow itself.
         let near = if near > far * 2 { self.near.least().min(far) } else { near };
-        let least = self.last.least();
+        let least = self.last.iter().map(|(trip, _)| *trip).min().unwrap_or_default();
         RoundTrips { far, near, least: if self.far.is_full() { least } else { Duration::ZERO } }
     }
 
@@ -55,19 +65,37 @@ impl Pings {
             false => others,
         };
         let Some(peer) = cx.pick(&among) else { return self.ping_at = cx.now + PING_EVERY };
+        self.ping(cx, peer, if is_near { Kind::Near } else { Kind::Far });
+    }
+
+    fn ping(&mut self, cx: &mut Context, peer: NodeId, kind: Kind) {
         // Random, so that no pong can be sent ahead of its ping.
         let number = cx.rng.next_u64();
         self.open.truncate(OPEN_MAX - 1);
-        self.open.push_front((number, peer, cx.now, is_near));
+        self.open.push_front((number, peer, cx.now, kind));
         cx.send(peer, Read::Ping(number));
     }
 
-    pub fn handle_pong(&mut self, cx: &Context, from: NodeId, number: u64) {
+    /// The last quick one, after a run of slow pongs. If this link has turned slow, that shows it sooner too.
+    fn peer_to_check(&self) -> Option<NodeId> {
+        let least = self.trips().least;
+        let at = self.last.iter().position(|(trip, _)| !is_slower(*trip, least))?;
+        (at >= CHECK_AFTER).then_some(self.last[at].1)
+    }
+
+    pub fn handle_pong(&mut self, cx: &mut Context, from: NodeId, number: u64) {
         let at = self.open.iter().position(|(sent, to, ..)| (*sent, *to) == (number, from));
-        let Some((.., sent_at, is_near)) = at.and_then(|at| self.open.remove(at)) else { return };
+        let Some((.., sent_at, kind)) = at.and_then(|at| self.open.remove(at)) else { return };
         let (sample, usual) = (cx.now.saturating_sub(sent_at), self.trips().far);
-        self.last.add(sample);
-        if is_near {
+        self.last.truncate(LAST_MAX - 1);
+        self.last.push_front((sample.min(SAMPLE_MAX), from));
+        if kind == Kind::Check {
+            return;
+        }
+        if let Some(peer) = self.peer_to_check().filter(|id| cx.roster.voters().contains(*id)) {
+            self.ping(cx, peer, Kind::Check);
+        }
+        if kind == Kind::Near {
             return self.near.add(sample);
         }
         self.far.add(sample);

@@ -277,8 +277,12 @@ impl Scanner {
             is_troubled && self.spare.try_spend(cx.now, SPARE_POLL_EVERY, SPARE_SAVED / 2);
         let (at, blocks) = (self.polls.len() - 1, 0..cx.grid.blocks());
         self.ask(cx, (rota, trips), at, blocks, 1 + usize::from(is_doubled));
-        // In a small fleet on slow links, so is asking the voters.
-        if is_troubled && direct_cost(cx) <= self.polls[at].late(cx, trips) {
+        // In a small fleet on slow links, so is asking the voters. A block may have no fit hub at all.
+        let lacks_hubs =
+            |block| cx.grid.block_members(block).iter().all(|id| rota.excused.contains(*id));
+        if direct_cost(cx) <= self.polls[at].late(cx, trips)
+            && (is_troubled || (0..cx.grid.blocks()).any(lacks_hubs))
+        {
             self.ask_directly(cx);
         }
         if is_census {

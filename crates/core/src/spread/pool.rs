@@ -8,10 +8,12 @@ use std::time::Duration;
 use stillframe_kernel::Held;
 
 use super::delta::Packer;
+use super::turns::LARGE_BYTES_MIN;
 use crate::base::Base;
 use crate::context::Budget;
 use crate::crypto::Digest;
 use crate::lattice::{Entry, Equivocation, Published, Round, Seq, may_cut};
+use crate::members::Members;
 use crate::message::{Proof, Pushed};
 use crate::{NodeId, Time, VALUE_BYTES_MAX};
 
@@ -19,10 +21,15 @@ use crate::{NodeId, Time, VALUE_BYTES_MAX};
 const ENTRIES_PER_SLOT_MAX: usize = 12;
 const BYTES_PER_SLOT_MAX: usize = 4 * VALUE_BYTES_MAX;
 const UNPACKING_SAVED: Duration = Duration::from_secs(1);
+/// A connection that has been quiet takes four round trips for the largest value.
+const RIPE_AFTER_TRIPS: u32 = 6;
+const RIPE_AFTER_MAX: Duration = Duration::from_secs(1);
 
 struct Item {
     held: Arc<Held>,
     arrived_at: Time,
+    /// Whether it has had the time to spread that a cut must give it.
+    is_ripe: bool,
     /// Who is to blame if it is forged. No one is for a difference, which may have met another base.
     sender: Option<NodeId>,
 }
@@ -38,6 +45,8 @@ pub(crate) struct Pool {
     /// Rises with every change, so that others need look only then.
     pub changes: u64,
     pub arrived_at: Time,
+    /// The slots that may have items which are not ripe.
+    unripe: Members,
 }
 
 /// Drops the oldest of a slot's items until the rest fit its place.
@@ -51,9 +60,9 @@ fn trim<T>(base: &Base, items: &mut Vec<T>, bytes: impl Fn(&T) -> usize) {
 
 impl Pool {
     pub fn new(slots: usize) -> Self {
-        let (parked, packer, unpacked) = Default::default();
+        let (parked, packer, unpacked, unripe) = Default::default();
         let slots = (0..slots).map(|_| Vec::new()).collect();
-        Self { slots, parked, packer, unpacked, changes: 0, arrived_at: Time::ZERO }
+        Self { slots, parked, packer, unpacked, changes: 0, arrived_at: Time::ZERO, unripe }
     }
 
     /// With no digest, any entry at this slot and seq will do.
@@ -70,8 +79,9 @@ impl Pool {
 
     /// The same, among those that had arrived by `at`.
     pub fn newest_by(&self, slot: NodeId, round: Round, at: Time) -> Option<&Arc<Held>> {
-        let items = self.slots[usize::from(slot)].iter().filter(|item| item.arrived_at <= at);
-        let held = items.map(|item| &item.held);
+        let items = self.slots[usize::from(slot)].iter();
+        let held =
+            items.filter(|item| item.is_ripe && item.arrived_at <= at).map(|item| &item.held);
         held.filter(|held| may_cut(held.entry().seq, round) && held.verdict() != Some(false))
             .max_by_key(|held| held.entry().seq)
     }
@@ -150,7 +160,9 @@ impl Pool {
             return None;
         }
         let items = &mut self.slots[usize::from(slot)];
-        items.push(Item { held: held.clone(), arrived_at: base.cx.now, sender });
+        let is_ripe = held.value().len() <= LARGE_BYTES_MIN || base.cx.grid.is_flat();
+        items.push(Item { held: held.clone(), arrived_at: base.cx.now, is_ripe, sender });
+        self.unripe.extend((!is_ripe).then_some(slot));
         trim(base, items, |item| item.held.value().len());
         (self.changes, self.arrived_at) = (self.changes + 1, base.cx.now);
         Some(held)
@@ -167,6 +179,19 @@ impl Pool {
             self.drop_forged(base, slot);
         } else if other.is_signed(&base.cx.roster) && own.entry().digest != digest {
             base.peers.convict(Proof::Equivocation(Equivocation(*own.signed(), *other.signed())));
+        }
+    }
+
+    /// A large value reaches the voters at very different times. Cut at once, it would have most of them
+    /// fetch what is on its way, while the round waits.
+    pub fn ripen(&mut self, base: &mut Base) {
+        let takes = (base.pace.trips.far * RIPE_AFTER_TRIPS).min(RIPE_AFTER_MAX);
+        for slot in std::mem::take(&mut self.unripe).iter() {
+            for item in self.slots[usize::from(slot)].iter_mut().filter(|item| !item.is_ripe) {
+                item.is_ripe = base.cx.is_due(item.arrived_at + takes);
+                self.changes += u64::from(item.is_ripe);
+                self.unripe.extend((!item.is_ripe).then_some(slot));
+            }
         }
     }
 

@@ -121,6 +121,7 @@ impl Relay {
 
     pub fn advance(&mut self, base: &mut Base, pool: &mut Pool, wave: &Wave) {
         self.outbox.advance(&mut base.cx);
+        pool.ripen(base);
         let (round, view) = (base.round(), &base.kernel.snapshot().view);
         self.pending.retain(|slot, (pushed, _)| {
             let relayed = self.relayed.get(slot).map_or(0, |(seq, ..)| *seq);

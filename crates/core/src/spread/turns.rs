@@ -1,6 +1,8 @@
 //! Owners of unusually large values take turns, so that they slow each other and not the rest.
 //!
-//! Turns follow from the certified view alone, so relays can hold a lying owner to them.
+//! Turns follow from the certified view and the pace of the rounds, so relays can hold a lying owner to them.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -10,27 +12,31 @@ use crate::NodeId;
 use crate::base::Base;
 use crate::lattice::{Round, Seq, round_of};
 
-const LARGE_BYTES_MIN: usize = 16 << 10;
+pub(super) const LARGE_BYTES_MIN: usize = 16 << 10;
 /// Large values get about one part in this many of each wave.
 const LARGE_SHARE_INVERSE: usize = 8;
 const BUSY_WITHIN_ROUNDS: Round = 64;
 
 /// Whether this node may sign a value of this size now.
 pub(crate) fn is_own_turn(base: &mut Base, wave: &Wave, bytes: usize) -> bool {
-    // When rounds have stopped, or come only now and then, there is no one to wait for.
-    let span = base.pace.patience() * 4 / 3;
-    is_turn(base, base.cx.me, base.round(), bytes)
-        || wave.idle() > span
-        || base.cx.is_due(wave.starts_at + span)
+    // When rounds have stopped, there is no one to wait for.
+    is_turn(base, base.cx.me, (base.round(), wave.round_time()), bytes)
+        || base.cx.is_due(wave.starts_at + base.pace.patience() * 4 / 3)
 }
 
+/// It errs on the owner's side: an entry that only some relays pass on is one that the rest must fetch.
 /// An owner that is refused in error pleads.
 pub(crate) fn may_spread(base: &Base, wave: &Wave, slot: NodeId, seq: Seq, bytes: usize) -> bool {
-    let idle = wave.idle().max(base.cx.now.saturating_sub(wave.starts_at));
-    is_turn(base, slot, round_of(seq), bytes) || idle > base.pace.patience()
+    is_turn(base, slot, (round_of(seq), wave.round_time() * 3 / 2), bytes)
+        || base.cx.now > wave.starts_at + base.pace.patience()
 }
 
-fn is_turn(base: &Base, slot: NodeId, round: Round, bytes: usize) -> bool {
+fn is_turn(
+    base: &Base,
+    slot: NodeId,
+    (round, round_time): (Round, Duration),
+    bytes: usize,
+) -> bool {
     if bytes <= LARGE_BYTES_MIN {
         return true;
     }
@@ -53,5 +59,9 @@ fn is_turn(base: &Base, slot: NodeId, round: Round, bytes: usize) -> bool {
     let cycle = (cost.div_duration_f64(period).ceil() as u64).clamp(1, BUSY_WITHIN_ROUNDS * 3 / 4);
     // A stride spreads evenly spaced slots over the cycle.
     let phase = (u64::from(slot).wrapping_mul(0x9e37_79b9) as u32 as u64 * cycle) >> u32::BITS;
+    // Slow rounds must not make a cycle last longer. As a power of two, one has every turn of a longer one.
+    let shorter = (cost.div_duration_f64(round_time) as u64).clamp(1, cycle);
     round % cycle == phase
+        || (round_time > period * 2
+            && (round + u64::from(slot)).is_multiple_of(1 << shorter.ilog2()))
 }

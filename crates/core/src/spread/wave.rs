@@ -16,6 +16,8 @@ use crate::{Snapshot, Time};
 const AWAITED_FOR_ROUNDS: Round = 3;
 /// Values that arrive this long after their wave began have queued.
 const QUEUED_AFTER: Duration = Duration::from_secs(1);
+/// A quiet spell counts as a round of this length.
+const ROUND_TIME_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Wave {
@@ -28,8 +30,9 @@ pub(crate) struct Wave {
     next_at: Option<Time>,
     /// The periods of the last few waves, newest first.
     periods: [Duration; 4],
-    /// How long the last sixteen or so waves went without an entry after their start.
-    idle: Duration,
+    /// When the last round ended, and how far apart the last few did. That is much the same at every node.
+    ended_at: Time,
+    round_time: Duration,
     /// Until when the links count as full.
     full_until: Time,
     /// Owners that have lately been in time for their round's cut.
@@ -53,8 +56,8 @@ impl Wave {
         self.periods.into_iter().max().unwrap_or_default()
     }
 
-    pub fn idle(&self) -> Duration {
-        self.idle
+    pub fn round_time(&self) -> Duration {
+        self.round_time
     }
 
     /// Values have arrived.
@@ -120,8 +123,9 @@ impl Wave {
             changed().count(),
             if new.round() == old.round() + 1 { bytes } else { 0 },
         );
-        let gap = self.first_entry_at.unwrap_or_default().saturating_sub(self.starts_at);
-        self.idle = self.idle * 15 / 16 + gap.min(base.pace.patience() / 2);
+        let took = now.saturating_sub(std::mem::replace(&mut self.ended_at, now));
+        let took = took.div_f64((new.round() - old.round()) as f64).min(ROUND_TIME_MAX);
+        self.round_time = (self.round_time * 3 + took) / 4;
         self.periods.rotate_right(1);
         self.periods[0] = period;
         let wanted = self.next_at.take().unwrap_or(self.starts_at + period);

@@ -1,18 +1,19 @@
 //! Scans stay quick among lying hubs and cutters. Times are simulated, so runs repeat exactly.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use stillframe_core::crypto::Work;
+use stillframe_core::grid::Grid;
 use stillframe_core::members::Members;
 use stillframe_core::message::Read;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::network::Geography;
 use stillframe_sim::process::Parcel;
-use stillframe_sim::{Setup, ms};
+use stillframe_sim::{Setup, Verdict, ms};
 
 use crate::fleet::{Fleet, MEMBERS, X, count, cuts, views_wanted};
 
@@ -277,6 +278,47 @@ fn a_scanner_that_a_third_of_the_hubs_ignore_finds_others() {
     let log = fleet.watch(1000);
     assert!(count(&log, Some(X), "Poll") > 0);
     assert_eq!((direct.get(), count(&log, Some(X), "Plea")), (0, 0));
+    fleet.finish();
+}
+
+#[test]
+fn polls_go_through_other_hubs_when_every_first_one_drops_them() {
+    let (mut fleet, mut asked) = (Fleet::busy(), BTreeSet::new());
+    let grid = Grid::new(&fleet.world.roster, &fleet.world.setup.tuning);
+    fleet.world.filter(move |parcel, to| match &parcel.message {
+        Message::Read(Read::Poll(it)) if asked.insert((it.request.nonce.0, grid.block_of(to))) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    fleet.watch(3000);
+    let log = fleet.watch(1000);
+    assert!(count(&log, None, "Report") > 4 * MEMBERS);
+    assert_eq!(count(&log, None, "Plea"), 0);
+    fleet.finish();
+}
+
+#[test]
+fn a_scanner_that_its_first_hubs_ignore_finds_others() {
+    let (mut fleet, mut deaf) = (Fleet::busy(), BTreeMap::<usize, Members>::new());
+    let grid = Grid::new(&fleet.world.roster, &fleet.world.setup.tuning);
+    fleet.world.filter(move |parcel, to| {
+        let is_asked = parcel.from == X && is_poll(&parcel.message);
+        let deaf = deaf.entry(grid.block_of(to)).or_default();
+        deaf.extend((is_asked && deaf.len() < 4).then_some(to));
+        if is_asked && deaf.contains(to) { Verdict::Drop } else { Verdict::Pass }
+    });
+    fleet.watch(3000);
+    let log = fleet.watch(1000);
+    // As a hub it asks its own block, for others too.
+    let polls = log.iter().filter(|it| it.from == X).filter_map(|it| match &it.message {
+        Message::Read(Read::Question { scanners, .. }) => scanners.iter().find(|(id, _)| *id == X),
+        _ => None,
+    });
+    let nonces = Vec::from_iter(polls.map(|(_, nonce)| nonce.0));
+    assert_eq!(BTreeSet::from_iter(&nonces).len(), nonces.len(), "it asked the voters itself");
+    assert!(count(&log, Some(X), "Poll") > 0);
+    assert_eq!(count(&log, Some(X), "Plea"), 0);
     fleet.finish();
 }
 
