@@ -28,6 +28,9 @@ pub struct Args {
     set: Vec<String>,
     #[command(flatten)]
     log: logging::Options,
+    /// Only check that node.toml can be read, and exit
+    #[arg(long)]
+    check_settings: bool,
     /// Die with this parent process, however it ends
     #[arg(long, hide = true)]
     parent: Option<u32>,
@@ -49,6 +52,9 @@ pub fn run(args: &Args) -> ExitCode {
 }
 
 fn serve(args: &Args) -> Result<()> {
+    if args.check_settings {
+        return Folder(args.dir.clone()).read_settings(&args.set).map(drop);
+    }
     if let Some(parent) = args.parent {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(std::os::unix::process::parent_id() == parent, "the parent process has ended");

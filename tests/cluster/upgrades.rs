@@ -98,3 +98,18 @@ async fn a_site_switches_once_its_clock_shows_the_time_however_that_is_set() {
     until("the site restarts", async || restart.exists()).await;
     assert!(folder.join("program.previous").is_symlink());
 }
+
+#[test]
+fn a_site_does_not_pass_for_ready_with_bad_settings_or_a_dead_timer() {
+    let cluster = Cluster::init(1);
+    let folder = cluster.folder(0);
+    cluster.upgrade(0, &["stage", PROGRAM]).unwrap();
+    // As a reboot leaves it.
+    fs::write(folder.join("program.armed"), "90000").unwrap();
+    let said = cluster.upgrade(0, &["arm", "99"]).unwrap_err();
+    assert!(said.contains("has passed") && !said.contains("stays armed"), "{said}");
+
+    fs::write(folder.join("node.toml"), "[api]\nlisen = 1\n").unwrap();
+    assert_says(cluster.upgrade(0, &["stage", PROGRAM]).unwrap_err(), "lisen");
+    assert!(!folder.join("program.next").exists());
+}
