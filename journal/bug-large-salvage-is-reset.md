@@ -6,4 +6,4 @@
 
 **Fix.** The start of an answer is cut into chunks like the rest.
 
-**Test.** `a_long_preamble_goes_out_in_chunks`, and the tester's script: 0 of 5 salvages failed. **Cost:** none.
+**Test.** `a_long_preamble_goes_out_in_chunks`, `a_large_salvage_arrives_whole_though_a_scan_has_encoded_its_view`, and the tester's script: 0 of 5 salvages failed. **Cost:** none.

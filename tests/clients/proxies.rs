@@ -123,3 +123,20 @@ async fn an_update_that_a_closing_connection_took_is_not_sent_again() {
     });
     assert!(matches!(client.update("value").await, Err(Error::OutcomeUnknown(_))));
 }
+
+#[tokio::test]
+async fn a_salvage_may_outlast_the_timeout_while_it_keeps_coming() {
+    let (listener, client) = proxy().await;
+    let serve = async {
+        let mut connection = Connection::accept(&listener).await;
+        let stream = connection.request().await.0;
+        connection.write(HEADERS, END_HEADERS, stream, &[0x88]).await;
+        for left in (0..55).rev() {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            connection.write(DATA, if left == 0 { END_STREAM } else { 0 }, stream, b"x").await;
+        }
+        connection
+    };
+    let client = client.with_timeout(std::time::Duration::from_secs(5));
+    assert_eq!(tokio::join!(client.salvage(), serve).0.unwrap().len(), 55);
+}

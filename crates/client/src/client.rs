@@ -158,8 +158,12 @@ impl Client {
     }
 
     /// The newest view that the node holds, however old, with its proof and as the node encoded it.
+    /// It can be as large as the log, so the timeout is for each pause in it.
     pub async fn salvage(&self) -> Result<Bytes, Error> {
-        self.call(Method::GET, "/v1/roster/salvage", self.format.media_type(), Payload::NONE).await
+        let (accept, deadline) = (self.format.media_type(), || Instant::now() + self.timeout);
+        let target = "/v1/roster/salvage";
+        let body = self.open(Method::GET, target, accept, Payload::NONE, deadline()).await?;
+        self.read_while(body, deadline).await
     }
 
     /// Whether the node answers, has caught up, and has lately heard from a quorum.
@@ -281,17 +285,23 @@ impl Client {
         Err(Error::Refused { status: head.status.as_u16(), code: error, message })
     }
 
+    async fn read(&self, body: Incoming, deadline: Instant) -> Result<Bytes, Error> {
+        self.read_while(body, || deadline).await
+    }
+
     /// Copies each frame as it comes, while it is in the cache and so that its buffer is reused.
-    async fn read(&self, mut body: Incoming, deadline: Instant) -> Result<Bytes, Error> {
+    /// `deadline` gives that of the next.
+    async fn read_while(
+        &self,
+        mut body: Incoming,
+        deadline: impl Fn() -> Instant,
+    ) -> Result<Bytes, Error> {
         let expected = body.size_hint().lower().min(PREALLOCATED_BYTES_MAX);
         let mut whole = Vec::with_capacity(expected as usize);
-        let read = async {
-            while let Some(frame) = body.frame().await {
-                whole.extend_from_slice(&frame?.into_data().unwrap_or_default());
-            }
-            Ok::<_, hyper::Error>(whole.into())
-        };
-        let read = timeout_at(deadline, read).await;
-        read.map_err(|_| self.transport.timed_out())?.map_err(Error::broken)
+        let timed_out = |_| self.transport.timed_out();
+        while let Some(frame) = timeout_at(deadline(), body.frame()).await.map_err(timed_out)? {
+            whole.extend_from_slice(&frame.map_err(Error::broken)?.into_data().unwrap_or_default());
+        }
+        Ok(whole.into())
     }
 }

@@ -6,6 +6,7 @@ mod fixture;
 mod marks;
 mod operations;
 mod refusals;
+mod salvages;
 mod snapshots;
 mod stuck;
 mod tickets;
