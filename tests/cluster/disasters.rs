@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use stillframe_config::read_roster_and_fate;
+use stillframe_node::store::format::recover;
 
 use crate::common::{Cluster, until};
 use crate::rosters::assert_says;
@@ -82,6 +83,10 @@ async fn a_fleet_that_lost_too_many_disks_restarts_from_the_newest_view() {
     // Node 0 has run throughout, and follows by itself.
     cluster.start_all().await;
     assert_eq!(cluster.scan(1).await, ["zero", "", "two", "three"]);
+    let kept = cluster.folder(0).join("data/log.before-restart");
+    until("node 0 has kept its old log", async || kept.exists()).await;
+    let records = recover(&fs::read(kept).unwrap()).unwrap().records.concat();
+    assert!(records.windows(4).any(|it| it == b"zero"));
     assert!(cluster.client(0).update("again").await.unwrap().seq > seq);
 
     let proof = cluster.folder(3).join("roster.proof");

@@ -10,7 +10,7 @@ use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::lattice::Equivocation;
 use stillframe_core::message::Lane;
 use stillframe_core::nat::{Errand, Nat, Router, margin};
-use stillframe_core::roster::SigningKey;
+use stillframe_core::roster::{Edit, SigningKey};
 use stillframe_core::{Machine, Message, NodeId, Output, Roster, Time};
 
 use crate::allowance::Allowances;
@@ -292,6 +292,11 @@ impl<P: Machine> Driver<P> {
             return Ok(());
         }
         let listed = self.config.roster.number();
+        let mut edits =
+            roster.changes().iter().skip(listed as usize).flat_map(|it| &it.change.edits);
+        if edits.any(|edit| matches!(edit, Edit::Restart { .. })) {
+            self.store.keep_before_restart();
+        }
         if number < listed {
             tracing::warn!(
                 "roster.toml ends at roster {listed}, but data/ is under roster {number}: if those \

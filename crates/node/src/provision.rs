@@ -95,7 +95,7 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
         Ok(_) if Usage::of(folder, &config.keys).has_begun(roster)? => return Ok(false),
         Ok(record) => {
             match held {
-                Held::Whole(_) => _ = data.keep_copy("log.before-restart")?,
+                Held::Whole(_) => data.keep_before_restart()?,
                 Held::Damaged(..) => _ = data.set_aside()?,
                 Held::Nothing => {}
             }

@@ -138,6 +138,10 @@ impl Locked {
         remains(&bytes)
     }
 
+    pub fn keep_before_restart(&self) -> Result<()> {
+        self.keep_copy("log.before-restart").map(drop)
+    }
+
     /// Keeps a copy of the log beside it, unless there is one already, and returns its name.
     pub fn keep_copy(&self, name: &str) -> Result<String> {
         let copy = || {

@@ -92,6 +92,10 @@ impl Log {
         Ok(())
     }
 
+    pub(super) fn keep_before_restart(&self) -> Result<()> {
+        self.folder.keep_before_restart()
+    }
+
     /// Makes `records` durable as one group: after all earlier ones or, as a checkpoint, in their
     /// place. Returns the number of bytes written.
     pub fn commit(&mut self, checkpoint: bool, records: &[&[u8]]) -> Result<u64> {

@@ -27,6 +27,8 @@ struct Mailbox {
     /// Only the first can be a checkpoint. The core asks for one whenever its records have grown
     /// by a set amount, and that caps this queue even when the disk hangs.
     waiting: Vec<Write>,
+    /// Whether to copy the log before those are written.
+    is_restarted: bool,
     busy_since: Option<Instant>,
     /// The newest write that is durable, or why there will be no more.
     outcome: Option<Result<u64>>,
@@ -72,6 +74,11 @@ impl Store {
         mailbox.waiting.push(write);
     }
 
+    /// Keeps a copy of the log as it is before any later write, since the restart may lack some of it.
+    pub fn keep_before_restart(&self) {
+        self.0.mailbox.lock().is_restarted = true;
+    }
+
     pub fn flush(&self) {
         if !self.0.mailbox.lock().waiting.is_empty() {
             self.0.work.notify_one();
@@ -110,16 +117,19 @@ fn commit_all(
         let group = std::mem::take(&mut mailbox.waiting);
         let (Some(first), Some(last)) = (group.first(), group.last()) else { return };
         let start = *mailbox.busy_since.insert(Instant::now());
+        let is_restarted = std::mem::take(&mut mailbox.is_restarted);
         drop(mailbox);
 
         let records: Vec<_> = group.iter().map(|write| &write.record[..]).collect();
-        let outcome = log.commit(first.checkpoint, &records).and_then(|bytes| {
-            after_first.take().map_or(Ok(()), |run| run())?;
-            metrics.bytes_written.inc_by(bytes);
-            metrics.bytes_used.set(log.bytes() as i64);
-            metrics.sync_seconds.observe(start.elapsed().as_secs_f64());
-            Ok(last.number)
-        });
+        let kept = if is_restarted { log.keep_before_restart() } else { Ok(()) };
+        let outcome =
+            kept.and_then(|()| log.commit(first.checkpoint, &records)).and_then(|bytes| {
+                after_first.take().map_or(Ok(()), |run| run())?;
+                metrics.bytes_written.inc_by(bytes);
+                metrics.bytes_used.set(log.bytes() as i64);
+                metrics.sync_seconds.observe(start.elapsed().as_secs_f64());
+                Ok(last.number)
+            });
         let has_failed = outcome.is_err();
 
         let mut mailbox = shared.mailbox.lock();
