@@ -83,7 +83,13 @@ pub(crate) async fn submit(
         return Err(conflict(format!("another roster number {number} came into force first")));
     }
     let certificate = app.handle.in_force().map(|it| hex::encode(encode(&it)));
-    Ok(Json(Status { certificate, ..app.status().await? }))
+    // A 503 would say that the change has had no effect.
+    let status = app.status().await.map_err(|_| {
+        let message =
+            format!("Roster {number} is in force, but the node gave no status: submit again");
+        Failure::new(StatusCode::GATEWAY_TIMEOUT, "timeout", message)
+    })?;
+    Ok(Json(Status { certificate, ..status }))
 }
 
 /// Read the newest view that this node holds, however old, and all beyond it, as `stillframe roster salvage` does

@@ -33,10 +33,7 @@ pub async fn run(Args { file, connection }: &Args) -> Result<()> {
         let _turn = noted(signer.take_turn());
         let is_first_try = noted(note_submitted(&file.roster, &next, None));
         let outcome = client.submit_roster(encode(signed)).await;
-        // A node that stops may have taken it first.
-        if matches!(&outcome, Err(Error::Refused { status: 503, code, .. }) if code != "stopped")
-            && is_first_try
-        {
+        if is_first_try && matches!(outcome, Err(Error::Refused { status: 503, .. })) {
             noted(note_refused(&file.roster, &next));
         }
         let status = outcome?;
