@@ -14,7 +14,7 @@ DOCUMENTED_ERRORS = {
     400: {"bad_request"},
     403: {"forbidden"},
     408: {"request_timeout"},
-    409: {"fenced", "writer_forgotten"},
+    409: {"fenced", "stale_ticket", "writer_forgotten"},
     413: {"value_too_large"},
     503: {"overloaded", "stopped", "no_quorum", "empty_disk", "catching_up", "disk_hangs"},
     504: {"stopped", "no_quorum", "empty_disk", "catching_up", "disk_hangs", "timeout"},

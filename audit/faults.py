@@ -5,6 +5,7 @@ import random
 import resource
 import shutil
 import signal
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
@@ -34,6 +35,20 @@ def used_bytes(log: bytes) -> int:
     stamped = [at for at in range(512, len(log), 512) if log.startswith(salt[:8], at)]
     is_stamped = int.from_bytes(log[12:16], "little") > 2
     return len((log[: max(stamped, default=0) + 512] if is_stamped else log).rstrip(b"\0"))
+
+
+def written_offsets(log: bytes) -> list[int]:
+    """Where the header and the whole writes are, without the sectors' stamps.
+
+    Each write ends with the salt, and the next begins a new block. The gap between them is not read.
+    """
+    salt, offsets, start = log[64:80], list[int](), 0
+    places = [at for at in range(used_bytes(log) + 512) if at < 512 or at % 512 >= 8]
+    contents = bytes(log[at] for at in places if at < len(log))
+    while (end := contents.find(salt, max(start, 96))) >= 0:
+        offsets += places[start : end + len(salt)]
+        start = bisect_left(places, (offsets[-1] // 4096 + 1) * 4096)
+    return offsets
 
 
 class Faults:
@@ -178,9 +193,7 @@ class Faults:
         self.stop(nodes := await self.pick(self.spare))
         for node in nodes:
             data = bytearray((log := self.fleet.site(node) / "data/log").read_bytes())
-            # Each write begins a new block, and the sectors between writes are not in use.
-            stamped = [at for at in range(512, len(data), 512) if data.startswith(data[64:72], at)]
-            data[self.rng.choice([0, *stamped]) + self.rng.randrange(512)] ^= 1 << self.rng.randrange(8)
+            data[self.rng.choice(written_offsets(bytes(data)))] ^= 1 << self.rng.randrange(8)
             log.write_bytes(data)
         self.fleet.start(nodes)
 

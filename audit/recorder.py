@@ -19,7 +19,14 @@ from .wire import LOST, Address, Http1, Http2, Pool, cbor
 MAX_IN_FLIGHT = 48  # At one node, of updates and of scans.
 STALL_SECONDS = 60  # Far beyond any target, so that a busy machine is not taken for a stall.
 MAX_WAIT = STALL_SECONDS + 5
-REFUSALS = {"too-large": 413, "from-a-page": 403, "foreign-host": 403, "misspelt": 400, "behind-a-fence": 409}
+REFUSALS = {
+    "too-large": 413,
+    "from-a-page": 403,
+    "foreign-host": 403,
+    "misspelt": 400,
+    "behind-a-fence": 409,
+    "of-another-run": 409,
+}
 PROOFS_KEPT = 3  # For each node.
 SENT = re.compile(r'^stillframe_kind_messages_sent_total\{kind="(\w+)"\} (\d+)', re.MULTILINE)
 DEEDS = {"seal": "collect", "poll": "poll"}  # By the kind of message. Only hubs and their users send polls.
@@ -44,6 +51,9 @@ class Client:
         self.pipe: Http2 | None = None
         self.lane = self.round = 0
         self.held: tuple[str, list[Entry]] | None = None
+        self.held_since = 0  # When the request for that view began.
+        # For each of the node's processes, its first ticket and when that had come.
+        self.runs: dict[str, tuple[str, int]] = {}
         self.accused: set[tuple[int, str]] = set()
         # Messages by kind: since the process started, and between the last two readings.
         self.sent: Counter[str] = Counter()
@@ -113,6 +123,7 @@ class Client:
         self.out.view(head, answer["round"], answer["id"], entries)
         if kind != "watch":
             self.held, self.round = (answer["id"], entries), answer["round"]
+            self.held_since = start
             self.scanned, self.scan_first = max(self.scanned, start), False
 
     async def scan(self) -> None:
@@ -149,12 +160,13 @@ class Client:
             "pipelined",
             "fenced",
             "stamped",
+            "ticketed",
             "too-large",
             "from-a-page",
             "foreign-host",
             "misspelt",
         ]
-        await self.write(self.rng.choices(kinds, [81, 8, 6, 2, 2, 0.5, 0.5, 0.2, 0.2])[0])
+        await self.write(self.rng.choices(kinds, [73, 8, 6, 2, 2, 8, 0.5, 0.5, 0.2, 0.2])[0])
         # A stale scan is likeliest just after an acknowledgment elsewhere.
         if self.rng.random() * self.load.updates < self.load.scans / 3 and not self.recorder.resting:
             await self.rng.choice(list(self.recorder.clients.values())).scan()
@@ -166,6 +178,8 @@ class Client:
             async with self.pool.connection(MAX_WAIT) as connection:
                 if kind == "stamped":
                     return await self.stamped(connection)
+                if kind == "ticketed":
+                    return await self.ticketed(connection)
                 fence = f"&fence={self.round}" * (kind == "fenced")
                 if await self.single(connection, kind, fence) and fence:
                     # The same connection means the same process, which must remember the fence.
@@ -173,10 +187,30 @@ class Client:
         except LOST:
             self.scan_first |= self.rng.random() < 0.5
 
+    async def ticket(self, connection: Http1) -> tuple[str, str] | None:
+        """The run of the process at the other end, and a ticket. Earlier releases have none."""
+        status, body = await connection.request("POST", "/v1/ticket")
+        if status != 200:
+            return None
+        ticket = json.loads(body)["ticket"]
+        self.runs.setdefault(run := ticket.split(".")[0], (ticket, now()))
+        return run, ticket
+
+    async def ticketed(self, connection: Http1) -> None:
+        """Sends an update with a ticket, and then ones whose tickets are older."""
+        if (early := await self.ticket(connection)) and await self.single(connection, "ticketed", ""):
+            await self.single(connection, "overtaken", f"&ticket={early[1]}")
+            others = [ticket for run, (ticket, _) in self.runs.items() if run != early[0]]
+            if others and not connection.writer.is_closing():
+                await self.single(connection, "of-another-run", f"&ticket={others[-1]}")
+
     async def stamped(self, connection: Http1) -> None:
         """Sends a step, and then an earlier one of the same writer."""
+        issued = await self.ticket(connection)
         seqs = [seq for seq, _ in self.held[1][self.slot :]] if self.held else []
-        if seqs and await self.single(connection, "stamped", f"&stamp={seqs[0]}.{now()}"):
+        is_this_runs = not issued or self.runs[issued[0]][1] < self.held_since
+        kind = "stamped" if is_this_runs else "stamped-across-a-start"
+        if seqs and await self.single(connection, kind, f"&stamp={seqs[0]}.{now()}"):
             await self.single(connection, "overtaken", f"&stamp={seqs[0]}.1")
 
     async def single(self, connection: Http1, kind: str, query: str) -> bool:
@@ -190,6 +224,8 @@ class Client:
         origin = "Origin: https://elsewhere.example\r\n" * (kind == "from-a-page")
         host = "elsewhere.example" if kind == "foreign-host" else "localhost"
         start, number = now(), self.out.update(self.slot, self.key, value)
+        if kind == "ticketed" and (issued := await self.ticket(connection)):
+            path += f"&ticket={issued[1]}"
         status, body = await connection.request(method, path, value, origin, host)
         end = now()
         if 400 <= status < 500:  # The node may not have read the body.
@@ -198,11 +234,16 @@ class Client:
         with self.parsing(body):
             if kind in REFUSALS and status not in (REFUSALS[kind], 408, 503):
                 raise ValueError(f"status {status} for a {kind} update")
-            if kind in ("plain", "then-scan") and 400 <= status < 500 and status != 408:
+            if kind in ("plain", "then-scan", "ticketed") and 400 <= status < 500 and status != 408:
                 raise ValueError(f"status {status} for a sound update with no fence")
+            code = json.loads(body)["error"] if status == 409 else None
+            if code == "writer_forgotten" and kind != "stamped-across-a-start":
+                raise ValueError("a writer is forgotten, though the node has not restarted")
+            if code and (code == "stale_ticket") != (kind == "of-another-run"):
+                raise ValueError(f"{code} for a {kind} update")
             if kind == "overtaken" and status == 200:
                 if not json.loads(body)["superseded"]:
-                    raise ValueError("an overtaken step that is not superseded")
+                    raise ValueError("an overtaken update that is not superseded")
                 self.out.event("outcome", number, end, 409, 0, False)  # Its value must never show.
                 return False
             if status != 200:

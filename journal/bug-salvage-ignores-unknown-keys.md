@@ -6,6 +6,6 @@
 
 **Fix.** It refuses every key by name, as the other routes do.
 
-**Test.** `a_malformed_request_names_its_fault_and_has_no_effect`.
+**Test.** `every_route_refuses_an_unknown_key_by_name`.
 
 **Cost.** None.

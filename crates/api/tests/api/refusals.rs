@@ -19,7 +19,6 @@ async fn a_malformed_request_names_its_fault_and_has_no_effect() {
         ("GET /v1/scan?fence=1", 400, "unknown field `fence`"),
         ("POST /v1/update-then-scan?fence=-1", 400, "fence"),
         ("GET /v1/status?verbose=1", 400, "verbose"),
-        ("GET /v1/roster/salvage?bogus=1", 400, "bogus"),
         ("POST /v1/slot", 405, "does not take POST"),
         ("GET /v2/scan", 404, "/v2/scan"),
     ];
@@ -92,5 +91,24 @@ fn a_client_refuses_a_url_that_it_would_misread() {
     }
     for url in ["localhost:7400", "HTTP://[::1]:7400/", " http://node "] {
         assert!(Client::new(url).is_ok(), "{url}");
+    }
+}
+
+#[tokio::test]
+async fn every_route_refuses_an_unknown_key_by_name() {
+    let mut node = Served::start(4).await;
+    let description = ask(node.address, "GET /openapi.json", b"").await.1;
+    let paths = description["paths"].as_object().unwrap();
+    let routes = Vec::from_iter(paths.iter().filter(|(path, _)| path.starts_with("/v1/")));
+    assert!(routes.len() >= 9);
+    for (path, methods) in routes {
+        for method in methods.as_object().unwrap().keys() {
+            let head = format!("{} {path}?bogus=1", method.to_uppercase());
+            let (status, body) = tokio::select! {
+                answer = ask(node.address, &head, b"") => answer,
+                command = node.inbox.recv() => panic!("{head} led to {command:?}"),
+            };
+            assert!(status == 400 && body.to_string().contains("bogus"), "{head}: {body}");
+        }
     }
 }
