@@ -30,7 +30,7 @@ pub(crate) struct Rank {
     pub ticket: Option<Ticket>,
     pub fence: Option<Round>,
     pub stamp: Option<Stamp>,
-    /// It is an opening that takes the slot over, and leaves a value of this run in place.
+    /// If it is an opening, it leaves a value of this run in place.
     pub keeps: bool,
 }
 
@@ -103,9 +103,7 @@ impl Gate {
 
     /// The checks that may have to wait for other nodes.
     pub async fn admit(&self, rank: Rank) -> Result<Admitted<'_>, Failure> {
-        if rank.keeps && !rank.stamp.is_some_and(Stamp::opens) {
-            return Err(Failure::bad_request("`keep` is only for an opening: a stamp with step 0"));
-        }
+        let keeps = rank.keeps && rank.stamp.is_some_and(Stamp::opens);
         let position = rank.ticket.map(|ticket| self.tickets.check(ticket)).transpose()?;
         let mut stamp = match rank.stamp {
             Some(stamp) => Some((stamp, self.stamps.lock().await)),
@@ -129,7 +127,7 @@ impl Gate {
             // This update will be refused, and the next scan must show a fence that is free.
             self.save_again().await?;
         }
-        Ok(Admitted { gate: self, position, fence: rank.fence, stamp, keeps: rank.keeps })
+        Ok(Admitted { gate: self, position, fence: rank.fence, stamp, keeps })
     }
 
     /// Refuses a number that an earlier process may have overruled, and one that no scan has shown,

@@ -243,9 +243,8 @@ async fn an_opening_that_keeps_replaces_no_value_of_this_run_and_shuts_out_its_w
     let (ack, queued) = drive(&mut node, &mut seq, client.keeping(11).update("stale")).await;
     assert_eq!((ack.unwrap().superseded, queued), (true, vec!["sale".into(); 2]));
     refuse(&mut node, seq, client.stamped(10, 2), "fenced").await;
-    for query in ["keep=true", "keep=true&stamp=13.1"] {
-        assert_eq!(ask(node.address, &format!("PUT /v1/slot?{query}"), b"").await.0, 400);
-    }
+    let step = ask(node.address, "PUT /v1/slot?keep=true&stamp=13.1", b"step");
+    assert_eq!(drive(&mut node, &mut seq, step).await.1, ["step"]);
 }
 
 #[tokio::test]
