@@ -123,7 +123,7 @@ class Agent:
         began = time.monotonic()
         self.fleet.observe(await self.node.scan(since=self.fleet.view), began)
         self.fleet.note_retired(horizon := self._horizon())
-        self.fleet.note_restart(horizon)
+        self.fleet.note_restart(self.period_seconds)
         # A thief or a wrong clock dated this claim, which would stop the site until that date. Or
         # the clocks are wrong now, so it goes on counting around that date.
         if self.sold.period > horizon:
@@ -164,8 +164,8 @@ class Agent:
         # It may also have seen every retirement, which tells how long ago they were.
         if report and report.retired[0] == len(self.fleet.view.retired):
             self.fleet.note_retired(report.retired[1])
-        self.fleet.waited_out = report.restarted if report else None
-        self.fleet.note_restart(self._horizon())
+        if report and report.waited_out == self.fleet.view.restarted:
+            self.fleet.waited_out = report.waited_out
         return own.seq
 
     async def _write(self, update: Callable[..., Awaitable[T]], **options: object) -> T:

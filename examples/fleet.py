@@ -55,8 +55,8 @@ class Report(Claim, frozen=True):
     """The round in which its agent opened. Unlike a slot's seq, that never goes back."""
     retired: tuple[int, int] = (0, 0)
     """How many slots the site has seen retired, and the last period that any can have sold."""
-    restarted: tuple[int, int] | None = None
-    """The last restart of the fleet that the site has waited out, and its last doubtful period."""
+    waited_out: int | None = None
+    """The last restart after a disaster whose lost sales the site knows to be over."""
 
     def kw_in(self, period: int) -> int:
         return max([self.claim.kw_in(period), *(c.kw_if_dated_right(period) for c in self.shelved)])
@@ -76,11 +76,9 @@ class Fleet:
         self._began = -math.inf
         self._changed: dict[int, float] = {}
         self._sold_until: dict[int, int] = {}
-        self._horizon = 0
-        self._doubt: tuple[int | None, int] = None, -1
-        """The last restart after a disaster, and the last period whose sales it may have lost."""
-        self.waited_out: tuple[int, int] | None = None
-        """For `Report.restarted`."""
+        self._restart: tuple[int | None, float] = None, 0.0
+        """The last restart after a disaster, and when this process first saw it."""
+        self.waited_out: int | None = None
 
     def observe(self, view: stillframe.View, began: float) -> None:
         """Takes the scan that followed the last one, and began at that `time.monotonic()`."""
@@ -96,21 +94,15 @@ class Fleet:
         for slot in self.view.retired:
             self._sold_until[slot] = min(horizon, self._sold_until.get(slot, horizon))
 
-    def note_restart(self, horizon: int) -> None:
-        """A restart may have lost any site's sales, but none for a period after `horizon`."""
-        has_jumped = abs(horizon - self._horizon) > PERIODS_AHEAD_MAX + 1
-        self._horizon, restart = horizon, self.view.restarted
-        if restart is None:
-            return
-        if self.waited_out and self.waited_out[0] == restart:
-            self._doubt = self.waited_out
-        elif self._doubt[0] != restart or has_jumped:
-            # Sites that come back from a disaster may all have booted in 1970.
-            self._doubt = restart, horizon
-        # A thief or a fast clock may have dated it.
-        last = min(self._doubt[1], horizon)
-        self._doubt = restart, last
-        self.waited_out = (restart, last) if last < horizon - PERIODS_AHEAD_MAX else None
+    def note_restart(self, period_seconds: float) -> None:
+        """A restart may have lost any site's sales, so none sells until their periods are over.
+
+        That takes no date: after a disaster, any clock may be wrong, and the view's times are old.
+        """
+        if self._restart[0] != self.view.restarted:
+            self._restart = self.view.restarted, time.monotonic()
+        if time.monotonic() - self._restart[1] > (PERIODS_AHEAD_MAX + 1) * period_seconds:
+            self.waited_out = self.view.restarted
 
     def retired(self) -> tuple[int, int]:
         """For `Report.retired`."""
@@ -140,7 +132,7 @@ class Fleet:
 
     def fits(self, site: int, claim: Claim, view: stillframe.View) -> bool:
         """Whether the line has room for `claim`. A silent site may have sold all that it claims."""
-        if view.restarted != self._doubt[0] or (view.restarted and claim.period <= self._doubt[1]):
+        if view.restarted not in (None, self.waited_out):
             return False
         taken = sum(self._taken(slot, claim.period) for slot in view.slots if slot.slot != site)
         return claim.kw <= SITE_KW and taken + claim.kw <= LINE_KW

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
+from types import SimpleNamespace
 from typing import Any
 
 import msgspec
@@ -409,8 +410,10 @@ async def test_an_agent_that_opens_again_keeps_a_later_agents_sale(
 
 
 async def test_nothing_that_a_disaster_may_have_lost_is_sold_again(
-    sites: Sites, cluster: Cluster
+    sites: Sites, cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    elapsed = 0.0
+    monkeypatch.setattr("fleet.time", SimpleNamespace(monotonic=lambda: elapsed))
     running, lost = [await opened(site, now=NOW) for site in (sites[0], sites[3])]
     saved, last = await sites[0].scan(proof=True), NOW + PERIODS_AHEAD_MAX
     assert await sells(lost, last, 600)
@@ -420,27 +423,20 @@ async def test_nothing_that_a_disaster_may_have_lost_is_sold_again(
     # The view that decides is the first that it sees of the restarted fleet.
     assert not await running.reserve(last, 600)
     assert not await sells(running, last, 600)
-    assert not await sells(await opened(sites[1], now=NOW), last, 600)
+    for wrong in 0, NOW - 2, NOW, NOW + 9:
+        booted = await opened(sites[1], now=wrong)
+        booted.clock = lambda: NOW
+        assert not await booted.reserve(last, 600)
+        assert not await sells(booted, last, 600)
 
-    # A restarted agent waits for the rest of the time, and then no more.
-    running.clock = lambda: NOW + 1
+    # An agent that restarts during the wait begins it again, and one that restarts later does not.
+    elapsed = PERIODS_AHEAD_MAX + 1
+    assert not await sells(running, last, 1)
+    early = await opened(sites[1], now=last + 1)
+    elapsed, running.clock = elapsed + 0.5, lambda: last + 1
+    assert not await sells(early, last + 1, 1)
     assert await sells(running, last + 1, 1)
-    running = await opened(sites[0], now=NOW + 1)
-    assert not await sells(running, last + 1, 1)
-    running.clock = lambda: last + 2
-    assert await sells(running, last + 2, 1)
-    assert await sells(await opened(sites[0], now=last + 2), last + 2, 1)
-
-
-async def test_a_disaster_is_waited_out_although_every_site_boots_in_1970(
-    sites: Sites, cluster: Cluster
-) -> None:
-    await sites[0].update(msgspec.json.encode(Claim(0, 0)))
-    await asyncio.to_thread(cluster.restart, await sites[0].scan(proof=True))
-    agent = await opened(sites[0], now=0)
-    agent.clock = lambda: NOW
-    assert not await sells(agent, NOW, 1)
-    assert not await sells(await opened(sites[0], now=NOW), NOW, 1)
+    assert await sells(await opened(sites[0], now=last + 1), last + 1, 1)
 
 
 async def test_the_latest_agent_goes_on_although_a_disaster_set_its_seq_back(
