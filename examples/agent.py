@@ -22,6 +22,11 @@ SCANS_A_SECOND = 5
 RIVAL_SECONDS = 0.5
 """Another agent that runs at this node writes within this time."""
 
+TAKEOVER_SECONDS = 5.0
+"""One that has opened writes its own report within this time, or this one takes the slot back."""
+
+TIMEOUT_SECONDS_MAX = 600
+
 STAMP_REFUSALS = ("fenced", "writer_forgotten")
 
 T = TypeVar("T")
@@ -49,6 +54,8 @@ class Agent:
         self._asked: Claim | None = None
         self._selling = asyncio.Lock()
         self._writer: int | None = None
+        self._is_fenced = False
+        """The node has given the slot to another writer, who may or may not go on to use it."""
         self._reopening = asyncio.Lock()
         self._steps = itertools.count(1)
         self._states: dict[int, State] = {}
@@ -58,9 +65,9 @@ class Agent:
         self.slot = (await self.note_liars()).slot
         while True:
             seq = await self._inherit()
-            self._opened_at = self.fleet.view.round
+            self._opened_at, self._restarted = self.fleet.view.round, self.fleet.view.restarted
             try:
-                ack = await self.node.update(self._value(), stamp=(seq, 0), keep=True)
+                ack = await self._send_opening(seq)
                 # The earlier agent may have sold since that scan, and only now can sell no more.
                 if ack.superseded:
                     await self._inherit()
@@ -175,42 +182,51 @@ class Agent:
             try:
                 return await update(self._value(), stamp=(writer, next(self._steps)), **options)
             except stillframe.Refused as refusal:
-                if self._writer == writer and not await self._is_forgotten(writer, refusal):
+                if refusal.code not in STAMP_REFUSALS:
                     raise
-            if self._writer == writer:
-                self._writer = None
-
-    async def _is_forgotten(self, writer: int, refusal: stillframe.Refused) -> bool:
-        """Whether the node has restarted, or the fleet has, from a view before `writer`."""
-        if refusal.code == "fenced":
-            return (await self._own_slot()).seq < writer or self._writer != writer
-        return refusal.code == "writer_forgotten"
+                if self._writer == writer:
+                    self._writer, self._is_fenced = None, refusal.code == "fenced"
 
     async def _reopen(self) -> int:
-        """A new writer. The node no longer knows whose the slot is, but the slot's value does."""
+        """A new writer. The node forgot or replaced the last, but the slot's value decides."""
         is_first = not self._reopening.locked()
         async with self._reopening:
             # The others share the first one's fate, so no queue grows while there is no quorum.
             if self._writer is None and not is_first:
                 raise stillframe.Unavailable("reopening", "the agent has not got its slot back yet")
+            deadline = time.monotonic() + TAKEOVER_SECONDS
             while self._writer is None:
                 seq = await self._check_not_replaced()
+                # An opening leaves this agent's report in place, so its successor has yet to write.
+                if self._is_fenced and time.monotonic() < deadline:
+                    await asyncio.sleep(1 / UPDATES_A_SECOND)
+                    continue
                 try:
-                    ack = await self.node.update(self._value(), stamp=(seq, 0), keep=True)
+                    ack = await self._send_opening(seq)
                 except stillframe.Refused as refusal:
                     if refusal.code not in STAMP_REFUSALS:
                         raise
                     continue
                 if ack.superseded:
                     await self._check_not_replaced()
-                self._writer = ack.seq
+                self._writer, self._is_fenced = ack.seq, False
             return self._writer
 
+    async def _send_opening(self, seq: int) -> stillframe.Ack:
+        # It is saved twice.
+        timeout = min(2 * self.node.timeout, TIMEOUT_SECONDS_MAX)
+        return await self.node.update(self._value(), stamp=(seq, 0), keep=True, timeout=timeout)
+
     async def _check_not_replaced(self) -> int:
-        """Refuses if the slot holds a later agent's report. Returns its seq."""
-        own = await self._own_slot()
-        report = self.fleet.report(own)
-        if report and self._opened_at < report.opened_at < own.seq:
+        """Refuses if the slot holds a successor's value. Returns its seq."""
+        view = await self.node.scan(since=self.fleet.view)
+        # A restart of the fleet can set the slot back, below this agent's writer.
+        if view.restarted != self._restarted:
+            self._restarted, self._is_fenced = view.restarted, False
+        own = view.slots[self.slot]
+        opened_at = report.opened_at if (report := self.fleet.report(own)) else -1
+        is_later = self._opened_at < opened_at < own.seq
+        if is_later or (self._is_fenced and opened_at != self._opened_at):
             raise stillframe.Refused("fenced", "another program writes this slot")
         return own.seq
 

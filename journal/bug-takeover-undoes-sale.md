@@ -11,7 +11,7 @@ value saves the opening's own, since a scan that it accepts shows all that earli
 **Tests.** `test_a_takeover_keeps_a_sale_that_came_after_its_scan`, `test_an_agent_that_opens_again_keeps_a_later_agents_sale` and
 `an_opening_that_keeps_replaces_no_value_of_this_run_and_shuts_out_its_writer`.
 
-**Cost.** One more query key. An agent's start takes one more scan and one more update. If a node restarts just as one agent replaces another, both can be refused and stop.
+**Cost.** One more query key. An agent's start takes one more scan and one more update.
 
 **Dropped,** on paper:
 

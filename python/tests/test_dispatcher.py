@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, nullcontext, suppress
 from types import SimpleNamespace
 from typing import Any
 
@@ -66,7 +66,8 @@ def intercept(node: AsyncClient, method: str, wrap: Callable[[Request], Awaitabl
     """Hands the next call of `method` to `wrap`, which may make it now, later or never."""
 
     async def once(*args: Any, **kwargs: Any) -> Any:
-        delattr(node, method)
+        if not vars(node).pop(method, None):
+            return await getattr(node, method)(*args, **kwargs)
         return await wrap(lambda **changes: getattr(node, method)(*args, **kwargs | changes))
 
     setattr(node, method, once)
@@ -369,26 +370,49 @@ async def test_a_sale_outlasts_a_clock_that_ran_ahead_in_small_steps(sites: Site
     await assert_room(await opened(sites[1], now=NOW), NOW, 400)
 
 
-@pytest.mark.parametrize("scanned_its_writer", [False, True])
 async def test_a_takeover_keeps_a_sale_that_came_after_its_scan(
-    sites: Sites, cluster: Cluster, scanned_its_writer: bool
+    sites: Sites, cluster: Cluster
 ) -> None:
     old = await opened(sites[0])
 
     async def slow(request: Request) -> Any:
-        if scanned_its_writer:
-            # As if it had scanned between the two saves of the old agent's opening.
-            ack = await request(stamp=(old._writer, 0))
-            with pytest.raises(stillframe.Refused):
-                await old.reserve(PERIOD, 600)
-            return ack
         assert await old.reserve(PERIOD, 600)
         return await request()
 
     async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
         intercept(node, "update", slow)
         await (await opened(node)).publish()
-    await assert_room(await opened(sites[1]), PERIOD, 600 if scanned_its_writer else 400)
+    await assert_room(await opened(sites[1]), PERIOD, 400)
+
+
+@pytest.mark.parametrize("writes", [False, True])
+async def test_an_agent_stops_only_for_a_successor_that_writes(
+    sites: Sites, monkeypatch: pytest.MonkeyPatch, writes: bool
+) -> None:
+    monkeypatch.setattr("agent.TAKEOVER_SECONDS", 0.2)
+    agent = await opened(sites[0])
+    seq = (await sites[0].scan()).slots[0].seq
+    await sites[0].update(b'{"period": 0, "kw": 0}', stamp=(seq, 0), keep=not writes)
+    with pytest.raises(stillframe.Refused) if writes else nullcontext():
+        assert await agent.reserve(PERIOD, 600)
+
+
+async def test_an_agent_goes_on_although_its_slot_was_written_again_after_a_disaster(
+    sites: Sites, cluster: Cluster
+) -> None:
+    await opened(sites[0])
+    saved = await sites[0].scan(proof=True)
+    agent = await opened(sites[0])
+    await asyncio.to_thread(cluster.restart, saved)
+
+    async def lifted(request: Request) -> None:
+        try:
+            await request()
+        finally:
+            await sites[0].update(saved.slots[0].value or b"")
+
+    intercept(sites[0], "update", lifted)
+    await agent.publish()
 
 
 async def test_an_agent_that_opens_again_keeps_a_later_agents_sale(

@@ -42,7 +42,7 @@ class AsyncClient:
         ca_file: FilePath | None = None,
     ) -> None:
         self._transport = Transport(url, token, token_file, ca_file)
-        self._timeout = timeout
+        self.timeout = timeout
         self._order = Order()
 
     async def __aenter__(self) -> Self:
@@ -123,7 +123,7 @@ class AsyncClient:
         """
         if not 0 <= interval <= SECONDS_MAX:
             raise ValueError(f"interval must be 0 to {SECONDS_MAX} s, not {interval}")
-        limits = aiohttp.ClientTimeout(connect=self._timeout, sock_read=_WATCH_SILENCE_SECONDS_MAX)
+        limits = aiohttp.ClientTimeout(connect=self.timeout, sock_read=_WATCH_SILENCE_SECONDS_MAX)
         query = {"interval_ms": math.ceil(interval * 1000)}
         # No other async generator may be open here: a closing event loop closes them all at once.
         with self._transport.own_errors(_WATCH_SILENCE_SECONDS_MAX):
@@ -148,7 +148,7 @@ class AsyncClient:
         return ticket, left
 
     def _seconds(self, timeout: float | None) -> float:
-        return self._timeout if timeout is None else timeout
+        return self.timeout if timeout is None else timeout
 
 
 def _query(
