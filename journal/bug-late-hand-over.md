@@ -23,7 +23,7 @@ If that node, cut off, later signed that value at that seq, the seal became vali
 It asks for those rounds. So when a decision exists, every cut that a quorum vouched for unchecked is dead. It holds for every change, since a site that is cut off may miss one change and be retired by the next.
 
 **Tests.** `nor_does_one_that_a_liar_has_guessed_and_had_vouched_for` and `no_one_who_holds_a_bid_vouches_for_a_guess` in `retirements.rs`. On the real kernel, `nor_one_that_the_liar_has_guessed` visits 888,282 states, and
-fails under the weakenings `vouch-for-a-guess` and `commit-too-soon`. `walks_to_a_choice` adds crashes, and checks that the correct members can always commit by themselves.
+fails under the weakening `commit-too-soon`. Its cuts are all of the first round, so it misses `vouch-for-a-guess`, which a single call in `misuse.rs` catches. `walks_to_a_choice` adds crashes, and checks that the correct members can always commit by themselves.
 
 **Cost.** A change takes five more rounds, in which the fleet serves and each node checks every entry's signature. No stored format changed.
 

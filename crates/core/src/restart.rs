@@ -1,9 +1,12 @@
 //! Gets the kernel what it needs to come back: answers to its inquiry, shards, and new rounds (R11, R12).
 
+mod overdue;
+
 use std::time::Duration;
 
 use stillframe_kernel::{Code, Standing};
 
+use self::overdue::{Overdue, READY_AFTER_MIN};
 use crate::base::Base;
 use crate::context::{doubled, shuffle};
 use crate::crypto::hash_of;
@@ -27,11 +30,26 @@ pub(crate) struct Restart {
     muster_at: Time,
     /// H6: a later roster may be in force, so the disk is not to be trusted.
     pub is_in_doubt: bool,
+    /// Whether an earlier life can have voted under this roster.
+    may_have_voted: Option<bool>,
+    /// R17: until then it counts among the f, since an owner may still take a forgotten vote for good.
+    pub ready_at: Time,
+    /// The owner's half of that rule.
+    pub overdue: Overdue,
 }
 
 impl Restart {
     pub fn new(now: Time) -> Self {
-        Self { started_at: now, inquiries: 0, inquire_at: now, muster_at: now, is_in_doubt: false }
+        Self {
+            started_at: now,
+            inquiries: 0,
+            inquire_at: now,
+            muster_at: now,
+            may_have_voted: None,
+            ready_at: now,
+            is_in_doubt: false,
+            overdue: Overdue::default(),
+        }
     }
 
     /// Says whether the node needs the current round to end.
@@ -44,6 +62,9 @@ impl Restart {
         if base.kernel.standing() == Standing::Voting {
             return false;
         }
+        let is_first_start = base.cx.roster.number() == 0 && base.kernel.voted().round == 0;
+        let may_have_voted =
+            *self.may_have_voted.get_or_insert(!is_first_start && base.kernel.floor().is_none());
         self.inquire(base);
         self.fetch_shards(base, fetcher, neighbours);
         let progress_at =
@@ -56,6 +77,8 @@ impl Restart {
             self.muster_at = base.cx.after(base.pace.step() / 2);
             if base.kernel.muster() {
                 (self.inquiries, self.inquire_at) = (0, self.muster_at);
+                let is_at_risk = may_have_voted && base.cx.roster.faults() > 0;
+                self.ready_at = self.started_at + READY_AFTER_MIN * is_at_risk.into();
             }
         }
         // A quorum's answers may be above every certificate, and only a later round passes those.

@@ -3,8 +3,8 @@
 //!
 //! [`Kernel`] is one member under one roster. It has no clock and sends nothing: its caller decides
 //! what to try and when, and may be wrong in any way without harm to an answer. The caller is trusted
-//! for three things only: it gives a kernel the records that were stored, and a nonce that is fresh,
-//! and it calls a write synced only when it is.
+//! for four things only: it gives a kernel the records that were stored, and a nonce that is fresh,
+//! it calls a write synced only when it is, and it keeps the times of R17.
 //!
 //! | Module | Holds | Gives |
 //! |---|---|---|

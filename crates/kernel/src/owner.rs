@@ -1,4 +1,4 @@
-//! Signs this member's updates (R1) and acknowledges them (R2).
+//! Signs this member's updates (R1) and acknowledges them (R2, R17).
 
 use std::sync::Arc;
 
@@ -7,18 +7,19 @@ use bytes::Bytes;
 use crate::crypto::{Digest, Statement};
 use crate::lattice::{Entry, Seq, SignedEntry, seq_of};
 use crate::waiting::Waiting;
-use crate::{Effect, Halt, Held, Kernel, RequestId, VALUE_BYTES_MAX};
+use crate::{Effect, Halt, Held, Kernel, RequestId, Snapshot, VALUE_BYTES_MAX};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Owner {
     waiting: Waiting,
     newest: Bytes,
-    /// What this process signed above its highest certified entry, oldest first, each with the
+    /// What this process signed above its last acknowledged entry, oldest first, each with the
     /// number of its update.
     uncovered: Vec<(Entry, u64)>,
     signed_seq: Seq,
     signed_update: u64,
     certified_seq: Seq,
+    overdue_seq: Seq,
 }
 
 impl Owner {
@@ -26,6 +27,10 @@ impl Owner {
     pub fn take_updates(&mut self) -> Self {
         let Self { waiting, newest, .. } = std::mem::take(self);
         Self { waiting, newest, ..Self::default() }
+    }
+
+    fn shown_in(&self, snapshot: &Snapshot) -> Option<(Entry, u64)> {
+        self.uncovered.iter().find(|(entry, _)| snapshot.view.holds(entry)).copied()
     }
 
     pub fn has_signed(&self, entry: &Entry) -> bool {
@@ -45,9 +50,11 @@ impl Kernel {
         self.owner.waiting.cancel(request);
     }
 
-    /// The length of the newest update, if a client waits for any.
+    /// The length of the newest update, if a client waits for any and the snapshot does not show it.
     pub fn waiting_bytes(&self) -> Option<usize> {
-        (!self.owner.waiting.is_empty()).then_some(self.owner.newest.len())
+        let (waiting, shown) = (&self.owner.waiting, self.owner.shown_in(self.snapshot()));
+        let is_shown = shown.is_some_and(|(_, update)| update == waiting.last());
+        (!waiting.is_empty() && !is_shown).then_some(self.owner.newest.len())
     }
 
     /// Whether an update has come since the last was signed.
@@ -57,7 +64,8 @@ impl Kernel {
 
     /// How many of this process's entries the snapshot does not cover.
     pub fn uncovered(&self) -> usize {
-        self.owner.uncovered.len()
+        let certified = self.snapshot().view.seq(self.me);
+        self.owner.uncovered.iter().filter(|(entry, _)| entry.seq > certified).count()
     }
 
     /// R1, R11: one entry a round, from the floor on.
@@ -79,20 +87,51 @@ impl Kernel {
         Some(Held::own(&self.roster, SignedEntry { entry, signature }, value))
     }
 
+    /// The seq of the last entry that this process signed.
+    pub fn signed_seq(&self) -> Seq {
+        self.owner.signed_seq
+    }
+
+    /// R17: the entries up to `seq` are so old that a certificate alone acknowledges none of them.
+    pub fn note_overdue(&mut self, seq: Seq) {
+        self.owner.overdue_seq = self.owner.overdue_seq.max(seq);
+    }
+
+    /// R17: the overdue entry that the snapshot shows, if a client waits for it.
+    pub fn unconfirmed(&self) -> Option<Seq> {
+        let (entry, update) = self.owner.shown_in(self.snapshot())?;
+        self.owner.waiting.first().is_some_and(|it| it <= update).then_some(entry.seq)
+    }
+
+    /// R17: `fresh` is from a scan that began after [`Kernel::unconfirmed`] gave `seq`.
+    pub fn confirm(&mut self, seq: Seq, fresh: &Arc<Snapshot>) {
+        let asked = self.owner.uncovered.iter().find(|(entry, _)| entry.seq == seq).copied();
+        asked.filter(|_| fresh.view.seq(self.me) >= seq).inspect(|it| self.acknowledge(*it, fresh));
+    }
+
     /// R2, for a new snapshot.
     pub(crate) fn acknowledge_updates(&mut self) {
         let (snapshot, owner) = (self.snapshot().clone(), &mut self.owner);
         let seq = snapshot.view.seq(self.me);
-        if seq <= std::mem::replace(&mut owner.certified_seq, seq) {
-            return;
+        let is_new = seq > owner.certified_seq;
+        owner.certified_seq = owner.certified_seq.max(seq);
+        match owner.shown_in(&snapshot) {
+            Some(shown) if seq > self.owner.overdue_seq || self.unconfirmed().is_none() => {
+                self.acknowledge(shown, &snapshot)
+            }
+            None if is_new => self.halt_if_twin(seq),
+            _ => {}
         }
-        let shown = owner.uncovered.iter().find(|(entry, _)| snapshot.view.holds(entry));
-        let Some(&(_, signed_update)) = shown else { return self.halt_if_twin(seq) };
-        for (update, request) in owner.waiting.take_up_to(signed_update) {
-            let (superseded, snapshot) = (update < signed_update, snapshot.clone());
+    }
+
+    /// Acknowledges the updates up to that of this entry, if `snapshot` shows an own entry that is no older.
+    fn acknowledge(&mut self, (entry, last): (Entry, u64), snapshot: &Arc<Snapshot>) {
+        let Some((Entry { seq, .. }, shown)) = self.owner.shown_in(snapshot) else { return };
+        for (update, request) in self.owner.waiting.take_up_to(last) {
+            let (superseded, snapshot) = (update < shown, snapshot.clone());
             self.effects.push_back(Effect::Updated { request, seq, superseded, snapshot });
         }
-        owner.uncovered.retain(|(entry, _)| entry.seq > seq);
+        self.owner.uncovered.retain(|(it, _)| it.seq > entry.seq);
     }
 
     /// This member's key signed an entry at `seq` that this process did not. Below the floor, an

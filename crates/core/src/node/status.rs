@@ -23,6 +23,7 @@ impl Node {
     pub(super) fn look_at_board(&mut self) -> bool {
         let (now, board) = (self.base.cx.now, self.board.clone());
         let mut notices = board.notices();
+        self.restart.overdue.advance(&mut self.base, &mut notices);
         (self.base.pace.trips, notices.abstains) = (notices.trips, !self.can_vote(now));
         for id in notices.abstaining.iter() {
             if self.views.best(&self.base).votes.signers.contains(id) {
@@ -128,9 +129,14 @@ impl Node {
     pub(crate) fn status(&self, now: Time) -> Status {
         let (cx, peers, notices) = (&self.base.cx, &self.base.peers, self.board.notices());
         let quorum_heard_ago = self.quorum_heard_at(&notices, now).map(|at| now.saturating_sub(at));
-        let is_able = self.can_vote(now) && self.is_in_touch(&notices, now);
+        let standing = match self.base.kernel.saved_standing() {
+            Standing::Voting if now < self.restart.ready_at => Standing::Mustered,
+            standing => standing,
+        };
+        let can_vote = standing == Standing::Voting && self.can_vote(now);
+        let is_able = can_vote && self.is_in_touch(&notices, now);
         let abstains = |id: &NodeId| match *id == cx.me {
-            true => !self.can_vote(now),
+            true => !can_vote,
             false => self.is_heard(&notices, *id, now) && self.abstains(&notices, *id),
         };
         let takes_part =
@@ -139,7 +145,7 @@ impl Node {
             |id: &NodeId| peers.is_banned(*id, now) || peers.bad_shares.contains_key(id);
         let layout = (&*cx.roster, &*cx.grid, &cx.tuning);
         Status {
-            standing: self.base.kernel.saved_standing(),
+            standing,
             round: self.base.kernel.snapshot().round(),
             snapshot: self.base.kernel.snapshot().clone(),
             salvage: self.base.kernel.salvage(),

@@ -1,4 +1,4 @@
-//! What the read path and the rest of a node tell each other under one roster. All of it is hints.
+//! What the read path and the rest of a node tell each other under one roster. All but R17's part is hints.
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
@@ -8,9 +8,10 @@ use stillframe_kernel::Witness;
 use super::{RoundTrips, gap};
 use crate::census::Census;
 use crate::context::Context;
+use crate::lattice::Seq;
 use crate::members::Members;
 use crate::message::Request;
-use crate::{NodeId, Time};
+use crate::{NodeId, Snapshot, Time};
 
 /// An answer to a census is late once it has taken this much longer than twice its round trips.
 const CENSUS_SLACK: Duration = Duration::from_millis(100);
@@ -45,6 +46,9 @@ pub(crate) struct Notices {
     pub census: Census,
     /// A scan has long had its answers, and they are above the snapshot.
     pub awaits_view: bool,
+    /// R17. From the node: the entry that it needs a scan for. In reply: that entry, and the scan's view.
+    pub unconfirmed: Option<Seq>,
+    pub confirmed: Option<(Seq, Arc<Snapshot>)>,
     /// Whether any scan waits, and how many polls have been served.
     pub scans: (bool, u64),
 }

@@ -8,6 +8,7 @@
 
 mod board;
 mod choice;
+mod confirm;
 mod hub;
 mod intake;
 mod pings;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stillframe_kernel::Freshness;
 
+use super::confirm::Confirmations;
 use super::hub::{Gathered, Hub};
 use super::intake::Intake;
 use super::pings::Pings;
@@ -29,6 +30,7 @@ pub struct Reader {
     rota: Rota,
     intake: Intake,
     scanner: Option<Scanner>,
+    confirmations: Confirmations,
     /// By block, and by whether it serves only this node's own polls. Those have their own place, so that
     /// no flood of others' can push them out.
     hubs: BTreeMap<(usize, bool), Hub>,
@@ -45,8 +47,9 @@ impl Reader {
     ) -> Self {
         let cx = Context::new(board.witness.roster().clone(), me, tuning, entropy, now);
         let scanner = Scanner::new(&cx, Freshness::new(board.witness.clone()), BTreeMap::new());
-        let (rota, (pings, intake, hubs, askers)) = (Rota::new(&cx), Default::default());
-        Self { cx, board, pings, rota, intake, scanner: Some(scanner), hubs, askers }
+        let (rota, (pings, intake, confirmations, hubs, askers)) =
+            (Rota::new(&cx), Default::default());
+        Self { cx, board, pings, rota, intake, scanner: Some(scanner), confirmations, hubs, askers }
     }
 
     fn scanner(&mut self) -> &mut Scanner {
@@ -84,6 +87,7 @@ impl Reader {
 
     pub fn handle_cancel(&mut self, request: RequestId) {
         self.scanner().handle_cancel(request);
+        self.confirmations.handle_cancel(request);
     }
 
     fn dispatch(&mut self, from: NodeId, read: Read) {
@@ -140,7 +144,13 @@ impl Reader {
             let (trips, held) = (self.pings.trips(), self.board.witness.height());
             let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
             let outputs = self.cx.outputs.len();
+            self.confirmations.follow(&self.cx, &self.board, scanner);
             scanner.advance(&mut self.cx, &self.board, &self.rota, trips);
+            let has_acted = self.cx.outputs.len() > outputs;
+            for output in self.cx.outputs.split_off(outputs) {
+                let output = self.confirmations.sift(&self.cx, &self.board, scanner, output);
+                self.cx.outputs.extend(output);
+            }
             let (me, beat) = (self.cx.me, self.rota.beat(&self.cx));
             let own = scanner.own_asks.drain(..).map(|(block, it)| {
                 ((block, true), Gathered { polls: vec![(me, it)], ..Gathered::default() })
@@ -153,7 +163,7 @@ impl Reader {
             }
             self.hubs.values_mut().for_each(|hub| hub.advance(&mut self.cx, held, beat));
             // A step that acted may have set a timer.
-            if self.cx.loopback.is_empty() && self.cx.outputs.len() == outputs {
+            if !has_acted && self.cx.loopback.is_empty() && self.cx.outputs.len() == outputs {
                 return;
             }
             while let Some(Message::Read(read)) = self.cx.loopback.pop_front() {

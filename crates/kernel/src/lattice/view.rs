@@ -64,6 +64,11 @@ impl View {
             == Some(&Version { seq: entry.seq, digest: entry.digest })
     }
 
+    /// Whether it is its own join with `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        !other.entries().any(|entry| self.is_raised_by(&entry))
+    }
+
     pub fn is_raised_by(&self, entry: &Entry) -> bool {
         self.raised_by(entry).is_some()
     }

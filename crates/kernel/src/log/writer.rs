@@ -78,6 +78,10 @@ impl Log {
             let coding = cut.coding().filter(|_| is_taken_in)?;
             Some(CodedBatch { id: cut.batch, coding, places: filled.batch().places() })
         };
+        // R17: records can only add to a view.
+        if !snapshot.view.covers(&before.snapshot.view) {
+            self.appended_bytes = u64::MAX;
+        }
         self.certified.extend(before.seals.iter().flat_map(coded));
         self.certified.drain(..self.certified.len().saturating_sub(SETTLE_AFTER_ROUNDS as usize));
     }

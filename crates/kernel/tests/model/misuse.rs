@@ -146,3 +146,30 @@ fn a_process_that_has_not_seen_its_roster_answer_does_not_vote_on_a_hand_over() 
     let mut member = entered().restart_on(Disk::default());
     assert!(entered().kernel.may_vote() && !succeed(&mut member, &entrance()).may_vote());
 }
+
+/// R17: the first view rests on a forgotten vote, and the second passes it over.
+#[test]
+fn a_view_that_is_passed_over_harms_neither_the_disk_nor_the_owner() {
+    let mut member = Member::voting(OWNER, 4);
+    member.kernel.handle_update(1, vec![1].into());
+    let own = *member.kernel.sign_update().unwrap().entry();
+    let other = entry(LIAR, own.seq, 1);
+    for (round, entries) in [(5, &[own][..]), (9, &[other]), (10, &[own, other])] {
+        let view = view_of(entries);
+        member.adopt(ballot_for(round, &view, None), &view);
+        member.kernel.save_state();
+        member.flush();
+        let next = member.restart_on(member.disk.clone());
+        assert!(next.kernel.is_sound() && next.kernel.snapshot().view == view);
+    }
+}
+
+#[test]
+fn a_member_that_holds_a_bid_vouches_for_no_unsigned_entry() {
+    let (mut member, signed) = (Member::voting(1, 4), world::filled(&[entry(OWNER, 14, 1)]));
+    let (cut, guess) = (world::cut(5, &signed, false), world::unsigned(&signed));
+    assert_eq!(member.kernel.vouch(&cut, &guess), Ok(()));
+    member.kernel.grow_wary();
+    assert_eq!(member.kernel.vouch(&cut, &guess), Err(NoVouch::Never));
+    assert_eq!(member.kernel.vouch(&cut, &signed), Ok(()));
+}

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stillframe_core::crypto::Digest;
 use stillframe_core::io::{Halt, Standing};
-use stillframe_core::lattice::{Certificate, Entry, Height, View};
+use stillframe_core::lattice::{Ballot, Certificate, Entry, Height, View};
 use stillframe_core::members::Members;
 use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
 
@@ -39,6 +39,8 @@ impl std::fmt::Debug for Violation {
 pub struct Watch {
     /// Liars and twins. Nothing is expected of them.
     pub dishonest: Members,
+    /// A ballot with a vote that a restored disk forgot. A node may hold its view, but no client may get it (R17).
+    pub forgotten: Option<Ballot>,
     pub(crate) now: Time,
     /// That of the node whose output is being checked.
     pub(crate) roster: Arc<Roster>,
@@ -65,6 +67,7 @@ impl Watch {
     pub(crate) fn new(roster: Arc<Roster>, enabled: bool) -> Self {
         Self {
             dishonest: Members::default(),
+            forgotten: None,
             now: Time::ZERO,
             roster,
             enabled,
@@ -147,6 +150,7 @@ impl Watch {
     fn certificate(&mut self, certificate: &Certificate) {
         // A roster's empty view has no votes, and is no part of the chain.
         if !certificate.votes.signers.is_empty()
+            && self.forgotten != Some(certificate.ballot)
             && !self.certified.holds(&certificate.ballot)
             && certificate.is_valid(&self.roster)
             && let Err(both) = self.certified.add(&certificate.ballot)
@@ -156,7 +160,9 @@ impl Watch {
     }
 
     pub(crate) fn advanced(&mut self, life: (Pid, u32), id: NodeId, snapshot: &Arc<Snapshot>) {
-        self.answered(id, snapshot);
+        if self.forgotten != Some(snapshot.certificate.ballot) {
+            self.answered(id, snapshot);
+        }
         let height = snapshot.certificate.height();
         if let Some(before) = self.held.insert(life, height).filter(|before| *before > height) {
             self.report(id, "regress", format!("went back from {before:?} to {height:?}"));

@@ -4,6 +4,7 @@
 //! the kernel, and show that each breaks when a rule is weakened. The kernel has its own model check.
 
 mod choices;
+mod late_votes;
 mod old_disks;
 mod schedules;
 

@@ -4,6 +4,7 @@
 //! asserts that it reached the situation that it is about. The simulator checks its invariants throughout.
 
 mod cutters;
+mod forgotten;
 mod lapses;
 mod owners;
 mod polls;
