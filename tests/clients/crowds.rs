@@ -42,14 +42,12 @@ fn sockets() -> Vec<Vec<String>> {
     table.lines().skip(1).map(|row| row.split_whitespace().map(String::from).collect()).collect()
 }
 
-/// What the kernel holds, both ways, for the connections that have been accepted at `port`.
+/// What the kernel holds, both ways, for the connections at `port`, closed ones included.
 pub fn queued_mib(port: u16) -> u64 {
-    let is_accepted =
-        |row: &&Vec<String>| row[1].ends_with(&format!(":{port:04X}")) && row[9] != "0";
+    let is_there = |row: &&Vec<String>| row[1].ends_with(&format!(":{port:04X}"));
     let sockets = sockets();
     // The table can repeat a row while it changes.
-    let queues =
-        BTreeMap::from_iter(sockets.iter().filter(is_accepted).map(|row| (&row[9], &row[4])));
+    let queues = BTreeMap::from_iter(sockets.iter().filter(is_there).map(|row| (&row[2], &row[4])));
     let sizes = queues.values().flat_map(|both| both.split(':'));
     sizes.map(|size| u64::from_str_radix(size, 16).unwrap()).sum::<u64>() >> 20
 }

@@ -18,6 +18,14 @@ const ANSWERS_MAX: usize = 32;
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNK_BYTES_SHORT: usize = 8 << 10;
 
+pub(crate) fn source_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        // One machine has a whole /64 to choose from.
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
 pub(crate) struct Accounts {
     connections_max: usize,
     ledger: Mutex<Ledger>,
@@ -32,13 +40,8 @@ impl Accounts {
         self.ledger.lock().expect("nothing panics under this lock")
     }
 
-    /// Waits until a new connection from `address` has a place.
-    pub async fn admit(self: &Arc<Self>, address: IpAddr) -> Account {
-        let source = match address.to_canonical() {
-            // One machine has a whole /64 to choose from.
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
+    /// Waits until a new connection from `source` has a place.
+    pub async fn admit(self: &Arc<Self>, source: IpAddr) -> Account {
         let evicted = Arc::new(Notify::new());
         loop {
             let id = self.ledger().admit(self.connections_max, source, &evicted);
@@ -74,6 +77,14 @@ impl Account {
             _ = connection => {}
         }
         self.ledger().remove(self.0.id);
+    }
+
+    pub fn evict(&self) {
+        self.ledger().close(self.0.id);
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        !self.ledger().is_open(self.0.id)
     }
 
     /// Lets other tasks go first while some of them must end to make room.

@@ -4,7 +4,7 @@
 //! connection is closed: one with fewer rights before one with more, and a stuck one before the rest.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,10 @@ const HELD_BYTES_SOFT: usize = 16 << 20;
 /// connections' own buffers about triple it.
 const HELD_BYTES_MAX: usize = 48 << 20;
 const STUCK: Duration = Duration::from_secs(1);
+/// A kind of connection that holds less is no cause of a shortage.
+const CROWD_BYTES_MIN: usize = HELD_BYTES_MAX / 16;
+/// Any reader may be this late.
+const HICCUP: Duration = Duration::from_millis(10);
 /// Strangers, which have shown no token, have a cap of their own, so they never crowd out the rest.
 const STRANGERS_BYTES_MAX: usize = 8 << 20;
 /// What a connection holds up to this is not counted, so a quiet watch is never closed for others.
@@ -35,12 +39,16 @@ const QUIET_AWAITING: Duration = Duration::from_secs(6);
 /// How long a connection keeps its place while its kind floods the port, whatever it does.
 pub(crate) const TENURE_MIN: Duration = Duration::from_millis(100);
 
+/// Past this, the ledger forgets which sources have shown a token.
+const KNOWN_SOURCES_MAX: usize = 4096;
+
 #[derive(Default)]
 pub(crate) struct Ledger {
     next_id: u64,
     balances: HashMap<u64, Balance>,
     /// The connections that have shown no token, by source. Ids rise, so the oldest is first.
     strangers: BTreeMap<IpAddr, BTreeSet<u64>>,
+    known_sources: HashSet<IpAddr>,
     /// How many charges hold each view, which counts once however many do.
     views: HashMap<ViewKey, usize>,
     held: usize,
@@ -58,6 +66,9 @@ struct Balance {
     source: IpAddr,
     admitted: Instant,
     progressed: Instant,
+    /// When its answers began or last moved, and the longest pause that they have come back from.
+    read_at: Instant,
+    pause: Duration,
     /// The rights that its requests have had, each once.
     shown: Vec<Rights>,
     waits: usize,
@@ -82,7 +93,18 @@ pub(crate) enum Item {
     View(ViewKey),
 }
 
+/// A connection's rights, whether it keeps sending, and whether an answer is on its way.
+type Kind = (Rights, bool, bool);
+
 impl Balance {
+    fn kind(&self) -> Kind {
+        (self.rights(), self.is_greedy, self.has_answer())
+    }
+
+    fn has_answer(&self) -> bool {
+        self.chunks + self.views.len() > 0
+    }
+
     fn rights(&self) -> Rights {
         self.shown.iter().copied().max().unwrap_or(Rights::None)
     }
@@ -105,9 +127,18 @@ impl Balance {
         let held = self.held() as f64;
         let lately = self.average_at(now).min(held) + held / 64.0;
         // An answer that is being read will soon free itself, and its work is already done.
-        let is_being_answered = self.chunks + self.views.len() > 0 && self.stuck_for(now) < STUCK;
+        let is_being_answered = self.has_answer() && self.stuck_for(now) < STUCK;
         let weight = if is_being_answered { 1.0 / 64.0 } else { 1.0 };
         (lately * weight * (self.stuck_for(now) + STUCK).as_secs_f64()).ceil() as u64
+    }
+
+    /// Of those with answers, the one that is most overdue with most.
+    fn cost_in_crowd(&self, now: Instant) -> u128 {
+        if !self.has_answer() {
+            return self.cost(now).into();
+        }
+        let silence = if self.is_queued { Duration::ZERO } else { now - self.read_at };
+        (silence.saturating_sub(2 * self.pause) + HICCUP).as_micros() * self.held() as u128
     }
 
     fn stuck_for(&self, now: Instant) -> Duration {
@@ -131,6 +162,8 @@ impl Ledger {
             source,
             admitted: Instant::now(),
             progressed: Instant::now(),
+            read_at: Instant::now(),
+            pause: Duration::ZERO,
             shown: Vec::new(),
             waits: 0,
             chunks: 0,
@@ -156,6 +189,10 @@ impl Ledger {
     pub fn show(&mut self, id: u64, rights: Rights) {
         if rights > Rights::None {
             self.forget_stranger(id);
+            if self.known_sources.len() > KNOWN_SOURCES_MAX {
+                self.known_sources.clear();
+            }
+            self.known_sources.extend(self.balances.get(&id).map(|balance| balance.source));
         }
         self.edit(id, |balance| {
             if !balance.shown.contains(&rights) {
@@ -167,6 +204,15 @@ impl Ledger {
     /// The most rights that any of a connection's requests had, if it has made one.
     pub fn rights(&self, id: u64) -> Option<Rights> {
         self.balances.get(&id)?.shown.iter().copied().max()
+    }
+
+    /// Whether a connection from there has shown a token.
+    pub fn is_known(&self, source: IpAddr) -> bool {
+        self.known_sources.contains(&source)
+    }
+
+    pub fn is_open(&self, id: u64) -> bool {
+        self.balances.contains_key(&id)
     }
 
     pub fn is_greedy(&self, id: u64) -> bool {
@@ -185,7 +231,7 @@ impl Ledger {
 
     /// Whether a connection may do work that takes more memory.
     pub fn has_room(&self, id: u64) -> bool {
-        self.closing_bytes <= CLOSING_BYTES_MAX && self.balances.contains_key(&id)
+        self.closing_bytes <= CLOSING_BYTES_MAX && self.is_open(id)
     }
 
     pub fn is_short(&self) -> bool {
@@ -196,6 +242,9 @@ impl Ledger {
         let is_open = self.edit(id, |balance| {
             if balance.held() == 0 {
                 balance.progressed = Instant::now();
+            }
+            if !balance.has_answer() {
+                balance.read_at = Instant::now();
             }
             match item {
                 Item::Wait => balance.waits += 1,
@@ -227,6 +276,8 @@ impl Ledger {
                 Item::Chunk(bytes) => {
                     balance.bytes -= bytes;
                     balance.chunks -= 1;
+                    let last = std::mem::replace(&mut balance.read_at, balance.progressed);
+                    balance.pause = balance.pause.max(balance.progressed - last).min(STUCK);
                 }
                 Item::View(view) => {
                     let place = balance.views.iter().position(|held| *held == view);
@@ -273,7 +324,7 @@ impl Ledger {
         }
     }
 
-    fn close(&mut self, id: u64) {
+    pub fn close(&mut self, id: u64) {
         self.forget_stranger(id);
         let Some(balance) = self.balances.remove(&id) else { return };
         let before = self.held + self.held_by_strangers;
@@ -293,15 +344,34 @@ impl Ledger {
         while self.is_short() {
             let largest = self.views.keys().map(|(_, size)| *size).max().unwrap_or(0);
             let held = self.held.saturating_sub(2 * largest.saturating_sub(VIEW_BYTES_USUAL));
-            let grace = if held > HELD_BYTES_MAX { Duration::ZERO } else { STUCK };
             let now = Instant::now();
             let is_stuck = |balance: &Balance| {
-                balance.stuck_for(now) >= grace && balance.rights() > Rights::None
+                balance.stuck_for(now) >= STUCK && balance.rights() > Rights::None
             };
-            if held <= HELD_BYTES_SOFT || !self.close_costliest(is_stuck) {
+            let has_closed = held > HELD_BYTES_SOFT && self.close_costliest(is_stuck)
+                || held > HELD_BYTES_MAX && self.close_one_of_a_crowd();
+            if !has_closed {
                 return;
             }
         }
+    }
+
+    /// For when none has been stuck for long. It closes one of the kind that holds most, among the
+    /// fewest rights that hold much, so a crowd costs no other kind a connection.
+    fn close_one_of_a_crowd(&mut self) -> bool {
+        let mut kinds = BTreeMap::<Kind, usize>::new();
+        for balance in self.balances.values().filter(|balance| balance.rights() > Rights::None) {
+            let share = |view: &ViewKey| view.1.min(VIEW_BYTES_USUAL) / self.views[view];
+            let held = balance.counted() + balance.views.iter().map(share).sum::<usize>();
+            *kinds.entry(balance.kind()).or_default() += held;
+        }
+        let blame =
+            |(kind, held): &(Kind, usize)| (*held > CROWD_BYTES_MIN, Reverse(kind.0), *held);
+        let Some((kind, _)) = kinds.into_iter().max_by_key(blame) else { return false };
+        let now = Instant::now();
+        let crowd = self.balances.iter().filter(|(_, balance)| balance.kind() == kind);
+        let costliest = crowd.map(|(id, balance)| (balance.cost_in_crowd(now), *id)).max();
+        costliest.inspect(|(_, id)| self.close(*id)).is_some()
     }
 
     /// One that keeps sending goes before one that has a larger answer on its way.
@@ -330,5 +400,43 @@ impl Ledger {
         } else {
             self.balances.iter().map(|(id, held)| (held.yields_at(), *id)).min()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn connect(ledger: &mut Ledger, item: Item) -> u64 {
+        let id = ledger.admit(1024, [127, 0, 0, 1].into(), &Arc::default()).unwrap();
+        ledger.show(id, Rights::Write);
+        ledger.add(id, item);
+        id
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_has_just_stopped_reading_costs_no_writer_its_connection() {
+        for is_greedy in [false, true] {
+            let mut ledger = Ledger::default();
+            let writer = connect(&mut ledger, Item::Bytes(64 << 10));
+            ledger.set_greedy(writer, is_greedy);
+            (0..500).for_each(|_| _ = connect(&mut ledger, Item::Chunk(192 << 10)));
+            assert!(ledger.is_open(writer) && ledger.held <= HELD_BYTES_MAX);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_a_distant_reader() {
+        let (mut ledger, chunk) = (Ledger::default(), Item::Chunk(192 << 10));
+        let reader = connect(&mut ledger, chunk);
+        for step in 0..10 {
+            for _ in 0..200 {
+                tokio::time::advance(Duration::from_millis(1)).await;
+                (0..step / 5 * 2).for_each(|_| _ = connect(&mut ledger, chunk));
+            }
+            ledger.release(reader, chunk);
+            ledger.add(reader, chunk);
+        }
+        assert!(ledger.is_open(reader) && ledger.held <= HELD_BYTES_MAX);
     }
 }

@@ -3,8 +3,10 @@
 //! Connections of one kind take turns, and the kinds that have work share the time. Every connection
 //! starts as a newcomer's. It moves on when it shows a token, or has had its chance to.
 
+use std::collections::HashMap;
+use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Wake, Waker};
 use std::time::{Duration, Instant};
 
@@ -27,7 +29,11 @@ pub(crate) struct Turns {
     newcomers: Queue,
     /// By rights, and then by whether the client sends more than a turn can read.
     known: [[Queue; 2]; 3],
+    lanes: std::sync::Mutex<HashMap<IpAddr, Weak<Lane>>>,
 }
+
+/// One source's newcomers join the others one at a time, so a crowd counts as one. The lock is fair.
+pub(crate) type Lane = Mutex<()>;
 
 /// The lock is fair, and holds how long the last turn took.
 #[derive(Default)]
@@ -59,29 +65,42 @@ impl Turns {
         outcome
     }
 
+    pub fn lane(&self, source: IpAddr) -> Arc<Lane> {
+        let mut lanes = self.lanes.lock().expect("nothing panics under this lock");
+        if lanes.len() == lanes.capacity() {
+            lanes.retain(|_, lane| lane.strong_count() > 0);
+        }
+        let known = lanes.entry(source).or_default();
+        let lane = known.upgrade().unwrap_or_default();
+        *known = Arc::downgrade(&lane);
+        lane
+    }
+
     /// Waits behind the newcomers that have work.
     pub async fn follow_newcomers(&self) {
         self.turn(&self.newcomers, NEWCOMER_WEIGHT, || ()).await;
     }
 
     /// Runs `connection` by turns.
-    pub async fn pace(&self, account: &Account, connection: impl Future) {
+    pub async fn pace(&self, account: &Account, lane: &Lane, connection: impl Future) {
         let (mut connection, alarm) = (pin!(connection), Arc::<Alarm>::default());
         let waker = Waker::from(alarm.clone());
         for taken in 0.. {
-            let (queue, weight) = match account.rights() {
-                None if taken < NEWCOMER_TURNS => (&self.newcomers, NEWCOMER_WEIGHT),
+            let queued = account.charge_turn();
+            let (queue, weight, ahead) = match account.rights() {
+                None if taken < NEWCOMER_TURNS => {
+                    (&self.newcomers, NEWCOMER_WEIGHT, Some(lane.lock().await))
+                }
                 rights => {
                     let queues = &self.known[rights.unwrap_or(Rights::None) as usize];
-                    (&queues[usize::from(account.is_greedy())], 1)
+                    (&queues[usize::from(account.is_greedy())], 1, None)
                 }
             };
-            let queued = account.charge_turn();
             let work = || connection.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
             if self.turn(queue, weight, work).await {
                 return;
             }
-            drop(queued);
+            drop((queued, ahead));
             alarm.0.notified().await;
         }
     }

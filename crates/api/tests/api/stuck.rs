@@ -147,3 +147,38 @@ async fn a_thousand_large_answers_at_once_all_reach_one_client() {
     let clients = vec![node.client.clone().with_format(Format::Json); 1000];
     burst(&mut node, &clients, 65_536).await;
 }
+
+/// The server shares this test's thread, so it finds all the requests waiting at once.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_newcomer_does_not_wait_behind_a_crowd_from_another_address() {
+    use std::io::Write;
+
+    use socket2::{Domain, Socket, Type};
+
+    const CROWD: usize = 100;
+    for is_admitted in [false, true] {
+        let mut node = Served::start(4).await;
+        let dial = |last: u8| {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.bind(&std::net::SocketAddr::from(([127, 0, 0, last], 0)).into()).unwrap();
+            socket.connect(&node.address.into()).unwrap();
+            socket
+        };
+        let (mut crowd, mut newcomer) = (Vec::from_iter((0..CROWD).map(|_| dial(1))), dial(2));
+        if is_admitted {
+            assert_eq!(crate::fixture::ask(node.address, "GET /healthz", b"").await.0, 200);
+        }
+        let request =
+            |line| format!("{line}?timeout_ms=600000 HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        for member in &mut crowd {
+            member.write_all(request("GET /v1/scan").as_bytes()).unwrap();
+        }
+        newcomer.write_all(request("PUT /v1/slot").as_bytes()).unwrap();
+        let mut ahead = 0;
+        while !matches!(node.inbox.recv().await, Some(stillframe_api::Command::Update { .. })) {
+            ahead += 1;
+        }
+        assert!(ahead < CROWD / 2, "{ahead} came first");
+    }
+}
