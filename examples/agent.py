@@ -226,7 +226,9 @@ class Agent:
         own = view.slots[self.slot]
         opened_at = report.opened_at if (report := self.fleet.report(own)) else -1
         is_later = self._opened_at < opened_at < own.seq
-        if is_later or (self._is_fenced and opened_at != self._opened_at):
+        # A restart can also bring back an earlier agent, which may have sold since.
+        has_sold = report and view.restarted and report.waited_out == view.restarted
+        if is_later or ((self._is_fenced or has_sold) and opened_at != self._opened_at):
             raise stillframe.Refused("fenced", "another program writes this slot")
         return own.seq
 

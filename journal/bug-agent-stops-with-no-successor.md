@@ -9,4 +9,7 @@ And an old agent that opened again shut its successor out, saw that one's report
 
 **Tests.** `test_an_agent_stops_only_for_a_successor_that_writes` and `test_an_agent_goes_on_although_its_slot_was_written_again_after_a_disaster`.
 
+**A bug of this fix,** from a second model tester. A restart brought back an earlier agent, which waited it out and sold. The later one then returned, was excused, and lowered the claim.
+It now stops at another's report that has waited out the restart (`test_an_agent_that_missed_a_disaster_keeps_what_an_earlier_one_has_sold_since`).
+
 **Cost.** A site is silent for 5 s after such an opening. A new agent that needs longer than that for its first step gives way to the running one.

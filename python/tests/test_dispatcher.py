@@ -477,3 +477,16 @@ async def test_the_latest_agent_goes_on_although_a_disaster_set_its_seq_back(
     with pytest.raises(stillframe.Refused, match="another program"):
         await old.publish()
     await new.publish()
+
+
+async def test_an_agent_that_missed_a_disaster_keeps_what_an_earlier_one_has_sold_since(
+    sites: Sites, cluster: Cluster
+) -> None:
+    earlier = await opened(sites[0])
+    saved = await sites[0].scan(proof=True)
+    later = await opened(sites[0])
+    await asyncio.to_thread(cluster.restart, saved)
+    earlier.fleet.waited_out = 1
+    assert await sells(earlier, PERIOD, 600)
+    with pytest.raises(stillframe.Refused, match="another program"):
+        await later.publish()

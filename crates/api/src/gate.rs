@@ -103,7 +103,9 @@ impl Gate {
 
     /// The checks that may have to wait for other nodes.
     pub async fn admit(&self, rank: Rank) -> Result<Admitted<'_>, Failure> {
-        let keeps = rank.keeps && rank.stamp.is_some_and(Stamp::opens);
+        if rank.keeps && !rank.stamp.is_some_and(Stamp::opens) {
+            return Err(fenced("only an opening, a stamp with step 0, can `keep` a value".into()));
+        }
         let position = rank.ticket.map(|ticket| self.tickets.check(ticket)).transpose()?;
         let mut stamp = match rank.stamp {
             Some(stamp) => Some((stamp, self.stamps.lock().await)),
@@ -127,7 +129,7 @@ impl Gate {
             // This update will be refused, and the next scan must show a fence that is free.
             self.save_again().await?;
         }
-        Ok(Admitted { gate: self, position, fence: rank.fence, stamp, keeps })
+        Ok(Admitted { gate: self, position, fence: rank.fence, stamp, keeps: rank.keeps })
     }
 
     /// Refuses a number that an earlier process may have overruled, and one that no scan has shown,

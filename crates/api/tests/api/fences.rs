@@ -244,7 +244,8 @@ async fn an_opening_that_keeps_replaces_no_value_of_this_run_and_shuts_out_its_w
     assert_eq!((ack.unwrap().superseded, queued), (true, vec!["sale".into(); 2]));
     refuse(&mut node, seq, client.stamped(10, 2), "fenced").await;
     let step = ask(node.address, "PUT /v1/slot?keep=true&stamp=13.1", b"step");
-    assert_eq!(drive(&mut node, &mut seq, step).await.1, ["step"]);
+    let ((status, _), queued) = drive(&mut node, &mut seq, step).await;
+    assert_eq!((status, queued), (409, vec![]));
 }
 
 #[tokio::test]
