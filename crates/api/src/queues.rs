@@ -81,7 +81,12 @@ impl SendQueues {
     }
 
     pub fn wrote(&mut self, socket: RawFd, length: usize) {
-        self.edit(socket, |queue| queue.bytes += length);
+        self.edit(socket, |queue| {
+            if queue.bytes == 0 {
+                queue.moved = Instant::now();
+            }
+            queue.bytes += length;
+        });
     }
 
     fn left_for(&self, socket: RawFd) -> usize {
