@@ -16,9 +16,11 @@ messages. One member could have a public one put 8.5 MB a second into its queue 
   their own, in which the heaviest writer loses.
 - A reader has the relay drop a writer's letters for as long as it would mute that writer's connection, and for 5 s after a forged one.
 
+A model tester found that the first version kept a slot's numbers when its key changed, so a liar that had used the last one blocked its successor. They now go with the key.
+
 **Tests.** `crates/sim/tests/nat/letters.rs`, `five_lying_relays_of_six_…` in `ways.rs` beside it, and `a_flood_that_is_forwarded_…` in the transport's tests.
 
-**Cost.** 25 more bytes a letter. The first letter to a peer waits a round trip for an echo, and only the latest is kept meanwhile. Letters to a process that has restarted are lost until it writes or
+**Cost.** 25 more bytes a letter. The first letters to a peer wait a round trip for an echo. Letters to a process that has restarted are lost until it writes or
 echoes. On a link that loses many packets, a way moves from relay to relay.
 
 **Left.** A relay can still hold each letter for about a second, and drop one in 5 s, without being left. Each lying relay costs a way up to about a second before it is.

@@ -19,10 +19,15 @@ have budgets for the whole node, so a fleet that is starting makes no [storm](bl
 The verdicts also follow a change sooner. A hidden node asks one peer to dial it every 10 s. A public one tests itself when the network breaks an open connection, or when
 a peer begins to see its datagrams come from another address. Members whose private addresses differ only in the last byte do not test each other, unless all are such. A member that the roster moves is forgotten. Any node that cannot dial a live peer asks to be dialled.
 
-**Tests.** `crates/sim/tests/nat/ways.rs` has each case, and the budget. Without the search, each of those that needs another way fails.
+**Tests.** `crates/sim/tests/nat/ways.rs` has each case, and the budget. Five of the nine fail with only the search taken out. The others are served by leaving a dead relay, or by the way that a peer was heard.
+`.ci/checks/networks cut_pair` has real nodes.
 
 **Cost.** The router's messages changed. A relayed pair adds 2.5 probes a second in each lane that it uses, as does a pair without UDP for its small messages. A node sends up to 60 probes a
 second in search of members that are dead. A hidden site's scouting takes about 100 MB a month, by reckoning. At 100 simulated sites, 66 of them hidden, the p99s are as they were.
+
+**A first version made a storm,** which a model tester saw. Every first connection for bulk was probed, and on busy processors the late echoes set off searches. A start of 100 real nodes on two cores took
+11 to 19 s in place of 9 to 10, with 100 connections a node in place of 38. A way for bulk is now probed only when its dial fails or gets no answer from the kernel, and those figures are as they were. With no UDP, such a start
+has 3,400 probes and echoes a node, and takes as long as before.
 
 **Not built.** Sending a message by several ways at once makes work when the fleet is late. Taking the way by which a peer was last heard trusts a relay that carries one direction, or
 replays: it only draws a probe.

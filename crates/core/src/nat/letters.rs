@@ -74,8 +74,10 @@ impl Letters {
         Self { life, keys, pair_keys: BTreeMap::new(), taken: BTreeMap::new() }
     }
 
-    pub fn forget_keys(&mut self) {
-        self.pair_keys.clear();
+    /// Only for a member whose key has changed, which voids all its old letters.
+    pub fn forget(&mut self, peer: NodeId) {
+        self.pair_keys.remove(&peer);
+        self.taken.retain(|(from, _), _| *from != peer);
     }
 
     pub fn label(

@@ -166,14 +166,19 @@ impl Router {
         let cx = &mut self.cx;
         let (old, new) = (&cx.roster.listing().members, &roster.listing().members);
         for (id, (old, new)) in (0..).zip(old.iter().zip(new)) {
-            if old.address != new.address || !roster.voters().contains(id) {
+            let is_replaced = old.keys != new.keys || !roster.voters().contains(id);
+            if is_replaced || old.address != new.address {
                 self.knocks.forget(id);
                 self.ways.forget(cx.now, id);
             }
+            // The last holder may have lied, and used up every number.
+            if is_replaced {
+                self.ways.remove(id);
+                self.letters.forget(id);
+                self.verdicts.1.remove(id);
+            }
         }
-        self.ways.retain(roster.voters());
         *cx = Context::new(roster, cx.me, cx.tuning.clone(), cx.entropy(), cx.now);
-        self.letters.forget_keys();
     }
 
     /// A handshake with `peer` has succeeded, by TCP or by UDP.
@@ -309,7 +314,7 @@ impl Router {
         if relay == Some(via) && !is_bulk {
             self.knocks.note_unreached(from);
         }
-        if let Some(held) = held {
+        for held in held.into_iter().flatten() {
             match relay {
                 Some(relay) => self.forward(relay, &[from], is_bulk, &held),
                 None => Message::decode(&held).into_iter().for_each(|it| self.cx.send(from, it)),

@@ -41,6 +41,9 @@ const LOSS_COSTS: Duration = Duration::from_secs(5);
 /// A relay that a way had to leave comes later for this long, and for longer if more did.
 const STRIKE_FOR: Duration = Duration::from_secs(60);
 const STRIKES_MAX: u32 = 4;
+/// Of the messages that wait for a way's first echo. The bytes are those besides the oldest.
+const HELD_MAX: usize = 16;
+const HELD_BYTES_MAX: usize = 64 << 10;
 /// Puts a new life's numbers past any of the last one's that a relay has kept back.
 const NUMBERS_SKIPPED: u64 = 1 << 24;
 
@@ -83,8 +86,8 @@ struct Way {
     life: Option<Life>,
     next: u64,
     unaccounted: u64,
-    /// The latest message, while the life is unknown.
-    held: Option<Bytes>,
+    /// Messages that wait for the life to be known.
+    held: Vec<Bytes>,
 }
 
 impl Way {
@@ -158,8 +161,9 @@ impl Ways {
         self.is_busy = true;
     }
 
-    pub fn retain(&mut self, voters: &Members) {
-        self.ways.retain(|id, _| voters.contains(id.0));
+    pub fn remove(&mut self, peer: NodeId) {
+        self.ways.retain(|id, _| id.0 != peer);
+        self.far.remove(peer);
     }
 
     /// A message has gone this way, and nothing else will show whether it arrives.
@@ -175,7 +179,13 @@ impl Ways {
     /// The place for a letter, or else `message` waits until there is one.
     pub fn place(&mut self, id: WayId, message: &Bytes) -> Option<(Life, u64)> {
         let way = self.ways.get_mut(&id)?;
-        way.held = way.life.is_none().then(|| message.clone());
+        if way.life.is_none() {
+            way.held.push(message.clone());
+            let bytes = |held: &[Bytes]| held.iter().map(Bytes::len).sum::<usize>();
+            while way.held.len() > HELD_MAX || bytes(&way.held[1..]) > HELD_BYTES_MAX {
+                way.held.remove(0);
+            }
+        }
         let place = (way.life?, way.next);
         way.next = way.next.saturating_add(1);
         Some(place)
@@ -201,8 +211,8 @@ impl Ways {
     }
 
     /// `echo` is the peer's own, for a probe of this life, and came back by the probe's way. Returns
-    /// a message that can now be sent.
-    pub fn handle_echo(&mut self, cx: &Context, peer: NodeId, echo: &Echo) -> Option<Bytes> {
+    /// the messages that can now be sent.
+    pub fn handle_echo(&mut self, cx: &Context, peer: NodeId, echo: &Echo) -> Option<Vec<Bytes>> {
         let (&Probe { at_micros, via, is_bulk, ref numbers, .. }, now) = (&echo.probe, cx.now);
         let way = self.ways.get_mut(&(peer, is_bulk))?;
         let took = now.checked_sub(Time::from_micros(at_micros))?;
@@ -231,7 +241,7 @@ impl Ways {
         }
         let (left, was) = (way.relay, way.state);
         let is_wanted = way.is_lost() || relay == left || relay.is_none() || relay == way.retried;
-        let held = way.held.take();
+        let held = Some(std::mem::take(&mut way.held));
         self.is_busy = true;
         if !is_wanted || way.spoilers.contains(via) {
             return held;
@@ -314,10 +324,12 @@ impl Ways {
     fn notice_losses(&mut self, now: Time) -> Members {
         let mut cut_off = Members::default();
         for (&(peer, is_bulk), way) in &mut self.ways {
+            if !way.is_in_use(now) {
+                way.held.clear();
+            }
             let patience = PATIENCE + way.quickest.unwrap_or_default();
             if way.awaited_since.is_some_and(|since| since + patience <= now) {
                 way.set(now, way.relay, State::Lost { since: now });
-                way.held = None;
                 cut_off.extend((!is_bulk && way.relay.is_none()).then_some(peer));
             }
         }

@@ -4,6 +4,7 @@
 //! show the path to work at no cost. When a datagram has gone unanswered for [`ASK_AFTER`], the
 //! next one asks. The endpoint then asks again until it gives up, and calls the path **silent**.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
@@ -37,6 +38,12 @@ impl Silence {
     /// Whether `peer` has a session, and answers by it as far as this node knows.
     pub fn answers(&self, peer: NodeId) -> bool {
         self.holds(peer, |path| path.route.load().is_some() && !path.is_silent.get())
+    }
+
+    /// Where `peer` last spoke from.
+    pub fn address(&self, peer: NodeId) -> Option<IpAddr> {
+        let route = self.0.load().get(usize::from(peer))?.as_ref()?.route.load_full()?;
+        Some(route.ends.remote.ip())
     }
 
     fn holds(&self, peer: NodeId, test: impl Fn(&Path) -> bool) -> bool {

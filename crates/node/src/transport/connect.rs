@@ -38,12 +38,11 @@ impl Transport {
         let address = &self.directory.addresses[usize::from(id.peer)];
         let remote = later.or(address.literal()).or_else(|| {
             // The answer is for the next attempt, unless there has never been one.
+            let heard_at = self.detours.silence.address(id.peer);
+            heard_at.into_iter().for_each(|ip| self.resolver.note_heard(&address.host, ip));
             self.resolver.look_up(&address.host);
-            let ips = self.resolver.known(&address.host)?;
-            let missed = &mut self.links[id].missed;
-            missed.retain(|ip| ips.contains(ip));
-            let ip = ips.iter().find(|ip| !missed.contains(ip)).or(missed.first())?;
-            Some(SocketAddr::new(*ip, address.port))
+            let ip = self.resolver.choose(&address.host, &mut self.links[id].missed)?;
+            Some(SocketAddr::new(ip, address.port))
         });
         if let Some(remote) = remote
             && let Err(fault) = self.connect(id, remote)
@@ -246,6 +245,8 @@ impl Transport {
         if connection.dialled_for.is_none() {
             let remote = connection.remote;
             self.forget_stranger(key, remote);
+            self.resolver
+                .note_heard(&self.directory.addresses[usize::from(peer)].host, remote.ip());
             if let Some(older) = self.links[id].accepted {
                 self.close(older, Fault::Parted);
             }

@@ -93,6 +93,25 @@ impl Resolver {
         self.is_changed |= name.worked.replace(ip) != Some(ip);
     }
 
+    /// A member has spoken from `ip`. That bears out an answer that told of a move there.
+    pub fn note_heard(&mut self, host: &str, ip: IpAddr) {
+        let has_moved = |name: &Name| {
+            name.answer.contains(&ip) && name.worked.is_none_or(|old| !name.answer.contains(&old))
+        };
+        if self.names.get(host).is_some_and(has_moved) {
+            self.note_worked(host, ip);
+        }
+    }
+
+    /// The address to dial, for a link that has `missed` these, the oldest first.
+    pub fn choose(&self, host: &str, missed: &mut Vec<IpAddr>) -> Option<IpAddr> {
+        let (name, count) = (self.names.get(host)?, missed.len());
+        missed.retain(|ip| name.ips.contains(ip));
+        // Answers that keep changing always have an address that has not been missed.
+        let worked = name.worked.filter(|_| missed.len() < count);
+        worked.or(name.ips.iter().find(|ip| !missed.contains(ip)).or(missed.first()).copied())
+    }
+
     /// [`Resolver::poll`] will have an answer for `host`.
     pub fn look_up(&mut self, host: &str) {
         let saved = || Name::saved(self.saved.remove(host).unwrap_or_default());
@@ -167,11 +186,44 @@ impl Resolver {
 mod tests {
     use super::*;
 
+    fn ip(last: u8) -> IpAddr {
+        IpAddr::from([127, 0, 0, last])
+    }
+
+    fn knowing(worked: u8) -> Resolver {
+        let mut resolver = Resolver::new(PathBuf::new(), Waker::noop().clone());
+        resolver.names.insert("quay".into(), Name::saved(vec![ip(worked)]));
+        resolver
+    }
+
+    #[test]
+    fn answers_that_keep_changing_leave_every_other_dial_to_the_address_that_worked() {
+        let (mut resolver, mut missed, mut dialled) = (knowing(1), Vec::new(), Vec::new());
+        for wrong in 2..8 {
+            resolver.names.get_mut("quay").unwrap().take_answer(vec![ip(wrong)]);
+            let chosen = resolver.choose("quay", &mut missed).unwrap();
+            missed.retain(|other| *other != chosen);
+            missed.push(chosen);
+            dialled.push(chosen);
+        }
+        assert_eq!(dialled, [2, 1, 4, 1, 6, 1].map(ip));
+    }
+
+    #[test]
+    fn a_wrong_answer_does_not_erase_the_new_address_from_which_a_member_has_spoken() {
+        for (heard, kept) in [(2, 2), (9, 1)] {
+            let mut resolver = knowing(1);
+            resolver.names.get_mut("quay").unwrap().take_answer(vec![ip(2)]);
+            resolver.note_heard("quay", ip(heard));
+            resolver.names.get_mut("quay").unwrap().take_answer(vec![ip(3)]);
+            assert_eq!(resolver.known("quay").unwrap(), [3, kept].map(ip));
+        }
+    }
+
     #[test]
     fn no_answer_erases_the_address_that_worked() {
         let folder = tempfile::tempdir().unwrap();
         let open = || Resolver::new(folder.path().join("addresses"), Waker::noop().clone());
-        let ip = |last: u8| IpAddr::from([127, 0, 0, last]);
         let answer = |resolver: &mut Resolver, answer: &[u8]| {
             let saved = resolver.saved.remove("quay").unwrap_or_default();
             resolver.names.entry("quay".into()).or_insert(Name::saved(saved));

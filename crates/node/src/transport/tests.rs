@@ -530,3 +530,18 @@ fn a_first_try_on_a_slow_link_has_time_for_its_handshake() {
         assert_eq!(transport.connections.contains(key), is_kept);
     }
 }
+
+#[test]
+fn a_slow_handshake_is_no_reason_to_seek_a_relay_and_a_failed_dial_is() {
+    let mut ends = ends(2);
+    let (transport, id) = (&mut ends[0].transport, LinkId { peer: 1, lane: Bulk });
+    transport.call_back(1, Bulk);
+    transport.flush();
+    let key = transport.links[id].dialled.unwrap();
+    run_until(&mut [], |_| transport.connections[key].stream.socket.peer_addr().is_ok());
+    transport.wait(Instant::now()).unwrap();
+    transport.now += Duration::from_secs(3);
+    assert!(!transport.cannot_connect(1, Bulk));
+    transport.close(key, Fault::Closed);
+    assert!(transport.cannot_connect(1, Bulk));
+}

@@ -1,8 +1,10 @@
 //! What a relay, or a member that uses one, can do with letters. Member 1 is the relay.
 
+use stillframe_core::crypto::SecretKeys;
 use stillframe_core::message::Lane;
-use stillframe_core::nat::{Errand, Letter, Nat, Router};
+use stillframe_core::nat::{Echo, Errand, Letter, Nat, Probe, Router};
 use stillframe_core::{Message, NodeId, Time};
+use stillframe_sim::changes::Step;
 use stillframe_sim::{Setup, World, ms};
 
 const SMALL: Message = Message::Pilot(7);
@@ -185,4 +187,36 @@ fn a_reader_has_the_relay_drop_what_it_would_not_read_directly() {
     it.run(ms(0));
     assert!((0..15).all(|_| !it.passes(0, &SMALL)));
     it.find_way(0);
+}
+
+#[test]
+fn a_member_that_uses_up_every_number_does_not_block_the_next_holder_of_its_slot() {
+    // The echo has member 0 skip to the last number, which member 2 then takes. Either could be the liar.
+    for replaced in [0, 2] {
+        let mut it = Routers::new(4);
+        let Nat::Forwarded { letter, .. } = it.withhold() else { unreachable!() };
+        let at_micros = it.now.as_micros() as u64;
+        let probe = Probe { life: letter.writer, at_micros, via: 2, is_bulk: false, numbers: 0..0 };
+        let echo = Echo { probe, life: 0, highest: u64::MAX, missing: 0 };
+        it.routers[0].handle_message(it.now, 2, Nat::Echo(echo));
+        it.find_way(0);
+        assert!((0..100).all(|_| !it.passes(0, &SMALL)));
+
+        it.world.keys[replaced] = SecretKeys::stand_in(replaced as NodeId, 1);
+        it.world.roster =
+            it.world.sign(&it.world.roster, &[Step::Rekey(replaced as NodeId)]).unwrap();
+        it.routers.iter_mut().for_each(|router| router.set_roster(it.world.roster.clone()));
+        it.routers[replaced] = it.router(replaced as NodeId);
+        it.find_way(0);
+        assert!((0..100).all(|_| it.passes(0, &SMALL)));
+    }
+}
+
+#[test]
+fn letters_that_wait_for_the_first_echo_all_arrive() {
+    let (mut it, bulk) = (Routers::new(4), Message::Tracer(1));
+    it.taken.clear();
+    (0..5).for_each(|_| it.write(0, &bulk));
+    (0..4).for_each(|_| it.run(ms(50)));
+    assert_eq!(it.taken, [0; 5]);
 }
