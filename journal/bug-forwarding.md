@@ -23,4 +23,4 @@ A model tester found that the first version kept a slot's numbers when its key c
 **Cost.** 25 more bytes a letter. The first letters to a peer wait a round trip for an echo. Letters to a process that has restarted are lost until it writes or
 echoes. On a link that loses many packets, a way moves from relay to relay.
 
-**Left.** A relay can still hold each letter for about a second, and drop one in 5 s, without being left. Each lying relay costs a way up to about a second before it is.
+**Left.** A relay can still delay each round trip by half a second, or by twice what the others take, and drop one in 5 s, without being left. Each lying relay costs a way up to about a second before it is.

@@ -22,12 +22,15 @@ a peer begins to see its datagrams come from another address. Members whose priv
 **Tests.** `crates/sim/tests/nat/ways.rs` has each case, and the budget. Five of the nine fail with only the search taken out. The others are served by leaving a dead relay, or by the way that a peer was heard.
 `.ci/checks/networks cut_pair` has real nodes.
 
-**Cost.** The router's messages changed. A relayed pair adds 2.5 probes a second in each lane that it uses, as does a pair without UDP for its small messages. A node sends up to 60 probes a
+**Cost.** The router's messages changed. A relayed pair adds a probe a second in each lane that it uses, as does a pair without UDP for its small messages. A node sends up to 60 probes a
 second in search of members that are dead. A hidden site's scouting takes about 100 MB a month, by reckoning. At 100 simulated sites, 66 of them hidden, the p99s are as they were.
 
 **A first version made a storm,** which a model tester saw. Every first connection for bulk was probed, and on busy processors the late echoes set off searches. A start of 100 real nodes on two cores took
 11 to 19 s in place of 9 to 10, with 100 connections a node in place of 38. A way for bulk is now probed only when its dial fails or gets no answer from the kernel, and those figures are as they were. With no UDP, such a start
 has 3,400 probes and echoes a node, and takes as long as before.
+
+Probes also fed a full network: among 40 real nodes on a busy machine, 26 of them hidden, a router sent five times the messages that it had before. Gaps and patience now follow the median of the last 5 s of echoes.
+In `a_network_that_has_become_slow_for_all_…` that cut 12,500 forwarded probes and echoes to under 3,000. A lying relay could stretch that median, so a slow relay is raced against the others.
 
 **Not built.** Sending a message by several ways at once makes work when the fleet is late. Taking the way by which a peer was last heard trusts a relay that carries one direction, or
 replays: it only draws a probe.

@@ -16,10 +16,16 @@ use crate::members::Members;
 use crate::{NodeId, Time};
 
 const REVIEW_GAP: Duration = Duration::from_millis(50);
-/// Between the probes of a way in use.
+/// Between the probes of a way in use, and between those of one whose last echo showed no loss.
 const CHECK_GAP: Duration = Duration::from_millis(400);
-/// How much longer than its quickest round trip a way may leave its probes unanswered.
+const CALM_CHECK_GAP: Duration = Duration::from_secs(1);
+/// How much longer than its quickest round trip a way may leave its probes unanswered. Bulk has
+/// twice that, since it may wait for two connections.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// While most echoes are late, the network or the machines are full, and probes only add to that. So
+/// gaps and patience grow by twice the median round trip of so recent a time, up to a limit.
+const LATENESS_LAPSES: Duration = Duration::from_secs(5);
+const LATENESS_MAX: Duration = Duration::from_secs(4);
 /// A later echo shows nothing about the present.
 const ECHO_TAKES_MAX: Duration = Duration::from_secs(8);
 /// The gap between the steps of a search is an eighth of its age, within these.
@@ -72,6 +78,8 @@ struct Way {
     /// When the last probe that a relay has returned was sent.
     echoed_micros: u64,
     quickest: Option<Duration>,
+    /// For small messages: when its last echo came, and how long that took.
+    latest: Option<(Time, Duration)>,
     /// When to take the next step of a search, or to retry, and how many there have been.
     step_at: Time,
     steps: u32,
@@ -95,6 +103,10 @@ impl Way {
         matches!(self.state, State::Lost { .. })
     }
 
+    fn is_slow(&self) -> bool {
+        self.latest.is_some_and(|(_, took)| took > PATIENCE / 2)
+    }
+
     fn is_in_use(&self, now: Time) -> bool {
         self.used_at.is_some_and(|at| now < at + IDLE_AFTER)
     }
@@ -102,6 +114,7 @@ impl Way {
     fn set(&mut self, now: Time, relay: Option<NodeId>, state: State) {
         if std::mem::replace(&mut self.relay, relay) != relay {
             (self.unaccounted, self.losses) = (self.next, Budget::default());
+            self.latest = None;
         }
         self.retried = None;
         let wait = if state == State::Proven { RETRY_GAP_MIN } else { Duration::ZERO };
@@ -124,6 +137,7 @@ pub(super) struct Ways {
     forgiven_at: BTreeMap<NodeId, Time>,
     checks: Budget,
     steps: Budget,
+    lateness: Duration,
     is_busy: bool,
     review_at: Time,
 }
@@ -221,6 +235,14 @@ impl Ways {
             return None;
         }
         way.quickest = Some(way.quickest.map_or(took, |quickest| quickest.min(took)));
+        let is_overtaking =
+            relay != way.relay && way.is_slow() && way.latest.is_some_and(|it| took * 2 < it.1);
+        if relay == way.relay && !is_bulk {
+            way.latest = Some((now, took));
+            if way.is_slow() && !way.is_lost() {
+                way.step_at = now;
+            }
+        }
         let is_same_life = way.life.replace(echo.life) == Some(echo.life);
         if !is_same_life || echo.highest >= way.next {
             way.next = way.next.max(echo.highest.saturating_add(NUMBERS_SKIPPED));
@@ -240,7 +262,9 @@ impl Ways {
             }
         }
         let (left, was) = (way.relay, way.state);
-        let is_wanted = way.is_lost() || relay == left || relay.is_none() || relay == way.retried;
+        let is_first = relay == way.retried;
+        let is_wanted =
+            way.is_lost() || relay == left || relay.is_none() || is_first || is_overtaking;
         let held = Some(std::mem::take(&mut way.held));
         self.is_busy = true;
         if !is_wanted || way.spoilers.contains(via) {
@@ -248,11 +272,14 @@ impl Ways {
         }
         way.echoed_micros = way.echoed_micros.max(at_micros);
         way.awaited_since = None;
+        if echo.missing == 0 && (relay, State::Proven) == (left, was) {
+            way.check_at = way.check_at.max(now - took + CALM_CHECK_GAP);
+        }
         if (relay, State::Proven) != (left, was) {
             way.set(now, relay, State::Proven);
         }
         let was_lost = matches!(was, State::Lost { .. });
-        if was_lost && relay != left {
+        if (was_lost || is_overtaking) && relay != left {
             left.into_iter().for_each(|left| self.strike(now, left));
         }
         if !is_bulk && (relay != left || was_lost) {
@@ -309,6 +336,7 @@ impl Ways {
     pub fn advance(&mut self, cx: &mut Context, life: Life) -> Option<Vec<(NodeId, Probe)>> {
         (self.is_busy && cx.is_due(self.review_at)).then_some(())?;
         let (now, mut probes) = (cx.now, Vec::new());
+        self.lateness = self.lateness(now);
         let cut_off = self.notice_losses(now);
         let relays = self.relays(cx);
         self.leave(now, &cut_off, &relays);
@@ -320,6 +348,15 @@ impl Ways {
         Some(probes)
     }
 
+    fn lateness(&self, now: Time) -> Duration {
+        let latest = self.ways.values().filter_map(|way| way.latest);
+        let recent = latest.filter(|(at, _)| now < *at + LATENESS_LAPSES);
+        let mut trips = Vec::from_iter(recent.map(|(_, took)| took));
+        trips.sort();
+        let median = trips.get(trips.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        (median * 2).min(LATENESS_MAX)
+    }
+
     /// Returns the peers that can no longer be reached directly.
     fn notice_losses(&mut self, now: Time) -> Members {
         let mut cut_off = Members::default();
@@ -327,7 +364,8 @@ impl Ways {
             if !way.is_in_use(now) {
                 way.held.clear();
             }
-            let patience = PATIENCE + way.quickest.unwrap_or_default();
+            let patience = PATIENCE * (1 + u32::from(is_bulk))
+                + way.quickest.unwrap_or_default().max(self.lateness);
             if way.awaited_since.is_some_and(|since| since + patience <= now) {
                 way.set(now, way.relay, State::Lost { since: now });
                 cut_off.extend((!is_bulk && way.relay.is_none()).then_some(peer));
@@ -376,7 +414,7 @@ impl Ways {
             if !self.checks.try_spend(now, CHECK_COSTS, SAVED) {
                 return;
             }
-            way.check_at = now + CHECK_GAP;
+            way.check_at = now + CHECK_GAP + self.lateness;
             probes.extend(way.hint.take().map(|via| way.probe(now, life, id, via)));
             if is_owed(way) {
                 way.is_unchecked = false;
@@ -410,14 +448,22 @@ impl Ways {
         for (.., id @ (peer, _)) in due {
             let first =
                 if self.far.contains(peer) { self.first_of(relays, id) } else { Some(peer) };
+            let first = self.relay((peer, false)).filter(|_| id.1).or(first);
             let way = self.ways.entry(id).or_default();
             let State::Lost { since } = way.state else {
                 let first = first.filter(|first| Some(*first) != way.relay);
-                if first.is_some() && !self.steps.try_spend(now, STEP_COSTS, SAVED) {
+                // A slow relay may be lying, and its lateness would earn it patience.
+                let is_rival = |it: &&NodeId| {
+                    **it != peer && Some(**it) != way.relay && !way.spoilers.contains(**it)
+                };
+                let rivals = relays.iter().filter(is_rival).filter(|_| way.is_slow());
+                let via =
+                    rivals.cycle().nth(way.steps as usize % relays.len().max(1)).copied().or(first);
+                if via.is_some() && !self.steps.try_spend(now, STEP_COSTS, SAVED) {
                     return;
                 }
-                probes.extend(first.map(|via| way.probe(now, life, id, via)));
-                way.retried = first;
+                probes.extend(via.map(|via| way.probe(now, life, id, via)));
+                way.retried = first.filter(|_| !way.is_slow());
                 way.steps = way.steps.saturating_add(1);
                 way.step_at = now + doubled(RETRY_GAP_MIN, way.steps, RETRY_GAP_MAX);
                 continue;
@@ -436,7 +482,8 @@ impl Ways {
             let vias = [Some(peer), way.relay, other].into_iter().flatten();
             probes.extend(vias.map(|via| way.probe(now, life, id, via)));
             way.steps = way.steps.saturating_add(1);
-            way.step_at = now + ((now - since) / 8).clamp(STEP_GAP_MIN, STEP_GAP_MAX);
+            way.step_at =
+                now + ((now - since) / 8).clamp(STEP_GAP_MIN, STEP_GAP_MAX) + self.lateness;
         }
     }
 }

@@ -146,3 +146,57 @@ fn a_node_that_starts_among_hundreds_of_dead_ones_probes_within_its_budgets() {
     let probes = world.transport.log.iter().flatten().filter(|it| is_probe(&it.message)).count();
     assert!((199..2000).contains(&probes), "{probes}");
 }
+
+#[test]
+fn a_network_that_has_become_slow_for_all_draws_few_probes() {
+    let (mut world, _) = fleet(Setup::new(16), &(6..16).collect());
+    assert!(serves(&mut world, 0..16, ms(1000)));
+    let (is_open, probes) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(0)));
+    let (open, count) = (is_open.clone(), probes.clone());
+    world.filter(move |parcel, _| {
+        let nat = Nat::within(&parcel.message).filter(|_| open.get());
+        let is_signal = matches!(nat, Some(Nat::Forward { to, .. }) if to[0].1.place.is_none());
+        count.set(count.get() + usize::from(is_signal));
+        if open.get() { Verdict::Pass } else { Verdict::Hold }
+    });
+    // Each hop takes half a second.
+    for turn in 0..60 {
+        if turn == 20 {
+            probes.take();
+        }
+        (0..16).for_each(|pid| _ = world.update(pid));
+        world.run_for(ms(500)).unwrap();
+        is_open.set(true);
+        world.release();
+        is_open.set(false);
+    }
+    assert!(probes.get() < 3000, "{} probes and echoes were forwarded in 20 s", probes.get());
+}
+
+#[test]
+fn a_relay_that_delays_everything_a_little_more_each_time_is_left() {
+    let (mut world, _) = fleet(Setup::new(7), &(3..7).collect());
+    let (is_open, letters) = (Rc::new(Cell::new(false)), Rc::new(Cell::new([0, 0])));
+    let (open, counts) = (is_open.clone(), letters.clone());
+    world.filter(move |parcel, _| {
+        let Some(Nat::Forwarded { label, .. }) = Nat::within(&parcel.message) else {
+            return Verdict::Pass;
+        };
+        let mut now = counts.get();
+        now[usize::from(parcel.from == 2)] += usize::from(label.place.is_some() && !open.get());
+        counts.set(now);
+        if open.get() || parcel.from == 2 { Verdict::Pass } else { Verdict::Hold }
+    });
+    for turn in 0..60 {
+        if turn == 40 {
+            letters.take();
+        }
+        (0..7).for_each(|pid| _ = [world.update(pid), world.scan(pid)]);
+        world.run_for(ms(100 + 20 * turn)).unwrap();
+        is_open.set(true);
+        world.release();
+        is_open.set(false);
+    }
+    let [delayed, passed] = letters.get();
+    assert!(delayed * 10 < passed, "{delayed} were delayed, and {passed} passed");
+}
