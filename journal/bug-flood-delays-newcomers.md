@@ -5,7 +5,7 @@
 **Cause.** Each connection had its handshake before the next was accepted, so a newcomer waited for the kernel's whole queue.
 
 **Fix.** The node accepts at once, into a line for each address, and the addresses take turns at being admitted and at their handshakes. When 4,096 wait, it resets the newest of the longest line.
-The longest wait in the same case is now 0.2 to 0.5 s, on a machine with three times more work than cores.
+The longest wait in the same case is now 0.2 to 1.1 s, on a machine with about three times more work than cores, and none fails.
 
 **Tests.** `a_newcomer_does_not_wait_behind_a_crowd_from_another_address` and `only_a_crowd_is_shed`.
 
