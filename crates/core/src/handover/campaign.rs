@@ -85,9 +85,13 @@ impl Site {
 
     pub(super) fn advance_campaign(&mut self) {
         let Some(best) = self.choosing.best else { return };
+        let holds_term = self.term_holder() == Some(self.node.base.cx.me);
+        if !std::mem::replace(&mut self.choosing.holds_term, holds_term) && holds_term {
+            (self.choosing.campaign, self.choosing.ask_at) = (None, Some(self.node.base.cx.now));
+        }
         // A higher bid for the same change is no reason to begin again, or liars could keep making them.
         if self.choosing.campaign.take_if(|it| it.rank.successor != best.successor).is_some()
-            && self.choosing.is_submitter
+            && (self.choosing.is_submitter || holds_term)
         {
             self.choosing.ask_at = Some(self.node.base.cx.now);
         }
@@ -165,7 +169,7 @@ impl Site {
 
     fn next_ask_at(&mut self) -> Time {
         let mut wait = self.pledge_wait();
-        if !self.choosing.is_submitter {
+        if !self.choosing.is_submitter && !self.choosing.holds_term {
             let turn = self.node.base.cx.below(self.roster().voters().len());
             wait = wait * 2 + STAND_IN_GAP * 2 * turn as u32;
         }

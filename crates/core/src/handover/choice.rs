@@ -12,10 +12,15 @@ use stillframe_kernel::Kernel;
 use super::campaign::Campaign;
 use super::news::Favour;
 use super::{Note, Site};
-use crate::crypto::{Digest, MultiSignature, Rank, Statement};
-use crate::lattice::Certificate;
+use crate::crypto::{Digest, MultiSignature, Rank, Statement, hash_of};
+use crate::lattice::{Certificate, Round};
 use crate::roster::SignedChange;
 use crate::{NodeId, Roster, Time};
+
+/// Correct members settle on one of two rivals below this level, unless they are very unlucky.
+const CONTESTED_FROM_LEVEL: u32 = 4;
+/// Time for a campaign to climb past the bid that liars may have hidden for each rival.
+const TERM_ROUNDS: Round = 64;
 
 /// A change that stands to be chosen.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,6 +86,8 @@ pub(super) struct Choosing {
     /// Whether the operator gave this process a change.
     pub is_submitter: bool,
     pub campaign: Option<Campaign>,
+    /// Whether the present term is this node's.
+    pub holds_term: bool,
     /// When to ask for pledges next.
     pub ask_at: Option<Time>,
 }
@@ -189,7 +196,23 @@ impl Site {
         self.close_for(next, Some(decision));
     }
 
+    /// Once bids have climbed far, members take terms in which one alone campaigns. Liars can then collect
+    /// no backing for a bid that would end a correct member's campaign.
+    pub(super) fn term_holder(&self) -> Option<NodeId> {
+        let (kernel, voters) = (&self.node.base.kernel, self.roster().voters());
+        let is_high = self.choosing.best.is_some_and(|best| best.level >= CONTESTED_FROM_LEVEL);
+        (is_high && kernel.closed_for().is_none()).then_some(())?;
+        let drawn = hash_of("term", &(self.roster().digest(), kernel.round() / TERM_ROUNDS));
+        voters.iter().nth(u32::from_le_bytes(*drawn.0.first_chunk()?) as usize % voters.len())
+    }
+
+    /// The only member that gets this one's pledges, once it has had to change sides.
+    fn sole_campaigner(&self) -> Option<NodeId> {
+        self.header.choice.outbid.and_then(|_| self.term_holder())
+    }
+
     pub(super) fn advance_choice(&mut self) {
+        self.node.needs_rounds = self.sole_campaigner().is_some();
         if !self.may_choose() {
             return;
         }
@@ -223,7 +246,9 @@ impl Site {
         let is_ripe = |rank: &Rank| rank.level == 0 || self.node.base.kernel.may_commit();
         let is_met =
             |rank: &Rank| rank.successor == best.successor && *rank <= saved && is_ripe(rank);
-        let met: Vec<_> = self.choosing.asked.extract_if(.., |_, rank| is_met(rank)).collect();
+        let sole = self.sole_campaigner();
+        let is_due = |peer: &_, rank: &mut _| sole.is_none_or(|it| it == *peer) && is_met(rank);
+        let met: Vec<_> = self.choosing.asked.extract_if(.., is_due).collect();
         let me = self.node.base.cx.me;
         for &(peer, rank) in &met {
             let pledge = self.pledge(rank);

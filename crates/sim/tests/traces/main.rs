@@ -4,6 +4,7 @@
 //! asserts that it reached the situation that it is about. The simulator checks its invariants throughout.
 
 mod cutters;
+mod duels;
 mod forgotten;
 mod lapses;
 mod owners;
