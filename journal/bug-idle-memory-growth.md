@@ -14,3 +14,15 @@ The cap on shards had the same hole on a small scale, since it counted only thei
 **Tests.** `tiny_shards_cannot_pile_up` is in the kernel's `refusals.rs`. `crates/fuzzing/tests/memory.rs` weighs the victim after 60 s and 240 s, in an idle fleet and with no quorum.
 
 **Cost.** The seal of a batch that was dropped needs its values fetched again.
+
+## Seals that were stocked in secret
+
+A model tester then found the same growth with the lie `stockpile`: liars had one cut of the last round after another sealed, and later showed a victim all the seals. A valid seal is kept for four rounds, and an idle fleet makes none.
+
+**Fix.** In one round a voter vouches for at most 8 cuts of earlier rounds. No round needs such a cut to end. A cut of the current round makes the round end, and so its seal soon dies.
+This also bounds the seals that a collector has added up, offered itself and `announced`, since each takes a quorum's vouches.
+
+**Test.** `memory.rs` weighs the victim after 20 s and 80 s of stocking. Before, the liars had 83 and 171 seals. **Cost.** None was measured.
+
+**What is left.** If liars vouch but do not vote, and too few others run to end the round, cuts of the current round are only paced. Their seals can then grow as the root of the outage's length. This was only read.
+A cap would keep a correct cutter from ending the round. Dropping seals that add nothing was not tried: musters and recaps name seals by id.

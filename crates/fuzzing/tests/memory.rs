@@ -1,10 +1,10 @@
-//! No lie makes a correct node grow. This is the only test in its program, since it counts the
+//! No lie makes a correct node grow. Only one test of this program runs at a time, since each counts the
 //! whole heap.
 
 use std::alloc::System;
 
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
-use stillframe_liars::{Liar, Plot, Told};
+use stillframe_liars::{Kind, Liar, Plot, Told};
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::{Setup, World, ms};
 
@@ -38,7 +38,8 @@ fn held(lies: &str, seconds: u64) -> usize {
 }
 
 /// The same for the victim of one liar, in a fleet that makes no round. With `has_quorum` it is only idle.
-fn held_at_rest(lie: &str, has_quorum: bool, seconds: u64) -> usize {
+/// Also says whether the lie was told much, and made no round.
+fn held_at_rest(lie: &str, has_quorum: bool, seconds: u64) -> (usize, bool) {
     let mut world = World::new(Setup { grain: ms(2), ..Setup::new(4) });
     world.start_all();
     let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
@@ -52,20 +53,73 @@ fn held_at_rest(lie: &str, has_quorum: bool, seconds: u64) -> usize {
     let (round, signal) = (world.watch.height().round, world.update(id.into()));
     world.cancel(signal);
     world.run_for(ms(seconds * 1000)).unwrap();
-    assert!(told.count() > 100 && world.watch.height().round == round);
+    let is_reached = told.count() > 100 && world.watch.height().round == round;
+    let region = Region::new(ALLOCATOR);
+    world.crash(plot.dupes()[0].into());
+    let change = region.change();
+    (change.bytes_deallocated - change.bytes_allocated, is_reached)
+}
+
+/// The same for the victim of four liars, who have batches sealed in secret while the fleet is idle, and then show it all.
+fn held_after_a_stockpile(seconds: u64) -> usize {
+    let mut world = World::new(Setup { grain: ms(2), ..Setup::new(MEMBERS) });
+    world.start_all();
+    let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
+    let plot = Plot::new(roster, tuning, &"stockpile".parse().unwrap(), 4, 0);
+    let (plot, told) = (Plot { waits_for_load: true, ..plot }, Told::default());
+    for id in plot.liars().iter() {
+        let keys = world.keys[usize::from(id)].clone();
+        world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told.clone())));
+    }
+    world.run_for(ms(3000)).unwrap();
+    // The length of an update tells the lie what to do.
+    for (bytes, seconds) in [(16, seconds), (3, 20)] {
+        for id in plot.liars().iter() {
+            let now = world.now();
+            world.turn_liar(id.into(), |mut liar| {
+                liar.handle_update(now, u64::MAX, vec![0; bytes].into());
+                liar
+            });
+        }
+        world.run_for(ms(seconds * 1000)).unwrap();
+    }
+    assert!(told.count() > 20, "the seals were not made and shown");
+    // The liars share the values' buffers, so this weighs only the rest of each seal.
     let region = Region::new(ALLOCATOR);
     world.crash(plot.dupes()[0].into());
     let change = region.change();
     change.bytes_deallocated - change.bytes_allocated
 }
 
+/// `cargo test -p stillframe-fuzzing --test memory -- --ignored`
+#[test]
+#[ignore = "takes minutes"]
+fn no_lie_makes_a_node_grow_at_rest() {
+    let mut grown = Vec::new();
+    for (kind, has_quorum) in
+        Kind::ALL.iter().chain(Kind::STAGED).flat_map(|it| [(it, true), (it, false)])
+    {
+        let [early, late] = [30, 120].map(|seconds| held_at_rest(kind.name, has_quorum, seconds).0);
+        println!("{kind:?}, {has_quorum}: {early} bytes, then {late}");
+        grown.extend((late > early * 5 / 4 + (64 << 10)).then_some((kind, has_quorum)));
+    }
+    assert!(grown.is_empty(), "{grown:?}");
+}
+
 #[test]
 fn no_flood_makes_a_node_grow() {
     for has_quorum in [true, false] {
-        let [early, late] = [60, 240].map(|seconds| held_at_rest("amass", has_quorum, seconds));
+        let [early, late] = [60, 240].map(|seconds| {
+            let (held, is_reached) = held_at_rest("amass", has_quorum, seconds);
+            assert!(is_reached);
+            held
+        });
         println!("amass: {early} bytes, then {late}");
         assert!(late < early * 5 / 4, "amass: {early} bytes grew to {late}");
     }
+    let [early, late] = [20, 80].map(held_after_a_stockpile);
+    println!("stockpile: {early} bytes, then {late}");
+    assert!(late < early * 5 / 4, "stockpile: {early} bytes grew to {late}");
     for lies in [
         "flood-fetches+flood-asks+flood-pleas+flood-calls",
         "flood-entries+flood-polls+replay+rival",

@@ -25,6 +25,10 @@ const ADMITTED_MAX: usize = 3;
 /// The time that a cut may hold its place doubles after this many have failed.
 const EVICTIONS_PER_DOUBLING: u32 = 4;
 
+/// Cuts of earlier rounds open none, so liars could stock their seals for as long as the fleet is idle.
+/// No round needs one to end.
+const OLD_VOUCHES_MAX: u32 = 8;
+
 /// Liars may hold a long run of the order. So after this many steps, each step also goes to a member far down it.
 const SINGLE_FILE: u32 = 8;
 
@@ -128,6 +132,8 @@ pub(crate) struct Cuts {
     /// How often each cutter has been admitted in this round.
     turns: BTreeMap<NodeId, u32>,
     vouches: u32,
+    /// How many of them were for cuts of earlier rounds.
+    old_vouches: u32,
     vouched_at: Time,
     evictions: u32,
     /// The cutter that is served without a place, and until when. How often each has been in this round.
@@ -275,7 +281,7 @@ impl Cuts {
             // A cut that is still open keeps its head start, so that liars cannot hurry it out of its rounds.
             self.vouches = self.vouched.cuts().any(|cut| cut.round + 1 == round).into();
             (self.evictions, self.visits, self.first, self.timed) = Default::default();
-            self.has_wave = false;
+            (self.has_wave, self.old_vouches) = (false, 0);
         }
     }
 
@@ -353,7 +359,8 @@ impl Cuts {
         }
         self.first.iter_mut().for_each(|first| first.is_filled |= first.cut == cut);
         let is_repeated = self.vouched.cuts().any(|vouched| *vouched == cut);
-        let is_needless = cut.round < self.round && !filled.raises(&base.kernel.joined_view());
+        let is_needless = cut.round < self.round
+            && (self.old_vouches >= OLD_VOUCHES_MAX || !filled.raises(&base.kernel.joined_view()));
         if is_repeated
             || is_needless
             || has_a_liars_entry(base, cutter, &filled)
@@ -381,6 +388,7 @@ impl Cuts {
             Ok(()) => {
                 (self.vouches, self.vouched_at) = (self.vouches + 1, base.cx.now);
                 voter.forget_vouches(&self.vouched.push(cutter, cut, filled));
+                self.old_vouches += u32::from(cut.round < self.round);
                 self.has_wave |= is_wave;
             }
         }
