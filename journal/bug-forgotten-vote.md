@@ -9,7 +9,7 @@ Only then did one of them turn liar, and give the owner the third vote. The owne
 
 **No fix is both free and without clocks.** The owner hears from no one but the liar, and what it hears is what a slow, faultless run sends. So it must either ask again, or go by the time.
 
-**Fix (R17).** An owner whose certificate comes over 5 s after it signed acknowledges only after a scan of its own shows the entry. A member that has mustered is not ready within 6 s of its start, so a quicker certificate has no vote
+**Fix (R17).** An owner whose certificate comes over 5 s after it signed acknowledges only after a scan of its own shows the entry. A member that has mustered is ready only 6 s after it has caught up, so a quicker certificate has no vote
 from a member that has been restored and is ready again. If the scan lacks the entry, the owner offers it again. A scan whose view comes over 5 s after its poll polls again.
 
 A node may still hold such a certificate for a while. The view after it may then be lower in a slot, so that forces a checkpoint, and an owner that sees its entry a second time does not take it for a twin's.
@@ -19,13 +19,13 @@ A node may still hold such a certificate for a while. The view after it may then
 **Tests.** `crates/sim/tests/traces/forgotten.rs` runs the case on the real core, for an update and for a scan. `crates/sim/tests/model/late_votes.rs` searches an abstract model with time, and breaks with no scan or with a slow clock.
 The weakenings are `acknowledge-when-overdue`, `trust-a-late-poll` and `add-to-a-view-passed-over`.
 
-**Cost.** After a blackout the nodes serve as soon as before, but report ready only 6 s after their start. An operation that has already taken 5 s takes one more poll. So an update now needs polls if it is that slow, and those need round trips under 4 s.
+**Cost.** After a blackout the nodes serve as soon as before, but report ready 6 s later. An operation that has already taken 5 s takes one more poll. So an update now needs polls if it is that slow, and those need round trips under 4 s.
 
 **Tried.** Shorter bounds, which need no wait for readiness, since a muster comes late enough. At 400 ms four of the simulator's timing tests failed: on slow links updates took up to 25% longer, and one passed 5 s. At 2.5 s that one still did.
 Confirming every update is the bound 0, so the way without clocks would make stalls. A counter outside `data/` was not tried: a machine that is rolled back takes it along.
 
-**What is left.**
+**What is left.** Each still takes a restored disk and then a liar, and has a `known_issue_` test in `forgotten.rs`.
 
-- A watch at the cut-off node may show the late certificate's view, and then one that does not cover it.
-- A scan that was waiting can be misled by a liar that turns within 5 s of the node's catching up. So can one that is late twice running, but it then returns only what a fresh view covers.
-- A whole folder that is restored from before its first vote looks like a first start, and is ready at once.
+- A watch at the cut-off node may show the late certificate's view, and then one that does not cover it. A watched view has no poll to date it.
+- A scan that is late twice running returns its first view if the second covers that. The first may be the late certificate's, which another scan's view may not be comparable with. Without this, a site whose views always take 5 s would finish no scan.
+- A whole folder that is restored from before its first start looks like a new one, and is ready 6 s too soon. Otherwise every new fleet would wait as long.

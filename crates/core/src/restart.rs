@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stillframe_kernel::{Code, Standing};
 
-use self::overdue::{Overdue, READY_AFTER_MIN};
+use self::overdue::{Overdue, READY_AFTER};
 use crate::base::Base;
 use crate::context::{doubled, shuffle};
 use crate::crypto::hash_of;
@@ -32,7 +32,7 @@ pub(crate) struct Restart {
     pub is_in_doubt: bool,
     /// Whether an earlier life can have voted under this roster.
     may_have_voted: Option<bool>,
-    /// R17: until then it counts among the f, since an owner may still take a forgotten vote for good.
+    /// R17: until then it counts among the f, since an owner or a scan may still take a forgotten vote for good.
     pub ready_at: Time,
     /// The owner's half of that rule.
     pub overdue: Overdue,
@@ -60,6 +60,7 @@ impl Restart {
         neighbours: impl FnOnce(&Base) -> Vec<NodeId>,
     ) -> bool {
         if base.kernel.standing() == Standing::Voting {
+            self.ready_at = self.ready_at.min(base.cx.now + READY_AFTER);
             return false;
         }
         let is_first_start = base.cx.roster.number() == 0 && base.kernel.voted().round == 0;
@@ -78,7 +79,7 @@ impl Restart {
             if base.kernel.muster() {
                 (self.inquiries, self.inquire_at) = (0, self.muster_at);
                 let is_at_risk = may_have_voted && base.cx.roster.faults() > 0;
-                self.ready_at = self.started_at + READY_AFTER_MIN * is_at_risk.into();
+                self.ready_at = if is_at_risk { Time::MAX } else { self.ready_at };
             }
         }
         // A quorum's answers may be above every certificate, and only a later round passes those.

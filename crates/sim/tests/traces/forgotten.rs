@@ -3,21 +3,22 @@
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::message::Subject;
-use stillframe_core::{Message, NodeId, RequestId};
+use stillframe_core::{Message, Node, NodeId, RequestId};
+use stillframe_sim::disk::Image;
 use stillframe_sim::process::Pid;
 use stillframe_sim::{Verdict, ms};
 
-use crate::script::{Mode, Script, cluster, is, is_of_a_round, votes_of};
+use crate::script::{Mode, Script, cluster, entries_of, ids, is, is_of_a_round, votes_of};
 
-/// X and Y vote for Y's update. Y is cut off, and X is restored and catches up. Only `seconds` later does B
-/// lie, and give Y the third vote. Returns that update, or else a scan that began at Y before the cut.
+/// X and Y vote for Y's update. Y is cut off, and X is restored from a `backup` and catches up. Only then does B
+/// lie, and give Y the third vote. Returns that update, and if it `scans`, a scan that began at Y before the cut.
 fn certify_late(
     script: &mut Script,
     [b, x, y, z]: [Pid; 4],
+    backup: Option<Image>,
     scans: bool,
-    seconds: u64,
-) -> RequestId {
-    let backup = script.processes[x].disk.durable.clone();
+) -> (RequestId, Option<RequestId>) {
+    let backup = backup.unwrap_or_else(|| script.processes[x].disk.durable.clone());
     script.block(Verdict::Drop, move |_, to, message| {
         (to == b || to == z) && is_of_a_round(message) && !matches!(message, Message::Cut(_))
     });
@@ -25,7 +26,6 @@ fn certify_late(
     script.until("two vote", |world| [x, y].iter().all(|pid| votes_of(world, *pid).count() > 0));
     let ballot = *votes_of(script, x).next().unwrap();
     let scan = scans.then(|| script.scan(y));
-    scans.then(|| script.cancel(update));
     script.wait(ms(20));
     assert!([b, z].iter().all(|pid| votes_of(script, *pid).count() == 0));
 
@@ -33,10 +33,9 @@ fn certify_late(
     script.swap_disk(x, backup);
     script.start(x);
     [b, z].into_iter().for_each(|pid| script.restart(pid));
-    script.until("three vote", |world| [b, x, z].iter().all(|it| is(world, *it, Standing::Voting)));
+    script.until("X has caught up", |world| is(world, x, Standing::Voting));
     let other = script.update(x);
     assert_eq!(script.answer(other).view.seq(y as NodeId), 0);
-    script.wait(ms(1000 * seconds));
     assert!(script.faulty().is_empty());
 
     script.cast(&[b], Mode::Silent);
@@ -46,16 +45,15 @@ fn certify_late(
     script.announce(b, &[y], &Certificate { ballot, votes });
     script.until("Y has it", |world| world.status(y).unwrap().round == ballot.round);
     script.wait(ms(2000));
-    let request = scan.unwrap_or(update);
-    assert!(script.clients.answer(request).is_none());
-    script.unblock();
-    request
+    assert!(scan.iter().chain([&update]).all(|it| script.clients.answer(*it).is_none()));
+    (update, scan)
 }
 
 #[test]
 fn it_acknowledges_no_update() {
     let (mut script, pids @ [_, x, y, z]) = cluster();
-    let update = certify_late(&mut script, pids, false, 0);
+    let (update, _) = certify_late(&mut script, pids, None, false);
+    script.unblock();
     let (seq, _) = script.answer(update).saved.unwrap();
     let scan = script.scan(z);
     assert_eq!(script.answer(scan).view.seq(y as NodeId), seq);
@@ -65,8 +63,10 @@ fn it_acknowledges_no_update() {
 #[test]
 fn it_answers_no_scan_that_has_waited() {
     let (mut script, pids @ [_, x, y, z]) = cluster();
-    let scan = certify_late(&mut script, pids, true, 5);
-    assert!(script.answer(scan).view.seq(x as NodeId) > 0);
+    let (update, scan) = certify_late(&mut script, pids, None, true);
+    script.cancel(update);
+    script.unblock();
+    assert!(script.answer(scan.unwrap()).view.seq(x as NodeId) > 0);
     script.finish(&[x, y, z]);
 }
 
@@ -92,4 +92,53 @@ fn updates_and_scans_end_though_every_view_is_late() {
         script.unblock();
     }
     script.finish(&[b, x, y, z]);
+}
+
+// Open bugs, which `journal/bug-forgotten-vote.md` explains.
+
+/// A watch shows each snapshot that its node holds.
+#[test]
+#[should_panic(expected = "a watch goes back")]
+fn known_issue_a_watch_shows_the_view_of_a_forgotten_vote() {
+    let (mut script, pids @ [_, _, y, _]) = cluster();
+    let (update, _) = certify_late(&mut script, pids, None, false);
+    let shown = script.status(y).unwrap().snapshot;
+    script.cancel(update);
+    script.unblock();
+    script.until("Y catches up", |world| world.status(y).unwrap().round > shown.round());
+    assert!(script.status(y).unwrap().snapshot.view.covers(&shown.view), "a watch goes back");
+}
+
+#[test]
+#[should_panic(expected = "are both certified")]
+fn known_issue_a_scan_that_is_late_twice_returns_the_view_of_a_forgotten_vote() {
+    let (mut script, pids @ [b, x, y, z]) = cluster();
+    // The entry of a later round can be cut for longer.
+    script.urge(b, 40);
+    script.wait(ms(500));
+    script.forget();
+    let (_, scan) = certify_late(&mut script, pids, None, true);
+    script.plot().mode = Mode::Honest;
+    script.block(Verdict::Drop, move |_, to, it| to == y && !matches!(it, Message::Read(_)));
+    let entry = entries_of(&script, y).remove(0);
+    script.send(b, &ids(&[x, z]), Message::Plea(Box::new(entry)));
+    script.wait(ms(6000));
+    script.unblock();
+    script.answer(scan.unwrap());
+}
+
+#[test]
+#[should_panic(expected = "are both certified")]
+fn known_issue_a_folder_from_before_its_first_start_is_ready_too_soon() {
+    let (mut script, pids @ [_, x, _, z]) = cluster();
+    // The stored certificates must not show that X has voted.
+    script.block(Verdict::Drop, move |from, _, _| from == x);
+    for _ in 0..3 {
+        let update = script.update(z);
+        script.answer(update);
+    }
+    script.unblock();
+    script.wait(ms(500));
+    script.forget();
+    certify_late(&mut script, pids, Some(vec![Node::first_record().into()]), false);
 }
