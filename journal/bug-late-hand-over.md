@@ -19,15 +19,17 @@ entry that was signed after the first, and that the correct members can still ma
 **How it showed.** A voucher checks no other owner's signature (R3). So before the roster closed, a liar could have a quorum vouch for a guess at the old key's next entry. A steady battery's is easy to guess.
 If that node, cut off, later signed that value at that seq, the seal became valid. A closed voter cannot refuse it, since it cannot tell it from a seal that was certified. The model that made the first fix found this.
 
-**Fix (H10).** A voter that holds a bid checks every signature before it vouches, and commits only when its snapshot is four rounds past the one in which it began to, and past all that an earlier life can have signed.
-It asks for those rounds. So when a decision exists, every cut that a quorum vouched for unchecked is dead. It holds for every change, since a site that is cut off may miss one change and be retired by the next.
+**Fix (H10).** A voter that holds a bid checks every signature before it vouches. It commits only when it has seen a valid seal of each batch that it vouched for before, or a certificate four rounds past that cut, and past all that an earlier life can have signed.
+It asks for those rounds. So when a decision exists, every cut that a quorum vouched for unchecked is valid already, or dead. It holds for every change, since a site that is cut off may miss one change and be retired by the next.
 
-**Tests.** `nor_does_one_that_a_liar_has_guessed_and_had_vouched_for` and `no_one_who_holds_a_bid_vouches_for_a_guess` in `retirements.rs`. On the real kernel, `nor_one_that_the_liar_has_guessed` visits 888,282 states, and
-fails under the weakening `commit-too-soon`. Its cuts are all of the first round, so it misses `vouch-for-a-guess`, which a single call in `misuse.rs` catches. `walks_to_a_choice` adds crashes, and checks that the correct members can always commit by themselves.
+**Tests.** `nor_does_one_that_a_liar_has_guessed_and_had_vouched_for` and `no_one_who_holds_a_bid_vouches_for_a_guess` in `retirements.rs`. On the real kernel, `nor_one_that_the_liar_has_guessed` visits 117,538 states, and
+fails under the weakening `commit-too-soon`. A single call in `misuse.rs` catches `vouch-for-a-guess`. `walks_to_a_choice` adds crashes, and checks that the correct members can always commit by themselves.
 
-**Cost.** A change takes five more rounds, in which the fleet serves and each node checks every entry's signature. No stored format changed.
+**Cost.** During a change each node checks every entry's signature. If a cut was never sealed, or a member has just started, the change takes up to five more rounds, in which the fleet serves. No stored format changed.
 
-**A stall that the first try made.** A store from before H5 may be closed with no decision. If half were, the rest had no quorum for their five rounds. Such a member now says that it has closed (`Note::Closed`),
+**Two stalls that the first try made.** It always waited five rounds. A model tester found that `submit` then took 6 s on round trips of 300 ms, and missed its default timeout. `a_change_waits_for_no_round_when_every_cut_has_been_sealed` shows the cure.
+
+And a store from before H5 may be closed with no decision. If half were, the rest had no quorum for their five rounds. Such a member now says that it has closed (`Note::Closed`),
 and more than f of those close the rest. With at most f of them, the rest need a quorum of their own.
 
 **Ways not taken.**
@@ -35,4 +37,4 @@ and more than f of those close the rest. With at most f of them, the rest need a
 - Every voter always checks every signature. That is 600 checks a round at each node, which R4 exists to save.
 - Hand-overs lapse and are renewed as other seals are. A renewal needs all values, which a hand-over may lack, and released logs hold hand-overs of any age.
 - Waiting after the decision and not before it. Those who close first then leave the rest no quorum for their rounds.
-- A search in which members may bid and sign in any round did not end in 100 s. Later bids and entries give the liar nothing, so the search leaves them out.
+- A search in which members may bid and sign in any round did not end in 100 s. Later bids, and entries that are signed before a hand-over, give the liar nothing, so the search leaves them out.

@@ -180,6 +180,10 @@ impl Kernel {
             && sealed.is_under(&self.roster)
             && !sealed.warrant().is_dead_in(self.round())
             && self.seals().iter().all(|held| held.id() != sealed.id());
+        // H10: its entries have been signed by now.
+        if is_new && let Some(cut) = sealed.warrant().cut() {
+            self.ending.unchecked.remove(&cut.batch);
+        }
         self.acceptor.seals.extend(is_new.then_some(sealed));
         is_new
     }
@@ -276,6 +280,7 @@ impl Kernel {
         let snapshot = Arc::new(snapshot);
         self.log.note_certified(&self.acceptor, &snapshot);
         self.shards.forget_for(snapshot.round());
+        self.ending.forget_for(snapshot.round());
         if !self.kept.is_empty() {
             self.kept = self.kept.beyond(&snapshot);
         }

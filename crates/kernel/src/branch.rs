@@ -16,7 +16,7 @@ impl Kernel {
             shards: self.shards.clone(),
             acceptor: self.acceptor.clone(),
             recovery: self.recovery.clone(),
-            wary_since: self.wary_since,
+            ending: self.ending.clone(),
             kept: self.kept.clone(),
             log: self.log.clone(),
             witness: Arc::new(self.witness.fork()),
@@ -42,9 +42,14 @@ impl Kernel {
             pending,
             records.then_some(stored),
         );
-        let member = (self.roster.digest(), self.witness.stated(), self.wary_since);
+        let member = (self.roster.digest(), self.witness.stated());
         let held = (acceptor.snapshot.certificate.ballot, seals, lock, inherited, shards);
         hash_of("kernel", &(member, held, votes, rest))
+    }
+
+    /// What else decides when it may commit (H10).
+    pub fn ending_fingerprint(&self) -> String {
+        format!("{:?}", self.ending)
     }
 
     /// Replaces the store now, and not once it has grown.

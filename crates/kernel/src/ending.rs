@@ -1,28 +1,51 @@
 //! What a member does before its roster may close: it pledges for a successor (H5), and lets the cuts
 //! that it vouched for unchecked die first (H10).
 
+use std::collections::BTreeMap;
+
 use crate::Kernel;
-use crate::crypto::{MultiSignature, Rank, Statement};
+use crate::crypto::{Digest, MultiSignature, Rank, Statement};
 use crate::lattice::{LIVE_ROUNDS, Round};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Ending {
+    pub is_wary: bool,
+    /// The batches that it vouched for unchecked and has seen no valid seal of, each with its last cut's round.
+    pub unchecked: BTreeMap<Digest, Round>,
+    /// H3: the process is older than the roster.
+    pub is_first_life: bool,
+}
+
+impl Ending {
+    /// Forgets the cuts that a snapshot of `round` shows to be dead.
+    pub fn forget_for(&mut self, round: Round) {
+        self.unchecked.retain(|_, cut| !is_dead(*cut, round));
+    }
+}
+
+/// Whether the quorum that certified round `certified` is past the round that could renew a cut.
+fn is_dead(cut: Round, certified: Round) -> bool {
+    certified > cut + LIVE_ROUNDS
+}
 
 impl Kernel {
     /// H10: it holds a bid, so from now on it vouches only for entries whose signatures it has checked.
     /// After a start with a stored bid, call this before the first vouch.
     pub fn grow_wary(&mut self) {
-        self.wary_since.get_or_insert(self.round());
+        self.ending.is_wary = true;
     }
 
     pub fn is_wary(&self) -> bool {
-        self.wary_since.is_some()
+        self.ending.is_wary
     }
 
-    /// H10: whether a quorum is past the round that could renew the last cut that this member, in any
-    /// life, vouched for unchecked. One that has closed knows of a decision, which took as much.
+    /// H10: whether every cut that this member, in any life, vouched for unchecked is valid or dead. One
+    /// that has closed knows of a decision, which took as much.
     pub fn may_commit(&self) -> bool {
-        let is_dead = |cut: Round| self.snapshot().round() > cut + LIVE_ROUNDS;
-        let earlier_lives = self.floor().map(|floor| floor - 1);
-        self.closed_for().is_some()
-            || self.wary_since.is_some_and(is_dead) && earlier_lives.is_some_and(is_dead)
+        let Ending { is_wary, unchecked, is_first_life } = &self.ending;
+        let is_past = |floor: Round| is_dead(floor - 1, self.snapshot().round());
+        let knows_all = *is_first_life || self.floor().is_some_and(is_past);
+        self.closed_for().is_some() || *is_wary && knows_all && unchecked.is_empty()
     }
 
     /// H5: its backing for a bid. That is no vote.

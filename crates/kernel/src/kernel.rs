@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crate::acceptor::Acceptor;
 use crate::crypto::{Digest, SecretKeys};
+use crate::ending::Ending;
 use crate::lattice::{Certificate, Height, Round, Seq};
 use crate::log::{self, Log, Stored};
 use crate::owner::Owner;
@@ -61,8 +62,7 @@ pub struct Kernel {
     pub(crate) shards: Shards,
     pub(crate) acceptor: Acceptor,
     pub(crate) recovery: Recovery,
-    /// H10: the round in which it began to check every signature.
-    pub(crate) wary_since: Option<Round>,
+    pub(crate) ending: Ending,
     /// R16: what an earlier roster, or a rebuild that failed, left beyond the snapshot.
     pub(crate) kept: Salvage,
     pub(crate) log: Log,
@@ -105,7 +105,7 @@ impl Kernel {
             shards: Shards::new(stored.shards),
             acceptor: Acceptor::new(snapshot, stored.voted, stored.closed_for),
             recovery: Recovery::new(stored.sound, stored.rebuild, stored.best, nonce),
-            wary_since: None,
+            ending: Ending::default(),
             kept: stored.kept,
             log: Log::new(checkpoint_after_bytes, me),
             effects: VecDeque::new(),
@@ -145,6 +145,7 @@ impl Kernel {
         // process can have signed anything under those.
         if self.floor().is_some() {
             next.recovery.begin_in_service(next.roster.first_round(), hand_over.is_some());
+            next.ending.is_first_life = true;
         }
         hand_over.into_iter().for_each(|sealed| next.acceptor.begin_with(sealed));
         next.save_entrance(self.saved_standing());

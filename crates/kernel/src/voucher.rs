@@ -85,7 +85,12 @@ impl Kernel {
         {
             return Err(NoVouch::Never);
         }
-        self.sign_cut(cut, filled)
+        self.sign_cut(cut, filled)?;
+        if !self.is_wary() && !filled.items().is_empty() {
+            let last = self.ending.unchecked.entry(cut.batch).or_default();
+            *last = cut.round.max(*last);
+        }
+        Ok(())
     }
 
     /// R9: vouches again for a seal that has just lapsed.

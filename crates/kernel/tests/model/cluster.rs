@@ -62,6 +62,8 @@ pub struct Bounds {
     pub successors: usize,
     /// Members close only once a quorum has committed (H10). Otherwise they may at any time.
     pub chooses: bool,
+    /// The owner signs only once there is a hand-over.
+    pub signs_late: bool,
     /// It begins with keys that were just made, and not with members that vote.
     pub is_first_start: bool,
     /// In every state the liar also falls silent, and a round must still end, or the roster if it has a successor.
@@ -114,7 +116,10 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(bounds: Bounds) -> Result<(Self, State), Violation> {
-        let mut table = Table::new(bounds.budget.has_restarts() || bounds.settles_after_blackout);
+        let mut table = Table::new(
+            bounds.budget.has_restarts() || bounds.settles_after_blackout,
+            bounds.chooses,
+        );
         let quorum = world::roster(0).quorum() as u32 - 1;
         let genesis = [0, 1].map(|number| {
             let Snapshot { certificate, view, .. } = Snapshot::genesis(world::roster(number));

@@ -197,7 +197,7 @@ fn guesses(cut_rounds: u64, rounds: u64, budget: Budget) -> Bounds {
 
 #[test]
 fn nor_one_that_the_liar_has_guessed() {
-    search(guesses(1, 6, ONE_CUT), &[LateGuess, OwnersEntry, Renewal]);
+    search(Bounds { signs_late: true, ..guesses(1, 6, ONE_CUT) }, &[LateGuess, TwoHandOvers]);
 }
 
 #[test]

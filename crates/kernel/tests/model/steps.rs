@@ -111,7 +111,9 @@ impl Cluster {
             // A later entry is none that a cut can have, and a later bid only puts the choice off.
             let round = self.known(state, who).height.round + 1;
             let is_early = round <= self.start_of(0) + self.bounds.cut_rounds[0];
-            if who == usize::from(OWNER) && state.left.updates > 0 {
+            let may_sign =
+                state.left.updates > 0 && !(self.bounds.signs_late && hand_overs.is_empty());
+            if who == usize::from(OWNER) && may_sign {
                 let count = if self.bounds.chooses { is_early.into() } else { bases.len() };
                 steps.extend(bases[..count].iter().map(|&base| Step::Sign { base }));
             }
@@ -448,7 +450,7 @@ impl Cluster {
             self.give_all(state, who, (!is_slow).then_some(Input::Sync))?;
             // A vouch with no shard leaves no trace. To forget the certificate as well, as a restart
             // would, only adds to what the member may do next.
-            // But it would grow wary in too early a round.
+            // But H10 rests on what it remembers of them.
             let is_traceless = !self.bounds.is_coded && !self.bounds.chooses;
             if is_traceless && self.table.members[member].member.unsynced.is_empty() {
                 state.members[who] = member;

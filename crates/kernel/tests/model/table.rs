@@ -108,6 +108,7 @@ pub type Answers = [(NodeId, Height); 2];
 
 pub struct Table {
     has_disks: bool,
+    chooses: bool,
     pub members: Numbered<Known>,
     pub ballots: Numbered<(Ballot, View)>,
     pub cuts: Numbered<(Cut, Arc<Filled>)>,
@@ -120,9 +121,10 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn new(has_disks: bool) -> Self {
+    pub fn new(has_disks: bool, chooses: bool) -> Self {
         Self {
             has_disks,
+            chooses,
             members: Numbered::new(),
             ballots: Numbered::new(),
             cuts: Numbered::new(),
@@ -137,7 +139,8 @@ impl Table {
 
     pub fn member(&mut self, member: Member) -> MemberId {
         let (kernel, print) = (&member.kernel, member.fingerprint(self.has_disks));
-        let (key, likeness) = (hash_of("", &(member.slot, print)), FxBuildHasher.hash_one(print));
+        let print = (print, self.chooses.then(|| kernel.ending_fingerprint()));
+        let (key, likeness) = (hash_of("", &(member.slot, &print)), FxBuildHasher.hash_one(&print));
         let is_anonymous = kernel.inquiry().is_none() || !member.has_heard;
         let snapshot = self.ballot(kernel.snapshot().certificate.ballot, &kernel.snapshot().view);
         let last_vote = member.last_vote.map(|it| self.ballots.numbers[&hash_of("", &it)]);

@@ -6,7 +6,7 @@ use stillframe_core::message::Subject;
 use stillframe_sim::changes::Step;
 use stillframe_sim::{Setup, Verdict, ms, wire};
 
-use crate::script::{Mode, Script, entries_of, has_signed, vote_in, vouch_in};
+use crate::script::{Mode, Script, entries_of, has_signed, vote_in, votes_of, vouch_in};
 
 /// Whether it shows that the first roster has a hand-over.
 fn has_ended(message: &Message) -> bool {
@@ -115,4 +115,21 @@ fn nor_does_one_that_a_liar_has_guessed_and_had_vouched_for() {
 #[test]
 fn no_one_who_holds_a_bid_vouches_for_a_guess() {
     guess_at_a_retired_sites_entry(false);
+}
+
+#[test]
+fn a_change_waits_for_no_round_when_every_cut_has_been_sealed() {
+    let mut script = Script::settled(Setup::new(4));
+    for number in [1, 2] {
+        let update = script.update(0);
+        script.answer(update);
+        script.wait(ms(200));
+        script.forget();
+        let next = script.sign(&script.processes[0].roster, &[]).unwrap();
+        script.submit(0, &next);
+        script.until("it is in force", |world| world.roster_in_force() == number);
+        let votes = (0..4).flat_map(|pid| votes_of(&script, pid));
+        let old = Vec::from_iter(votes.filter(|it| it.round < next.first_round()));
+        assert!(old.len() >= 3 && old.iter().all(|it| it.successor.is_some()), "{old:?}");
+    }
 }
