@@ -19,7 +19,7 @@ The cap on shards had the same hole on a small scale, since it counted only thei
 
 A model tester then found the same growth with the lie `stockpile`: liars had one cut of the last round after another sealed, and later showed a victim all the seals. A valid seal is kept for four rounds, and an idle fleet makes none.
 
-**Fix.** In one round a voter vouches for at most 8 cuts of earlier rounds. No round needs such a cut to end. A cut of the current round makes the round end, and so its seal soon dies.
+**Fix.** In one round a voter vouches for at most 32 cuts of earlier rounds. (With 8, the lie `jam` no longer reached the case that it tests.) No round needs such a cut to end. A cut of the current round makes the round end, and so its seal soon dies.
 This also bounds the seals that a collector has added up, offered itself and `announced`, since each takes a quorum's vouches.
 
 **Test.** `memory.rs` weighs the victim after 20 s and 80 s of stocking. Before, the liars had 83 and 171 seals. **Cost.** None was measured.

@@ -27,7 +27,7 @@ const EVICTIONS_PER_DOUBLING: u32 = 4;
 
 /// Cuts of earlier rounds open none, so liars could stock their seals for as long as the fleet is idle.
 /// No round needs one to end.
-const OLD_VOUCHES_MAX: u32 = 8;
+const OLD_VOUCHES_MAX: u32 = 32;
 
 /// Liars may hold a long run of the order. So after this many steps, each step also goes to a member far down it.
 const SINGLE_FILE: u32 = 8;
