@@ -440,3 +440,15 @@ fn a_change_that_cannot_work_is_not_signed() {
     );
     assert_eq!(fs::read(cluster.dir.path().join("roster.toml")).unwrap(), before);
 }
+
+#[tokio::test]
+async fn a_change_does_not_count_on_a_site_that_has_only_just_died() {
+    let mut cluster = Cluster::running(4).await;
+    let (_, site) = cluster.new_site();
+    cluster.operate(&format!("roster add {site}")).unwrap();
+    let client = cluster.client(1);
+    until("all can vote", async || client.status().await.unwrap().counted() == 4).await;
+    cluster.kill(3);
+    assert_says(cluster.submit(1, "roster.toml").unwrap_err(), "could not form a quorum");
+    cluster.update(1, "it still serves").await;
+}

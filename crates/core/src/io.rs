@@ -124,6 +124,8 @@ pub struct Status {
     pub disk_hangs: bool,
     /// Members of whom there has been no recent sign: no vote, entry or message.
     pub unheard: Vec<NodeId>,
+    /// How long ago the last sign of each other member came.
+    pub silences: Vec<(NodeId, Duration)>,
     /// Members, this node included, that are not unheard but cannot vote: their standing is not
     /// [`Standing::Voting`], or their disk hangs. It follows a change within a few seconds, with or
     /// without load or a quorum.

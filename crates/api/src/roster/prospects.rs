@@ -9,7 +9,7 @@ use stillframe_core::lattice::View;
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Roster};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::app::App;
 use crate::failure::Failure;
@@ -19,14 +19,16 @@ use crate::status::diagnosis;
 const STATUS_LAG: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-/// Refuses only once the status has had the time to be right.
+/// Refuses only once the status has had the time to be right. It is slower still to miss a member,
+/// so one counts only if it has been heard since the call began.
 pub(super) async fn await_quorum(
     app: &App,
     next: &Roster,
     deadline: Instant,
 ) -> Result<(), Failure> {
     let refuse = |code, message| Failure::new(StatusCode::SERVICE_UNAVAILABLE, code, message);
-    let last_look_at = deadline.min(Instant::now() + STATUS_LAG);
+    let began = Instant::now();
+    let last_look_at = deadline.min(began + STATUS_LAG);
     loop {
         let has_partner = meets_partner(app, next, last_look_at).await;
         let (status, snapshot) =
@@ -34,9 +36,29 @@ pub(super) async fn await_quorum(
         // A change may be the cure for a stall.
         let refusal = if status.is_serving() || (status.stalled && status.margin >= 0) {
             let voters = next.previous().into_iter().flat_map(|current| current.voters().iter());
-            let live = voters.filter(|id| status.has_vote_of(*id)).collect();
+            let live: Members = voters.filter(|id| status.has_vote_of(*id)).collect();
             let Some(why) = lack(&live, &status.hidden, &snapshot.view, next, has_partner) else {
-                return Ok(());
+                let waited = began.elapsed();
+                let silences = app.handle.status().await?.status.silences;
+                let silent: Members =
+                    silences.iter().filter(|it| it.1 > waited).map(|it| it.0).collect();
+                let heard = live.iter().filter(|id| !silent.contains(*id)).collect();
+                let Some(why) = lack(&heard, &status.hidden, &snapshot.view, next, has_partner)
+                else {
+                    return Ok(());
+                };
+                if Instant::now() + LOOK_EVERY >= deadline {
+                    let number = next.number();
+                    let message = format!(
+                        "Roster {number} was not taken, as too few members answered in time: {why}."
+                    );
+                    return Err(refuse("no_quorum", message));
+                }
+                // Its poll hears from a quorum sooner than an idle node would.
+                let pause = sleep(LOOK_EVERY);
+                timeout(LOOK_EVERY, app.handle.scan()).await.ok();
+                pause.await;
+                continue;
             };
             let (number, warnings) = (next.number(), status.warnings.join(" "));
             refuse(

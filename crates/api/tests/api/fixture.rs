@@ -93,6 +93,7 @@ pub fn healthy() -> Status {
         stalled: false,
         disk_hangs: false,
         unheard: Vec::new(),
+        silences: Vec::new(),
         not_voting: Vec::new(),
         slow: Vec::new(),
         equivocations: Vec::new(),

@@ -92,6 +92,7 @@ fn healthy(round: u64) -> Status {
         stalled: false,
         disk_hangs: false,
         unheard: Vec::new(),
+        silences: Vec::new(),
         not_voting: Vec::new(),
         slow: Vec::new(),
         equivocations: Vec::new(),

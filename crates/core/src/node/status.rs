@@ -111,13 +111,17 @@ impl Node {
     }
 
     fn is_heard(&self, notices: &Notices, id: NodeId, now: Time) -> bool {
+        self.silence_of(notices, id, now) < self.silence_max()
+    }
+
+    fn silence_of(&self, notices: &Notices, id: NodeId, now: Time) -> Duration {
         // Just after a change of roster, its first certificate is all that there is to go by.
         let has_signed = self.views.best(&self.base).votes.signers.contains(id);
         let heard_at = (notices.heard_at[usize::from(id)].max(self.base.peers.heard_at(id)))
             .filter(|at| self.vitals.dates_message(now, *at))
             .max(notices.asked_at[usize::from(id)])
             .max(self.lately_certified_at(now).filter(|_| has_signed));
-        heard_at.is_some_and(|at| now < at + self.silence_max())
+        heard_at.map_or(Duration::MAX, |at| now.saturating_sub(at))
     }
 
     /// A vote that came after the last poll's word outweighs it, even once a certificate lacks the voter.
@@ -155,6 +159,7 @@ impl Node {
             stalled: is_able && self.vitals.is_stalled(),
             disk_hangs: self.disk_hangs(now),
             unheard: cx.others().filter(|id| !self.is_heard(&notices, *id, now)).collect(),
+            silences: cx.others().map(|id| (id, self.silence_of(&notices, id, now))).collect(),
             not_voting: cx.roster.voters().iter().filter(abstains).collect(),
             slow: notices.census.slow(cx).iter().filter(takes_part).collect(),
             equivocations: peers.equivocations.values().copied().collect(),
