@@ -6,7 +6,7 @@ use std::time::Duration;
 use stillframe_config::read_roster_and_fate;
 use stillframe_node::store::format::recover;
 
-use crate::common::{Cluster, until};
+use crate::common::{Cluster, Process, until};
 use crate::rosters::assert_says;
 
 impl Cluster {
@@ -308,4 +308,42 @@ async fn a_restart_leaves_out_a_refused_change_and_submit_then_makes_the_file_cu
     assert_eq!(fate().in_force(), 0);
     assert_says(cluster.submit(0, "roster.toml").unwrap(), "Roster 2 is in force");
     assert_eq!(fate().in_force(), 2);
+}
+
+impl Cluster {
+    /// One site, whose read token has a change refused. `copy.toml` is from before that.
+    async fn with_a_refused_change() -> Self {
+        let mut cluster = Self::init(1);
+        for name in ["main", "read"] {
+            fs::write(cluster.folder(0).join(name), name.repeat(8)).unwrap();
+        }
+        let tokens = "--set=api.token_file=main,api.read_token_file=read";
+        cluster.nodes[0] = Some(Process::spawn(cluster.command(0).arg(tokens)));
+        cluster.ready(0).await;
+        cluster.operate("roster move 0 --region=north").unwrap();
+        cluster.copy("roster.toml", "copy.toml");
+        cluster.submit(0, "roster.toml --token-file=node-0/read").unwrap_err();
+        assert_says(cluster.operate("roster restart --empty").unwrap(), "LEFT OUT");
+        cluster
+    }
+}
+
+#[tokio::test]
+async fn a_restart_that_left_a_change_out_can_be_withdrawn() {
+    let cluster = Cluster::with_a_refused_change().await;
+    let node = format!("--node=http://127.0.0.1:{} --timeout-ms=30000", cluster.ports.api(0));
+    cluster.operate(&format!("roster withdraw {node} --token-file=node-0/main")).unwrap();
+    cluster.operate("roster move 0 --region=south").unwrap();
+}
+
+#[tokio::test]
+async fn a_restart_that_left_out_a_change_in_force_can_be_signed_again() {
+    let mut cluster = Cluster::with_a_refused_change().await;
+    cluster.submit(0, "copy.toml --token-file=node-0/main").unwrap();
+    assert_says(cluster.begin(0, "").unwrap_err(), "sign the restart on the newest");
+    cluster.copy("copy.toml", "roster.toml");
+    assert_says(cluster.operate("roster restart --empty").unwrap(), "becomes roster 3");
+    cluster.begin(0, "").unwrap();
+    cluster.start_all().await;
+    cluster.update(0, "saved").await;
 }

@@ -217,3 +217,21 @@ async fn a_trial_cluster_can_be_told_to_start_over() {
     cluster.start_all().await;
     assert_eq!(cluster.scan(0).await, [""]);
 }
+
+#[tokio::test]
+async fn first_start_ties_a_new_key_to_no_cluster() {
+    let mut cluster = Cluster::empty(1);
+    let keygen = format!("keygen --dir=node-0 --api-port={}", cluster.ports.api(0));
+    cluster.operate(&keygen).unwrap();
+    let (dir, port) = (cluster.dir.path(), cluster.ports.peer(0));
+    fs::write(dir.join("hosts.csv"), format!("host,port\n127.0.0.1,{port}\n")).unwrap();
+    cluster.copy("node-0/public.key", &format!("127.0.0.1-{port}.key"));
+    for name in ["a", "b"] {
+        fs::create_dir(dir.join(name)).unwrap();
+        let out = format!("{name}/roster.toml");
+        cluster.operate(&format!("roster --hosts=hosts.csv --keys=. --out={out}")).unwrap();
+        cluster.copy(&out, "node-0/roster.toml");
+        cluster.operate("first-start --dir=node-0").unwrap();
+    }
+    cluster.start_all().await;
+}

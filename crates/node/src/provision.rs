@@ -59,8 +59,9 @@ pub fn permit_first_start(folder: &Folder, roster: &Roster, again: bool) -> Resu
     let (keys, shown) = (read_secret(&folder.secret_key())?, folder.0.display());
     let identity = Identity { cluster: roster.listing().cluster, member: keys.public().signing };
     let data = Locked::take(&folder.data())?;
-    let records = match data.read(identity)? {
-        Held::Whole(found) if !found.records.is_empty() => found.records,
+    // A log of `keygen`'s stays fit for any cluster.
+    let (identity, records) = match data.read(identity)? {
+        Held::Whole(found) if !found.records.is_empty() => (found.header.identity, found.records),
         _ => bail!(
             "{shown} was not changed, for its data/ lacks the log that `keygen`, `init` or `roster \
              begin` made: put that there. Without it, a node catches up from a fleet that serves"

@@ -16,6 +16,8 @@ use super::restart::{Choice, Views};
 use super::signed::Signed;
 use super::sites::{Sites, outline, outline_operator};
 
+const LEFT_OUT: &str = "LEFT OUT";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Give new sites a slot each
@@ -118,8 +120,14 @@ pub fn run(command: &Command) -> Result<()> {
     );
 
     // Another copy of the file may have been submitted, so their numbers and seqs stay spent.
-    for _ in 0..left_out {
-        roster = roster.follow(&[roster.propose(Vec::new()).sign(&operator)])?;
+    // So does the number of a restart that left out a change which has come into force after all.
+    let is_overtaken = matches!(command, Command::Restart { .. })
+        && fate.in_force() == listed.number()
+        && Signed::after(&listed, &key_path).says(LEFT_OUT);
+    for _ in 0..left_out + u32::from(is_overtaken) {
+        // It changes nothing, but is not what `withdraw` signs, which must be its rival.
+        let filler = roster.propose(vec![Edit::Operator(public)]);
+        roster = roster.follow(&[filler.sign(&operator)])?;
     }
 
     let (mut remarks, mut new_seed, mut joined) = (String::new(), None, None);
@@ -145,14 +153,14 @@ pub fn run(command: &Command) -> Result<()> {
     let earlier = (from < roster.number()).then(|| roster.earlier(from)).flatten();
     if left_out > 0 {
         remarks += &format!(
-            "  LEFT OUT: roster {}, which `submit` refused, and any after it. To carry those out, \
+            "  {LEFT_OUT}: roster {}, which `submit` refused, and any after it. To carry those out, \
              give --with-refused.\n",
             kept + 1
         );
     }
     let summary = summary(earlier.as_ref().unwrap_or(&roster), &next, &remarks);
     let notes = [&roster, &listed].map(|last| Signed::after(last, &key_path));
-    notes.iter().try_for_each(|note| note.check(&next))?;
+    notes[..2 - usize::from(is_overtaken)].iter().try_for_each(|note| note.check(&next))?;
     if signing.dry_run {
         deliver(&format!("{}\nNothing was written.\n", summary.trim_end()))?;
     } else {

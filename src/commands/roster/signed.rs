@@ -36,6 +36,12 @@ impl Signed {
         Ok(())
     }
 
+    /// Whether a line of the change's summary begins with `words`.
+    pub fn says(&self, words: &str) -> bool {
+        let note = fs::read_to_string(&self.0).unwrap_or_default();
+        note.lines().any(|line| line.trim_start().starts_with(words))
+    }
+
     pub fn record(&self, next: &Roster, summary: &str) -> Result<()> {
         let note = format!("{}\n{summary}", hex::encode(next.digest().0));
         self.0.parent().map_or(Ok(()), create_folder)?;

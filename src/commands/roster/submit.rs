@@ -33,7 +33,11 @@ pub async fn run(Args { file, connection }: &Args) -> Result<()> {
         let _turn = noted(signer.take_turn());
         let is_first_try = noted(note_submitted(&file.roster, &next, None));
         let outcome = client.submit_roster(encode(signed)).await;
-        if is_first_try && matches!(outcome, Err(Error::Refused { status: 503, .. })) {
+        // A 409 may be for a change that came into force long ago.
+        let is_refusal = |status| matches!(status, 400..=408 | 410..=499 | 503);
+        if is_first_try
+            && matches!(outcome, Err(Error::Refused { status, .. }) if is_refusal(status))
+        {
             noted(note_refused(&file.roster, &next));
         }
         let status = outcome?;
