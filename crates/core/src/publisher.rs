@@ -141,7 +141,12 @@ impl Publisher {
         else {
             return false;
         };
+        // If the rounds have stopped, the fault is not this entry's, and every owner is as overdue.
+        let is_passed_over = base.round() > since_round + 3;
         let wait = self.patience(base) + stock.wave.period() * 2;
+        // Rounds that go by show that the fleet is quicker than this node's measurements say.
+        let is_prompt = is_passed_over && self.repeats == 0 && !self.are_links_full;
+        let wait = if is_prompt { wait.min(WAIT_MAX.max(base.pace.queueing * 3)) } else { wait };
         if !base.cx.is_due((since + wait).max(base.pace.queued_until)) {
             return false;
         }
@@ -151,8 +156,6 @@ impl Publisher {
         if self.repeats == 0 || base.cx.is_due(again_at) {
             let plea = Message::Plea(Box::new(held.published()));
             relay.publish(base, &mut stock.pool, held.clone(), true);
-            // If the rounds have stopped, the fault is not this entry's, and every owner is as overdue.
-            let is_passed_over = base.round() > since_round + 3;
             if is_passed_over && (self.repeats > 0 || base.cx.grid.is_flat()) {
                 base.cx.broadcast(plea);
             } else {

@@ -1,6 +1,7 @@
 //! Open bugs that the simulator shows. Each test is expected to fail, and the README lists it.
 
 use clap::Parser;
+use stillframe_sim::chaos::Plan;
 use stillframe_sim::measure;
 
 #[derive(Parser)]
@@ -15,6 +16,22 @@ fn longest_update(flags: &str) -> f64 {
     let report = measure::run(&options, None).unwrap();
     let row = report.lines().find(|line| line.starts_with(" update")).unwrap();
     row.split_whitespace().nth(5).unwrap().parse().unwrap()
+}
+
+fn run_without_liars(seed: u64) {
+    Plan { lies: None, ..Plan::new(seed, None) }.run(None).map(drop).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "at node 3 took")]
+fn an_owner_behind_a_standing_twin_misses_the_timeout() {
+    run_without_liars(114_621);
+}
+
+#[test]
+#[should_panic(expected = "took")]
+fn rival_cuts_with_the_least_caps_miss_the_timeout() {
+    run_without_liars(117_409);
 }
 
 #[test]

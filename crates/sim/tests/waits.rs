@@ -208,12 +208,36 @@ fn an_owner_that_is_cut_off_from_a_standing_cutter_is_not_left_out() {
         let mut fleet = Fleet(World::new(setup));
         fleet.0.network.lag.fill(ms(15));
         fleet.0.start_all();
-        fleet.load(0..7, 10.0, 100);
-        fleet.wait(ms(3000));
         let cutter = fleet.0.status(0).unwrap().lead;
-        let (owner, to) = ((cutter + 1) % 7, [cutter].into_iter().collect());
-        fleet.0.cut(Cut { from: [owner].into_iter().collect(), to, holds: false });
-        (0..3).map(|_| fleet.save([owner.into()], 100)).max().unwrap()
+        fleet.load(cutter.into()..usize::from(cutter) + 1, 20.0, 100);
+        fleet.wait(ms(3000));
+        let owner = (cutter + 1) % 7;
+        // The cutter still hears its votes, and so does not take it for absent.
+        fleet.0.filter(move |parcel, to| match parcel.message.kind() {
+            "bundle" | "plea" if parcel.from == owner && to == cutter => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        fleet.save([owner.into()], 100)
+    });
+}
+
+/// A peer that wakes may read a member's `Skipping` after the `Subscribe` that followed it.
+#[test]
+fn a_long_pause_under_load_leaves_no_stall_though_notices_are_read_out_of_order() {
+    assert_quick(|seed| {
+        let mut fleet = Fleet::new(40, seed);
+        let paused = 0..[13, 20, 27, 40][seed as usize];
+        fleet.load(0..40, 1.0, 2048);
+        fleet.wait(ms(1000));
+        fleet.set_paused(paused.clone(), true);
+        fleet.wait(TIMEOUT);
+        fleet.set_paused(paused, false);
+        for id in 0..40 {
+            let others = Vec::from_iter((0..40).filter(|other| *other != id));
+            fleet.0.send(id.into(), &others, Message::Skipping);
+        }
+        fleet.wait(TIMEOUT);
+        (0..3).map(|_| fleet.save(0..40, 2048)).max().unwrap()
     });
 }
 

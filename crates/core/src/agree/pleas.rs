@@ -81,9 +81,9 @@ impl Pleas {
     }
 
     /// An owner may be cut off from a cutter that the rest can reach. So in each round a few voters
-    /// send it one of the pleas that have long been left out.
+    /// send it one of the pleas that are still left out.
     fn pass_on(&self, base: &mut Base) {
-        let old = self.pleaded.values().filter(|it| it.since + LIVE_ROUNDS <= base.round());
+        let old = self.pleaded.values().filter(|it| it.since < base.round());
         let (old, voters) = (Vec::from_iter(old), base.cx.roster.voters().len());
         if !old.is_empty() && base.cx.below(voters) < PASSED_ON_BY {
             let plea = old[base.cx.below(old.len())].highest.published();

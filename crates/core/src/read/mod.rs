@@ -16,6 +16,7 @@ mod poll;
 mod reader;
 mod rota;
 mod scanner;
+mod strain;
 
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ pub use reader::Reader;
 use crate::NodeId;
 use crate::context::Context;
 
+/// How often a node looks at what the read path has found, unless it is short of processor time.
+pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Polls that no client waits for are gathered for this long.
 const IDLE_GAP: Duration = Duration::from_millis(100);
 

@@ -135,8 +135,10 @@ impl Reader {
     /// Does all the work that events and time have made due.
     pub fn advance(&mut self, now: Time) {
         self.begin(now);
-        if let Some(excused) = self.board.notices().excused.take() {
+        let excused = self.board.notices().excused.take();
+        if let Some(excused) = excused {
             self.rota.excused = excused;
+            self.scanner().strain.note_look(now);
         }
         loop {
             self.cx.deadline = Time::MAX;

@@ -9,6 +9,7 @@ use super::choice::Choice;
 use super::hub::POLLS_PER_SECOND_MAX;
 use super::poll::Poll;
 use super::rota::Rota;
+use super::strain::Strain;
 use super::{Board, RoundTrips, gap, tick_length};
 use crate::context::{Budget, Context};
 use crate::io::ScanStages;
@@ -52,6 +53,9 @@ pub(super) struct Scanner {
     /// Up for each poll that met a failing hub, and down for each other.
     trouble: u32,
     pacing: Budget,
+    asked_at: Option<Time>,
+    pub strain: Strain,
+    is_strained: bool,
     census_at: Time,
     singly_until: Time,
     thorough_until: Time,
@@ -74,6 +78,9 @@ impl Scanner {
             crowding: 0,
             trouble: 0,
             pacing: Budget::default(),
+            asked_at: None,
+            strain: Strain::default(),
+            is_strained: false,
             census_at: Time::ZERO,
             singly_until: Time::ZERO,
             thorough_until: Time::ZERO,
@@ -174,13 +181,13 @@ impl Scanner {
             notices.scans = (self.freshness.has_scans(), self.served);
             notices.abstains && notices.quorum_heard_at.is_none()
         };
+        let mut gap = self.strain.gap(cx.now);
+        self.is_strained = !gap.is_zero();
         if is_starting && cx.roster.voters().len() > PATIENT_FROM_VOTERS {
-            let asked_at = self.polls.iter().map(|poll| poll.asked_at).max();
-            if asked_at
-                .is_some_and(|at| !cx.is_due(at + START_GAP * cx.roster.voters().len() as u32))
-            {
-                return;
-            }
+            gap = gap.max(START_GAP * cx.roster.voters().len() as u32);
+        }
+        if self.asked_at.is_some_and(|at| !cx.is_due(at + gap)) {
+            return;
         }
         self.begin_poll(cx, board, rota, trips);
         // One late poll is pressed until it is served, however long that takes. The newest serves the most
@@ -193,6 +200,10 @@ impl Scanner {
         let pressed = open.iter().find(|at| Some(self.polls[**at].request.nonce) == self.pressed);
         let pressed = pressed.or(late.last()).copied();
         self.pressed = pressed.map(|at| self.polls[at].request.nonce);
+        // Further hubs would only fill the processors further. A new poll tries others anyway.
+        if self.is_strained && self.polls.back().is_some_and(|poll| poll.sent_at == cx.now) {
+            late.clear();
+        }
         for &at in &late {
             let is_new = Some(&at) == late.last() && self.polls[at].hedges == 0;
             if is_new || Some(at) == pressed {
@@ -272,7 +283,7 @@ impl Scanner {
         };
         self.polls.push_back(Poll::new(cx, request, is_census));
         // While first hubs keep failing, a second from the start is quicker than a hedge.
-        let is_troubled = !idle && self.trouble > TROUBLE_STEP;
+        let is_troubled = !idle && !self.is_strained && self.trouble > TROUBLE_STEP;
         let is_doubled =
             is_troubled && self.spare.try_spend(cx.now, SPARE_POLL_EVERY, SPARE_SAVED / 2);
         let (at, blocks) = (self.polls.len() - 1, 0..cx.grid.blocks());
@@ -304,7 +315,7 @@ impl Scanner {
         count: usize,
     ) {
         let poll = &mut self.polls[at];
-        poll.asked_at = cx.now;
+        (poll.asked_at, self.asked_at) = (cx.now, Some(cx.now));
         for block in blocks {
             if cx.grid.is_flat() {
                 self.own_asks.push((block, poll.request));

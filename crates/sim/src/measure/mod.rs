@@ -27,9 +27,6 @@ use crate::trace::Trace;
 use crate::{Hints, Setup, Verdict, Violation, World, ms};
 
 const CONTROL_STALLS_AFTER: Duration = Duration::from_millis(400);
-/// Machines are this much faster until every member votes. The model charges each message of a start
-/// in full, where real ones go in batches.
-const START_SPEEDUP: f64 = 64.0;
 
 /// A kind of slow link: what it adds each way, its loss of packets, and its Mbit/s.
 type Link = (Duration, f64, f64);
@@ -183,7 +180,7 @@ impl Options {
         let groups = self.slow_down(world, &live);
         live.truncate(self.n.saturating_sub(self.dead));
         live.sort_unstable();
-        world.scale_work(1.0 / START_SPEEDUP);
+        world.scale_work(1.0 / self.start_speedup);
         live.iter().for_each(|pid| world.start(*pid));
         while !live
             .iter()
@@ -194,7 +191,7 @@ impl Options {
                 return Err(world.stall("not every live member is voting"));
             }
         }
-        world.scale_work(START_SPEEDUP);
+        world.scale_work(self.start_speedup);
         Ok((live, groups))
     }
 

@@ -125,6 +125,10 @@ pub struct Options {
     /// Charge for work. The middling machine takes this many times as long as an idle server
     #[arg(long, default_value_t = 0.0, value_name = "FACTOR")]
     pub(super) work: f64,
+    /// With --work: machines are this much faster until every member votes. The model charges each
+    /// message of a start in full, where real ones go in batches. Give 1 to measure the start itself
+    #[arg(long, default_value_t = 64.0, value_name = "FACTOR")]
+    pub(super) start_speedup: f64,
     /// The slowest machine takes this many times as long as the fastest
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
     pub(super) work_spread: f64,

@@ -1,0 +1,41 @@
+//! How far apart a scanner leaves its asks while the processor is full.
+//!
+//! Polls go before the rest of a node's work. Unchecked, late ones take all of the processor, and then no
+//! round ends. So the scanner holds back for as long as it finds the rest of its node overdue.
+
+use std::time::Duration;
+
+use super::LOOK_EVERY;
+use crate::Time;
+
+/// A machine that is only busy can be this late every time.
+const GRACE: Duration = Duration::from_millis(100);
+/// The gap grows this many times as fast as time passes while the node is overdue.
+const RISE: u32 = 4;
+/// The most that it grows in one turn. That much is free, since a pause holds up the whole node alike.
+const STEP_MAX: Duration = Duration::from_millis(800);
+const GAP_MAX: Duration = Duration::from_secs(10);
+/// While the node keeps up, the gap at least halves in this time.
+const HALF_LIFE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Strain {
+    level: Duration,
+    seen_at: Time,
+    due_at: Option<Time>,
+}
+
+impl Strain {
+    /// The rest of the node has looked at the board since the read path's last turn.
+    pub fn note_look(&mut self, now: Time) {
+        self.due_at = Some(now + LOOK_EVERY + GRACE);
+    }
+
+    pub fn gap(&mut self, now: Time) -> Duration {
+        let passed = now.saturating_sub(std::mem::replace(&mut self.seen_at, now));
+        let overdue = self.due_at.map_or(Duration::ZERO, |at| now.saturating_sub(at).min(passed));
+        let kept = self.level.mul_f64(HALF_LIFE.div_duration_f64(HALF_LIFE + passed - overdue));
+        self.level = (kept + (overdue * RISE).min(STEP_MAX)).min(STEP_MAX + GAP_MAX);
+        self.level.saturating_sub(STEP_MAX)
+    }
+}
