@@ -11,6 +11,9 @@ value saves the opening's own, since a scan that it accepts shows all that earli
 **Tests.** `test_a_takeover_keeps_a_sale_that_came_after_its_scan`, `test_an_agent_that_opens_again_keeps_a_later_agents_sale` and
 `an_opening_that_keeps_replaces_no_value_of_this_run_and_shuts_out_its_writer`.
 
+**A bug of this fix,** read by a second model tester. With no ticket, such an opening did not bar an update that was begun before it
+(`an_opening_that_keeps_bars_what_was_begun_before_it_though_it_has_no_ticket`).
+
 **Cost.** One more query key. An agent's start takes one more scan and one more update.
 
 **Dropped,** on paper:

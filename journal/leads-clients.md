@@ -14,3 +14,4 @@ Model testers noted these from the code, with no time to show them.
 | An answer's evidence can be of a later roster than its view | True. [Fixed](bug-evidence-of-a-later-roster.md) |
 | No alert fires if every target has been dropped | True. [Fixed](bug-no-alert-without-targets.md) |
 | An opening is saved twice within one timeout, so an agent on a slow fleet may never open | Read only. The agent now gives it twice the timeout, which no test covers |
+| A new key clears a liar's mark, and the low claim that a thief left stays | Read only, and not changed. A thief who signs one low claim is never marked at all, so a robbed site's claim is right only if its agent outlives the theft |

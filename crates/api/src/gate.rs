@@ -259,7 +259,7 @@ impl<'a> Admitted<'a> {
             Some((stamp, stamps)) => {
                 stamps.take(*stamp);
                 // An overtaken step is known to be older than its arrival.
-                if has_ticket || !is_overtaken {
+                if has_ticket || keeps || !is_overtaken {
                     queued.highest_stamped = queued.highest_stamped.max(position);
                 }
             }

@@ -249,6 +249,18 @@ async fn an_opening_that_keeps_replaces_no_value_of_this_run_and_shuts_out_its_w
 }
 
 #[tokio::test]
+async fn an_opening_that_keeps_bars_what_was_begun_before_it_though_it_has_no_ticket() {
+    let mut node = in_round_nine().await;
+    let (client, address) = (node.client.clone(), node.address);
+    save(&mut node, client, "kept", "kept").await;
+    let late = format!("PUT /v1/slot?ticket={}", ticket(&node).await);
+    let opening = ask(address, "PUT /v1/slot?stamp=9.0&keep=true", b"");
+    assert_eq!(drive(&mut node, &mut 9, opening).await.0.0, 200);
+    let ((status, _), queued) = drive(&mut node, &mut 11, ask(address, &late, b"late")).await;
+    assert_eq!((status, queued), (409, vec![]));
+}
+
+#[tokio::test]
 async fn a_stamp_that_waits_for_its_refusal_holds_up_no_other() {
     let mut node = in_round_nine().await;
     let client = node.client.clone();
