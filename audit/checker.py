@@ -169,6 +169,7 @@ class Checker:
     ) -> Iterator[Violation]:
         known = [0] * len(self.views[0].seqs)
         source: dict[int, Update | View] = {}
+        acked: dict[int, Update] = {}
         heaviest, at = -1, 0
         for op, view in duties:
             while at < len(answers) and answers[at].end + margin < op.start:
@@ -176,6 +177,7 @@ class Checker:
                 news: list[tuple[int, int]] = []
                 if isinstance(answer, Update):
                     news = [(answer.node, answer.seq)]
+                    acked[answer.node] = max(acked.get(answer.node, answer), answer, key=attrgetter("seq"))
                 elif (weight := sum(answer.seqs)) > heaviest:
                     heaviest, news = weight, list(enumerate(answer.seqs))
                 for slot, seq in news:
@@ -185,9 +187,12 @@ class Checker:
                 yield "old-seq", f"{show(op)} began after {show(source[op.node])} had seq {known[op.node]}"
             if not view or all(map(ge, view.seqs, known)):
                 continue
-            missed = {type(source[slot]): slot for slot, seq in enumerate(known) if view.seqs[slot] < seq}
-            for kind, slot in missed.items():
-                why = f"{show(view)} has {slot}@{view.seqs[slot]}, but {show(source[slot])} had {known[slot]}"
+            # An acknowledged update is lost even if a view has shown a later one.
+            seen = [(slot, seq, source[slot]) for slot, seq in enumerate(known) if seq]
+            seen += [(slot, ack.seq, ack) for slot, ack in acked.items()]
+            missed = {type(by): (slot, seq, by) for slot, seq, by in seen if view.seqs[slot] < seq}
+            for kind, (slot, seq, by) in missed.items():
+                why = f"{show(view)} has {slot}@{view.seqs[slot]}, but {show(by)} had {seq}"
                 if isinstance(op, Update):
                     yield "causality", f"{why} before {show(op)}, which it includes"
                 else:
