@@ -30,7 +30,7 @@ second in search of members that are dead. A hidden site's scouting takes about 
 has 3,400 probes and echoes a node, and takes as long as before.
 
 Probes also fed a full network: among 40 real nodes on a busy machine, 26 of them hidden, a router sent five times the messages that it had before. Gaps and patience now follow the median of the last 5 s of echoes.
-In `a_network_that_has_become_slow_for_all_…` that cut 12,500 forwarded probes and echoes to under 3,000. A lying relay could stretch that median, so a slow relay is raced against the others.
+In `a_network_that_has_become_slow_for_all_…` that cut 12,500 forwarded probes and echoes to under 3,000. The real routers still send over twice as many as before, at the same rate of rounds. A lying relay could stretch that median, so a slow relay is raced against the others.
 
 **Not built.** Sending a message by several ways at once makes work when the fleet is late. Taking the way by which a peer was last heard trusts a relay that carries one direction, or
 replays: it only draws a probe.

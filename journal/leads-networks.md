@@ -11,4 +11,4 @@ Model testers left these untried. Real nodes ran in network namespaces on one bu
 | A node that restarts as public is listed as hidden for 60 s | Still so, by the code, and it only lowers the margin. Telling every member at each start would take a message to all, and without UDP a connection |
 | A poll block with no public member, at its real size | Held in the simulator: among 150 members, 75 in a row hidden, an update and a scan at every site took 0.15 s |
 | A site whose line passes only UDP | Its operations still cannot finish, and no relay helps, since each hop of bulk is TCP. Values of any size by UDP would take a second reliable transport, with congestion control. Not built |
-| Updates stall when f of f+1 public sites die together | Not shown apart from full processors. In the simulator, with 13 of 14 dead among 40, the operations that began with the fault took 2.4 to 4.3 s in six seeds, and later ones under 1 s. With 66 of 68 dead among 202 they took 6.7 s, and those that began 5 s later 2.9 s. Rounds wait for dead cutters until polls have missed them for 2.5 s. A node that misses more than f members counts none as absent (`node/status.rs`), which would bring those waits back on a machine that is late: that is untested |
+| Updates stall when f of f+1 public sites die together | Real where messages are lost, and [partly fixed](bug-one-collector.md) |

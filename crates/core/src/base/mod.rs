@@ -8,6 +8,7 @@ mod rations;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub(crate) use order::COLLECTORS;
 pub use order::Order;
 pub(crate) use pace::{Pace, stagger};
 pub(crate) use peers::Peers;

@@ -11,7 +11,7 @@ use crate::members::Members;
 use crate::{NodeId, Roster, Tuning};
 
 /// With a third of the members faulty, all of these are in about one round of eighty.
-const COLLECTORS: usize = 4;
+pub(crate) const COLLECTORS: usize = 4;
 /// A site that has only just been listed may not be running, so it comes last for this many rounds.
 const NEW_FOR_ROUNDS: Round = 256;
 

@@ -1,10 +1,15 @@
 //! Whatever a node takes itself and others for, a quorum that is in touch serves.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
+use stillframe_core::message::Lane;
 use stillframe_core::nat::Nat;
 use stillframe_core::{Message, NodeId};
+use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::network::Geography;
 use stillframe_sim::{Setup, Verdict, World, ms};
 
 use crate::model::{fleet, serves, wire};
@@ -199,4 +204,51 @@ fn a_relay_that_delays_everything_a_little_more_each_time_is_left() {
     }
     let [delayed, passed] = letters.get();
     assert!(delayed * 10 < passed, "{delayed} were delayed, and {passed} passed");
+}
+
+/// The times of ten rounds of operations, sorted, at 40 sites of which 14 are public and 13 `dead`.
+/// One small message in `every` is lost.
+fn times_with_loss(dead: Range<usize>, every: u8) -> Vec<Duration> {
+    let geography = Geography { regions: 3, ..Geography::default() };
+    let setup = Setup { geography, measuring: true, ..Setup::new(40) };
+    let (mut world, _) = fleet(setup, &(14..40).collect());
+    let values = ValueKind::Random(2048);
+    world.clients.loads.fill(Load {
+        updates_per_second: 1.0,
+        scans_per_second: 0.2,
+        values,
+        impatience: 0.0,
+    });
+    (0..40).for_each(|pid| world.begin_load(pid));
+    dead.clone().for_each(|pid| world.crash(pid));
+    let mut random = fastrand::Rng::with_seed(0);
+    world.filter(move |parcel, _| {
+        if parcel.lane != Lane::Bulk && random.u8(..every) == 0 {
+            Verdict::Drop
+        } else {
+            Verdict::Pass
+        }
+    });
+    world.run_for(ms(5000)).unwrap();
+    let took = |_| {
+        let began = world.now();
+        serves(&mut world, (0..40).filter(|pid| !dead.contains(pid)), ms(30_000));
+        world.now() - began
+    };
+    let mut times = Vec::from_iter((0..10).map(took));
+    times.sort();
+    times
+}
+
+#[test]
+fn hidden_sites_collect_too_when_one_public_site_is_left() {
+    let times = times_with_loss(0..13, 20);
+    assert!(times[5] < ms(3500), "{times:?}");
+}
+
+#[test]
+#[should_panic(expected = "operations took")]
+fn lossy_links_stall_updates_while_f_are_down() {
+    let times = times_with_loss(0..13, 10);
+    assert!(times[9] < ms(5000), "operations took {times:?}");
 }
