@@ -206,9 +206,9 @@ fn a_relay_that_delays_everything_a_little_more_each_time_is_left() {
     assert!(delayed * 10 < passed, "{delayed} were delayed, and {passed} passed");
 }
 
-/// The times of ten rounds of operations, sorted, at 40 sites of which 14 are public and 13 `dead`.
+/// The times of `count` rounds of operations, sorted, at 40 sites of which 14 are public and 13 `dead`.
 /// One small message in `every` is lost.
-fn times_with_loss(dead: Range<usize>, every: u8) -> Vec<Duration> {
+fn times_with_loss(dead: Range<usize>, every: u8, count: usize) -> Vec<Duration> {
     let geography = Geography { regions: 3, ..Geography::default() };
     let setup = Setup { geography, measuring: true, ..Setup::new(40) };
     let (mut world, _) = fleet(setup, &(14..40).collect());
@@ -235,20 +235,20 @@ fn times_with_loss(dead: Range<usize>, every: u8) -> Vec<Duration> {
         serves(&mut world, (0..40).filter(|pid| !dead.contains(pid)), ms(30_000));
         world.now() - began
     };
-    let mut times = Vec::from_iter((0..10).map(took));
+    let mut times = Vec::from_iter((0..count).map(took));
     times.sort();
     times
 }
 
 #[test]
 fn hidden_sites_collect_too_when_one_public_site_is_left() {
-    let times = times_with_loss(0..13, 20);
+    let times = times_with_loss(0..13, 20, 10);
     assert!(times[5] < ms(3500), "{times:?}");
 }
 
 #[test]
 #[should_panic(expected = "operations took")]
 fn lossy_links_stall_updates_while_f_are_down() {
-    let times = times_with_loss(0..13, 10);
-    assert!(times[9] < ms(5000), "operations took {times:?}");
+    let times = times_with_loss(0..13, 10, 4);
+    assert!(times[3] < ms(5000), "operations took {times:?}");
 }
