@@ -94,6 +94,8 @@ impl Writer {
     fn prove(&mut self, roster: &Roster, proof: Certificate) {
         let warn = |error| tracing::warn!("cannot note that the roster is in force: {error:#}");
         let names = |proof: &Certificate| proof.ballot.names(roster);
+        // An earlier roster's would replace one that has been copied into the folder since.
+        self.unsaved = None;
         if !matches!(read_proof(&self.folder), Some(Note::InForce { proof, .. }) if names(&proof)) {
             let note = Note::InForce { changes: roster.changes().to_vec(), proof: proof.clone() };
             self.unsaved = Some(note);
@@ -112,5 +114,31 @@ impl Writer {
         self.unsaved.iter().try_for_each(|note| replace_proof(&self.folder, note))?;
         self.unsaved = None;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{configs, keys};
+
+    #[test]
+    fn a_proof_that_could_not_be_saved_replaces_no_later_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let listing = configs(&[([127, 0, 0, 1], 1).into()])[0].roster.listing().clone();
+        let first = Roster::new(listing, Some(keys(50).public().signing)).unwrap();
+        let change = first.propose(Vec::new()).sign(&keys(50));
+        let next = first.follow(&[change]).unwrap();
+        let [old, new] = [&first, &next].map(|roster| {
+            let Certificate { ballot, votes } = Certificate::genesis(roster);
+            let proof = Certificate { ballot: ballot.under(roster), votes };
+            (Note::InForce { changes: roster.changes().to_vec(), proof: proof.clone() }, proof)
+        });
+        let (folder, listed) = (Folder(dir.path().into()), Arc::new(first));
+        replace_proof(&folder, &new.0).unwrap();
+        let mut writer = Writer { folder, listed, certificate: None, unsaved: Some(old.0) };
+        writer.prove(&next, new.1);
+        writer.save_proof().unwrap();
+        assert_eq!(read_proof(&writer.folder), Some(new.0));
     }
 }
