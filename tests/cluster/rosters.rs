@@ -452,3 +452,18 @@ async fn a_change_does_not_count_on_a_site_that_has_only_just_died() {
     assert_says(cluster.submit(1, "roster.toml").unwrap_err(), "could not form a quorum");
     cluster.update(1, "it still serves").await;
 }
+
+/// After a blackout, nodes vote some seconds before they are ready.
+#[tokio::test]
+async fn a_change_is_taken_as_soon_as_the_nodes_vote_again() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(0, "before").await;
+    cluster.operate("roster move 3 --region=north").unwrap();
+    cluster.kill_together(0..4);
+    (0..4).for_each(|node| _ = cluster.start(node));
+    let client = cluster.client(0);
+    let all_vote =
+        async || client.status().await.is_ok_and(|it| (0..4).all(|id| it.has_vote_of(id)));
+    until("all vote", all_vote).await;
+    assert_says(cluster.submit(0, "roster.toml").unwrap(), "is in force");
+}

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use stillframe_client::Standing;
 use stillframe_core::lattice::View;
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Roster};
@@ -33,8 +34,11 @@ pub(super) async fn await_quorum(
         let has_partner = meets_partner(app, next, last_look_at).await;
         let (status, snapshot) =
             (app.status().await?, app.handle.newest().borrow().snapshot.clone());
+        // After a blackout a node votes some seconds before it is ready (R17).
+        let is_early = status.standing == Standing::CatchingUp && status.has_vote_of(status.slot);
         // A change may be the cure for a stall.
-        let refusal = if status.is_serving() || (status.stalled && status.margin >= 0) {
+        let refusal = if status.is_serving() || ((status.stalled || is_early) && status.margin >= 0)
+        {
             let voters = next.previous().into_iter().flat_map(|current| current.voters().iter());
             let live: Members = voters.filter(|id| status.has_vote_of(*id)).collect();
             let Some(why) = lack(&live, &status.hidden, &snapshot.view, next, has_partner) else {

@@ -137,10 +137,10 @@ impl Node {
             Standing::Voting if now < self.restart.ready_at => Standing::Mustered,
             standing => standing,
         };
-        let can_vote = standing == Standing::Voting && self.can_vote(now);
-        let is_able = can_vote && self.is_in_touch(&notices, now);
+        let is_able =
+            standing == Standing::Voting && self.can_vote(now) && self.is_in_touch(&notices, now);
         let abstains = |id: &NodeId| match *id == cx.me {
-            true => !can_vote,
+            true => !self.can_vote(now),
             false => self.is_heard(&notices, *id, now) && self.abstains(&notices, *id),
         };
         let takes_part =

@@ -70,6 +70,21 @@ fn it_answers_no_scan_that_has_waited() {
     script.finish(&[x, y, z]);
 }
 
+#[test]
+fn a_change_of_the_roster_does_not_end_the_wait_after_a_muster() {
+    let (mut script, [b, x, y, _]) = cluster();
+    script.blackout(&[b, x, y]);
+    let (start, update) = (script.now(), script.update(x));
+    script.answer(update);
+    script.until("X says that it votes", |world| world.status(x).unwrap().not_voting.is_empty());
+    let next = script.sign(&script.roster, &[]).unwrap();
+    script.submit(x, &next);
+    script.until("it is in force", |world| world.roster_in_force() == 1);
+    assert!(script.now() < start + ms(3000));
+    script.until("X is ready", |world| world.status(x).unwrap().ready);
+    assert!(script.now() > start + ms(6000));
+}
+
 /// Y gets all but polls only every 7 s, and by its next poll Z has made another round.
 #[test]
 fn updates_and_scans_end_though_every_view_is_late() {
