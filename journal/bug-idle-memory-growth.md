@@ -22,7 +22,8 @@ A model tester then found the same growth with the lie `stockpile`: liars had on
 **Fix.** In one round a voter vouches for at most 32 cuts of earlier rounds. (With 8, the lie `jam` no longer reached the case that it tests.) No round needs such a cut to end. A cut of the current round makes the round end, and so its seal soon dies.
 This also bounds the seals that a collector has added up, offered itself and `announced`, since each takes a quorum's vouches.
 
-**Test.** `memory.rs` weighs the victim after 20 s and 80 s of stocking. Before, the liars had 83 and 171 seals. **Cost.** None was measured.
+**Test.** `memory.rs` weighs the victim after 20 s and 80 s of stocking. Before, the liars had 83 and 171 seals. On request, `no_lie_makes_a_node_grow_at_rest` weighs the victim of each lie among four members, idle and with no quorum, after 120 s and 480 s.
+None grew by a tenth. (From 30 s to 120 s, `usurp`, which makes rounds, grew by 15 KB.) **Cost.** None was measured.
 
 **What is left.** If liars vouch but do not vote, and too few others run to end the round, cuts of the current round are only paced. Their seals can then grow as the root of the outage's length. This was only read.
 A cap would keep a correct cutter from ending the round. Dropping seals that add nothing was not tried: musters and recaps name seals by id.

@@ -40,7 +40,10 @@ fn held(lies: &str, seconds: u64) -> usize {
 /// The same for the victim of one liar, in a fleet that makes no round. With `has_quorum` it is only idle.
 /// Also says whether the lie was told much, and made no round.
 fn held_at_rest(lie: &str, has_quorum: bool, seconds: u64) -> (usize, bool) {
-    let mut world = World::new(Setup { grain: ms(2), ..Setup::new(4) });
+    let mut setup = Setup { grain: ms(2), ..Setup::new(4) };
+    // Some lies make rounds, and so checkpoints.
+    setup.tuning.checkpoint_after_bytes = 64 << 10;
+    let mut world = World::new(setup);
     world.start_all();
     let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
     let plot =
@@ -93,15 +96,16 @@ fn held_after_a_stockpile(seconds: u64) -> usize {
 
 /// `cargo test -p stillframe-fuzzing --test memory -- --ignored`
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "has the heap to itself only on request"]
 fn no_lie_makes_a_node_grow_at_rest() {
     let mut grown = Vec::new();
     for (kind, has_quorum) in
         Kind::ALL.iter().chain(Kind::STAGED).flat_map(|it| [(it, true), (it, false)])
     {
-        let [early, late] = [30, 120].map(|seconds| held_at_rest(kind.name, has_quorum, seconds).0);
+        let [early, late] =
+            [120, 480].map(|seconds| held_at_rest(kind.name, has_quorum, seconds).0);
         println!("{kind:?}, {has_quorum}: {early} bytes, then {late}");
-        grown.extend((late > early * 5 / 4 + (64 << 10)).then_some((kind, has_quorum)));
+        grown.extend((late > early * 5 / 4).then_some((kind, has_quorum)));
     }
     assert!(grown.is_empty(), "{grown:?}");
 }
