@@ -24,7 +24,8 @@ The weakenings are `acknowledge-when-overdue`, `trust-a-late-poll` and `add-to-a
 **Tried.** Shorter bounds, which need no wait for readiness, since a muster comes late enough. At 400 ms four of the simulator's timing tests failed: on slow links updates took up to 25% longer, and one passed 5 s. At 2.5 s that one still did.
 Confirming every update is the bound 0, so the way without clocks would make stalls. A counter outside `data/` was not tried: a machine that is rolled back takes it along.
 
-A model tester found that a change of the roster ended the wait for readiness, which is now carried over, and that `submit` was refused during it. The wait is not on disk, so a second start within it that needs no muster ends it too. That was only read.
+A model tester found that a change of the roster ended the wait for readiness, which is now carried over, and that `submit` was refused during it. The wait is not on disk, so a second start within it that needs no muster ends it too. That is open, and `tests/open/restores/second_start_ends_wait_after_restore.py` shows it.
+It needs a mark in the log, or the same wait after every start. Neither was tried.
 
 **What is left.** Each still takes a restored disk and then a liar, and has a `known_issue_` test in `forgotten.rs`.
 

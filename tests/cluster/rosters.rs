@@ -460,7 +460,7 @@ async fn a_change_is_taken_as_soon_as_the_nodes_vote_again() {
     cluster.update(0, "before").await;
     cluster.operate("roster move 3 --region=north").unwrap();
     cluster.kill_together(0..4);
-    (0..4).for_each(|node| _ = cluster.start(node));
+    (0..4).for_each(|node| cluster.start(node));
     let client = cluster.client(0);
     let all_vote =
         async || client.status().await.is_ok_and(|it| (0..4).all(|id| it.has_vote_of(id)));
