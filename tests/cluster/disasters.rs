@@ -347,3 +347,18 @@ async fn a_restart_that_left_out_a_change_in_force_can_be_signed_again() {
     cluster.start_all().await;
     cluster.update(0, "saved").await;
 }
+
+#[tokio::test]
+async fn a_start_with_a_file_from_before_the_restart_keeps_no_further_log() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.copy("roster.toml", "first.toml");
+    cluster.operate("roster restart --empty").unwrap();
+    cluster.begin(0, "").unwrap();
+    for _ in 0..2 {
+        cluster.copy("first.toml", "node-0/roster.toml");
+        cluster.start_all().await;
+        cluster.update(0, "saved").await;
+        cluster.kill(0);
+    }
+    assert!(!cluster.folder(0).join("data/log.before-restart.2").exists());
+}

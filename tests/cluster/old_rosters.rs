@@ -460,3 +460,30 @@ async fn a_site_that_knows_no_member_catches_up_on_a_history_of_any_length() {
     cluster.ready(3).await;
     cluster.reaches(3, 23).await;
 }
+
+#[tokio::test]
+async fn a_site_with_a_signed_move_starts_though_its_old_port_is_taken() {
+    let mut cluster = Cluster::init(1);
+    let (_, site) = cluster.new_site();
+    cluster.operate(&format!("roster add {site}")).unwrap();
+    let port = cluster.ports.peer(2);
+    cluster.operate(&format!("roster move 0 --address=127.0.0.1:{port}")).unwrap();
+    cluster.copy("roster.toml", "node-0/roster.toml");
+    let _taken = std::net::TcpListener::bind(("127.0.0.1", cluster.ports.peer(0))).unwrap();
+    cluster.start(0);
+    cluster.ready_to_listen(0).await;
+    std::net::TcpStream::connect(("127.0.0.1", port)).unwrap();
+}
+
+#[test]
+fn a_signed_move_to_another_host_takes_no_neighbours_port() {
+    let cluster = Cluster::init(4);
+    let later_port = |node: usize, port: u16| {
+        cluster.operate(&format!("roster move {node} --address=127.0.0.2:{port}")).unwrap();
+        cluster.copy("roster.toml", &format!("node-{node}/roster.toml"));
+        let config = stillframe_config::Folder(cluster.folder(node)).load(&[]).unwrap();
+        config.later_listen.map(|it| it.port())
+    };
+    assert_eq!(later_port(0, cluster.ports.peer(2)), None);
+    assert_eq!(later_port(1, cluster.ports.peer(5)), Some(cluster.ports.peer(5)));
+}

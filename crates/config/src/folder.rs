@@ -133,17 +133,19 @@ impl Folder {
             );
         };
         let member = &roster.listing().members[usize::from(me)];
-        let later = &last_signed.listing().members[usize::from(me)].address;
-        let is_held = |id| roster.listing().members[usize::from(id)].address == *later;
-        let is_moved = settings.peers.listen.is_none() && !roster.voters().iter().any(is_held);
-        let listen = member.address.parse::<Address>()?.listen();
-        let later_listen = Some(later.parse::<Address>()?.listen());
+        let own: Address = member.address.parse()?;
+        let later: Address = last_signed.listing().members[usize::from(me)].address.parse()?;
+        // The site may be on either host, and must take no neighbour's port.
+        let places = [&own.host, &later.host]
+            .map(|host| Address { host: host.clone(), ..later }.to_string());
+        let is_held = |id| places.contains(&roster.listing().members[usize::from(id)].address);
+        let is_free = settings.peers.listen.is_none() && !roster.voters().iter().any(is_held);
         Ok(Config {
-            later_listen: later_listen.filter(|it| is_moved && it.port() != listen.port()),
+            later_listen: is_free.then(|| later.listen()),
             me,
             keys,
             tuning: settings.tuning(),
-            peer_listen: settings.peers.listen.unwrap_or(listen),
+            peer_listen: settings.peers.listen.unwrap_or(own.listen()),
             datagrams: settings.peers.datagrams,
             bulk_nice: settings.peers.bulk_nice,
             api: settings.api,

@@ -15,7 +15,8 @@ use stillframe_config::keys::random;
 use stillframe_config::{Config, read_proof};
 use stillframe_core::handover::Listed;
 use stillframe_core::nat::Router;
-use stillframe_core::{Machine, Reader, Site, Time};
+use stillframe_core::roster::Edit;
+use stillframe_core::{Machine, Reader, Roster, Site, Time};
 use tokio::sync::oneshot;
 
 use crate::allowance::Allowances;
@@ -57,7 +58,7 @@ pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Res
 }
 
 fn serve<P: Machine>(
-    config: Config,
+    mut config: Config,
     split: impl FnOnce(Site) -> (P, Option<Reader>),
 ) -> Result<()> {
     let span = tracing::error_span!("node", slot = config.me).entered();
@@ -67,7 +68,13 @@ fn serve<P: Machine>(
     let folder = Locked::take(&config.folder.data())?;
     let place = folder.name().unwrap_or_else(|_| random());
     let volatile = volatile::check(&config.folder.data(), &config.roster)?;
-    let peer_listener = listen(config.peer_listen, "peers")?;
+    let peer_listener = listen(config.peer_listen, "peers").or_else(|error| {
+        // The site may have moved already, to a host where its old port is another's.
+        let Some(later) = config.later_listen.take() else { return Err(error) };
+        tracing::warn!("{error:#}, so this node takes the port of its signed move");
+        config.peer_listen = later;
+        listen(later, "peers")
+    })?;
     let socket = config.datagrams.then(|| listen_for_datagrams(config.peer_listen)).transpose()?;
     let api_listener = listen(config.api.listen, "clients")?;
     let listing = config.roster.listing();
@@ -93,6 +100,7 @@ fn serve<P: Machine>(
     if records.is_empty() {
         check_not_half_of_a_pair(&config, &listed)?;
     }
+    let checkpoint = records.first().cloned().unwrap_or_default();
     let mut site = Site::new(listed, me, keys, tuning, records, random(), Time::ZERO);
     remains.into_iter().for_each(|records| site.keep_remains(&roster, records));
     if site.has_dropped_records() {
@@ -100,6 +108,7 @@ fn serve<P: Machine>(
     } else if has_written {
         usage.note(site.roster())?;
     }
+    let log_is_past = last_restart_in(checkpoint, site.roster());
     let first_roster = site.roster().clone();
     let note_use = move || usage.note(&first_roster);
     disk.volatile.set(volatile.is_some().into());
@@ -156,6 +165,7 @@ fn serve<P: Machine>(
         reporter: Reporter::start(status),
         metrics: peers.clone(),
         roster_file: RosterFile::spawn(&config, transport.waker())?,
+        log_is_past,
         evidence,
         transport,
         config,
@@ -182,6 +192,14 @@ fn serve<P: Machine>(
     outcome.and(server.join().expect("a panic ends the process"))?;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// The number of the last of `roster`'s restarts that a log was under. A checkpoint lists its changes.
+fn last_restart_in(checkpoint: Vec<u8>, roster: &Roster) -> u32 {
+    let restarts =
+        roster.changes().iter().filter(|it| matches!(it.change.edits[..], [Edit::Restart { .. }]));
+    let mut held = restarts.filter(|it| memchr::memmem::find(&checkpoint, &it.signature).is_some());
+    held.next_back().map_or(0, |it| it.change.number)
 }
 
 /// H4: the other site takes a change to a pair once it meets this one, which on an empty disk could

@@ -59,6 +59,8 @@ pub struct Driver<P> {
     /// Its roster is the one that the transport follows.
     pub config: Config,
     pub roster_file: RosterFile,
+    /// The number of the last restart that the log was under at the start. The file may be older.
+    pub log_is_past: u32,
     pub evidence: Evidence,
 }
 
@@ -292,8 +294,11 @@ impl<P: Machine> Driver<P> {
             return Ok(());
         }
         let listed = self.config.roster.number();
-        let mut edits =
-            roster.changes().iter().skip(listed as usize).flat_map(|it| &it.change.edits);
+        let mut edits = roster
+            .changes()
+            .iter()
+            .skip(listed.max(self.log_is_past) as usize)
+            .flat_map(|it| &it.change.edits);
         if edits.any(|edit| matches!(edit, Edit::Restart { .. })) {
             self.store.keep_before_restart();
         }

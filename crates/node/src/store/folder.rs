@@ -155,7 +155,8 @@ impl Locked {
             File::open(self.path.join(PARTIAL))?.sync_all()?;
             self.keep(PARTIAL, name)
         };
-        copy().with_context(|| self.failure())
+        let free_its_room = |_: &_| _ = fs::remove_file(self.path.join(PARTIAL));
+        copy().inspect_err(free_its_room).with_context(|| self.failure())
     }
 
     /// Gives `file` the first free name of `name`, `name.2` and so on. A kept log may be the last
