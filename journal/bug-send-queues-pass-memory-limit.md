@@ -15,4 +15,5 @@ acknowledgment. And a second model tester showed that 20 idle connections held a
 
 **Dropped.** Charging the queues in the ledger would close healthy displays, whose views are in flight together.
 
-**Left.** A connection that ends in the ordinary way leaves its queue to the kernel until TCP gives up, outside the budget.
+**A gap in this fix,** from a third model tester. 11,000 clients asked with `Connection: close` and never read, and the closed sockets held 282 MiB. A connection now keeps its place until its
+queue is empty, so a newcomer evicts it like any other (`a_close_lasts_until_the_client_has_taken_everything_or_has_gone`).

@@ -50,7 +50,7 @@ pub(crate) struct Port {
 }
 
 pub(crate) async fn converse(
-    mut stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    mut stream: impl AsyncRead + AsyncWrite + Send + Unpin,
     port: Port,
     account: Account,
 ) {

@@ -103,13 +103,14 @@ impl Entrance {
 }
 
 async fn connect(socket: io::Result<Socket>, port: Port, account: Account) -> io::Result<()> {
-    let (socket, tls) = (socket?, port.protection.borrow().tls.clone());
+    let (mut socket, tls) = (socket?, port.protection.borrow().tls.clone());
     match tls {
         Some(tls) => {
-            let stream = Box::pin(tls.accept(socket)).await?;
+            let stream = Box::pin(tls.accept(&mut socket)).await?;
             Box::pin(converse(stream, port, account)).await;
         }
-        None => Box::pin(converse(socket, port, account)).await,
+        None => Box::pin(converse(&mut socket, port, account)).await,
     }
+    socket.close().await;
     Ok(())
 }

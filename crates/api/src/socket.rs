@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
 use crate::account::Account;
-use crate::queues::SendQueues;
+use crate::queues::{SendQueues, unacknowledged};
 
 /// Caps what the kernel keeps for a client that is not reading.
 #[cfg(target_os = "linux")]
@@ -40,6 +40,17 @@ impl Socket {
         let socket = Self { stream, account, queues, pause: None };
         socket.queues().add(socket.stream.as_raw_fd(), socket.account.clone());
         Ok(socket)
+    }
+
+    /// Keeps its place until its queue is empty, or nothing would bound the queues of closed sockets.
+    pub async fn close(mut self) {
+        self.stream.shutdown().await.ok();
+        let mut pause = PAUSE_MIN;
+        // The close itself counts as a byte, and a reset leaves the count as it was.
+        while unacknowledged(self.stream.as_raw_fd()) > 1 && self.stream.peer_addr().is_ok() {
+            sleep(pause).await;
+            pause = PAUSE_MAX.min(2 * pause);
+        }
     }
 
     fn queues(&self) -> MutexGuard<'_, SendQueues> {
@@ -115,14 +126,13 @@ impl AsyncWrite for Socket {
 mod tests {
     use std::io::ErrorKind;
 
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
+    use tokio::io::{AsyncReadExt, copy, sink};
     use tokio::net::TcpListener;
     use tokio::time::timeout;
 
     use super::*;
     use crate::account::Accounts;
     use crate::guard::Rights;
-    use crate::queues::unacknowledged;
 
     async fn pair(
         accounts: &Arc<Accounts>,
@@ -158,6 +168,26 @@ mod tests {
         timeout(Duration::from_secs(120), account.run(write)).await.unwrap();
         assert!(unacknowledged(descriptor) <= SHARED + (96 << 10));
         assert!(!idle.account.is_evicted());
+    }
+
+    #[tokio::test]
+    async fn a_close_lasts_until_the_client_has_taken_everything_or_has_gone() {
+        for reads in [true, false] {
+            let (socket, mut client) = pair(&Accounts::new(1), &Arc::default()).await;
+            let mut written = 0;
+            socket.stream.writable().await.unwrap();
+            socket2::SockRef::from(&socket.stream).set_tcp_notsent_lowat(u32::MAX >> 1).unwrap();
+            while let Ok(length) = socket.stream.try_write(&[0; 65_536]) {
+                written += length as u64;
+            }
+            let mut close = Box::pin(socket.close());
+            assert!(futures_util::FutureExt::now_or_never(&mut close).is_none());
+            if reads {
+                assert_eq!(copy(&mut client, &mut sink()).await.unwrap(), written);
+            }
+            drop(client);
+            timeout(Duration::from_secs(120), close).await.unwrap();
+        }
     }
 
     #[tokio::test]
