@@ -10,12 +10,16 @@ A model tester found three cases, with a copy of a running node's folder on othe
 
 **Tests.** `tests/cluster/twins.rs` and the unit tests in `crates/node/src/transport/twins.rs`.
 
-**Cost.** A card names the boot and the folder that its process locked. A restart in the same boot and folder proves that
-the last process is dead, and waits for nothing. After a reboot, or on a new disk, the first update takes up to 3 s longer.
+**Cost.** A card names the folder and the port that its process holds, in this boot. A restart that gets either proves that
+the last process is dead, and waits for nothing. After a reboot, or on another machine, the first update takes up to 3 s longer.
 After a blackout no peer holds a card, so no one waits. The cards changed, within wire 7.
 
 **Rejected.** Letting the original go on after it sees the copy's value: the copy's update would still have been acknowledged,
 over the original's. Putting the current age on the card: a card is old by an unknown time when it arrives, so each of two
 that start together could take itself for the younger.
 
-**Left.** If the exchange takes over 3 s, as when no peer reaches both, the copy may sign, and then both may stop.
+At first only the folder counted. A node on a wiped disk then waited too, and in the benchmark's check so many of its updates
+overlapped that Porcupine ran out of time.
+
+**Left.** A model tester measured 3.1 to 3.6 s to stop a copy on round trips of 200 to 300 ms, though none acknowledged an update in 38 tries.
+If the exchange takes much longer, or no peer reaches both, the copy may sign, and then both may stop.

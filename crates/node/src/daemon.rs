@@ -66,7 +66,6 @@ fn serve<P: Machine>(
     let protection = clients::protection(config.api.clone());
     protection.check(config.api.listen)?;
     let folder = Locked::take(&config.folder.data())?;
-    let place = folder.name().unwrap_or_else(|_| random());
     let volatile = volatile::check(&config.folder.data(), &config.roster)?;
     let peer_listener = listen(config.peer_listen, "peers").or_else(|error| {
         // The site may have moved already, to a host where its old port is another's.
@@ -123,7 +122,7 @@ fn serve<P: Machine>(
     let silence = endpoint.as_ref().map(Endpoint::silence).unwrap_or_default();
     let mut transport =
         Transport::new(&config, peer_listener, strangers_max, silence, peers.clone())?;
-    transport.greeter().set_place(place);
+    transport.greeter().set_place(&config);
     match config.later_listen.map(|address| listen(address, "peers after a signed move")) {
         Some(Ok(listener)) => transport.also_listen(listener)?,
         Some(Err(error)) => tracing::warn!("{error:#}"),

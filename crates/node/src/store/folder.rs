@@ -2,14 +2,13 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Read};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use stillframe_config::keys::random;
-use stillframe_core::crypto::encode;
 
 use super::format::{Header, Identity, Recovered, Unreadable, recover_beside, remains};
 use super::receipt::Receipt;
@@ -64,14 +63,6 @@ impl Locked {
             }
             Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {shown}")),
         }
-    }
-
-    /// Names this lock, among those of all machines and of all their boots.
-    pub fn name(&self) -> io::Result<[u8; 8]> {
-        let (boot, folder) =
-            (fs::read("/proc/sys/kernel/random/boot_id")?, self.handle.metadata()?);
-        let hash = blake3::hash(&encode(&(boot, folder.dev(), folder.ino())));
-        Ok(*hash.as_bytes().first_chunk().expect("a hash is longer"))
     }
 
     /// Changes nothing, and refuses a log that is another's or in an unknown format.

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use stillframe_config::Config;
+use stillframe_config::keys::random;
 use stillframe_core::NodeId;
 use stillframe_core::crypto::Digest;
 use stillframe_core::handover::Progress;
@@ -13,7 +14,7 @@ use stillframe_core::message::Lane;
 
 use super::hello::{self, Hello};
 use super::lineage::Lineage;
-use super::twins::{Place, Twins};
+use super::twins::{Twins, place};
 
 /// Two threads share it, and lock it for a moment in each handshake.
 #[derive(Clone)]
@@ -48,9 +49,9 @@ impl Greeter {
         })))
     }
 
-    /// Call this before any peer is met.
-    pub fn set_place(&self, place: Place) {
-        self.0.lock().twins.place = place;
+    /// Call this once `data/` is locked and the peer port bound, and before any peer is met.
+    pub fn set_place(&self, config: &Config) {
+        self.0.lock().twins.place = place(config).unwrap_or_else(|_| [random(), random()]);
     }
 
     /// Whether this process must not sign yet, since it may be a copy of one that runs.

@@ -7,9 +7,12 @@
 //! just one stops. Only the key makes cards, so no peer can stop a node that has no twin.
 
 use std::collections::{BTreeSet, HashMap};
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_config::Config;
 use stillframe_config::keys::random;
 use stillframe_core::NodeId;
 use stillframe_core::crypto::{SecretKeys, encode};
@@ -18,8 +21,20 @@ use stillframe_core::crypto::{SecretKeys, encode};
 const PROBATION: Duration = Duration::from_secs(3);
 
 type Life = [u8; 12];
-/// Names what a process has locked. Two that have the same cannot both run.
-pub type Place = [u8; 8];
+/// Names the folder and the port that a process holds. Two that share either cannot both run.
+type Place = [[u8; 4]; 2];
+
+pub fn place(config: &Config) -> io::Result<Place> {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
+    let name = |file: fs::Metadata, port: String| {
+        let hash = blake3::hash(&encode(&(&boot, file.dev(), file.ino(), port)));
+        *hash.as_bytes().first_chunk().expect("a hash is longer")
+    };
+    Ok([
+        name(fs::metadata(config.folder.data())?, String::new()),
+        name(fs::metadata("/proc/self/ns/net")?, config.peer_listen.to_string()),
+    ])
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Default)]
 pub struct Card {
@@ -73,7 +88,7 @@ impl Twins {
             me,
             key: blake3::derive_key("stillframe twin card key", &keys.signing_secret()),
             life: random(),
-            place: random(),
+            place: [random(), random()],
             began: Instant::now(),
             first_met_at: None,
             ages: HashMap::new(),
@@ -108,7 +123,7 @@ impl Twins {
             let age = self.began.elapsed().as_micros() as u64;
             let age = *self.ages.entry(face.life).or_insert(age);
             self.returned.insert(peer, face.life);
-            self.has_rival |= face.place != self.place;
+            self.has_rival |= face.place[0] != self.place[0] && face.place[1] != self.place[1];
             self.has_elder |= face.other == self.life && (face.age, face.life) > (age, self.life);
         }
         let life = theirs.face.life;
@@ -200,14 +215,15 @@ mod tests {
     #[test]
     fn only_a_process_that_follows_one_in_another_place_waits_and_only_at_its_start() {
         let (mut peer, mut first, began) = (process(0, 0), process(1, 0), Instant::now());
-        let mut restarted = Twins { place: first.place, ..process(1, 0) };
+        let mut moved = Twins { place: [first.place[0], random()], ..process(1, 0) };
+        let mut wiped = Twins { place: [random(), moved.place[1]], ..process(1, 0) };
         let mut copy = process(1, 0);
-        for node in [&mut first, &mut restarted, &mut copy] {
+        for node in [&mut first, &mut moved, &mut wiped, &mut copy] {
             meet(&mut peer, node);
         }
-        let waits = |at| [&first, &restarted, &copy].map(|node| node.is_on_probation(at));
-        assert_eq!(waits(began), [false, false, true]);
-        assert_eq!(waits(Instant::now() + PROBATION), [false; 3]);
+        let waits = |at| [&first, &moved, &wiped, &copy].map(|node| node.is_on_probation(at));
+        assert_eq!(waits(began), [false, false, false, true]);
+        assert_eq!(waits(Instant::now() + PROBATION), [false; 4]);
     }
 
     #[test]
