@@ -53,86 +53,141 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 ## Bugs
 
 One file for each bug that was found after 0.2.0. [cost-of-the-fixes](cost-of-the-fixes.md) has what they cost together.
+Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-and-rosters.md), [leads-clients](leads-clients.md), [leads-liars](leads-liars.md) and [leads-networks](leads-networks.md).
 
 | Entry | What went wrong |
 |---|---|
 | [abandoned-opening](bug-abandoned-opening.md) | An opening that was given up on undid a later sale |
+| [agent-stops-with-no-successor](bug-agent-stops-with-no-successor.md) | An agent took itself for replaced, and its site was left with none |
+| [answer-from-other-address](bug-answer-from-other-address.md) | A host with two addresses answered datagrams from the wrong one |
 | [armed-upgrade-switches-early](bug-armed-upgrade-switches-early.md) | An armed upgrade switched early once the clock was set right |
+| [blackout-fixes-untested](bug-blackout-fixes-untested.md) | The fixes for a blackout of 600 had no test |
+| [calls-wait-at-retired-node](bug-calls-wait-at-retired-node.md) | Calls in flight at a node that was retired waited out their whole timeout |
+| [chance-failures-in-ci](bug-chance-failures-in-ci.md) | Four checks failed by chance |
+| [changing-wrong-answers](bug-changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [closed-output-aborts](bug-closed-output-aborts.md) | Commands aborted on a closed output, some after they had changed files |
+| [copy-stops-original](bug-copy-stops-original.md) | A stray copy of a node stopped the original, or was not stopped |
+| [crowd-resets-writer](bug-crowd-resets-writer.md) | A crowd that did not read had a healthy writer's connections reset |
 | [current-file-serves-earlier-roster](bug-current-file-serves-earlier-roster.md) | A restored site with the current file served an earlier roster |
 | [damaged-log-gives-no-salvage](bug-damaged-log-gives-no-salvage.md) | A backup of a running site gave no salvage |
 | [dead-connection-kept](bug-dead-connection-kept.md) | A Rust client went on using a connection that had gone silent |
 | [dials-stick-on-dead-address](bug-dials-stick-on-dead-address.md) | Dials stuck on a name's dead address |
+| [disaster-frees-sold-power](bug-disaster-frees-sold-power.md) | Agents sold a period's power again after a restart from a saved view |
+| [dotted-placeholder](bug-dotted-placeholder.md) | `t.b.d.` and `0.0.0.0` in a host list became members in silence |
+| [earlier-roster-serves](bug-earlier-roster-serves.md) | A whole quorum of an earlier roster serves it, and no node can tell |
 | [early-signal-kills-node](bug-early-signal-kills-node.md) | A reload just after the start killed the node |
 | [empty-file-is-staged](bug-empty-file-is-staged.md) | An empty file was staged as the next release |
 | [equal-values-keep-fleet-down](bug-equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
+| [evidence-of-a-later-roster](bug-evidence-of-a-later-roster.md) | A proof could hold evidence that its own roster cannot check |
 | [failed-fence-shuts-out](bug-failed-fence-shuts-out.md) | A fenced update that timed out shut its writer out of a quiet fleet |
+| [failed-start-loses-salvage](bug-failed-start-loses-salvage.md) | A damaged log gave no salvage once the first start on it had failed |
+| [fence-serves-twice-after-restart](bug-fence-serves-twice-after-restart.md) | After a node's restart, a lower fence replaced a value that scans had shown |
 | [fence-serves-twice](bug-fence-serves-twice.md) | A late fenced update replaced a newer one that had timed out and was saved |
 | [first-log-believed-twice](bug-first-log-believed-twice.md) | Where a mount failed, nodes served an empty view from the log that `keygen` had made |
 | [first-scans-after-restart-unproven](bug-first-scans-after-restart-unproven.md) | The first scans after a restart failed `verify` |
+| [flood-delays-newcomers](bug-flood-delays-newcomers.md) | A flood of handshakes from one address made new clients with the token fail |
+| [floods-by-a-member](bug-floods-by-a-member.md) | One member's flood of datagrams drowned the others', and bundles were read at any rate |
+| [follower-keeps-no-old-log](bug-follower-keeps-no-old-log.md) | A site that followed a restart by itself kept no copy of its old log |
+| [forgotten-vote](bug-forgotten-vote.md) | A vote that a restored disk forgot stayed good for ever, and lost an acknowledged update |
+| [forwarding](bug-forwarding.md) | A relay could repeat or drop a hidden member's messages, and any member could flood a third through one |
 | [goaway-fails-unsent-requests](bug-goaway-fails-unsent-requests.md) | The Rust client failed requests that a closing connection had turned away |
 | [half-a-cluster](bug-half-a-cluster.md) | An interrupted `init` or `up` left half a cluster that blocked the next |
+| [hidden-site-ignores-file](bug-hidden-site-ignores-file.md) | A hidden site never dialled the addresses in a file with no certificate |
+| [hub-tests-weakened](bug-hub-tests-weakened.md) | Two tests of hubs faulted only a fixed third of them |
 | [hung-disk-not-shown](bug-hung-disk-not-shown.md) | A hung disk stayed in the margin |
 | [idle-memory-growth](bug-idle-memory-growth.md) | One liar made an idle node's memory grow without bound |
 | [init-again-half-a-cluster](bug-init-again-half-a-cluster.md) | A second `init` completed a cluster of which half had been removed |
 | [init-not-synced](bug-init-not-synced.md) | `init` ended before its keys and rosters were safe on disk |
+| [interrupted-keygen](bug-interrupted-keygen.md) | A `keygen` that was cut short left a folder that the next one refused |
 | [kept-log-overwritten](bug-kept-log-overwritten.md) | A second `begin` overwrote the only copy of the old log |
 | [large-alignment-stops-node](bug-large-alignment-stops-node.md) | A file system that wants over 4 KiB of alignment stopped the node |
 | [large-salvage-is-reset](bug-large-salvage-is-reset.md) | A large salvage broke off on every try |
+| [large-salvage-times-out](bug-large-salvage-times-out.md) | A large salvage missed the timeout of 5 s |
 | [large-value-waits-for-turn](bug-large-value-waits-for-turn.md) | A large value waited past the timeout for its turn, on idle links |
+| [large-values-fill-links](bug-large-values-fill-links.md) | Large values on full links never finish |
 | [late-hand-over](bug-late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
 | [late-update-undoes-newer](bug-late-update-undoes-newer.md) | A client's older update replaced its newer, acknowledged one |
 | [lines-exit-status](bug-lines-exit-status.md) | `update --lines` said "no effect" after it had saved lines |
+| [long-history](bug-long-history.md) | A member that had missed over 1 MiB of changes never caught up |
+| [lossy-udp](bug-lossy-udp.md) | A line that lost most datagrams never fell back to TCP |
 | [lost-output-passes-for-success](bug-lost-output-passes-for-success.md) | `roster show` and `--dry-run` reported success although their output was lost |
 | [lost-sector-passes-for-torn](bug-lost-sector-passes-for-torn.md) | A synced sector that was lost together with the receipt passed for a torn tail |
+| [margin-counts-the-dead](bug-margin-counts-the-dead.md) | The margin counted dead members after a start or a pause |
 | [mark-shed-at-roster-change](bug-mark-shed-at-roster-change.md) | A liar shed its mark at the next change of the roster |
+| [narrow-tunnel](bug-narrow-tunnel.md) | Behind a tunnel that lost packets of 1,280 bytes, a site was ready and every operation failed |
 | [no-alert-in-blackout](bug-no-alert-in-blackout.md) | No critical alert fired when every node was down |
+| [no-alert-without-targets](bug-no-alert-without-targets.md) | No alert fired once service discovery had dropped every node |
+| [old-disks-from-before-a-change](bug-old-disks-from-before-a-change.md) | Over f disks from before a change keep the fleet down until a restart |
 | [old-file-called-forged](bug-old-file-called-forged.md) | A genuine old roster file was called forged |
 | [old-fleet-serves-beside-restart](bug-old-fleet-serves-beside-restart.md) | The old fleet served beside a restarted one |
 | [one-batch-hides-the-log](bug-one-batch-hides-the-log.md) | One batch that could not be decoded hid the rest of the log from a salvage |
+| [one-collector](bug-one-collector.md) | With one public site left, lost messages stalled updates |
 | [one-fetch-for-all-seals](bug-one-fetch-for-all-seals.md) | One liar stopped the fleet for good, since all seals of a batch shared one fetch |
+| [one-path](bug-one-path.md) | A message had one path, chosen by a guess, and a wrong guess stalled the fleet |
 | [one-proof-masks-another](bug-one-proof-masks-another.md) | One kind of proof kept a node from getting the other |
 | [one-site-moves-alerts](bug-one-site-moves-alerts.md) | One site could raise or silence every fleet-wide alert |
 | [opening-taken-for-step](bug-opening-taken-for-step.md) | A second program's opening was taken for the first's late step, and dropped behind a 200 |
 | [operator-key-lost](bug-operator-key-lost.md) | The documented steps, or one file name, lost the operator's key for good |
+| [operators-file-after-restart](bug-operators-file-after-restart.md) | After a restart the operator's file never became current, and let a restored site serve the old roster |
 | [overtaken-step-drops-update](bug-overtaken-step-drops-update.md) | An overtaken step made a plain update give way to an older value |
 | [overview-says-never-written](bug-overview-says-never-written.md) | The overview said that written slots never were |
+| [owner-cut-off-from-cutter](bug-owner-cut-off-from-cutter.md) | An owner that could not reach a standing cutter waited for its slot's turn |
+| [owner-left-out](bug-owner-left-out.md) | Liars that cut first in every round leave an owner out for up to 3n rounds |
 | [owner-waits-ever-longer](bug-owner-waits-ever-longer.md) | An owner's wait was fed by its own earlier waits |
 | [page-own-age-unknown](bug-page-own-age-unknown.md) | The page's own site had no age while it wrote, and five small faults |
 | [page-search-opens-wrong-site](bug-page-search-opens-wrong-site.md) | The page's search opened the wrong site |
 | [page-stays-green](bug-page-stays-green.md) | The page stayed green after its node went silent |
 | [parallel-changes-lose-one](bug-parallel-changes-lose-one.md) | Of two changes signed at once, one was lost |
 | [pause-taken-for-full-link](bug-pause-taken-for-full-link.md) | A pause was taken for a full link, and never forgotten |
+| [polls-starve-rounds](bug-polls-starve-rounds.md) | On full processors, polls took all the time and no round ended |
 | [proofs-forgotten-at-a-change](bug-proofs-forgotten-at-a-change.md) | A proven liar wrote again after each change of roster |
 | [proven-liar-keeps-writing](bug-proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [proxy-without-http2](bug-proxy-without-http2.md) | Behind a default nginx the commands gave the wrong advice and the wrong status |
 | [readiness-outlasts-quorum](bug-readiness-outlasts-quorum.md) | Readiness outlasted a lost quorum by 10 s |
 | [ready-before-disk-is-sound](bug-ready-before-disk-is-sound.md) | A node said that it was ready while its disk was still empty |
+| [ready-while-timing-out](bug-ready-while-timing-out.md) | A node said that it served while every operation there timed out |
 | [real-hosts-refused](bug-real-hosts-refused.md) | Host lists that the release took were refused as holding a placeholder |
 | [refusals-starve-writer](bug-refusals-starve-writer.md) | A replaced program that went on sending made its successor's updates time out |
+| [refused-stream-fails-lines](bug-refused-stream-fails-lines.md) | The Rust client failed requests that a proxy had no room for |
 | [repeated-upgrade-loses-previous](bug-repeated-upgrade-loses-previous.md) | A repeated upgrade overwrote the previous release |
+| [replaced-writer-still-writes](bug-replaced-writer-still-writes.md) | A writer that had been replaced still got 200, and undid its successor's opening |
 | [restart-enacts-refused-change](bug-restart-enacts-refused-change.md) | A restart carried out a refused change without a word |
 | [restart-loses-last-round](bug-restart-loses-last-round.md) | A restart lost an acknowledged update that the survivors' disks held |
 | [restarted-node-never-musters](bug-restarted-node-never-musters.md) | A restarted node never mustered |
 | [restored-data-erased](bug-restored-data-erased.md) | A node erased restored data as it started |
 | [retired-site-frees-sold-power](bug-retired-site-frees-sold-power.md) | Retiring a dead site freed power that it had sold |
+| [rivals-leapfrog](bug-rivals-leapfrog.md) | A liar that held two signed rivals put the choice off for ever |
 | [salvage-empty-after-change](bug-salvage-empty-after-change.md) | After a change of roster, survivors had nothing to salvage |
 | [salvage-ignores-unknown-keys](bug-salvage-ignores-unknown-keys.md) | The salvage route ignored unknown query keys |
 | [salvage-omits-vouched-shard](bug-salvage-omits-vouched-shard.md) | A salvage left out a shard that its node had vouched with |
 | [second-seal-ignored](bug-second-seal-ignored.md) | A peer's valid seal was taken for a repeat of its invalid one |
+| [second-site-on-empty-volume](bug-second-site-on-empty-volume.md) | A fleet of one took a second site that could never vote, and stayed down |
+| [seed-that-did-not-end](bug-seed-that-did-not-end.md) | Seed 20772 seemed not to end |
+| [send-queues-pass-memory-limit](bug-send-queues-pass-memory-limit.md) | Displays whose network failed took a node to 460 MiB |
 | [shown-before-saved](bug-shown-before-saved.md) | A liar's mark and a roster's proof were shown before they were saved |
 | [since-keeps-mark](bug-since-keeps-mark.md) | A scan with `since` kept a liar's mark that had been cleared |
+| [site-passes-for-ready-to-upgrade](bug-site-passes-for-ready-to-upgrade.md) | `upgrade` called a site staged or armed that would not have come through the switch |
 | [slow-clock-lowers-claim](bug-slow-clock-lowers-claim.md) | A clock in 1970 lowered a claim |
+| [slow-first-try](bug-slow-first-try.md) | On a slow link, each dial of a name with two addresses gave up the good one |
+| [slow-quorum-stalls](bug-slow-quorum-stalls.md) | A quorum that needed its slow members missed the timeout on a quarter of the seeds |
 | [slow-rounds-stretch-later-waits](bug-slow-rounds-stretch-later-waits.md) | Pauses stretched every wait of a round, and only a finished round undid that |
 | [staggered-boot-stalls](bug-staggered-boot-stalls.md) | Nodes that started early took the wait for their peers' speed |
+| [stall-after-one-pause](bug-stall-after-one-pause.md) | Operations stalled for up to 30 s after one pause, and it has not been seen again |
 | [stamps-after-disaster](bug-stamps-after-disaster.md) | A site that followed a restart after a disaster refused every stamp |
 | [stamps-forgotten](bug-stamps-forgotten.md) | A node forgot its stamps and fences when it restarted |
+| [submit-counts-dead-site](bug-submit-counts-dead-site.md) | `submit` counted on a site that had just died, and the fleet stopped |
 | [submit-leaves-no-quorum](bug-submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
+| [takeover-undoes-sale](bug-takeover-undoes-sale.md) | An agent that took over from a running one erased its last sale |
+| [thin-link-finishes-nothing](bug-thin-link-finishes-nothing.md) | A site on a very thin link finishes nothing |
 | [to-json-drops-evidence](bug-to-json-drops-evidence.md) | Python's `to_json()` dropped the evidence against a liar |
 | [totals-row-becomes-members](bug-totals-row-becomes-members.md) | A row of totals or a placeholder in a host list became members |
+| [turns-follow-unshared-measure](bug-turns-follow-unshared-measure.md) | Large values held up small ones, since nodes disagreed on whose turn it was |
 | [unread-watches](bug-unread-watches.md) | Four unread watches stalled every call of a Rust client |
+| [unsaved-proof-replaces-later](bug-unsaved-proof-replaces-later.md) | A proof that could not be saved later replaced a newer one |
 | [unsubmitted-change-keeps-fleet-down](bug-unsubmitted-change-keeps-fleet-down.md) | A change that was never submitted kept a healthy fleet down after a blackout |
+| [unsubmitted-change-shuts-out-site](bug-unsubmitted-change-shuts-out-site.md) | A change that was never submitted kept its sites from starting, or moved their port |
 | [useless-vouches-crowd-out](bug-useless-vouches-crowd-out.md) | Useless vouches crowded out the one that a round needed |
+| [verify-passes-salvage-text](bug-verify-passes-salvage-text.md) | `verify` passed a file with any text in `proof.beyond` |
 | [verify-unsigned-text](bug-verify-unsigned-text.md) | `verify` accepted a forged answer after a true one, and unknown keys |
 | [votes-bind-only-a-number](bug-votes-bind-only-a-number.md) | A certificate of one roster was valid under any other with its number |
 | [watch-at-retired-node-never-ends](bug-watch-at-retired-node-never-ends.md) | A watch at a retired node showed an old view for ever |
