@@ -73,6 +73,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [dead-connection-kept](bug-dead-connection-kept.md) | A Rust client went on using a connection that had gone silent |
 | [dials-stick-on-dead-address](bug-dials-stick-on-dead-address.md) | Dials stuck on a name's dead address |
 | [disaster-frees-sold-power](bug-disaster-frees-sold-power.md) | Agents sold a period's power again after a restart from a saved view |
+| [documents-disagree](bug-documents-disagree.md) | The documents contradicted each other in 24 places |
 | [dotted-placeholder](bug-dotted-placeholder.md) | `t.b.d.` and `0.0.0.0` in a host list became members in silence |
 | [earlier-roster-serves](bug-earlier-roster-serves.md) | A whole quorum of an earlier roster serves it, and no node can tell |
 | [early-signal-kills-node](bug-early-signal-kills-node.md) | A reload just after the start killed the node |
