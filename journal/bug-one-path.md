@@ -17,7 +17,7 @@ one that gives no echo is replaced by the first that does ([the rules](../docs/p
 have budgets for the whole node, so a fleet that is starting makes no [storm](blackouts.md). A calm public fleet sends none.
 
 The verdicts also follow a change sooner. A hidden node asks one peer to dial it every 10 s. A public one tests itself when the network breaks an open connection, or when
-a peer begins to see its datagrams come from another address. Members whose private addresses differ only in the last byte do not test each other, unless all are such. A member that the roster moves is forgotten. Any node that cannot dial a live peer asks to be dialled.
+a peer begins to see its datagrams come from another address. A member that the roster moves is forgotten. Any node that cannot dial a live peer asks to be dialled.
 
 **Tests.** `crates/sim/tests/nat/ways.rs` has each case, and the budget. Five of the nine fail with only the search taken out. The others are served by leaving a dead relay, or by the way that a peer was heard.
 `.ci/checks/networks cut_pair` has real nodes.
@@ -35,4 +35,8 @@ In `a_network_that_has_become_slow_for_all_…` that cut 12,500 forwarded probes
 **Not built.** Sending a message by several ways at once makes work when the fleet is late. Taking the way by which a peer was last heard trusts a relay that carries one direction, or
 replays: it only draws a probe.
 
-**Left.** Sites on one private network count as public if their neighbours outvote the outsiders and the roster does not show them to be neighbours, so the margin is too hopeful there. A way has one relay at most.
+**Undone.** For a while, members whose private addresses differed only in the last byte did not test each other, unless all were such. A model tester found two faults in that. Fifteen sites on one network
+all counted as hidden because of one far outsider, sent everything through it, and timed out with no fault. And when one site moved off a network, the rest were still asked to dial but their dials no longer counted, so
+all were hidden until they restarted. Neighbours test each other again (`crates/sim/tests/nat/neighbours.rs`). That costs only a hopeful margin, since a way that fails is replaced.
+
+**Left.** Sites on one private network count as public if their neighbours outvote the outsiders, so the margin is too hopeful there. A way has one relay at most.

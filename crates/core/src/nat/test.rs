@@ -3,7 +3,6 @@
 //! Only TCP can tell: datagrams also pass a firewall when both ends happen to send.
 
 use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::Nat;
@@ -44,24 +43,13 @@ pub(super) struct Test {
     scout_at: Time,
 }
 
-fn host(cx: &Context, id: NodeId) -> &str {
-    let address = &cx.roster.listing().members[usize::from(id)].address;
-    address.rsplit_once(':').map_or(address, |(host, _)| host)
-}
-
-/// Whether two hosts seem to be on one private network.
-fn are_neighbours(a: &str, b: &str) -> bool {
-    let network = |host: &str| {
-        host.parse::<Ipv4Addr>().ok().filter(Ipv4Addr::is_private).map(|ip| ip.to_bits() >> 8)
-    };
-    network(a).is_some_and(|own| network(b) == Some(own))
-}
-
-/// Members on one machine, or behind one router, say nothing about the way in from outside. Nor do
-/// those on one private network, unless the whole fleet is on it.
+/// Members on one machine, or behind one router, say nothing about the way in from outside.
 fn is_elsewhere(cx: &Context, peer: NodeId) -> bool {
-    let is_neighbour = |id| are_neighbours(host(cx, cx.me), host(cx, id));
-    host(cx, peer) != host(cx, cx.me) && (!is_neighbour(peer) || cx.others().all(is_neighbour))
+    let host = |id: NodeId| {
+        let address = &cx.roster.listing().members[usize::from(id)].address;
+        address.rsplit_once(':').map_or(&address[..], |(host, _)| host)
+    };
+    host(peer) != host(cx.me)
 }
 
 impl Test {
@@ -133,15 +121,5 @@ impl Test {
         self.asked = testers.iter().copied().collect();
         cx.send_all(testers, Nat::Test);
         cx.after(GAP_MIN);
-    }
-}
-
-#[test]
-fn only_private_addresses_that_differ_in_their_last_byte_are_neighbours() {
-    assert!(are_neighbours("192.168.3.13", "192.168.3.14"));
-    for (a, b) in
-        [("192.168.3.13", "192.168.4.13"), ("192.0.2.1", "192.0.2.2"), ("a.test", "b.test")]
-    {
-        assert!(!are_neighbours(a, b));
     }
 }

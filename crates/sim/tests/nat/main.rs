@@ -2,6 +2,7 @@
 
 mod letters;
 mod model;
+mod neighbours;
 mod ways;
 
 use std::cell::RefCell;
