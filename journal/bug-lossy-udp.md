@@ -14,3 +14,23 @@ overloaded fleet loses datagrams everywhere.
 at 60%, and 0.2 s at 18%.
 
 **Cost.** New flags in a datagram. Small messages travel twice on such a path. It takes about a dozen arrivals to notice, so an idle pair notices only once it is used.
+
+**It made thin lines worse, which is open.** A model tester gave one site 120 kbit/s and a short queue, with another of the four down (`tests/open/lines/thin_line_carries_messages_twice.py`). The drops of
+the full queue make the path count as poor, and the copies by TCP keep the queue full. The test for lossy paths and the one for [narrow paths](bug-narrow-tunnel.md) each seem to be enough for that.
+Each row has three runs of real nodes on a busy machine, or four for 0.2.0.
+
+| Build | Updates that failed |
+|---|---|
+| 0.2.0 | 0 to 6% |
+| As it is | 14 to 52% |
+| Without the test for lossy paths | 37 to 91% |
+| Without the test for narrow paths | 39 to 100% |
+| Without both | 0 to 3% |
+| Without smaller segments after a stall | 31 to 100% |
+| Lossy only above a half | 53 to 78% |
+| That, with 30 tries for a path that has carried a full datagram, and 30 s between trials | 23 to 43% |
+| That, and lossy for 3 s in place of 30 | 1 to 78% |
+| By TCP alone on a poor path | 1 to 41% |
+
+None was kept. Without both tests, throttled and narrow lines stall for good again, which is worse. TCP alone would also cut off a peer to which no connection opens. Not tried: ending the detour when the
+connection loses packets too, which would tell a full queue from a line that is only hard on datagrams.

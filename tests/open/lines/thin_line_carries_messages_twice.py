@@ -3,8 +3,9 @@
 
 Trigger: of four public sites one is down, and another has 120 kbit/s each way, with a short queue.
 Each site has one client that updates with 2 KB and one that scans, and each waits for its answer.
-Likely cause: datagram/quality.rs takes the drops of a full queue for a poor path. For the next 30 s every small
-message goes by TCP too, which fills the queue further, so the path never mends.
+Cause: datagram/quality.rs takes the drops of a full queue for a poor path. For the next 30 s every small
+message goes by TCP too, which fills the queue further, so the path never mends. Its tests for lossy and for
+narrow paths both do so. journal/bug-lossy-udp.md has what was tried.
 CONTROL=1: the line has 600 kbit/s.
 """
 
