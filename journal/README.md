@@ -63,7 +63,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [armed-upgrade-switches-early](bug-armed-upgrade-switches-early.md) | An armed upgrade switched early once the clock was set right |
 | [blackout-fixes-untested](bug-blackout-fixes-untested.md) | The fixes for a blackout of 600 had no test |
 | [calls-wait-at-retired-node](bug-calls-wait-at-retired-node.md) | Calls in flight at a node that was retired waited out their whole timeout |
-| [chance-failures-in-ci](bug-chance-failures-in-ci.md) | Four checks failed by chance |
+| [chance-failures-in-ci](bug-chance-failures-in-ci.md) | Five checks failed by chance |
 | [changing-wrong-answers](bug-changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [closed-output-aborts](bug-closed-output-aborts.md) | Commands aborted on a closed output, some after they had changed files |
 | [copy-stops-original](bug-copy-stops-original.md) | A stray copy of a node stopped the original, or was not stopped |

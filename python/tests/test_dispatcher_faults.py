@@ -192,11 +192,21 @@ def test_a_proven_liar_is_noticed_and_sells_again_with_a_new_key(tmp_path: Path)
 def test_an_agent_that_has_been_replaced_stops(cluster: Cluster) -> None:
     command = [*EXAMPLE, cluster.urls[0], "--seconds=inf"]
     old = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def takes_over(new: stillframe.Client) -> bool:
+        """An opening that one of the agent's updates overtakes has no effect, and begins again."""
+        try:
+            new.update("", stamp=(new.scan().slots[0].seq, 0))
+        except stillframe.Unavailable as error:
+            assert error.code == "stale_ticket"
+            return False
+        return True
+
     with old, cluster.client(0) as new:
         try:
             assert old.stdout
             assert old.stdout.readline()
-            new.update("", stamp=(new.scan().slots[0].seq, 0))
+            wait_for("the takeover", lambda: takes_over(new))
             log = old.communicate(timeout=PATIENCE)[1]
         finally:
             old.kill()
