@@ -10,4 +10,4 @@ CI found the first, and repeated runs on a busy machine the next three. None was
 | `test_an_agent_that_has_been_replaced_stops` | Since [tickets](bug-late-update-undoes-newer.md), an opening that a running agent's update overtakes gets `stale_ticket`. The test sent just one | It begins again on that code alone, as the API's manual says. Its assertions are the same |
 | `a_running_node_names_a_member_of_another_version_until_it_is_upgraded` (by reading) | It reserved TCP ports, and a node needs the same for UDP | It takes ports below those that the kernel hands out |
 
-No limit, timing or seed changed. The tests also run in several steps now, since one had come near its time limit.
+No test's limit or seed changed. The tests run in several steps now, each with the time limit that one had come near, and those with real processes no longer share the machine with the other checks.

@@ -198,7 +198,8 @@ def test_an_agent_that_has_been_replaced_stops(cluster: Cluster) -> None:
         try:
             new.update("", stamp=(new.scan().slots[0].seq, 0))
         except stillframe.Unavailable as error:
-            assert error.code == "stale_ticket"
+            if error.code != "stale_ticket":
+                raise
             return False
         return True
 
