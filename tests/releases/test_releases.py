@@ -1,0 +1,67 @@
+"""The folders that each release left behind open whole, and carry on. keep.py made them."""
+
+import json
+import os
+import tarfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from fleet import FIXTURES, Fleet, slots
+
+RELEASES = ["0.2.0"]
+
+
+@pytest.fixture(params=RELEASES)
+def fleet(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Fleet]:
+    with tarfile.open(FIXTURES / f"release-{request.param}.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    fleet = Fleet(Path(os.environ["STILLFRAME"]).resolve(), tmp_path)
+    yield fleet
+    fleet.kill(fleet.running)
+
+
+@pytest.fixture
+def facts(fleet: Fleet) -> Any:
+    return json.loads((fleet.folder / "facts.json").read_text())
+
+
+def assert_whole(fleet: Fleet, facts: Any) -> None:
+    for at in fleet.running:
+        view = fleet.scan(at)
+        shown = slots(view)
+        for slot, (seq, value) in facts["saved"].items():
+            assert shown[int(slot)] == (seq, value) or shown[int(slot)][0] > seq
+        assert view["retired"] == facts["retired"]
+        marked = [it["slot"] for it in view["slots"] if it.get("equivocated")]
+        assert marked == [facts["liar"]]
+
+
+def assert_saved_proofs_verify(fleet: Fleet) -> None:
+    for roster in "roster.toml", "node-0/roster.toml":
+        for name in "founded", "restarted", "liar":
+            said = fleet.do(f"verify proof-{name}.json --roster={roster}")
+            assert "members signed these" in said
+            assert ("signed two values" in said) == (name == "liar")
+
+
+@pytest.mark.parametrize("absent", [0, -1])
+def test_a_bare_quorum_has_every_value(fleet: Fleet, facts: Any, absent: int) -> None:
+    fleet.start(site for site in facts["sites"] if site != facts["sites"][absent])
+    assert_whole(fleet, facts)
+
+
+def test_the_fleet_carries_on(fleet: Fleet, facts: Any) -> None:
+    assert_saved_proofs_verify(fleet)
+    fleet.start(facts["sites"])
+    fleet.change("move 0 --region=west --operator-key=second.key")
+    assert_whole(fleet, facts)
+    for site in facts["sites"]:
+        seq = fleet.update(site, "onward")
+        assert seq > facts["saved"][str(site)][0]
+        facts["saved"][str(site)] = (seq, "onward")
+    fleet.kill(fleet.running)
+    fleet.start(facts["sites"])
+    assert_whole(fleet, facts)
+    assert_saved_proofs_verify(fleet)
