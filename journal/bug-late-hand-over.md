@@ -23,7 +23,7 @@ If that node, cut off, later signed that value at that seq, the seal became vali
 It asks for those rounds. So when a decision exists, every cut that a quorum vouched for unchecked is valid already, or dead. It holds for every change, since a site that is cut off may miss one change and be retired by the next.
 
 **Tests.** `nor_does_one_that_a_liar_has_guessed_and_had_vouched_for` and `no_one_who_holds_a_bid_vouches_for_a_guess` in `retirements.rs`. On the real kernel, `nor_one_that_the_liar_has_guessed` visits 117,538 states, and
-fails under the weakening `commit-too-soon`. A single call in `misuse.rs` catches `vouch-for-a-guess`. `walks_to_a_choice` adds crashes, and checks that the correct members can always commit by themselves.
+fails under the weakening `commit-too-soon`. Its owner signs only after the hand-over. `a_guess_that_comes_true_at_any_time`, on request, lifts that limit, and passes in 9,568,952 states. A single call in `misuse.rs` catches `vouch-for-a-guess`. `walks_to_a_choice` adds crashes, and checks that the correct members can always commit by themselves.
 
 **Cost.** During a change each node checks every entry's signature. If a cut was never sealed, or a member has just started, the change takes up to five more rounds, in which the fleet serves. No stored format changed.
 
@@ -37,4 +37,4 @@ and more than f of those close the rest. With at most f of them, the rest need a
 - Every voter always checks every signature. That is 600 checks a round at each node, which R4 exists to save.
 - Hand-overs lapse and are renewed as other seals are. A renewal needs all values, which a hand-over may lack, and released logs hold hand-overs of any age.
 - Waiting after the decision and not before it. Those who close first then leave the rest no quorum for their rounds.
-- A search in which members may bid and sign in any round did not end in 100 s. Later bids, and entries that are signed before a hand-over, give the liar nothing, so the search leaves them out.
+- A search in which members may bid and sign in any round did not end in 100 s. Later bids give the liar nothing, so the searches leave them out.

@@ -276,6 +276,13 @@ mod large {
         search(coded(4, Budget { lost_disks: 1, ..ONE_CUT }), &[Renewal, Rejoin]);
     }
 
+    /// The owner may also sign before the hand-over, and so make the guess valid while the roster serves.
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_guess_that_comes_true_at_any_time() {
+        search(guesses(1, 6, ONE_CUT), &[LateGuess, OwnersEntry, Renewal, TwoHandOvers]);
+    }
+
     #[test]
     #[ignore = "takes minutes"]
     fn a_roster_begins_among_rivals() {
