@@ -11,6 +11,7 @@ mod sign_anything;
 mod silent;
 mod slander;
 mod slow_pong;
+mod tout;
 mod withhold_shares;
 
 pub(crate) use bad_share::BadShare;
@@ -24,4 +25,5 @@ pub(crate) use sign_anything::SignAnything;
 pub(crate) use silent::Silent;
 pub(crate) use slander::Slander;
 pub(crate) use slow_pong::SlowPong;
+pub(crate) use tout::Tout;
 pub(crate) use withhold_shares::WithholdShares;
