@@ -15,3 +15,4 @@
 A model tester then found that a moved site stopped if its old port was in use on its new host. It now takes the later one:
 `a_site_with_a_signed_move_starts_though_its_old_port_is_taken`.
 The later port could also be a neighbour's on the present host, which then did not start. It is now left alone: `a_signed_move_to_another_host_takes_no_neighbours_port`.
+That was not the end: see [the ports of a moved site](bug-moved-site-takes-wrong-port.md).

@@ -482,8 +482,38 @@ fn a_signed_move_to_another_host_takes_no_neighbours_port() {
         cluster.operate(&format!("roster move {node} --address=127.0.0.2:{port}")).unwrap();
         cluster.copy("roster.toml", &format!("node-{node}/roster.toml"));
         let config = stillframe_config::Folder(cluster.folder(node)).load(&[]).unwrap();
-        config.later_listen.map(|it| it.port())
+        config.later_listen.filter(|it| !it.must_wait).map(|it| it.address.port())
     };
     assert_eq!(later_port(0, cluster.ports.peer(2)), None);
     assert_eq!(later_port(1, cluster.ports.peer(5)), Some(cluster.ports.peer(5)));
+}
+
+/// Both hosts are this machine, so the site cannot tell which it is on.
+#[tokio::test]
+async fn a_site_that_moves_between_shared_hosts_takes_only_its_own_port() {
+    let mut cluster = Cluster::running(4).await;
+    let (old, new) = (cluster.ports.peer(0), cluster.ports.peer(1));
+    cluster.kill(0);
+    cluster.operate(&format!("roster move 3 --address=127.0.0.2:{old}")).unwrap();
+    cluster.operate(&format!("roster move 0 --address=127.0.0.2:{new}")).unwrap();
+    cluster.copy("roster.toml", "node-0/roster.toml");
+    cluster.start(0);
+    cluster.ready(0).await;
+    cluster.update(0, "before").await;
+    let listens = |host, port| std::net::TcpStream::connect((host, port)).is_ok();
+    assert!(!listens("127.0.0.1", old) && !listens("127.0.0.2", new));
+
+    cluster.submit(1, "roster.toml").unwrap();
+    until("it takes its new port", async || listens("127.0.0.2", new)).await;
+    cluster.update(0, "after").await;
+}
+
+#[test]
+fn an_old_key_leaves_the_port_of_its_signed_replacement_alone() {
+    let mut cluster = Cluster::init(4);
+    let (_, site) = cluster.new_site();
+    cluster.operate(&format!("roster rekey 2 {site}")).unwrap();
+    cluster.copy("roster.toml", "node-2/roster.toml");
+    let config = stillframe_config::Folder(cluster.folder(2)).load(&[]).unwrap();
+    assert_eq!((config.peer_listen.port(), config.later_listen), (cluster.ports.peer(2), None));
 }

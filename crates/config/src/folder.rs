@@ -11,6 +11,7 @@ use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{Fate, Listed};
 use stillframe_core::{NodeId, Roster, Tuning};
 
+use crate::listening::{self, LaterListen};
 use crate::{Address, ApiSettings, ROSTER_FILE, Settings, keys, roster, text};
 
 pub const SECRET_KEY_FILE: &str = "secret.key";
@@ -34,7 +35,7 @@ pub struct Config {
     pub api: ApiSettings,
     pub peer_listen: SocketAddr,
     /// Where `last_signed` has it listen, if that is another port.
-    pub later_listen: Option<SocketAddr>,
+    pub later_listen: Option<LaterListen>,
     pub datagrams: bool,
     pub bulk_nice: u8,
     /// Addresses to dial in place of the roster's. No file sets these.
@@ -132,20 +133,25 @@ impl Folder {
                 self.public_key().display()
             );
         };
-        let member = &roster.listing().members[usize::from(me)];
-        let own: Address = member.address.parse()?;
-        let later: Address = last_signed.listing().members[usize::from(me)].address.parse()?;
-        // The site may be on either host, and must take no neighbour's port.
-        let places = [&own.host, &later.host]
-            .map(|host| Address { host: host.clone(), ..later }.to_string());
-        let is_held = |id| places.contains(&roster.listing().members[usize::from(id)].address);
-        let is_free = settings.peers.listen.is_none() && !roster.voters().iter().any(is_held);
+        let address =
+            |it: &Roster, id: NodeId| it.listing().members[usize::from(id)].address.clone();
+        // The address that comes with another key is not this node's.
+        let last = if last_signed.keys(me) == Some(&public) { &last_signed } else { &roster };
+        let (own, later) = (address(&roster, me).parse()?, address(last, me).parse()?);
+        let is_anothers = |place: &Address| {
+            let has_it = |it: &Roster, id| id != me && address(it, id) == place.to_string();
+            [&roster, &last_signed].iter().any(|it| it.voters().iter().any(|id| has_it(it, id)))
+        };
+        let (peer_listen, later_listen) = match settings.peers.listen {
+            Some(listen) => (listen, None),
+            None => listening::choose([&own, &later], is_anothers, listening::is_this_machine),
+        };
         Ok(Config {
-            later_listen: is_free.then(|| later.listen()),
             me,
             keys,
             tuning: settings.tuning(),
-            peer_listen: settings.peers.listen.unwrap_or(own.listen()),
+            peer_listen,
+            later_listen,
             datagrams: settings.peers.datagrams,
             bulk_nice: settings.peers.bulk_nice,
             api: settings.api,

@@ -6,12 +6,14 @@ mod address;
 mod folder;
 pub mod hosts;
 pub mod keys;
+mod listening;
 mod roster;
 mod settings;
 mod text;
 
 pub use address::Address;
 pub use folder::{Config, Folder, SECRET_KEY_FILE};
+pub use listening::LaterListen;
 pub use roster::{
     OPERATOR_KEY_FILE, ROSTER_FILE, check_addresses, note_refused, note_submitted,
     parse_certificate, read_proof, read_roster, read_roster_and_fate, replace_proof,

@@ -71,10 +71,17 @@ fn serve<P: Machine>(
         // The site may have moved already, to a host where its old port is another's.
         let Some(later) = config.later_listen.take() else { return Err(error) };
         tracing::warn!("{error:#}, so this node takes the port of its signed move");
-        config.peer_listen = later;
-        listen(later, "peers")
+        config.peer_listen = later.address;
+        listen(later.address, "peers")
     })?;
     let socket = config.datagrams.then(|| listen_for_datagrams(config.peer_listen)).transpose()?;
+    if config.peer_listen.port() == 0 {
+        tracing::warn!(
+            "both ports of this node's signed move may be a neighbour's, so it only dials out until \
+             the move is in force: set peers.listen to choose one"
+        );
+        config.peer_listen = peer_listener.local_addr()?;
+    }
     let api_listener = listen(config.api.listen, "clients")?;
     let listing = config.roster.listing();
     let member = listing.members[usize::from(config.me)].keys.signing;
@@ -123,10 +130,8 @@ fn serve<P: Machine>(
     let mut transport =
         Transport::new(&config, peer_listener, strangers_max, silence, peers.clone())?;
     transport.greeter().set_place(&config);
-    match config.later_listen.map(|address| listen(address, "peers after a signed move")) {
-        Some(Ok(listener)) => transport.also_listen(listener)?,
-        Some(Err(error)) => tracing::warn!("{error:#}"),
-        None => {}
+    if let Some(later) = config.later_listen.take_if(|it| !it.must_wait) {
+        listen_after_move(&mut transport, later.address)?;
     }
     let (handle, mut inbox) =
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
@@ -212,6 +217,14 @@ fn check_not_half_of_a_pair(config: &Config, listed: &Listed) -> Result<()> {
          and run `stillframe first-start`. If the site has run before, give it a member's roster.toml",
         data.display()
     );
+    Ok(())
+}
+
+pub(crate) fn listen_after_move(transport: &mut Transport, address: SocketAddr) -> Result<()> {
+    match listen(address, "peers after a signed move") {
+        Ok(listener) => transport.also_listen(listener)?,
+        Err(error) => tracing::warn!("{error:#}"),
+    }
     Ok(())
 }
 

@@ -15,6 +15,7 @@ use stillframe_core::{Machine, Message, NodeId, Output, Roster, Time};
 
 use crate::allowance::Allowances;
 use crate::crossing::{Giver, Taker};
+use crate::daemon::listen_after_move;
 use crate::evidence::Evidence;
 use crate::metrics::PeerMetrics;
 use crate::post::{Parcel, Post};
@@ -315,6 +316,11 @@ impl<P: Machine> Driver<P> {
         self.router.set_roster(roster.clone());
         self.roster_file.save(roster.clone());
         self.to_reads.tell(ForReads::Roster(roster.clone()));
+        let [present, last] = [&roster, &self.config.last_signed]
+            .map(|it| &it.listing().members[usize::from(me)].address);
+        if let Some(later) = self.config.later_listen.take_if(|_| present == last) {
+            listen_after_move(&mut self.transport, later.address)?;
+        }
         let old = std::mem::replace(&mut self.config.roster, roster);
         self.transport.change_roster(&old, &self.config)
     }

@@ -1,0 +1,88 @@
+//! Where a site listens whose file has a move that `submit` had not sent.
+//!
+//! The move may have been submitted since the file was copied, so the site may be on either host.
+//! Hosts count their ports from the same number, so each of its two ports may be a neighbour's on the other.
+
+use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
+
+use crate::Address;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LaterListen {
+    pub address: SocketAddr,
+    /// Whether the port is a neighbour's until the move is in force.
+    pub must_wait: bool,
+}
+
+/// A host behind a router is not known for this machine.
+pub(crate) fn is_this_machine(host: &str) -> bool {
+    UdpSocket::bind((host, 0)).is_ok()
+}
+
+/// Returns where to listen, and where else. Port 0 means that neither port is safe yet.
+pub(crate) fn choose(
+    [own, later]: [&Address; 2],
+    is_anothers: impl Fn(&Address) -> bool,
+    is_here: impl Fn(&str) -> bool,
+) -> (SocketAddr, Option<LaterListen>) {
+    let (old, new) = (own.listen(), later.listen());
+    if old == new {
+        return (old, None);
+    }
+    let is_at = |one: &Address| own.host != later.host && is_here(&one.host);
+    let (is_at_old, is_at_new) = (is_at(own), is_at(later));
+    let is_taken_on = |host: &Address, port| is_anothers(&Address { port, ..host.clone() });
+    let must_wait = is_taken_on(own, later.port);
+    let spare = LaterListen { address: new, must_wait };
+    match (is_at_old, is_at_new) {
+        (false, true) => (new, None),
+        (true, false) => (old, Some(spare).filter(|_| !must_wait)),
+        _ if new == (Ipv6Addr::UNSPECIFIED, own.port).into() => (new, None),
+        _ if !is_taken_on(later, own.port) => (old, Some(spare)),
+        _ if !must_wait => (new, None),
+        _ => (SocketAddr::new(new.ip(), 0), Some(spare)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first port, the one that is taken with it, and the one that waits for the move.
+    fn ports(moved: [&str; 2], others: &[&str], here: &str) -> (u16, Option<u16>, Option<u16>) {
+        let [own, later] = moved.map(|it| it.parse().unwrap());
+        let is_anothers = |it: &Address| others.contains(&it.to_string().as_str());
+        let (first, spare) = choose([&own, &later], is_anothers, |host| host == here);
+        let port = |waits| spare.filter(|it| it.must_wait == waits).map(|it| it.address.port());
+        (first.port(), port(false), port(true))
+    }
+
+    #[test]
+    fn a_site_that_knows_its_host_takes_its_port_there() {
+        let (moved, others) = (["old:1", "new:2"], ["old:2", "new:1"]);
+        assert_eq!(ports(moved, &others, "old"), (1, None, None));
+        assert_eq!(ports(moved, &others, "new"), (2, None, None));
+        assert_eq!(ports(moved, &[], "new"), (2, None, None));
+    }
+
+    #[test]
+    fn a_site_that_may_be_on_either_host_takes_no_port_of_another() {
+        let moved = ["old:1", "new:2"];
+        assert_eq!(ports(moved, &[], "router"), (1, Some(2), None));
+        assert_eq!(ports(moved, &["old:2"], "router"), (1, None, Some(2)));
+        assert_eq!(ports(moved, &["new:1"], "router"), (2, None, None));
+        assert_eq!(ports(moved, &["old:2", "new:1"], "router"), (0, None, Some(2)));
+    }
+
+    #[test]
+    fn a_site_that_changes_its_port_leaves_the_old_one_to_its_heir() {
+        assert_eq!(ports(["old:1", "old:2"], &[], "old"), (1, Some(2), None));
+        assert_eq!(ports(["old:1", "old:2"], &["old:1"], "old"), (2, None, None));
+    }
+
+    #[test]
+    fn a_site_that_moves_to_ipv6_listens_for_both_kinds() {
+        let [own, later] = ["192.0.2.1:1", "[2001:db8::1]:1"].map(|it| it.parse().unwrap());
+        assert_eq!(choose([&own, &later], |_| false, |_| true), (later.listen(), None));
+    }
+}

@@ -1,0 +1,17 @@
+# A site that moved between shared hosts could not listen, or took a neighbour's port
+
+**Found by** a model tester, on real processes. The fix for [unsubmitted changes](bug-unsubmitted-change-shuts-out-site.md) caused it.
+
+**How it showed.** The site got its file before `submit`, and started on its new host. Its old port was a resident's there. Whichever started second exited with `cannot listen`.
+An old key also took the port of its own unsubmitted replacement.
+
+**Cause.** The site took its old port on whatever host it was. Only the later port was checked against the neighbours', and a clash dropped it altogether.
+
+**Fix.** `crates/config/src/listening.rs` asks which of the two hosts is this machine. If it cannot tell, the site takes only a port that is no one else's on either.
+It takes the later one once the move is in force. An address that comes with another key is not its own.
+
+**Tests.** The unit tests there, `a_site_that_moves_between_shared_hosts_takes_only_its_own_port` and `an_old_key_leaves_the_port_of_its_signed_replacement_alone`.
+
+**Cost.** A start with such a file may look up two names. A site that cannot tell its host, and whose ports both clash, only dials out until the move is in force, or until its next start if the move is withdrawn.
+
+**Not used.** Changing ports whenever a node follows its move: the usual mover is still on its old host then.
