@@ -8,11 +8,12 @@ A model tester listed these, most from reading alone.
 | A late hand-over may need no liar | Real, and [fixed](bug-late-hand-over.md) |
 | Forwarded messages can be replayed, and forwarding flooded | Real, and [fixed](bug-forwarding.md) |
 | Raw floods by a member | Real for datagrams, and [fixed](bug-floods-by-a-member.md). Many liars can still fill a link |
-| An owner can be left out for 3n rounds | Real, and [open](bug-owner-left-out.md) |
+| An owner can be left out for 3n rounds | Real, and [fixed](bug-owner-left-out.md) |
 | Two signed rivals delay the choice | Real, and [fixed](bug-rivals-leapfrog.md) |
 | Evidence that fails `verify` | Real in the server's tests, and [fixed](bug-evidence-of-a-later-roster.md) |
 | A collector's `announced` is not pruned while the fleet is idle | It grows only with seals, which are now [bounded](bug-idle-memory-growth.md) there |
 | An unsaved proof is kept too long | Real, and [fixed](bug-unsaved-proof-replaces-later.md) |
 
 `crates/sim/tests/sealsmith.rs` passed 20,000 seeds: 16,000 with four members, 3,000 after a change of the roster, and 1,000 with 13. CI's sample has 34 and 401.
-No seed has the roster change while the liar acts.
+It then passed 16,000 in which the roster changes while the liar acts: 14,000 with four members and 2,000 with 13. The liar makes the hand-overs, and speaks under both rosters.
+In 10,464 of them a member entered the next roster before the liar fell silent.

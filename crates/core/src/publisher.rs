@@ -11,7 +11,7 @@ use self::gauge::Gauge;
 use crate::agree::{Recaps, Stock};
 use crate::base::Base;
 use crate::context::doubled;
-use crate::lattice::{LIVE_ROUNDS, Round, may_cut};
+use crate::lattice::{LIVE_ROUNDS, Round, Seq, may_cut};
 use crate::samples::{SAMPLE_MAX, Samples};
 use crate::spread::{Relay, is_own_turn};
 use crate::{Message, Time};
@@ -35,6 +35,10 @@ pub(crate) struct Publisher {
     /// How often it has sent an entry again since then, and when it last did.
     repeats: u32,
     repeated_at: Time,
+    /// The entry of its first plea, if it was passed over. A liar that lets in an older one has not met that.
+    pleaded: Seq,
+    /// Whether its last plea went to every voter.
+    has_pleaded_to_all: bool,
     /// The round and time since which there has been something to sign.
     ready: Option<(Round, Time)>,
     pub gauge: Gauge,
@@ -52,26 +56,23 @@ impl Publisher {
         lag: Round,
     ) -> bool {
         let (round, certified) = (base.round(), base.kernel.snapshot().view.seq(base.cx.me));
-        if std::mem::replace(&mut self.certified, certified) != certified {
+        if std::mem::replace(&mut self.certified, certified) != certified
+            && certified >= self.pleaded
+        {
+            self.has_pleaded_to_all &= self.repeats > 0;
             self.repeats = 0;
             self.uncovered_since.iter().for_each(|(at, _)| self.to_cover.add(base.cx.now - *at));
             self.uncovered_since =
                 (base.kernel.uncovered() > 0).then_some((base.cx.now, round + lag));
         }
         let Some(bytes) = base.kernel.waiting_bytes() else { return false };
-        // An acknowledgment tells its client that the node no longer counts among the f.
-        let votes = matches!(base.kernel.saved_standing(), Standing::Mustered | Standing::Voting);
-        if votes
-            && !self.is_held
-            && base.kernel.may_sign()
+        if self.may_sign(base)
             && self.has_reason(base)
             && is_own_turn(base, &stock.wave, bytes)
             && self.is_time(base, stock)
-            && let Some(held) = base.kernel.sign_update()
+            && let Some(held) = self.sign(base, stock)
         {
-            (self.last, self.ready) = (Some((held.clone(), base.cx.now)), None);
             self.uncovered_since.get_or_insert((base.cx.now, round + lag));
-            stock.wave.note_entry(base, held.entry().seq);
             // The rest may have forgotten the value that an old snapshot shows.
             relay.publish(base, &mut stock.pool, held, lag >= LIVE_ROUNDS);
             let are_entries_slow = self.to_cover.usual() > base.cx.tuning.patience_min;
@@ -81,7 +82,20 @@ impl Publisher {
         // A snapshot from before the entry went out says nothing about its fate.
         let is_too_old =
             lag > 1 && self.uncovered_since.is_some_and(|(_, since)| round <= since + 3);
-        (!is_too_old && self.repeat(base, stock, relay)) || is_below_floor
+        (!is_too_old && self.repeat(base, stock, relay, bytes)) || is_below_floor
+    }
+
+    fn may_sign(&self, base: &Base) -> bool {
+        // An acknowledgment tells its client that the node no longer counts among the f.
+        let votes = matches!(base.kernel.saved_standing(), Standing::Mustered | Standing::Voting);
+        votes && !self.is_held && base.kernel.may_sign()
+    }
+
+    fn sign(&mut self, base: &mut Base, stock: &mut Stock) -> Option<Arc<Held>> {
+        let held = base.kernel.sign_update()?;
+        (self.last, self.ready) = (Some((held.clone(), base.cx.now)), None);
+        stock.wave.note_entry(base, held.entry().seq);
+        Some(held)
     }
 
     pub fn age(&mut self, base: &mut Base, are_links_full: bool) {
@@ -136,8 +150,15 @@ impl Publisher {
     }
 
     /// Says whether the slot is overdue.
-    fn repeat(&mut self, base: &mut Base, stock: &mut Stock, relay: &mut Relay) -> bool {
-        let (Some((held, _)), Some((since, since_round))) = (&self.last, self.uncovered_since)
+    fn repeat(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        relay: &mut Relay,
+        bytes: usize,
+    ) -> bool {
+        let (Some((mut held, _)), Some((since, since_round))) =
+            (self.last.clone(), self.uncovered_since)
         else {
             return false;
         };
@@ -145,7 +166,7 @@ impl Publisher {
         let is_passed_over = base.round() > since_round + 3;
         let wait = self.patience(base) + stock.wave.period() * 2;
         // Rounds that go by show that the fleet is quicker than this node's measurements say.
-        let is_prompt = is_passed_over && self.repeats == 0 && !self.are_links_full;
+        let is_prompt = is_passed_over && self.repeats <= 1 && !self.are_links_full;
         let wait = if is_prompt { wait.min(WAIT_MAX.max(base.pace.queueing * 3)) } else { wait };
         if !base.cx.is_due((since + wait).max(base.pace.queued_until)) {
             return false;
@@ -154,9 +175,24 @@ impl Publisher {
         let to_all = PLEA_TAKES * voters as u32 + base.cx.time_for(held.value().len() * voters);
         let again_at = self.repeated_at + doubled(wait, self.repeats / 4, WAIT_MAX).max(to_all);
         if self.repeats == 0 || base.cx.is_due(again_at) {
+            // Or the updates that have come since would wait for a plea of their own.
+            if is_prompt
+                && base.kernel.has_unsigned_update()
+                && self.may_sign(base)
+                && is_own_turn(base, &stock.wave, bytes)
+            {
+                held = self.sign(base, stock).unwrap_or(held);
+            }
+            if is_prompt && self.repeats == 0 {
+                self.pleaded = held.entry().seq;
+            }
             let plea = Message::Plea(Box::new(held.published()));
             relay.publish(base, &mut stock.pool, held.clone(), true);
-            if is_passed_over && (self.repeats > 0 || base.cx.grid.is_flat()) {
+            self.has_pleaded_to_all = is_passed_over
+                && (self.repeats > 0
+                    || base.cx.grid.is_flat()
+                    || is_prompt && self.has_pleaded_to_all);
+            if self.has_pleaded_to_all {
                 base.cx.broadcast(plea);
             } else {
                 let cutter = Recaps::stand_in_at(base, self.repeats as usize);

@@ -23,12 +23,6 @@ fn run_without_liars(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "at node 3 took")]
-fn an_owner_behind_a_standing_twin_misses_the_timeout() {
-    run_without_liars(114_621);
-}
-
-#[test]
 #[should_panic(expected = "took")]
 fn rival_cuts_with_the_least_caps_miss_the_timeout() {
     run_without_liars(117_409);
@@ -48,12 +42,4 @@ fn largest_values_on_full_links_never_finish() {
 fn full_processors_finish_nothing() {
     let longest = longest_update("-n 40 --work 30 --nodes-a-machine 8 --span 2s --drain 40s");
     assert!(longest.is_finite(), "an update took over 40 s");
-}
-
-#[test]
-#[should_panic(expected = "an update took")]
-fn liars_that_cut_first_leave_an_owner_out() {
-    let longest =
-        longest_update("-n 49 --lie censor-slot --cutter-rounds 100000000 --span 6s --drain 30s");
-    assert!(longest < 1500.0, "an update took {longest} ms");
 }

@@ -4,17 +4,18 @@
 //! and vouches come ever more slowly while a round lasts, so liars cannot make seals faster than the
 //! slowest quorum can vote on them. A cut that adds little waits for the wave's, which would take it in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stillframe_kernel::{Filled, Held, NoVouch};
 
+use super::advocate::has_passed_over;
 use super::vouched::Vouched;
 use super::{Pleas, Stock, Voter};
 use crate::base::{Base, stagger};
 use crate::context::doubled;
 use crate::fetch::Need;
-use crate::lattice::{Cut, Places, Round};
+use crate::lattice::{Cut, LIVE_ROUNDS, Places, Round};
 use crate::members::Members;
 use crate::message::Proposal;
 use crate::spread::Evidence;
@@ -135,6 +136,8 @@ pub(crate) struct Cuts {
     /// How many of them were for cuts of earlier rounds.
     old_vouches: u32,
     vouched_at: Time,
+    /// The live rounds in which it has vouched for a cut of their advocate.
+    advocated: BTreeSet<Round>,
     evictions: u32,
     /// The cutter that is served without a place, and until when. How often each has been in this round.
     guest: Option<(NodeId, Time)>,
@@ -204,10 +207,14 @@ impl Cuts {
         if self.offers.is_empty() {
             return;
         }
+        let advocates = self.advocates(base, stock, voter);
+        for &cutter in &advocates {
+            self.serve(base, stock, pleas, voter, cutter, true);
+        }
         let mut queue = Vec::new();
-        for (&cutter, offer) in
-            self.offers.iter_mut().filter(|(_, it)| it.proposal.cut.round <= self.round)
-        {
+        for (&cutter, offer) in self.offers.iter_mut().filter(|(cutter, it)| {
+            it.proposal.cut.round <= self.round && !advocates.contains(cutter)
+        }) {
             // A cutter whose round has ended is a stand-in like any other.
             let (round, late) = (offer.proposal.cut.round, self.round - offer.proposal.cut.round);
             let rank = *offer.rank.get_or_insert_with(|| base.rank(round, cutter) + late as u32);
@@ -237,6 +244,20 @@ impl Cuts {
         if let Some(guest) = self.pick_guest(base, &waiting) {
             self.serve(base, stock, pleas, voter, guest, false);
         }
+    }
+
+    /// Those whose round is settled, and whose cut for it has an owner that was passed over. They need no place and no turn.
+    fn advocates(&self, base: &mut Base, stock: &Stock, voter: &Voter) -> Vec<NodeId> {
+        let is_late = |cut: &Cut| {
+            cut.round < self.round || (cut.round == self.round && voter.first_vote_at.is_some())
+        };
+        let is_due = |(cutter, Offer { proposal, .. }): &(&NodeId, &Offer)| {
+            is_late(&proposal.cut)
+                && !self.advocated.contains(&proposal.cut.round)
+                && base.order(proposal.cut.round).advocate() == **cutter
+                && has_passed_over(base, &stock.pool, proposal)
+        };
+        self.offers.iter().filter(is_due).map(|(cutter, _)| *cutter).collect()
     }
 
     /// After a long outage liars can hold every place for long, so those that wait get a step each in turn.
@@ -272,6 +293,7 @@ impl Cuts {
             self.offers
                 .retain(|_, it| it.proposal.cut.round > round || it.proposal.cut.is_live_in(round));
             self.vouched.retain(|cut| cut.is_live_in(round));
+            self.advocated.retain(|of| of + LIVE_ROUNDS > round);
             self.turns = self
                 .offers
                 .iter()
@@ -390,6 +412,8 @@ impl Cuts {
                 voter.forget_vouches(&self.vouched.push(cutter, cut, filled));
                 self.old_vouches += u32::from(cut.round < self.round);
                 self.has_wave |= is_wave;
+                self.advocated
+                    .extend((base.order(cut.round).advocate() == cutter).then_some(cut.round));
             }
         }
         self.offers.remove(&cutter);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::{Filled, Held};
 
+use super::advocate::Advocate;
 use super::cuts::{Foremost, wait_of};
 use super::pleas::is_left_out;
 use super::probe::Probe;
@@ -38,6 +39,7 @@ pub(crate) struct Cutter {
     objected_at: Option<Time>,
     /// Whether it has asked the voters for their shares in this round.
     pub stands_in: bool,
+    advocate: Advocate,
 }
 
 /// What the cutter reads of the other steps.
@@ -62,6 +64,7 @@ fn is_objected_to(base: &Base, pleas: &Pleas, filled: &Filled) -> bool {
 impl Cutter {
     pub fn handle_lacking(&mut self, from: NodeId, salt: u64, slots: &Members) {
         self.probe.iter_mut().for_each(|(probe, ..)| probe.handle_lacking(from, salt, slots));
+        self.advocate.handle_lacking(from, salt, slots);
     }
 
     /// Says whether it is time to ask every voter for its shares.
@@ -77,6 +80,10 @@ impl Cutter {
             self.rank = if base.cx.tuning.leaderless { 0 } else { base.rank(round, base.cx.me) };
             (self.acted_at, self.acts, self.probe, self.stands_in) = Default::default();
             self.own.take_if(|(proposal, _)| !proposal.cut.is_live_in(round));
+            self.advocate.begin_round(base, &stock.pool);
+        }
+        if let Some((round, entries)) = self.advocate.advance(base, &stock.pool, state.voter) {
+            self.propose(base, stock, round, entries, false);
         }
         self.own.iter().for_each(|(_, filled)| stock.batches.hold(filled));
         self.advance_probe(base, stock, ripening, &state);
@@ -274,13 +281,25 @@ impl Cutter {
                 Err(at) => entries.insert(at, plea.clone()),
             }
         }
+        self.propose(base, stock, self.round, entries, !is_stuck(base, state.cuts));
+        self.advocate.note_cut(self.round);
+    }
+
+    fn propose(
+        &mut self,
+        base: &mut Base,
+        stock: &mut Stock,
+        round: Round,
+        entries: Vec<Arc<Held>>,
+        may_code: bool,
+    ) {
         let filled = Arc::new(Filled::new(entries).expect("they are in slot order"));
         let bytes = filled.value_bytes();
-        let is_coded = bytes >= base.cx.tuning.code_from_bytes && !is_stuck(base, state.cuts);
+        let is_coded = may_code && bytes >= base.cx.tuning.code_from_bytes;
         let root = is_coded.then(|| base.kernel.code(&filled)).flatten();
         let wave_in = stock.wave.next_in(base, filled.items().len(), bytes);
         let proposal = Proposal {
-            cut: Cut { round: self.round, batch: filled.batch().id(), root, renewed: false },
+            cut: Cut { round, batch: filled.batch().id(), root, renewed: false },
             places: filled.batch().places(),
             wave_in_micros: wave_in.as_micros().try_into().unwrap_or(u32::MAX),
         };

@@ -18,6 +18,7 @@ const NEW_FOR_ROUNDS: Round = 256;
 pub struct Order {
     members: Vec<NodeId>,
     collectors: Vec<NodeId>,
+    advocate: NodeId,
 }
 
 impl Order {
@@ -31,17 +32,21 @@ impl Order {
         (roster, grid, tuning): (&Roster, &Grid, &Tuning),
         round: Round,
     ) -> Self {
-        let seed =
-            hash_of("order", &(roster.listing().cluster, round / tuning.cutter_rounds.max(1)));
-        let mut members: Vec<_> = roster.voters().iter().collect();
-        shuffle(&mut members, &mut ChaCha20Rng::from_seed(seed.0));
-        if round < roster.first_round() + NEW_FOR_ROUNDS {
-            members.sort_by_key(|id| !roster.staying().contains(*id));
-        }
+        let draw = |turn: u64| {
+            let seed = hash_of("order", &(roster.listing().cluster, turn));
+            let mut members: Vec<_> = roster.voters().iter().collect();
+            shuffle(&mut members, &mut ChaCha20Rng::from_seed(seed.0));
+            if round < roster.first_round() + NEW_FOR_ROUNDS {
+                members.sort_by_key(|id| !roster.staying().contains(*id));
+            }
+            members
+        };
+        let mut members = draw(round / tuning.cutter_rounds.max(1));
+        let advocate = if tuning.cutter_rounds > 1 { draw(round)[0] } else { members[0] };
         let mut candidates = members.clone();
         members.sort_by_key(|id| hidden.contains(*id));
         if grid.is_flat() || tuning.leaderless {
-            return Self { collectors: members.clone(), members };
+            return Self { collectors: members.clone(), members, advocate };
         }
         // A share then crosses regions once, and its result not at all. The first cutters are spared.
         candidates.rotate_left(members.len() / 4);
@@ -59,12 +64,17 @@ impl Order {
                 }
             }
         }
-        Self { members, collectors }
+        Self { members, collectors, advocate }
     }
 
     /// Every voter. The first cuts the round's batch, and each other stands in if those before it fail.
     pub fn members(&self) -> &[NodeId] {
         &self.members
+    }
+
+    /// The member that cuts for owners whom the round leaves out. It changes even while an order stands.
+    pub fn advocate(&self) -> NodeId {
+        self.advocate
     }
 
     /// Those to whom every voter sends its shares.
