@@ -15,7 +15,7 @@ at 60%, and 0.2 s at 18%.
 
 **Cost.** New flags in a datagram. Small messages travel twice on such a path. It takes about a dozen arrivals to notice, so an idle pair notices only once it is used.
 
-**It made thin lines worse, which is open.** A model tester gave one site 120 kbit/s and a short queue, with another of the four down (`tests/open/lines/thin_line_carries_messages_twice.py`). The drops of
+**It made thin lines worse, until [a later fix](bug-thin-line-carries-twice.md).** A model tester gave one site 120 kbit/s and a short queue, with another of the four down. The drops of
 the full queue make the path count as poor, and the copies by TCP keep the queue full. The test for lossy paths and the one for [narrow paths](bug-narrow-tunnel.md) each seem to be enough for that.
 Each row has three runs of real nodes on a busy machine, or four for 0.2.0.
 
@@ -32,5 +32,4 @@ Each row has three runs of real nodes on a busy machine, or four for 0.2.0.
 | That, and lossy for 3 s in place of 30 | 1 to 78% |
 | By TCP alone on a poor path | 1 to 41% |
 
-None was kept. Without both tests, throttled and narrow lines stall for good again, which is worse. TCP alone would also cut off a peer to which no connection opens. Not tried: ending the detour when the
-connection loses packets too, which would tell a full queue from a line that is only hard on datagrams.
+None was kept. Without both tests, throttled and narrow lines stall for good again, which is worse. TCP alone would also cut off a peer to which no connection opens.

@@ -46,6 +46,13 @@ impl Silence {
         Some(route.ends.remote.ip())
     }
 
+    /// Says whether the line to `peer` is full, so that TCP fares no better.
+    pub fn set_crowded(&self, peer: NodeId, is_crowded: bool) {
+        if let Some(Some(path)) = self.0.load().get(usize::from(peer)) {
+            path.is_crowded.set(is_crowded);
+        }
+    }
+
     fn holds(&self, peer: NodeId, test: impl Fn(&Path) -> bool) -> bool {
         matches!(self.0.load().get(usize::from(peer)), Some(Some(path)) if test(path))
     }
@@ -75,6 +82,7 @@ pub struct Path {
     pub has_heard: Flag,
     pub is_silent: Flag,
     pub is_poor: Flag,
+    pub is_crowded: Flag,
     pub has_sent_large: Flag,
     /// Flags for the next datagram.
     untold: AtomicU8,
@@ -102,6 +110,12 @@ impl Flag {
 impl Path {
     pub fn needs_detour(&self) -> bool {
         self.is_silent.get() || self.is_poor.get()
+    }
+
+    /// A full line gets no copies, but for those that a narrow path would lose whatever the load.
+    pub fn needs_copy(&self, message: &[u8]) -> bool {
+        let is_worth_it = !self.is_crowded.get() || message.len() > SMALL_PART_BYTES;
+        self.is_silent.get() || (self.is_poor.get() && is_worth_it)
     }
 
     pub fn tell(&self, flags: u8) {

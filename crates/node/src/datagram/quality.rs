@@ -1,7 +1,7 @@
 //! Notices a path that answers, but loses much of what is sent, or all that is large.
 //!
 //! Such a path is **poor**, and its messages go by TCP too. They still go by UDP, which shows when it
-//! has mended. A path that loses nothing costs nothing here.
+//! has mended. While its line is full, only large ones go twice. A path that loses nothing costs nothing here.
 
 use stillframe_core::Time;
 
@@ -20,7 +20,7 @@ const LOSSY_FOR: Time = Time::from_secs(30);
 /// A path is narrow when so many full datagrams in a row have gone unanswered.
 const TRIES: u32 = 6;
 const TRY_GAP: Time = Time::from_millis(300);
-/// Between two trials, and between the tries on a narrow path.
+/// Between two trials, and between the tries on a narrow or crowded path.
 const TRIAL_GAP: Time = Time::from_secs(3);
 
 #[derive(Default)]
@@ -65,7 +65,8 @@ impl Quality {
             self.tries = 0;
         } else if self.is_in_doubt && self.try_at <= now && path.has_sent_large.get() {
             self.tries = self.tries.saturating_add(1);
-            self.try_at = now + if self.tries > TRIES { TRIAL_GAP } else { TRY_GAP };
+            let is_urgent = self.tries <= TRIES && !path.is_crowded.get();
+            self.try_at = now + if is_urgent { TRY_GAP } else { TRIAL_GAP };
             path.has_sent_large.set(self.tries <= TRIES);
             path.send_full(batch);
         }

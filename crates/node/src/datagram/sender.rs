@@ -48,7 +48,7 @@ impl Sender {
                 None => early.push(peer),
             }
             path.is_wanted.set(true);
-            silent.extend(path.needs_detour().then_some(peer));
+            silent.extend(path.needs_copy(message).then_some(peer));
             recipients += 1;
         }
         if !early.is_empty() {

@@ -7,6 +7,7 @@ mod callbacks;
 mod caps;
 mod complaints;
 mod connect;
+mod crowding;
 mod detours;
 mod discard;
 mod greeter;
@@ -47,6 +48,7 @@ use stillframe_core::message::{Lane, WIRE_VERSION};
 
 pub use self::callbacks::Dial;
 use self::complaints::Complaints;
+use self::crowding::Crowding;
 use self::detours::Detours;
 pub use self::greeter::{Greeter, Meeting};
 use self::history::Ahead;
@@ -163,6 +165,8 @@ pub struct Transport {
     upkeep_at: Instant,
     greeter: Greeter,
     detours: Detours,
+    /// By peer.
+    crowding: Vec<Crowding>,
     /// Members whose addresses [`Transport::take_addresses`] has yet to give.
     relocated: Vec<NodeId>,
     other_versions: BTreeMap<NodeId, u16>,
@@ -220,6 +224,7 @@ impl Transport {
             upkeep_at: now,
             greeter: Greeter::new(config),
             detours: Detours::new(silence, now),
+            crowding: Vec::new(),
             relocated: (0..config.roster.slots() as NodeId).collect(),
             other_versions: BTreeMap::new(),
             complaints: Complaints::default(),

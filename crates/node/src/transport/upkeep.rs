@@ -74,6 +74,7 @@ impl Transport {
             }
         }
         self.stop_awaiting_resets();
+        self.measure_crowding(UPKEEP_GAP);
         self.learn_names();
         let expire = |queue: &mut Queue| queue.shed(|_, frame| now - frame.made > UNSENT_TIME_MAX);
         self.metrics.dropped.inc_by(self.links.queues().map(expire).sum());

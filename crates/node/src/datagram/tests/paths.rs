@@ -135,6 +135,19 @@ fn a_path_that_loses_only_its_rare_large_datagrams_takes_detours_until_they_pass
     assert!(net.got(1).iter().all(|message| [6, 1000].contains(&message.len())));
 }
 
+#[test]
+fn a_full_line_gets_no_copies_of_small_messages_however_many_it_loses() {
+    let (mut net, mut random) = (Net::settled(2), fastrand::Rng::with_seed(1));
+    net.loses = Box::new(move |datagram| datagram.from == 0 && random.u8(..10) < 4);
+    let silence = net.ends[0].endpoint.silence();
+    silence.set_crowded(1, true);
+    let both = |net: &mut Net| (net.send(1, 0, b"back"), stream(net, 10)).1;
+    assert!((0..1000).all(|_| both(&mut net) == 0));
+    assert!(net.send(0, 1, &[0; 1000]), "it may be narrow too");
+    silence.set_crowded(1, false);
+    assert_eq!(both(&mut net), 1);
+}
+
 /// Linux gives loopback all of 127.0.0.0/8, and would answer from 127.0.0.1.
 #[test]
 fn a_host_with_several_addresses_answers_from_the_one_that_was_asked() {
