@@ -89,9 +89,11 @@ impl Base {
         (order.members().iter().filter(is_waited_for).count() + slow_before) as u32
     }
 
-    /// What a hidden member serves may have to pass through a public one as well.
+    /// What a hidden member serves may have to pass through a public one as well. It still comes before
+    /// a public one that is gone.
     pub fn demerits(&self, id: NodeId) -> u32 {
-        self.peers.demerits(id, self.cx.now) + HIDDEN_DEMERITS * u32::from(self.hidden.contains(id))
+        let is_far = self.hidden.contains(id) || (!self.hidden.is_empty() && self.peers.is_gone(id));
+        self.peers.demerits(id, self.cx.now) + HIDDEN_DEMERITS * u32::from(is_far)
     }
 
     /// One of `among` other than this node, at random among those that have served it best.

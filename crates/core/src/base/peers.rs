@@ -133,12 +133,16 @@ impl Peers {
         *at = (now.max(*at) + STRIKE_FOR).min(now + STRIKE_FOR * STRIKES_MAX);
     }
 
+    pub fn is_gone(&self, id: NodeId) -> bool {
+        self.peers[usize::from(id)].is_down || self.absent.contains(id)
+    }
+
     /// What speaks against relying on `id`.
     pub fn demerits(&self, id: NodeId, now: Time) -> u32 {
         let peer = &self.peers[usize::from(id)];
         let strikes = peer.forgiven_at.saturating_sub(now).as_secs().div_ceil(STRIKE_FOR.as_secs());
         strikes as u32
-            + 2 * u32::from(peer.is_down || self.absent.contains(id) || self.slow.contains(id))
+            + 2 * u32::from(self.is_gone(id) || self.slow.contains(id))
             + 2 * STRIKES_MAX * u32::from(self.is_caught(id, now))
     }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::nat::Nat;
 use stillframe_core::{Message, NodeId};
@@ -209,9 +210,13 @@ fn a_relay_that_delays_everything_a_little_more_each_time_is_left() {
 /// The times of `count` rounds of operations, sorted, at 40 sites of which 14 are public and 13 `dead`.
 /// One small message in `every` is lost.
 fn times_with_loss(dead: Range<usize>, every: u8, count: usize) -> Vec<Duration> {
+    times_among(&(14..40).collect(), &Vec::from_iter(dead), every, count)
+}
+
+fn times_among(hidden: &Members, dead: &[usize], every: u8, count: usize) -> Vec<Duration> {
     let geography = Geography { regions: 3, ..Geography::default() };
     let setup = Setup { geography, measuring: true, ..Setup::new(40) };
-    let (mut world, _) = fleet(setup, &(14..40).collect());
+    let (mut world, _) = fleet(setup, hidden);
     let values = ValueKind::Random(2048);
     world.clients.loads.fill(Load {
         updates_per_second: 1.0,
@@ -220,7 +225,7 @@ fn times_with_loss(dead: Range<usize>, every: u8, count: usize) -> Vec<Duration>
         impatience: 0.0,
     });
     (0..40).for_each(|pid| world.begin_load(pid));
-    dead.clone().for_each(|pid| world.crash(pid));
+    dead.iter().for_each(|pid| world.crash(*pid));
     let mut random = fastrand::Rng::with_seed(0);
     world.filter(move |parcel, _| {
         if parcel.lane != Lane::Bulk && random.u8(..every) == 0 {
@@ -244,6 +249,14 @@ fn times_with_loss(dead: Range<usize>, every: u8, count: usize) -> Vec<Duration>
 fn hidden_sites_collect_too_when_one_public_site_is_left() {
     let times = times_with_loss(0..13, 20, 10);
     assert!(times[5] < ms(3500), "{times:?}");
+}
+
+/// Every row has dead public members and live hidden ones.
+#[test]
+fn values_are_taken_from_hidden_sites_before_dead_public_ones() {
+    let hidden = (0..40).filter(|id| id % 3 != 0).collect();
+    let times = times_among(&hidden, &Vec::from_iter((3..40).step_by(3)), u8::MAX, 6);
+    assert!(times[5] < ms(1000), "{times:?}");
 }
 
 #[test]

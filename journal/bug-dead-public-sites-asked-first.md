@@ -1,0 +1,13 @@
+# Values were sought at dead public sites before live hidden ones
+
+**Found by** a model tester, with 40 real nodes in three regions, 13 of the 14 public ones killed. [An earlier fix](bug-one-collector.md) mended another cause.
+
+**How it showed.** Updates took up to 3.7 s with real nodes, and often missed the timeout on a busy machine. The simulator shows it only if each row has both kinds of member: 1.3 to 3.5 s for a round of operations.
+
+**Cause.** Being hidden cost a peer 15 demerits, and being absent 2. So a node kept a dead public member as its source of a row's bundles, and then waited out every dead row mate before it asked a live one.
+
+**Fix.** In a fleet with hidden members, one that is absent or down gets those 15 too (`Base::demerits`). The same rounds take 0.25 to 0.45 s.
+
+**Test.** `values_are_taken_from_hidden_sites_before_dead_public_ones`.
+
+**Cost.** A public member that only seems absent sends some values through a relay. Fleets with no hidden member are unchanged.
