@@ -92,7 +92,8 @@ impl Base {
     /// What a hidden member serves may have to pass through a public one as well. It still comes before
     /// a public one that is gone.
     pub fn demerits(&self, id: NodeId) -> u32 {
-        let is_far = self.hidden.contains(id) || (!self.hidden.is_empty() && self.peers.is_gone(id));
+        let is_far =
+            self.hidden.contains(id) || (!self.hidden.is_empty() && self.peers.is_gone(id));
         self.peers.demerits(id, self.cx.now) + HIDDEN_DEMERITS * u32::from(is_far)
     }
 

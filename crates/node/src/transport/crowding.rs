@@ -59,7 +59,8 @@ fn trips(socket: &TcpStream, within: Duration) -> Option<Trips> {
         info
     };
     let age = Duration::from_millis(info.tcpi_last_data_sent.max(info.tcpi_last_ack_recv).into());
-    let [usual, least] = [info.tcpi_rtt, info.tcpi_min_rtt].map(|it| Duration::from_micros(it.into()));
+    let [usual, least] =
+        [info.tcpi_rtt, info.tcpi_min_rtt].map(|it| Duration::from_micros(it.into()));
     (age <= within && !usual.is_zero()).then_some(Trips { usual, least })
 }
 
@@ -88,7 +89,8 @@ mod tests {
 
     #[test]
     fn a_path_is_crowded_while_its_round_trips_are_far_above_the_least_ever() {
-        let (mut crowding, began, ms) = (Crowding::default(), Instant::now(), Duration::from_millis);
+        let (mut crowding, began, ms) =
+            (Crowding::default(), Instant::now(), Duration::from_millis);
         let mut is_crowded = |at, usual, least| {
             crowding.note(began + ms(at), Trips { usual: ms(usual), least: ms(least) });
             crowding.is_crowded(began + ms(at))
