@@ -18,7 +18,7 @@ down, gave these counts of updates that succeeded and failed in 45 s, one pair a
 | 120 kbit/s for one of four, 6 KB of queue | 129/0, 96/3, 118/2, 114/4, 9/21 | 13/17, 23/14, 4/23, 10/19 | 109/4, 102/4, 93/7, 98/4, 91/8 |
 | The same with 1.6 KB of queue | 12/18, 14/15 | | 64/4, 55/2 |
 | The same with 27 KB | 50/6, 24/14 | | 69/9, 45/15 |
-| 600 kbit/s shared by three of seven | 5/48, 8/45 | 5/45, 4/48 | 101/14, 96/14 |
+| 600 kbit/s shared by three of seven | 5/48, 8/45 | 4/45, 4/48 | 101/14, 96/14 |
 | 2 Mbit/s shared by three of seven | 572/0, 601/0 | | 625/0, 624/0 |
 
 The tester's own script failed 0 to 6% in four runs. Throttled and narrow lines serve as before.
