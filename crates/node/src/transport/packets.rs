@@ -26,7 +26,7 @@ const LEAST_SEGMENT_BYTES: u32 = 536;
 const ORDINARY_SEGMENT_BYTES: u32 = 1460;
 
 /// A connection that stalls this soon after its handshake got through has lost only large packets.
-const YOUNG: Duration = Duration::from_secs(10);
+pub(super) const YOUNG: Duration = Duration::from_secs(10);
 /// Stalls with so many peers, or with half of them, show that this node's own line is narrow.
 const STALLED_PEERS_ENOUGH: usize = 8;
 

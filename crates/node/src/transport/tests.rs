@@ -545,3 +545,20 @@ fn a_slow_handshake_is_no_reason_to_seek_a_relay_and_a_failed_dial_is() {
     transport.close(key, Fault::Closed);
     assert!(transport.cannot_connect(1, Bulk));
 }
+
+#[test]
+fn without_datagrams_a_connection_that_a_router_has_forgotten_is_replaced_before_it_times_out() {
+    let mut ends = connected(2, Control);
+    // One end loses every packet, and the other's kernel would never give up.
+    let lose_all = [socket2::SockFilter::new(0x06, 0, 0, 0)];
+    let (_, deaf) = ends[0].transport.connections.iter().next().unwrap();
+    socket2::SockRef::from(&deaf.stream.socket).attach_filter(&lose_all).unwrap();
+    let (_, forgotten) = ends[1].transport.connections.iter_mut().next().unwrap();
+    socket2::SockRef::from(&forgotten.stream.socket).set_tcp_user_timeout(None).unwrap();
+    forgotten.began -= super::packets::YOUNG;
+    ends[1].send(0, Control, b"lost");
+    run_until(&mut ends, |ends| ends[1].heard.links.contains(&(0, false)));
+    ends[1].send(0, Control, b"anew");
+    run_until(&mut ends, |ends| ends[0].has(1, b"anew"));
+    assert_eq!(ends[1].transport.links[LinkId { peer: 0, lane: Control }].segment_bytes, None);
+}

@@ -4,7 +4,9 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use super::link::LinkId;
+use super::packets::YOUNG;
 use super::queue::Queue;
+use super::vitals::Vitals;
 use super::{Connection, Fault, Stage, Transport};
 
 const UPKEEP_GAP: Duration = Duration::from_millis(500);
@@ -21,6 +23,10 @@ const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 /// A message that has waited this long, for a connection or behind others on a slow one, is of no
 /// more use.
 const UNSENT_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// A router that has forgotten a connection says nothing, and without datagrams nothing else gets through
+/// meanwhile. So many timeouts take 1.6 s on a short path, and as much longer as a slow one needs.
+const TIMEOUTS_MAX: u8 = 3;
 
 impl Connection {
     fn overdue(&self, now: Instant, first_try: Option<Duration>) -> Option<Fault> {
@@ -53,6 +59,13 @@ impl Transport {
         FIRST_TRY_TIME_MAX + self.links[id].connecting_took * FIRST_TRY_ROUND_TRIPS
     }
 
+    /// A young one is left its full time, by which both ends tell that its packets are too large.
+    fn is_forgotten(&self, connection: &Connection) -> bool {
+        matches!(connection.stage, Stage::Open(id) if self.detours.silence.address(id.peer).is_none())
+            && self.now - connection.began >= YOUNG
+            && Vitals::of(&connection.stream.socket).timeouts >= TIMEOUTS_MAX
+    }
+
     pub(super) fn keep_up(&mut self) {
         let now = self.now;
         if now < self.upkeep_at {
@@ -62,6 +75,9 @@ impl Transport {
         self.listener_is_ready = true;
         let overdue: Vec<_> = (self.connections.iter())
             .filter_map(|(key, connection)| {
+                if self.is_forgotten(connection) {
+                    return Some((key, io::Error::other("it has stopped answering").into()));
+                }
                 let id = connection.dialled_for;
                 let id = id.filter(|id| self.has_other_address(*id, connection.remote.ip()));
                 Some((key, connection.overdue(now, id.map(|id| self.first_try_time(id)))?))

@@ -1,0 +1,40 @@
+//! What the kernel knows of a connection. It does the timing, so a busy process stretches nothing.
+
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use nix::libc;
+
+/// All zero where the system does not say.
+#[derive(Clone, Copy, Default)]
+pub struct Vitals {
+    pub usual_trip: Duration,
+    pub least_trip: Duration,
+    /// Since data was last both sent and acknowledged.
+    pub age: Duration,
+    /// How often in a row it has waited in vain for an acknowledgment. Each wait follows the round trip.
+    pub timeouts: u8,
+}
+
+impl Vitals {
+    #[expect(unsafe_code, reason = "no library has this call")]
+    pub fn of(socket: &TcpStream) -> Self {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the struct holds only integers, and the call writes at most `length` bytes of it.
+        let info = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (socket, place) = (socket.as_raw_fd(), (&raw mut info).cast());
+            libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut length);
+            info
+        };
+        Self {
+            usual_trip: Duration::from_micros(info.tcpi_rtt.into()),
+            least_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+            age: Duration::from_millis(
+                info.tcpi_last_data_sent.max(info.tcpi_last_ack_recv).into(),
+            ),
+            timeouts: info.tcpi_retransmits,
+        }
+    }
+}
