@@ -21,7 +21,6 @@ that start together could take itself for the younger.
 At first only the folder counted. A node on a wiped disk then waited too, and in the benchmark's check so many of its updates
 overlapped that Porcupine ran out of time.
 
-**Left.** Ages are taken when each first sees the other's card, so of two that start within that delay of each other, the earlier may stop. The test of a copy that writes nothing
-therefore waits until every peer has met the original. A model reviewer judged that weaker than the old test, and it is.
-A model tester measured 3.1 to 3.6 s to stop a copy on round trips of 200 to 300 ms, though none acknowledged an update in 38 tries.
-If the exchange takes much longer, or no peer reaches both, the copy may sign, and then both may stop.
+Comparing only ages let [the earlier of two stop](bug-earlier-twin-stops.md).
+
+**Left.** If the exchange takes over 3 s, or no peer reaches both, the copy may sign, and then both may stop.

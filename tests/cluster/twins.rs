@@ -23,14 +23,6 @@ fn copy(cluster: &Cluster) -> Command {
     command
 }
 
-/// Of two that peers meet at about the same time, either may be taken for the elder.
-async fn until_all_know_the_original(cluster: &Cluster) {
-    let client = cluster.client(3);
-    let hears_all =
-        async || client.status().await.is_ok_and(|it| it.ready && it.unheard.is_empty());
-    until("node 3 hears every peer", hears_all).await;
-}
-
 #[tokio::test]
 async fn a_copy_of_a_node_beside_the_original() {
     let mut cluster = Cluster::running(4).await;
@@ -55,7 +47,6 @@ async fn a_copy_of_a_node_beside_the_original() {
 #[tokio::test]
 async fn a_copy_that_writes_nothing_gives_way_to_the_original() {
     let cluster = Cluster::running(4).await;
-    until_all_know_the_original(&cluster).await;
     let mut copy = start_copy(&cluster);
     assert_eq!(copy.exit().await.code(), Some(4));
     assert!(copy.log().contains(CAUSE));
@@ -71,7 +62,7 @@ async fn a_copy_gives_way_although_peers_meet_the_two_by_different_transports() 
         (0..3).for_each(|node| cluster.start(node));
         let original = Process::spawn(cluster.command(3).args(copy_has_udp.then_some(NO_UDP)));
         cluster.nodes[3] = Some(original);
-        until_all_know_the_original(&cluster).await;
+        cluster.ready(3).await;
         let mut copy = Process::spawn(copy(&cluster).args((!copy_has_udp).then_some(NO_UDP)));
         assert_eq!(copy.exit().await.code(), Some(4));
         cluster.update(3, "original").await;

@@ -3,12 +3,12 @@
 //! Each process has a random **life**, and shows peers a **card** that names it. A peer hands each
 //! card back at that member's next connection, so twins get each other's. Each then adds to its card
 //! the other's life, and how old it was itself when it first saw that. A process that gets back its own
-//! life on another's card knows that the other ran after it began. Both compare the same two ages, so
-//! just one stops. Only the key makes cards, so no peer can stop a node that has no twin.
+//! life on another's card knows that the other ran after it began. Both compare the same ages and times
+//! of starting, so just one stops. Only the key makes cards, so no peer can stop a node that has no twin.
 
 use std::collections::{BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +19,9 @@ use stillframe_core::crypto::{SecretKeys, encode};
 
 /// After a process first meets a peer, a twin that runs has this long to be found out.
 const PROBATION: Duration = Duration::from_secs(3);
+
+/// Twins that run together first see each other within this time.
+const SIGHTINGS_APART_MAX: Duration = Duration::from_secs(60);
 
 type Life = [u8; 12];
 /// Names the folder and the port that a process holds. Two that share either cannot both run.
@@ -47,10 +50,26 @@ pub struct Card {
 struct Face {
     life: Life,
     place: Place,
+    /// When it began, in microseconds by its own wall clock.
+    born: u64,
     /// Another life with this key, or zeros.
     other: Life,
     /// This life's age when it first saw that one, in microseconds.
     age: u64,
+}
+
+impl Face {
+    /// Each names the other. Their ages are taken at two moments, so they cannot order two starts that are
+    /// closer than those. Wall clocks can, and count unless the ages show them to be wrong.
+    fn began_before(&self, twin: &Self) -> bool {
+        let by_clocks = i128::from(twin.born) - i128::from(self.born);
+        let by_ages = i128::from(self.age) - i128::from(twin.age);
+        // Neither saw the other before that began.
+        let is_possible = (-i128::from(twin.age)..=self.age.into()).contains(&by_clocks);
+        let is_close = by_clocks.abs_diff(by_ages) <= SIGHTINGS_APART_MAX.as_micros();
+        let lead = if is_possible && is_close { by_clocks } else { by_ages };
+        (lead, self.life) > (0, twin.life)
+    }
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -66,6 +85,7 @@ pub struct Twins {
     life: Life,
     pub place: Place,
     began: Instant,
+    born: u64,
     first_met_at: Option<Instant>,
     /// This process's age when it first saw each other life with its key.
     ages: HashMap<Life, u64>,
@@ -90,6 +110,8 @@ impl Twins {
             life: random(),
             place: [random(), random()],
             began: Instant::now(),
+            born: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros()
+                as u64,
             first_met_at: None,
             ages: HashMap::new(),
             returned: HashMap::new(),
@@ -105,11 +127,15 @@ impl Twins {
         blake3::keyed_hash(&self.key, &encode(face))
     }
 
+    fn face(&self, other: Life, age: u64) -> Face {
+        Face { life: self.life, place: self.place, born: self.born, other, age }
+    }
+
     /// This process's card, and the one that goes back to `peer`.
     pub fn cards_for(&self, peer: NodeId) -> [Card; 2] {
         let (other, age) =
             self.returned.get(&peer).map(|life| (*life, self.ages[life])).unwrap_or_default();
-        let face = Face { life: self.life, place: self.place, other, age };
+        let face = self.face(other, age);
         let own = Card { face, tag: self.tag(&face).into() };
         [own, self.held.get(&peer).copied().unwrap_or_default()]
     }
@@ -124,7 +150,8 @@ impl Twins {
             let age = *self.ages.entry(face.life).or_insert(age);
             self.returned.insert(peer, face.life);
             self.has_rival |= face.place[0] != self.place[0] && face.place[1] != self.place[1];
-            self.has_elder |= face.other == self.life && (face.age, face.life) > (age, self.life);
+            self.has_elder |=
+                face.other == self.life && face.began_before(&self.face(face.life, age));
         }
         let life = theirs.face.life;
         match self.in_session.get(&peer).is_some_and(|last| *last != life) {
@@ -163,6 +190,7 @@ mod tests {
     fn process(me: NodeId, seconds: u64) -> Twins {
         let mut process = Twins::new(me, &SecretKeys::from_seed(&[me as u8; 32]));
         process.began -= Duration::from_secs(seconds);
+        process.born -= seconds * 1_000_000;
         process
     }
 
@@ -181,6 +209,32 @@ mod tests {
         }
         meet(&mut peer, &mut elder);
         assert!(younger.check().is_err() && elder.check().is_ok());
+    }
+
+    /// Whether each stops, if they saw each other at these ages, and their clocks gave these starts.
+    fn stops(seconds: [(u64, u64); 2]) -> [bool; 2] {
+        let mut twins = seconds.map(|(_, born)| Twins { born: born * 1_000_000, ..process(1, 0) });
+        let lives = [twins[1].life, twins[0].life];
+        for ((twin, other), (age, _)) in twins.iter_mut().zip(lives).zip(seconds) {
+            twin.ages.insert(other, age * 1_000_000);
+        }
+        let mut peer = process(0, 0);
+        (0..6).for_each(|turn| meet(&mut peer, &mut twins[turn % 2]));
+        twins.map(|twin| twin.check().is_err())
+    }
+
+    #[test]
+    fn the_later_stops_although_it_was_the_older_when_it_saw_the_other() {
+        assert_eq!(stops([(2, 1000), (5, 1001)]), [false, true]);
+        assert_eq!(stops([(5, 1001), (2, 1000)]), [true, false]);
+    }
+
+    #[test]
+    fn clocks_that_the_ages_contradict_do_not_count() {
+        // The copy's is slow. Then both count from a boot, as on machines that keep no time.
+        assert_eq!(stops([(5, 4000), (1, 400)]), [false, true]);
+        assert_eq!(stops([(5, 4000), (1, 3998)]), [false, true]);
+        assert_eq!(stops([(900, 21), (2, 20)]), [false, true]);
     }
 
     #[test]
