@@ -71,6 +71,20 @@ async fn the_mark_outlasts_restarts_a_blackout_and_a_lost_disk() {
 }
 
 #[tokio::test]
+async fn a_proof_outlasts_a_start_with_a_log_from_before_its_roster() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.operate("roster move 1 --region=north").unwrap();
+    cluster.kill(0);
+    assert_says(cluster.submit(1, "roster.toml").unwrap(), "is in force");
+    let proof = hex::encode(two_values(&cluster, LIAR, ["a", "b"]));
+    fs::write(cluster.folder(0).join("data/evidence"), proof).unwrap();
+    cluster.start_all().await;
+    assert_eq!(marked(&cluster.client(0).scan().await.unwrap()), [LIAR]);
+    cluster.update(1, "one").await;
+    until_all_have_stored_it(&cluster).await;
+}
+
+#[tokio::test]
 async fn only_a_new_key_clears_the_mark() {
     let mut cluster = with_a_proven_liar().await;
     let (client, scanner) = (cluster.client(1).with_proofs(true), cluster.client(1).scanner());

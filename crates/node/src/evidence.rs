@@ -19,6 +19,8 @@ const FILE: &str = "evidence";
 /// One proof for each slot whose present key has signed two values for one seq.
 pub struct Evidence {
     proofs: BTreeMap<NodeId, Equivocation>,
+    /// The rest of the file. The log may be under an earlier roster than they hold in.
+    later: Vec<Equivocation>,
     /// To a thread of its own, so that a slow disk holds up nothing.
     saves: mpsc::Sender<Vec<Equivocation>>,
     outcomes: mpsc::Receiver<Result<Vec<Equivocation>>>,
@@ -26,16 +28,13 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    /// Reads the file in the folder `data`, and keeps what holds under `roster`. `waker` is woken
+    /// Reads the file in the folder `data`, and gives out what holds under `roster`. `waker` is woken
     /// whenever [`Evidence::poll_saved`] has news.
     pub fn open(data: &Path, roster: &Roster, waker: Waker) -> Result<Self> {
         let path = data.join(FILE);
         let text = std::fs::read(&path).unwrap_or_default();
         let parse = |line: &[u8]| borsh::from_slice(&hex::decode(line.trim_ascii()).ok()?).ok();
-        let proofs: BTreeMap<_, _> = (text.split(|byte| *byte == b'\n').filter_map(parse))
-            .filter(|proof: &Equivocation| proof.is_valid(roster))
-            .map(|proof| (proof.0.entry.slot, proof))
-            .collect();
+        let later = text.split(|byte| *byte == b'\n').filter_map(parse).collect();
         let ((saves, batches), (tell, outcomes)) = (mpsc::channel::<Vec<_>>(), mpsc::channel());
         let save_all = move || {
             for batch in &batches {
@@ -47,7 +46,10 @@ impl Evidence {
             }
         };
         std::thread::Builder::new().name("evidence".into()).spawn(save_all)?;
-        Ok(Self { saved: proofs.values().copied().collect(), proofs, saves, outcomes })
+        let mut evidence =
+            Self { proofs: BTreeMap::new(), later, saves, outcomes, saved: Vec::new() };
+        evidence.set_roster(roster);
+        Ok(evidence)
     }
 
     /// Those that are on disk. Clients are shown no others, so no mark is ever taken back.
@@ -59,7 +61,7 @@ impl Evidence {
     pub fn learn(&mut self, proof: Equivocation) {
         if let Entry::Vacant(place) = self.proofs.entry(proof.0.entry.slot) {
             place.insert(proof);
-            self.saves.send(self.proofs.values().copied().collect()).ok();
+            self.saves.send(self.proofs.values().chain(&self.later).copied().collect()).ok();
         }
     }
 
@@ -74,10 +76,15 @@ impl Evidence {
         Ok(true)
     }
 
-    /// Drops the proofs against keys that `roster` does not list.
+    /// Drops the proofs against keys that `roster` no longer lists, and takes up those that hold from now on.
     pub fn set_roster(&mut self, roster: &Roster) {
         self.proofs.retain(|_, proof| proof.is_valid(roster));
         self.saved.retain(|proof| self.proofs.contains_key(&proof.0.entry.slot));
+        for proof in self.later.extract_if(.., |proof| proof.is_valid(roster)) {
+            if let Entry::Vacant(place) = self.proofs.entry(proof.0.entry.slot) {
+                self.saved.push(*place.insert(proof));
+            }
+        }
     }
 
     /// What tells a core that has only `known` the rest.
