@@ -41,5 +41,22 @@ One more write at a first start, and two empty files in memory for each key unti
 **Not used.** Waiting to hear from peers with state: n−f first logs must serve without the rest. A note in `/var/tmp`: it is in the image, and is cleaned after 30 days.
 A ticket in `/dev/shm` that the first start destroys: `keygen` and the node may run as different users or in different containers.
 
-**What cannot be told.** A copy from after a first start, which is an old disk like any backup. A whole machine that is rolled back with its memory, or a container that loses its
-folder and its own `/dev/shm` within the boot of its `keygen`. A first log of 0.2.0 that has lost its folder's note: refusing those would stop folders that the release made.
+## Three ways were left to believe it twice
+
+**Cause.** Each took the lack of a note for proof, where no note could have been.
+
+- A first log of 0.2.0 names no boot, and that release made no notes. It was believed for ever.
+- A container that lost its folder lost its own `/dev/shm` too, within the boot that the log names.
+- `up` ran `first-start` on every folder, which is the start script that the manual warns of.
+
+**Fix.** A log of 0.2.0 counts as empty until `first-start`. The command that permits a first start leaves an empty file in `/dev/shm`, and a node that does not find it cannot expect to find its note either, so the log counts as empty.
+Nothing removes that file, so the users need not be the same. `up` permits nothing: a cluster that it has just made needs no more.
+
+**Tests.** `a_first_log_of_an_earlier_release_takes_the_operators_word`, `a_container_that_has_lost_its_memory_with_its_folder_does_not_start_afresh` and `up_does_not_give_the_operators_word`.
+
+**Cost.** `first-start` is also needed for a new fleet whose folders 0.2.0 made, and before `up` on a cluster that `init` made in an earlier boot. Containers must share a `/dev/shm` with that command. One more empty file in memory for each key.
+
+**Not used.** Believing a log of 0.2.0 whose date is of this boot: 0.2.0 may have run on a copy since. Naming `/dev/shm` by its device: the numbers are used again.
+
+**What cannot be told.** A copy from after a first start, and a whole machine that is rolled back with its memory. The log that `roster begin` of 0.2.0 made, which is byte for byte what a node writes as its own checkpoint.
+Each is an old disk like any backup: up to f do no harm, and [more are beyond any node's knowledge](bug-earlier-roster-serves.md).

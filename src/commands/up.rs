@@ -9,7 +9,6 @@ use stillframe_cli::{note, say};
 use stillframe_client::Client;
 use stillframe_config::hosts::Host;
 use stillframe_config::{Folder, ROSTER_FILE, read_roster};
-use stillframe_node::provision::permit_first_start;
 use tokio::process::Command;
 use tokio::task::JoinSet;
 
@@ -79,10 +78,6 @@ fn prepare(args: &Args) -> Result<(Vec<usize>, Vec<String>)> {
         "{} already holds a cluster of {count}: leave out --nodes, or choose another --dir",
         args.dir.display()
     );
-    for slot in &slots {
-        // Each node says for itself what is wrong with its folder.
-        permit_first_start(&Folder::of(&args.dir, *slot), &roster, false).ok();
-    }
     let url =
         |slot| Ok(format!("http://{}", Folder::of(&args.dir, slot).read_settings(&[])?.api.listen));
     let urls = slots.iter().copied().map(url).collect::<Result<_>>()?;

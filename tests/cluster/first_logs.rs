@@ -4,6 +4,10 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
+use stillframe_core::Node;
+use stillframe_node::store::format::recover;
+use stillframe_node::store::{Locked, Log};
+
 use crate::common::{Cluster, PROGRAM, Process, stillframe, succeed, until};
 use crate::disks::start_faulty;
 use crate::rosters::assert_says;
@@ -103,9 +107,13 @@ async fn a_first_start_that_is_cut_short_can_be_repeated() {
 impl Cluster {
     /// Starts node 0 in namespaces of its own, after the shell commands `mounts`.
     fn start_after(&mut self, mounts: &str) {
+        self.run_after(mounts, "node --dir node-0");
+    }
+
+    fn run_after(&mut self, mounts: &str, command: &str) {
         let mut unshare = Command::new("unshare");
         unshare.current_dir(&self.dir).args(["--map-root-user", "--mount", "sh", "-c"]);
-        unshare.args([&format!("{mounts} && exec \"$0\" node --dir node-0"), PROGRAM]);
+        unshare.args([&format!("{mounts} && exec \"$0\" {command}"), PROGRAM]);
         self.nodes[0] = Some(Process::spawn(&mut unshare));
     }
 
@@ -177,8 +185,41 @@ async fn so_it_does_in_a_folder_that_is_mounted_read_only() {
 #[tokio::test]
 async fn a_first_start_that_can_be_noted_nowhere_is_refused() {
     let mut cluster = Cluster::init(1);
-    cluster.start_after(&format!("{READ_ONLY} && mount -t tmpfs -o ro none /dev/shm"));
+    let locked = "mount --bind /dev/shm /dev/shm && mount -o remount,bind,ro /dev/shm";
+    cluster.start_after(&format!("{READ_ONLY} && {locked}"));
     cluster.process(0).logs("a first start must be noted").await;
+}
+
+#[tokio::test]
+async fn a_container_that_has_lost_its_memory_with_its_folder_does_not_start_afresh() {
+    let mut cluster = Cluster::init(1);
+    cluster.copy_folder();
+    let container = "mount -t tmpfs none /dev/shm";
+    let permit = "\"$0\" first-start --dir node-0";
+    cluster.use_key_after(&format!("{container} && {VOLUME} && {permit}")).await;
+    cluster.start_after(container);
+    cluster.assert_it_counts_as_empty("with another /dev/shm").await;
+}
+
+#[tokio::test]
+async fn a_first_log_of_an_earlier_release_takes_the_operators_word() {
+    let mut cluster = Cluster::init(1);
+    let identity = recover(&fs::read(cluster.log_file(0)).unwrap()).unwrap().header.identity;
+    let data = Locked::take(&cluster.folder(0).join("data")).unwrap();
+    Log::create(data, identity, &[&Node::first_record()]).unwrap();
+    cluster.start(0);
+    cluster.assert_it_counts_as_empty("by an earlier release").await;
+    cluster.operate("first-start --dir=node-0").unwrap();
+    cluster.use_key_after("true").await;
+}
+
+#[tokio::test]
+async fn up_does_not_give_the_operators_word() {
+    let mut cluster = Cluster::init(1);
+    cluster.copy_folder();
+    cluster.use_key_after(VOLUME).await;
+    cluster.run_after(&cluster.reboot("second"), "up --dir .");
+    cluster.assert_it_counts_as_empty("before this one's boot").await;
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ use stillframe_core::{Node, Roster, Salvage};
 use crate::staging::{Stage, TABLE_FILE, paths};
 use crate::store::format::Identity;
 use crate::store::{Held, Locked, Log};
-use crate::usage::{Unused, Usage, permit, unused_under};
+use crate::usage::{Unused, Usage, unused_under};
 
 /// Makes a folder with new keys, for a member of a cluster that may have no roster yet. It keeps
 /// any settings that are there.
@@ -49,7 +49,8 @@ fn create_in(cluster: [u8; 16], folder: &Folder, api_listen: SocketAddr) -> Resu
     let keys = folder.create(api_listen)?;
     // R12: a key that has never voted has a sound disk.
     let identity = Identity { cluster, member: keys.signing };
-    Log::create(Locked::take(&folder.data())?, identity, &[&Node::first_record(), &permit()])?;
+    let permit = Usage::of(folder, &read_secret(&folder.secret_key())?).permit();
+    Log::create(Locked::take(&folder.data())?, identity, &[&Node::first_record(), &permit])?;
     Ok(keys)
 }
 
@@ -77,7 +78,8 @@ pub fn permit_first_start(folder: &Folder, roster: &Roster, again: bool) -> Resu
         "{shown} was not changed, for its key has been in use since its log was made. If a volume \
          belongs there, mount it"
     );
-    Log::create(data, identity, &unused.with(&permit())).map(|_| true)
+    usage.check_permit()?;
+    Log::create(data, identity, &unused.with(&usage.permit())).map(|_| true)
 }
 
 /// H8: replaces a stopped node's data with the view that its roster restarts from. False if the
@@ -92,15 +94,16 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
         Held::Whole(found) => std::mem::take(&mut found.records),
         Held::Nothing | Held::Damaged(..) => Vec::new(),
     };
+    let usage = Usage::of(folder, &config.keys);
     let cause = match restart_record(roster, from, records, read_proof(folder)) {
-        Ok(_) if Usage::of(folder, &config.keys).has_begun(roster)? => return Ok(false),
+        Ok(_) if usage.has_begun(roster)? => return Ok(false),
         Ok(record) => {
             match held {
                 Held::Whole(_) => data.keep_before_restart()?,
                 Held::Damaged(..) => _ = data.set_aside()?,
                 Held::Nothing => {}
             }
-            let records = [&record[..], &unused_under(roster), &permit()];
+            let records = [&record[..], &unused_under(roster), &usage.permit()];
             return Log::create(data, identity, &records).map(|_| true);
         }
         Err(RestartError::Begun) => return Ok(false),

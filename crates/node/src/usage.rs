@@ -5,7 +5,8 @@
 //! beside it may be as old. So such a log names the boot of the machine in which it may be started.
 //! And a node notes that its key is in use, both in its folder and in memory that lasts for that boot:
 //! once it has replaced the log, so that a crash leaves it a sound one, and before anything rests on
-//! the new one.
+//! the new one. A container may have memory of its own, so the lack of a note counts only in the
+//! memory that the command saw.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -28,6 +29,9 @@ const MEMORY: &str = "/dev/shm";
 /// once a node has been started on the log.
 const PERMIT: &[u8] = b"\xfdfirst start in boot ";
 
+/// Names the file in memory that a command leaves with a permit. No roster's digest is so short.
+const WITNESS: &[u8] = b"permit";
+
 /// What `secret.key` is dated in a folder that the node cannot write to. That takes only its owner.
 fn date_of_use() -> SystemTime {
     UNIX_EPOCH + Duration::from_secs(1_000_000_002)
@@ -44,8 +48,7 @@ pub fn unused_under(roster: &Roster) -> Vec<u8> {
     [&Node::first_record()[..], &roster.digest().0].concat()
 }
 
-/// The record that lets a node be started on an unused log until this machine next boots.
-pub fn permit() -> Vec<u8> {
+fn permit_of_this_boot() -> Vec<u8> {
     let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or("unknown".into());
     [PERMIT, &boot].concat()
 }
@@ -92,13 +95,13 @@ impl Usage {
             );
             return Ok(false);
         }
-        if let Some(held) = unused.permit.as_ref().filter(|it| *it != PERMIT) {
-            if *held != permit() {
+        if unused.permit.as_deref() != Some(PERMIT) {
+            if let Some(how) = self.doubt(&unused) {
                 tracing::error!(
-                    "{data} holds a log that no node has used, but it was made on another machine \
-                     or before this one's boot, so it counts as empty. If a volume belongs there, \
-                     stop the node and mount it. Only if no node has ever run on this log or a \
-                     copy of it, stop the node and run `stillframe first-start --dir {dir}`"
+                    "{data} holds a log that no node has used, but it was made {how}, so it counts \
+                     as empty. If a volume belongs there, stop the node and mount it. Only if no \
+                     node has ever run on this log or a copy of it, stop the node and run \
+                     `stillframe first-start --dir {dir}`"
                 );
                 return Ok(false);
             }
@@ -117,12 +120,38 @@ impl Usage {
         Ok(false)
     }
 
+    /// How the log was made, if its use could have left no note here.
+    fn doubt(&self, unused: &Unused) -> Option<&'static str> {
+        match &unused.permit {
+            None => Some("by an earlier release"),
+            Some(permit) if *permit != permit_of_this_boot() => {
+                Some("on another machine or before this one's boot")
+            }
+            Some(_) if !self.in_memory(WITNESS).exists() => {
+                Some("with another /dev/shm (a container needs the host's)")
+            }
+            Some(_) => None,
+        }
+    }
+
+    /// The record that lets a node be started on an unused log until this machine next boots.
+    pub fn permit(&self) -> Vec<u8> {
+        self.remember(WITNESS);
+        permit_of_this_boot()
+    }
+
+    /// Whether a node here would accept that record.
+    pub fn check_permit(&self) -> Result<()> {
+        ensure!(self.remember(WITNESS), "a first start takes a {MEMORY} that can be written to");
+        Ok(())
+    }
+
     /// Whether any note shows that the key has been in use since that log was made.
     pub fn has_outlived(&self, unused: &Unused) -> Result<bool> {
         let dated = self.folder.secret_key().metadata()?.modified()?;
         Ok(self.has_noted(&unused.roster)?
             || (unused.roster.is_empty() && dated == date_of_use())
-            || (unused.permit.is_some() && self.in_memory(&unused.roster).exists()))
+            || self.in_memory(&unused.roster).exists())
     }
 
     /// Drops the note in memory, as a boot would.
@@ -140,12 +169,8 @@ impl Usage {
 
     /// Notes that the key is in use under `roster`, durably.
     pub fn note(&self, roster: &Roster) -> Result<()> {
-        let remember = |roster| {
-            let path = self.in_memory(roster);
-            path.exists() || File::create_new(path).is_ok()
-        };
         let digest = roster.digest().0;
-        if !(remember(&[]) && remember(&digest)) {
+        if !(self.remember(&[]) && self.remember(&digest)) {
             tracing::warn!("cannot note in {MEMORY} that this key is in use");
         }
         if self.has_begun(roster)? {
@@ -159,6 +184,12 @@ impl Usage {
             Ok(()) | Err(ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) => Ok(()),
             Err(_) => Err(error),
         }
+    }
+
+    /// Says whether that worked.
+    fn remember(&self, roster: &[u8]) -> bool {
+        let path = self.in_memory(roster);
+        path.exists() || File::create_new(path).is_ok()
     }
 
     /// An empty file, whose name no other user can guess.
