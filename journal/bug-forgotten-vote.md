@@ -24,11 +24,29 @@ The weakenings are `acknowledge-when-overdue`, `trust-a-late-poll` and `add-to-a
 **Tried.** Shorter bounds, which need no wait for readiness, since a muster comes late enough. At 400 ms four of the simulator's timing tests failed: on slow links updates took up to 25% longer, and one passed 5 s. At 2.5 s that one still did.
 Confirming every update is the bound 0, so the way without clocks would make stalls. A counter outside `data/` was not tried: a machine that is rolled back takes it along.
 
-A model tester found that a change of the roster ended the wait for readiness, which is now carried over, and that `submit` was refused during it. The wait is not on disk, so a second start within it that needs no muster ends it too. That is open, and `tests/open/restores/second_start_ends_wait_after_restore.py` shows it.
-It needs a mark in the log, or the same wait after every start. Neither was tried.
+A model tester found that a change of the roster ended the wait for readiness, which is now carried over, and that `submit` was refused during it.
 
-**What is left.** Each still takes a restored disk and then a liar, and has a `known_issue_` test in `forgotten.rs`.
+## Four corners of the same bug
 
-- A watch at the cut-off node may show the late certificate's view, and then one that does not cover it. A watched view has no poll to date it.
-- A scan that is late twice running returns its first view if the second covers that. The first may be the late certificate's, which another scan's view may not be comparable with. Without this, a site whose views always take 5 s would finish no scan.
-- A whole folder that is restored from before its first start looks like a new one, and is ready 6 s too soon. Otherwise every new fleet would wait as long.
+Model testers showed them. Each takes a restored disk and then a liar.
+
+- A second start that needed no muster ended the wait.
+- A folder from before its first start looked like a new one, and did not wait.
+- A watch showed the late certificate's view, and then one that did not cover it.
+- A scan that was late twice running returned its first view if the second covered that. A view can be covered by a later one and still be no part of the chain.
+
+**Cause.** The rule had an exception wherever it cost something, and each exception trusted what a node cannot know.
+
+**Fix.** Two rules with no exception. Every start waits. And no client gets a view that is not dated: fresh for a poll that was sent at most 5 s before its *certificate* came. Nodes poll about once a second anyway, so
+a watch usually waits for nothing. Going by the certificate, and not by the values, is what lets a thin link finish its scans. For that a scanner now goes on polling every 2.5 s while it waits for a view.
+Polls of the last roster date the first views of the next, since a quorum that answered had not handed over.
+
+**Tests.** In `forgotten.rs`: `every_start_waits_though_it_needs_no_muster`, `it_acknowledges_no_update_after_a_folder_from_before_its_first_start`, `no_watch_shows_it` and `it_answers_no_scan_that_is_late_twice`.
+On real processes, `a_restored_node_is_ready_only_6_s_after_its_last_start`. The model in `late_votes.rs` now has second starts and dated views, and breaks without either rule.
+The weakenings are `ready-at-once`, `date-by-any-poll` and `watch-an-undated-view`. The kernel did not change.
+
+**Cost.** Every node of a fleet of four or more is ready 6 s later after every start, the first included. It serves meanwhile. So a rolling restart takes 6 s more a step, and so does each start in a test.
+A watch and the overview begin up to 1.3 s later after a start, and pause while polls fail.
+
+**Not used.** A mark in the log: a second restore, or an empty disk, takes it along. Sparing a new fleet: a site that starts a moment late sees rounds that an earlier life of its own may have voted in.
+Dating a view by a later one that covers it, which was the fourth corner.

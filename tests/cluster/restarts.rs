@@ -1,7 +1,7 @@
 //! Clusters keep their promises while nodes die and return.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use stillframe_client::Error;
 
@@ -74,6 +74,31 @@ async fn a_node_catches_up_from_an_empty_or_old_disk() {
     cluster.kill(0);
     cluster.update(3, "new").await;
     assert_eq!(cluster.scan(1).await[3], "new");
+}
+
+/// R17. Its disk cannot show whether an earlier start had to muster.
+#[tokio::test]
+async fn a_restored_node_is_ready_only_6_s_after_its_last_start() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.kill(3);
+    let files = ["receipt", "log"].map(|name| cluster.log_file(3).with_file_name(name));
+    let backup = files.map(|file| (fs::read(&file).unwrap(), file));
+    cluster.start(3);
+    cluster.ready_to_listen(3).await;
+    cluster.update(3, "forgotten").await;
+    cluster.update(0, "after the backup").await;
+    cluster.kill(3);
+    backup.into_iter().for_each(|(old, file)| fs::write(file, old).unwrap());
+    cluster.start(3);
+    cluster.ready_to_listen(3).await;
+    cluster.update(3, "restored").await;
+
+    cluster.kill(3);
+    let began = Instant::now();
+    cluster.start(3);
+    cluster.ready(3).await;
+    assert!(began.elapsed() >= Duration::from_secs(6));
+    assert_eq!(cluster.scan(3).await, ["after the backup", "", "", "restored"]);
 }
 
 #[tokio::test]

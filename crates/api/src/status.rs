@@ -29,6 +29,7 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         standing: match status.standing {
             Standing::Blank => Stage::EmptyDisk,
             Standing::CatchingUp | Standing::Mustered => Stage::CatchingUp,
+            Standing::Voting if status.settling => Stage::CatchingUp,
             Standing::Voting => Stage::Voting,
         },
         round: status.round,

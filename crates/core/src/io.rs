@@ -77,7 +77,8 @@ pub enum Output {
     /// The node holds a newer certified view. It covers all earlier ones, but may not be fresh.
     Advanced {
         snapshot: Arc<Snapshot>,
-        /// It also covers all that the node showed before it started, so clients may see it.
+        /// It also covers all that the node showed before it started, and is dated (R17), so clients
+        /// may see it. If that comes to hold only later, the view is given again.
         has_caught_up: bool,
     },
     /// The outputs that follow belong to this roster. If it does not list the node's key, the node
@@ -106,6 +107,8 @@ pub struct ScanStages {
 #[derive(Clone, Debug)]
 pub struct Status {
     pub standing: Standing,
+    /// It votes, but counts among the f for a few seconds more (R17).
+    pub settling: bool,
     /// The round of the newest whole certified view.
     pub round: Round,
     /// That view, which need not be fresh.
@@ -116,7 +119,7 @@ pub struct Status {
     pub lead: NodeId,
     /// How long ago a quorum last answered a poll or made a certificate.
     pub quorum_heard_ago: Option<Duration>,
-    /// Caught up, has lately heard from a quorum, its disk does not hang, and it is not stalled.
+    /// Caught up and settled, has lately heard from a quorum, its disk does not hang, and it is not stalled.
     pub ready: bool,
     /// It would be ready, but updates, scans or newer views have waited for 5 s and none has finished.
     pub stalled: bool,

@@ -30,9 +30,8 @@ pub(crate) struct Restart {
     muster_at: Time,
     /// H6: a later roster may be in force, so the disk is not to be trusted.
     pub is_in_doubt: bool,
-    /// Whether an earlier life can have voted under this roster.
-    may_have_voted: Option<bool>,
     /// R17: until then it counts among the f, since an owner or a scan may still take a forgotten vote for good.
+    /// No start is spared, for no disk can show that it is the newest, or that no life since has mustered.
     pub ready_at: Time,
     /// The owner's half of that rule.
     pub overdue: Overdue,
@@ -45,8 +44,7 @@ impl Restart {
             inquiries: 0,
             inquire_at: now,
             muster_at: now,
-            may_have_voted: None,
-            ready_at: now,
+            ready_at: Time::MAX,
             is_in_doubt: false,
             overdue: Overdue::default(),
         }
@@ -60,12 +58,10 @@ impl Restart {
         neighbours: impl FnOnce(&Base) -> Vec<NodeId>,
     ) -> bool {
         if base.kernel.standing() == Standing::Voting {
-            self.ready_at = self.ready_at.min(base.cx.now + READY_AFTER);
+            let wait = if base.cx.roster.faults() > 0 { READY_AFTER } else { Duration::ZERO };
+            self.ready_at = self.ready_at.min(base.cx.now + wait);
             return false;
         }
-        let is_first_start = base.cx.roster.number() == 0 && base.kernel.voted().round == 0;
-        let may_have_voted =
-            *self.may_have_voted.get_or_insert(!is_first_start && base.kernel.floor().is_none());
         self.inquire(base);
         self.fetch_shards(base, fetcher, neighbours);
         let progress_at =
@@ -78,8 +74,6 @@ impl Restart {
             self.muster_at = base.cx.after(base.pace.step() / 2);
             if base.kernel.muster() {
                 (self.inquiries, self.inquire_at) = (0, self.muster_at);
-                let is_at_risk = may_have_voted && base.cx.roster.faults() > 0;
-                self.ready_at = if is_at_risk { Time::MAX } else { self.ready_at };
             }
         }
         // A quorum's answers may be above every certificate, and only a later round passes those.

@@ -64,6 +64,7 @@ impl Reporter {
                 ("its data is empty or old, so it needs a quorum of other nodes to catch up", true)
             }
             Standing::CatchingUp | Standing::Mustered => ("catching up", false),
+            Standing::Voting if status.settling => ("catching up", false),
             Standing::Voting if status.quorum_heard_ago.is_none() => ("asking for a quorum", false),
             Standing::Voting => ("out of touch with a quorum: see `stillframe status`", true),
         };

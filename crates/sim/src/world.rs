@@ -360,12 +360,16 @@ impl World {
                 self.answer(pid, request, Some((seq, superseded)), &snapshot);
             }
             Output::Scanned { request, snapshot, .. } => self.answer(pid, request, None, &snapshot),
-            Output::Advanced { snapshot, .. } => {
+            Output::Advanced { snapshot, has_caught_up } => {
                 let seqs = fmt::from_fn(|f| {
                     f.debug_list().entries(snapshot.view.0.iter().map(|slot| slot.seq)).finish()
                 });
                 self.note(&[id], "view", format_args!("holds round {} {seqs}", snapshot.round()));
                 self.watch.advanced((pid, self.processes[pid].life), id, &snapshot);
+                if has_caught_up {
+                    self.watch.answered(id, &snapshot);
+                    self.watch.shown.insert(id, snapshot);
+                }
             }
             Output::Roster(roster) => {
                 self.note(&[id], "fault", format_args!("ENTERS {roster:?}"));

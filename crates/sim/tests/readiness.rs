@@ -11,7 +11,7 @@ use stillframe_sim::{Setup, Verdict, World, ms};
 fn fleet(members: usize, seed: u64) -> World {
     let mut world = World::new(Setup { seed, ..Setup::new(members) });
     world.start_all();
-    world.run_for(ms(6000)).unwrap();
+    world.run_for(ms(7000)).unwrap();
     world
 }
 
@@ -44,7 +44,7 @@ fn assert_the_dead_never_count(leave: fn(&mut World), come_back: fn(&mut World))
         dead.clone().for_each(|pid| world.crash_keeping(pid, 0));
         world.run_for(ms(6000)).unwrap();
         come_back(&mut world);
-        let seen = watch(&mut world, 0, ms(6000));
+        let seen = watch(&mut world, 0, ms(8000));
         for status in &seen {
             assert!(
                 dead.clone().all(|pid| status.unheard.contains(&(pid as u16))),

@@ -84,6 +84,7 @@ impl Served {
 pub fn healthy() -> Status {
     Status {
         standing: Standing::Voting,
+        settling: false,
         round: 7,
         snapshot: Snapshot::genesis(&roster(1)).into(),
         salvage: Default::default(),

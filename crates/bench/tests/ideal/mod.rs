@@ -83,6 +83,7 @@ async fn run(listeners: Vec<TcpListener>, flaw: Flaw) {
 fn healthy(round: u64) -> Status {
     Status {
         standing: Standing::Voting,
+        settling: false,
         round,
         snapshot: Snapshot::genesis(&Roster::stand_in(1, 1).0).into(),
         salvage: Default::default(),

@@ -68,6 +68,8 @@ impl Node {
         let proofs = self.base.peers.equivocations.values().copied().map(Proof::Equivocation);
         Evidence::recall(&mut next.base, proofs);
         next.board.notices().trips = self.base.pace.trips;
+        // A quorum that answered under this roster shows that the next had no certificate yet (H2).
+        next.board.notices().dates = self.board.notices().dates.clone();
         self.board.successor.get_or_init(|| next.board.clone());
         next
     }

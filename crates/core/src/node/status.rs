@@ -24,6 +24,7 @@ impl Node {
         let (now, board) = (self.base.cx.now, self.board.clone());
         let mut notices = board.notices();
         self.restart.overdue.advance(&mut self.base, &mut notices);
+        self.showing.advance(&mut self.base, &self.views, &mut notices);
         (self.base.pace.trips, notices.abstains) = (notices.trips, !self.can_vote(now));
         for id in notices.abstaining.iter() {
             if self.views.best(&self.base).votes.signers.contains(id) {
@@ -133,12 +134,9 @@ impl Node {
     pub(crate) fn status(&self, now: Time) -> Status {
         let (cx, peers, notices) = (&self.base.cx, &self.base.peers, self.board.notices());
         let quorum_heard_ago = self.quorum_heard_at(&notices, now).map(|at| now.saturating_sub(at));
-        let standing = match self.base.kernel.saved_standing() {
-            Standing::Voting if now < self.restart.ready_at => Standing::Mustered,
-            standing => standing,
-        };
-        let is_able =
-            standing == Standing::Voting && self.can_vote(now) && self.is_in_touch(&notices, now);
+        let standing = self.base.kernel.saved_standing();
+        let settling = standing == Standing::Voting && now < self.restart.ready_at;
+        let is_able = !settling && self.can_vote(now) && self.is_in_touch(&notices, now);
         let abstains = |id: &NodeId| match *id == cx.me {
             true => !self.can_vote(now),
             false => self.is_heard(&notices, *id, now) && self.abstains(&notices, *id),
@@ -150,6 +148,7 @@ impl Node {
         let layout = (&*cx.roster, &*cx.grid, &cx.tuning);
         Status {
             standing,
+            settling,
             round: self.base.kernel.snapshot().round(),
             snapshot: self.base.kernel.snapshot().clone(),
             salvage: self.base.kernel.salvage(),

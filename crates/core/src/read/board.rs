@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stillframe_kernel::Witness;
 
+use super::dates::Dates;
 use super::{RoundTrips, gap};
 use crate::census::Census;
 use crate::context::Context;
@@ -49,6 +50,10 @@ pub(crate) struct Notices {
     /// R17. From the node: the entry that it needs a scan for. In reply: that entry, and the scan's view.
     pub unconfirmed: Option<Seq>,
     pub confirmed: Option<(Seq, Arc<Snapshot>)>,
+    /// R17. The node notes its certificates there, and the read path its polls.
+    pub dates: Dates,
+    /// From the node: it keeps its snapshot from clients until a poll dates it.
+    pub awaits_date: bool,
     /// Whether any scan waits, and how many polls have been served.
     pub scans: (bool, u64),
 }

@@ -9,6 +9,7 @@
 mod board;
 mod choice;
 mod confirm;
+mod dates;
 mod hub;
 mod intake;
 mod pings;

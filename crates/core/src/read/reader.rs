@@ -87,7 +87,6 @@ impl Reader {
 
     pub fn handle_cancel(&mut self, request: RequestId) {
         self.scanner().handle_cancel(request);
-        self.confirmations.handle_cancel(request);
     }
 
     fn dispatch(&mut self, from: NodeId, read: Read) {

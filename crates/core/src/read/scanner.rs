@@ -6,6 +6,7 @@ use std::time::Duration;
 use stillframe_kernel::Freshness;
 
 use super::choice::Choice;
+use super::dates::POLL_HOLDS_FOR;
 use super::hub::POLLS_PER_SECOND_MAX;
 use super::poll::Poll;
 use super::rota::Rota;
@@ -141,7 +142,12 @@ impl Scanner {
         let mut notices = board.notices();
         notices.note_report(cx, (from, poll.sent_at), &heard, &ids(&report.abstaining));
         notices.census.note_report(cx, from, &report);
-        if poll.quorum_at.is_none() && self.freshness.fresh_from(*nonce).is_some() {
+        let fresh_from = self.freshness.fresh_from(*nonce);
+        if let Some(height) = fresh_from {
+            notices.dates.note_poll(poll.sent_at, height);
+            cx.outputs.extend(notices.awaits_date.then_some(Output::Wake));
+        }
+        if poll.quorum_at.is_none() && fresh_from.is_some() {
             poll.quorum_at = Some(cx.now);
             if !poll.request.idle {
                 self.took.add(cx.now.saturating_sub(poll.sent_at));
@@ -256,7 +262,9 @@ impl Scanner {
     fn begin_poll(&mut self, cx: &mut Context, board: &Board, rota: &Rota, trips: RoundTrips) {
         let idle = !self.freshness.needs_poll();
         let awaited = self.polls.iter().filter(|poll| self.is_awaited(poll)).count();
-        if (idle && self.freshness.has_scans()) || awaited >= cx.cap(UNSERVED_MAX, 2) {
+        let is_needless =
+            (idle && self.freshness.has_scans()) || awaited >= cx.cap(UNSERVED_MAX, 2);
+        if is_needless && !self.needs_date(cx) {
             return;
         }
         let crowded =
@@ -303,6 +311,13 @@ impl Scanner {
         if !idle {
             self.pacing.spend(cx.now, pace);
         }
+    }
+
+    /// R17: while scans wait for a view that is slow to come, new polls date its certificate.
+    fn needs_date(&self, cx: &mut Context) -> bool {
+        let answered = self.polls.back().filter(|poll| poll.quorum_at.is_some());
+        self.polls.len() < KEPT_MAX
+            && answered.is_some_and(|poll| cx.is_due(poll.sent_at + POLL_HOLDS_FOR / 2))
     }
 
     /// Sends a poll to `count` hubs of each of `blocks`.

@@ -11,7 +11,7 @@ use crate::{Output, Time};
 /// An entry that is certified sooner has no vote from a member that has since been restored and become ready.
 /// It is the clients' default timeout, so the scan makes no update miss that.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
-/// A member that has mustered is ready this long after R11 ends. The difference allows for the rates of clocks.
+/// A member is ready this long after R11 ends. The difference allows for the rates of clocks.
 pub(super) const READY_AFTER: Duration = Duration::from_secs(6);
 
 #[derive(Default)]

@@ -41,6 +41,8 @@ pub struct Watch {
     pub dishonest: Members,
     /// A ballot with a vote that a restored disk forgot. A node may hold its view, but no client may get it (R17).
     pub forgotten: Option<Ballot>,
+    /// The last view that each member gave to its clients' watches.
+    pub shown: BTreeMap<NodeId, Arc<Snapshot>>,
     pub(crate) now: Time,
     /// That of the node whose output is being checked.
     pub(crate) roster: Arc<Roster>,
@@ -68,6 +70,7 @@ impl Watch {
         Self {
             dishonest: Members::default(),
             forgotten: None,
+            shown: BTreeMap::new(),
             now: Time::ZERO,
             roster,
             enabled,

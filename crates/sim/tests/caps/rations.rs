@@ -173,7 +173,7 @@ fn a_fleet_that_has_just_started_never_seems_to_have_lost_its_quorum() {
     for members in [4, 7, 40] {
         let mut world = World::new(Setup::new(members));
         world.start_all();
-        for _ in 0..400 {
+        for _ in 0..1600 {
             world.run_for(ms(5)).unwrap();
             for status in (0..members).flat_map(|pid| world.status(pid)).filter(|it| it.ready) {
                 let (unheard, not_voting) = (&status.unheard, &status.not_voting);

@@ -33,7 +33,7 @@ fn certify_late(
     script.swap_disk(x, backup);
     script.start(x);
     [b, z].into_iter().for_each(|pid| script.restart(pid));
-    script.until("X has caught up", |world| is(world, x, Standing::Voting));
+    script.until("X is ready", |world| world.status(x).unwrap().ready);
     let other = script.update(x);
     assert_eq!(script.answer(other).view.seq(y as NodeId), 0);
     assert!(script.faulty().is_empty());
@@ -70,6 +70,24 @@ fn it_answers_no_scan_that_has_waited() {
     script.finish(&[x, y, z]);
 }
 
+/// A life that mustered may have come between any two starts, whatever the disk says.
+#[test]
+fn every_start_waits_though_it_needs_no_muster() {
+    let (mut script, [_, x, ..]) = cluster();
+    let waits = |script: &mut Script| {
+        script.until("X votes", |world| is(world, x, Standing::Voting));
+        let start = script.now();
+        script.until("X is ready", |world| world.status(x).unwrap().ready);
+        assert!(script.now() > start + ms(5500));
+    };
+    waits(&mut script);
+    script.restart(x);
+    waits(&mut script);
+    script.swap_disk(x, Image::default());
+    script.start(x);
+    waits(&mut script);
+}
+
 #[test]
 fn a_change_of_the_roster_does_not_end_the_wait_after_a_muster() {
     let (mut script, [b, x, y, _]) = cluster();
@@ -102,31 +120,70 @@ fn updates_and_scans_end_though_every_view_is_late() {
             script.wait(ms(span));
         }
         let answered = requests.iter().flat_map(|it| script.clients.answer(*it)).count();
-        assert!(turn >= 2 || answered == 0, "both wait for a second poll");
+        assert!(turn >= 1 || answered == 0, "both wait for a late view");
         assert!(turn < 4 || answered == 2);
         script.unblock();
     }
     script.finish(&[b, x, y, z]);
 }
 
-// Open bugs, which `journal/bug-forgotten-vote.md` explains.
-
-/// A watch shows each snapshot that its node holds.
+/// Y's views come 8 s late, and Z makes rounds all the while, so none is fresh for a poll that follows it.
 #[test]
-#[should_panic(expected = "a watch goes back")]
-fn known_issue_a_watch_shows_the_view_of_a_forgotten_vote() {
-    let (mut script, pids @ [_, _, y, _]) = cluster();
-    let (update, _) = certify_late(&mut script, pids, None, false);
-    let shown = script.status(y).unwrap().snapshot;
-    script.cancel(update);
-    script.unblock();
-    script.until("Y catches up", |world| world.status(y).unwrap().round > shown.round());
-    assert!(script.status(y).unwrap().snapshot.view.covers(&shown.view), "a watch goes back");
+fn scans_and_watches_go_on_where_only_certificates_and_polls_are_on_time() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let mut scans = Vec::new();
+    for turn in 0..6 {
+        script.block(Verdict::Hold, move |_, to, message| {
+            to == y && !matches!(message, Message::Read(_) | Message::Certificate(_))
+        });
+        let before = script.round();
+        for step in 0..32 {
+            script.update(z);
+            script.wait(ms(250));
+            scans.extend((turn < 2 && step < 20).then(|| script.scan(y)));
+        }
+        assert!(script.status(y).unwrap().round <= before + 1);
+        script.unblock();
+        script.until("Y has a later view", |it| it.status(y).unwrap().round > before + 1);
+        script.wait(ms(1));
+        assert!(script.watch.shown[&(y as NodeId)].round() > before + 1);
+    }
+    assert!(scans.iter().all(|it| script.clients.answer(*it).is_some()));
+    script.finish(&[b, x, y, z]);
 }
 
 #[test]
-#[should_panic(expected = "are both certified")]
-fn known_issue_a_scan_that_is_late_twice_returns_the_view_of_a_forgotten_vote() {
+fn no_watch_shows_it() {
+    let (mut script, pids @ [_, x, y, z]) = cluster();
+    script.until("Y shows a view", |it| it.watch.shown.contains_key(&(y as NodeId)));
+    let (update, _) = certify_late(&mut script, pids, None, false);
+    let held = script.status(y).unwrap().snapshot;
+    assert!(script.watch.shown[&(y as NodeId)].round() < held.round());
+    script.cancel(update);
+    script.unblock();
+    script.until("Y shows what X saved", |it| {
+        it.watch.shown[&(y as NodeId)].view.seq(x as NodeId) > 0
+    });
+    script.finish(&[x, y, z]);
+}
+
+#[test]
+fn a_watch_has_a_view_that_came_while_polls_failed_once_they_work() {
+    let (mut script, [_, _, y, z]) = cluster();
+    script.until("Y shows a view", |it| it.watch.shown.contains_key(&(y as NodeId)));
+    script.block(Verdict::Drop, move |_, to, it| to == y && matches!(it, Message::Read(_)));
+    script.wait(ms(6000));
+    let update = script.update(z);
+    let saved = script.answer(update).view;
+    script.until("Y holds it", |it| it.status(y).unwrap().snapshot.view.covers(&saved));
+    assert!(!script.watch.shown[&(y as NodeId)].view.covers(&saved));
+    script.unblock();
+    script.wait(ms(2000));
+    assert!(script.watch.shown[&(y as NodeId)].view.covers(&saved));
+}
+
+#[test]
+fn it_answers_no_scan_that_is_late_twice() {
     let (mut script, pids @ [b, x, y, z]) = cluster();
     // The entry of a later round can be cut for longer.
     script.urge(b, 40);
@@ -143,8 +200,7 @@ fn known_issue_a_scan_that_is_late_twice_returns_the_view_of_a_forgotten_vote() 
 }
 
 #[test]
-#[should_panic(expected = "are both certified")]
-fn known_issue_a_folder_from_before_its_first_start_is_ready_too_soon() {
+fn it_acknowledges_no_update_after_a_folder_from_before_its_first_start() {
     let (mut script, pids @ [_, x, _, z]) = cluster();
     // The stored certificates must not show that X has voted.
     script.block(Verdict::Drop, move |from, _, _| from == x);
