@@ -12,4 +12,9 @@
 
 **Cost.** A field in the hello. Each 128 KiB takes a visit, about a second.
 
-**Not used.** Many frames in one visit: it must end in 10 s, which a thin link would never meet.
+A model tester then found that it never crossed a link of 0.5 Mbit/s. Each member sent the same part by several connections at once, which shared the link,
+so each was cut off after 10 s and began again. Now a part has 32 KiB, a member sends it by one connection at a time, and a visit goes on while bytes arrive.
+The tester's 360 KB cross that link, and the site serves, in a run that takes 23 s in all. The tests are `a_member_sends_a_latecomer_its_changes_by_one_connection_at_a_time` and `a_visit_is_cut_off_only_once_nothing_arrives`.
+A long history now takes four times the visits, and the link still carries each part once for every member that dials.
+
+**Not used.** Letting the site ask only one visitor at a time: it cannot tell a member from a stranger, who could keep that turn.

@@ -4,8 +4,8 @@ use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
 use stillframe_core::roster::SignedChange;
 
-/// A visit must end in time on a thin link too. Any one change is smaller.
-const PART_BYTES_MAX: usize = 128 << 10;
+/// Every member may be sending the same part over one thin link. A larger change goes alone.
+const PART_BYTES_MAX: usize = 32 << 10;
 
 /// The next changes of `roster` for a node that is under roster `number`, and holds those up to `ahead`.
 pub fn part(roster: &Roster, number: u32, ahead: Option<Digest>) -> &[SignedChange] {

@@ -21,6 +21,7 @@ use super::link::LinkId;
 use super::resolver::Resolver;
 use super::roster::Directory;
 use super::send::QUEUE_FRAMES_MAX;
+use super::stream::Stream;
 use super::{Fault, Sink, Transport, hello};
 use crate::daemon::listen;
 use crate::metrics::PeerMetrics;
@@ -295,6 +296,66 @@ fn only_a_key_that_was_once_listed_is_shown_a_later_roster() {
         let is_shown = ends[2].heard.notes.iter().any(|it| matches!(it, Note::Shown(..)));
         assert_eq!(is_shown, !is_stranger);
         assert!(ends.iter().all(|end| end.heard.frames.is_empty()));
+    }
+}
+
+/// Member 0 has a new key, under a roster that member 1 has missed.
+fn member_and_latecomer() -> Vec<End> {
+    let (mut ends, operator) = (ends(3), keys(50));
+    let listing = ends[0].config.roster.listing().clone();
+    let first = Arc::new(Roster::new(listing, Some(operator.public().signing)).unwrap());
+    let new = Member { keys: keys(60).public(), ..first.listing().members[0].clone() };
+    let change = first.propose(vec![Edit::Replace(0, new)]).sign(&operator);
+    let next = Arc::new(first.follow(&[change]).unwrap());
+    ends[0].config.keys = keys(60);
+    for (End { transport, config, .. }, roster) in ends.iter_mut().zip([&next, &first]) {
+        transport.set_directory(Directory::new(roster, config).unwrap());
+    }
+    ends[0].transport.tidings.in_force = Some((next.clone(), Certificate::genesis(&next)));
+    ends
+}
+
+#[test]
+fn a_member_sends_a_latecomer_its_changes_by_one_connection_at_a_time() {
+    let mut ends = member_and_latecomer();
+    // A visit stays open at the end that was dialled until the other says its word.
+    let tls = &ends[1].transport.directory.tls;
+    let dial = |_| {
+        let socket = TcpStream::connect(ends[0].config.peer_listen).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let socket = mio::net::TcpStream::from_std(socket);
+        let mut stream = Stream::new(socket, tls.dial().unwrap(), Instant::now()).unwrap();
+        stream.greet(&ends[1].transport.greeter.greeting(None, Control)).unwrap();
+        stream
+    };
+    let mut streams = [(); 3].map(dial);
+    let visits = |end: &End| {
+        let visits = end.transport.connections.iter().filter_map(|(_, it)| it.visit.as_ref());
+        Vec::from_iter(visits.map(|visit| visit.bears_changes))
+    };
+    ends[0].transport.upkeep_at += Duration::from_secs(3600);
+    run_until(&mut ends[..1], |ends| {
+        streams.iter_mut().for_each(|it| _ = it.session.complete_io(&mut it.socket));
+        visits(&ends[0]).len() == 3
+    });
+    assert_eq!(visits(&ends[0]).into_iter().filter(|it| *it).count(), 1);
+}
+
+#[test]
+fn a_visit_is_cut_off_only_once_nothing_arrives() {
+    let mut ends = member_and_latecomer();
+    ends[0].transport.call_back(1, Control);
+    let visit = |end: &End| {
+        end.transport.connections.iter().find_map(|(key, it)| it.visit.as_ref().map(|_| key))
+    };
+    run_until(&mut ends, |ends| visit(&ends[1]).is_some());
+    let (key, transport) = (visit(&ends[1]).unwrap(), &mut ends[1].transport);
+    let began = transport.connections[key].began;
+    transport.connections[key].heard = Some(began + Duration::from_secs(55));
+    for (seconds, is_kept) in [(60, true), (70, false)] {
+        (transport.now, transport.upkeep_at) = (began + Duration::from_secs(seconds), began);
+        transport.keep_up();
+        assert_eq!(transport.connections.contains(key), is_kept);
     }
 }
 

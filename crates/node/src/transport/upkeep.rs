@@ -40,7 +40,9 @@ impl Connection {
         }
         let first_try = first_try.filter(|_| matches!(self.stage, Stage::Handshake));
         let most = first_try.unwrap_or(OPENING_TIME_MAX);
-        (now - self.began > most).then(|| timed_out("the handshake timed out"))
+        // A visit that is cut off must begin its part again, so it may go on while that arrives.
+        let since = self.heard.filter(|_| self.stage == Stage::Visit).unwrap_or(self.began);
+        (now - since > most).then(|| timed_out("the handshake timed out"))
     }
 }
 

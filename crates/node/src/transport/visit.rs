@@ -34,6 +34,8 @@ pub struct Visit {
     pub cause: String,
     visitor: SigningKey,
     is_listed: bool,
+    /// Whether this end's word has changes.
+    pub bears_changes: bool,
     /// This end's, until it is said.
     word: Option<Word>,
 }
@@ -46,11 +48,14 @@ impl Transport {
         visitor: &SigningKey,
         hello: &Hello,
     ) -> Result<(), Fault> {
+        // Both lanes are dialled, from both ends, and would all carry the same.
+        let mut visits = self.connections.iter().filter_map(|(_, other)| other.visit.as_ref());
+        let is_served = visits.any(|it| it.bears_changes && it.visitor == *visitor);
         let (directory, connection) = (&self.directory, &mut self.connections[key]);
         let is_listed = matches!(connection.stage, Stage::Proven(_));
         let word = if directory.lineage.agrees_with(&hello.lineage) {
             let theirs = hello.lineage.number;
-            let owed = self.tidings.in_force.as_ref();
+            let owed = self.tidings.in_force.as_ref().filter(|_| !is_served);
             let owed = owed.filter(|(it, _)| it.number() > theirs && it.has_ever_listed(visitor));
             owed.map(|(roster, proof)| match history::part(roster, theirs, hello.ahead) {
                 part @ [.., last] if last.change.number < roster.number() => {
@@ -66,6 +71,7 @@ impl Transport {
             (true, None) => DISOWNED.into(),
             (true, Some(_)) => lineage::difference(&directory.roster, &[]),
         };
+        let bears_changes = matches!(word, Some(Word::Part(_) | Word::Proof(..)));
         let mut word = Some(word.unwrap_or(Word::Nothing));
         if let Some(id) = connection.dialled_for {
             let link = &mut self.links[id];
@@ -73,7 +79,8 @@ impl Transport {
             connection.stream.greet(&encode(&(MARK, word.take())))?;
         }
         connection.stage = Stage::Visit;
-        connection.visit = Some(Box::new(Visit { cause, visitor: *visitor, is_listed, word }));
+        connection.visit =
+            Some(Box::new(Visit { cause, visitor: *visitor, is_listed, bears_changes, word }));
         Ok(())
     }
 
