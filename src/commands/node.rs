@@ -28,7 +28,7 @@ pub struct Args {
     set: Vec<String>,
     #[command(flatten)]
     log: logging::Options,
-    /// Only check that node.toml can be read, and exit
+    /// Only check node.toml, with the tokens and certificate that it names, and exit
     #[arg(long)]
     check_settings: bool,
     /// Die with this parent process, however it ends
@@ -53,7 +53,7 @@ pub fn run(args: &Args) -> ExitCode {
 
 fn serve(args: &Args) -> Result<()> {
     if args.check_settings {
-        return Folder(args.dir.clone()).read_settings(&args.set).map(drop);
+        return stillframe_node::check_api(&Folder(args.dir.clone()).read_settings(&args.set)?.api);
     }
     if let Some(parent) = args.parent {
         set_parent_process_death_signal(Some(Signal::KILL))?;

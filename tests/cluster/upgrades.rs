@@ -109,7 +109,13 @@ fn a_site_does_not_pass_for_ready_with_bad_settings_or_a_dead_timer() {
     let said = cluster.upgrade(0, &["arm", "99"]).unwrap_err();
     assert!(said.contains("has passed") && !said.contains("stays armed"), "{said}");
 
-    fs::write(folder.join("node.toml"), "[api]\nlisen = 1\n").unwrap();
-    assert_says(cluster.upgrade(0, &["stage", PROGRAM]).unwrap_err(), "lisen");
-    assert!(!folder.join("program.next").exists());
+    for (setting, cause) in [
+        ("lisen = 1", "lisen"),
+        ("listen = '0.0.0.0:7400'", "0.0.0.0:7400"),
+        ("token_file = 'lost.token'", "lost.token"),
+    ] {
+        fs::write(folder.join("node.toml"), format!("[api]\n{setting}\n")).unwrap();
+        assert_says(cluster.upgrade(0, &["stage", PROGRAM]).unwrap_err(), cause);
+        assert!(!folder.join("program.next").exists());
+    }
 }

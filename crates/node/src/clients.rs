@@ -19,6 +19,11 @@ pub fn protection(api: ApiSettings) -> stillframe_api::Settings {
     }
 }
 
+/// Finds what would keep a node from serving clients, and opens no port.
+pub fn check_api(api: &ApiSettings) -> Result<()> {
+    Ok(protection(api.clone()).check(api.listen)?)
+}
+
 /// The signals that have come since this was made, which would otherwise end the process.
 pub struct Signals {
     runtime: Runtime,

@@ -64,7 +64,7 @@ fn serve<P: Machine>(
     let span = tracing::error_span!("node", slot = config.me).entered();
     let signals = clients::Signals::catch()?;
     let protection = clients::protection(config.api.clone());
-    protection.check(config.api.listen)?;
+    clients::check_api(&config.api)?;
     let folder = Locked::take(&config.folder.data())?;
     let volatile = volatile::check(&config.folder.data(), &config.roster)?;
     let peer_listener = listen(config.peer_listen, "peers").or_else(|error| {

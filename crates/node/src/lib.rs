@@ -28,6 +28,6 @@ mod transport;
 mod usage;
 mod volatile;
 
-pub use clients::interruption;
+pub use clients::{check_api, interruption};
 pub use daemon::{run, run_with};
 pub use transport::Twin;
