@@ -21,6 +21,6 @@ that start together could take itself for the younger.
 At first only the folder counted. A node on a wiped disk then waited too, and in the benchmark's check so many of its updates
 overlapped that Porcupine ran out of time.
 
-Comparing only ages let [the earlier of two stop](bug-earlier-twin-stops.md).
+Comparing only ages let [the earlier of two stop](bug-earlier-twin-stops.md), and 3 s was too short for [an original that is far away](bug-copy-outruns-far-original.md).
 
-**Left.** If the exchange takes over 3 s, or no peer reaches both, the copy may sign, and then both may stop.
+**Left.** If the exchange takes longer than the wait, or no peer reaches both, the copy may sign, and then both may stop.

@@ -55,6 +55,18 @@ async fn a_copy_that_writes_nothing_gives_way_to_the_original() {
 }
 
 #[tokio::test]
+async fn a_copy_that_starts_just_after_the_original_gives_way() {
+    let mut cluster = Cluster::init(4);
+    let mut command = copy(&cluster);
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.ready_to_listen(3).await;
+    let mut copy = Process::spawn(&mut command);
+    assert_eq!(copy.exit().await.code(), Some(4));
+    assert!(copy.log().contains(CAUSE));
+    cluster.update(3, "original").await;
+}
+
+#[tokio::test]
 async fn a_copy_gives_way_although_peers_meet_the_two_by_different_transports() {
     const NO_UDP: &str = "--set=peers.datagrams=false";
     for copy_has_udp in [false, true] {

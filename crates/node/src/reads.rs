@@ -180,8 +180,14 @@ impl Host for Sorter {
         self.greeter.accepts(greeting)
     }
 
-    fn handle_meeting(&mut self, peer: NodeId, key: SigningKey, greeting: &[u8]) -> bool {
-        let Some(meeting) = self.greeter.meet(peer, greeting) else { return false };
+    fn handle_meeting(
+        &mut self,
+        peer: NodeId,
+        key: SigningKey,
+        greeting: &[u8],
+        round_trip: Time,
+    ) -> bool {
+        let Some(meeting) = self.greeter.meet(peer, greeting, round_trip) else { return false };
         self.to_driver.give(peer, ForDriver::Meeting(key, meeting), 0);
         meeting.ends_sessions
     }

@@ -66,7 +66,7 @@ impl Local {
             let reply = [&index, &message[..]].concat();
             let session =
                 Session::new(state, self.noise.me, Index::from_le_bytes(index), header.index);
-            peer.offers[class] = Some(Offer { session, greeting, reply });
+            peer.offers[class] = Some(Offer { session, greeting, reply, made_at: now });
         }
         let key = peer.pair_key(&self.noise);
         let offer = peer.offers.iter().flatten().find(|offer| is_its(&offer.session))?;
@@ -98,7 +98,9 @@ impl Local {
         }
         let their_index = Index::from_le_bytes(*their_index);
         let session = Session::new(attempt.state, self.noise.me, attempt.index, their_index);
-        self.meet(now, (header.from, peer), (session, source), &greeting, host);
+        // A reply has the number of its hello, which is the time.
+        let round_trip = (self.began + now).saturating_sub(Time::from_micros(header.number));
+        self.meet(now, (header.from, peer), (session, source), (&greeting, round_trip), host);
         peer.path.signal(true, &mut self.batch);
         Some(())
     }
@@ -108,11 +110,11 @@ impl Local {
         now: Time,
         (id, peer): (NodeId, &mut Peer),
         (session, source): (Session, Ends),
-        greeting: &[u8],
+        (greeting, round_trip): (&[u8], Time),
         host: &mut impl Host,
     ) {
         // The last process is dead, or else a twin, which will shake hands again and be found out.
-        if host.handle_meeting(id, peer.keys.signing, greeting) {
+        if host.handle_meeting(id, peer.keys.signing, greeting, round_trip) {
             peer.sessions.clear();
         }
         peer.adopt(now, session, source);

@@ -54,7 +54,13 @@ pub trait Host {
     fn accepts(&mut self, greeting: &[u8]) -> bool;
     /// `peer` has stood by `greeting` since this process began. Returns whether it is another
     /// process than the last that spoke for that member.
-    fn handle_meeting(&mut self, peer: NodeId, key: SigningKey, greeting: &[u8]) -> bool;
+    fn handle_meeting(
+        &mut self,
+        peer: NodeId,
+        key: SigningKey,
+        greeting: &[u8],
+        round_trip: Time,
+    ) -> bool;
     fn handle_message(&mut self, from: NodeId, key: SigningKey, message: &[u8]);
     /// `peer` has begun to see this node at an address that is not the roster's.
     fn handle_translation(&mut self, _peer: NodeId) {}

@@ -36,6 +36,7 @@ pub struct Offer {
     pub session: Session,
     pub greeting: Vec<u8>,
     pub reply: Vec<u8>,
+    pub made_at: Time,
 }
 
 /// Calls to the peer, by hellos or empty datagrams, that it has yet to answer.

@@ -57,7 +57,8 @@ impl Local {
 
         let is_its = |offer: &mut Offer| offer.session.index == index;
         if let Some(offer) = peer.offers.iter_mut().find_map(|offer| offer.take_if(is_its)) {
-            self.meet(now, (from, peer), (offer.session, source), &offer.greeting, host);
+            let said = (&offer.greeting[..], now.saturating_sub(offer.made_at));
+            self.meet(now, (from, peer), (offer.session, source), said, host);
         } else if skipped.is_some() && peer.ends() != Some(source) {
             peer.set_route(peer.sessions.iter().find(|it| it.index == index)?, source);
         }

@@ -237,7 +237,10 @@ impl Transport {
     }
 
     fn open(&mut self, key: usize, peer: NodeId, lane: Lane, cards: [Card; 2]) {
-        let is_new_process = self.greeter.0.lock().twins.handle_cards(peer, cards);
+        // The end that dialled has waited for TCP, for TLS and for the hello.
+        let Connection { began, dialled_for, .. } = self.connections[key];
+        let round_trip = (self.now - began) / if dialled_for.is_some() { 3 } else { 1 };
+        let is_new_process = self.greeter.0.lock().twins.handle_cards(peer, cards, round_trip);
         self.note_met(peer, is_new_process);
         let connection = &mut self.connections[key];
         let id = connection.dialled_for.unwrap_or(LinkId { peer, lane });

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use stillframe_config::Config;
@@ -84,11 +84,11 @@ impl Greeter {
             .is_ok_and(|hello| hello.cards.is_some() && own.lineage.agrees_with(&hello.lineage))
     }
 
-    pub fn meet(&self, peer: NodeId, greeting: &[u8]) -> Option<Meeting> {
+    pub fn meet(&self, peer: NodeId, greeting: &[u8], round_trip: Duration) -> Option<Meeting> {
         let mut own = self.0.lock();
         let Hello { cards, progress, .. } = hello::check(&own.cluster, greeting).ok()?;
         let ends_sessions = own.twins.begin_session(peer, &cards?[0]);
-        let is_new_process = own.twins.handle_cards(peer, cards?);
+        let is_new_process = own.twins.handle_cards(peer, cards?, round_trip);
         Some(Meeting { progress, is_new_process, ends_sessions })
     }
 }

@@ -19,6 +19,10 @@ use stillframe_core::crypto::{SecretKeys, encode};
 
 /// After a process first meets a peer, a twin that runs has this long to be found out.
 const PROBATION: Duration = Duration::from_secs(3);
+/// If that twin is far from the peers, it has time to poll them and to shake hands again instead.
+const POLLS_WITHIN: Duration = Duration::from_secs(2);
+const ROUND_TRIPS: u32 = 4;
+const PROBATION_MAX: Duration = Duration::from_secs(10);
 
 /// Twins that run together first see each other within this time.
 const SIGHTINGS_APART_MAX: Duration = Duration::from_secs(60);
@@ -44,6 +48,8 @@ pub struct Card {
     face: Face,
     /// A keyed hash of the face.
     tag: [u8; blake3::OUT_LEN],
+    /// Between its maker and the peer that hands it back, as that says.
+    round_trip_ms: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Default)]
@@ -93,6 +99,9 @@ pub struct Twins {
     returned: HashMap<NodeId, Life>,
     /// Whether one of them began in another place, and so may still run.
     has_rival: bool,
+    /// Each peer's round trip to such a one, or zero.
+    round_trips_ms: HashMap<NodeId, u16>,
+    probation: Duration,
     has_elder: bool,
     /// The card that each peer showed last.
     held: HashMap<NodeId, Card>,
@@ -116,6 +125,8 @@ impl Twins {
             ages: HashMap::new(),
             returned: HashMap::new(),
             has_rival: false,
+            round_trips_ms: HashMap::new(),
+            probation: PROBATION,
             has_elder: false,
             held: HashMap::new(),
             in_session: HashMap::new(),
@@ -136,29 +147,47 @@ impl Twins {
         let (other, age) =
             self.returned.get(&peer).map(|life| (*life, self.ages[life])).unwrap_or_default();
         let face = self.face(other, age);
-        let own = Card { face, tag: self.tag(&face).into() };
+        let own = Card { face, tag: self.tag(&face).into(), round_trip_ms: 0 };
         [own, self.held.get(&peer).copied().unwrap_or_default()]
     }
 
     /// Takes what `peer` made with [`Twins::cards_for`]. Returns whether it is another process than
     /// the last that spoke for that member.
-    pub fn handle_cards(&mut self, peer: NodeId, [theirs, returned]: [Card; 2]) -> bool {
+    pub fn handle_cards(
+        &mut self,
+        peer: NodeId,
+        [theirs, returned]: [Card; 2],
+        round_trip: Duration,
+    ) -> bool {
         self.first_met_at.get_or_insert_with(Instant::now);
-        let Card { face, tag } = returned;
+        self.round_trips_ms.entry(peer).or_default();
+        let Card { face, tag, round_trip_ms } = returned;
         if self.tag(&face) == tag && face.life != self.life {
             let age = self.began.elapsed().as_micros() as u64;
             let age = *self.ages.entry(face.life).or_insert(age);
             self.returned.insert(peer, face.life);
-            self.has_rival |= face.place[0] != self.place[0] && face.place[1] != self.place[1];
+            if face.place[0] != self.place[0] && face.place[1] != self.place[1] {
+                self.has_rival = true;
+                self.round_trips_ms.insert(peer, round_trip_ms);
+            }
             self.has_elder |=
                 face.other == self.life && face.began_before(&self.face(face.life, age));
+        }
+        if self.has_rival {
+            self.probation = probation(self.round_trips_ms.values().copied().collect());
         }
         let life = theirs.face.life;
         match self.in_session.get(&peer).is_some_and(|last| *last != life) {
             true => self.replaced.insert(peer),
             false => self.replaced.remove(&peer),
         };
-        self.held.insert(peer, theirs).is_some_and(|last| last.face.life != life)
+        // A greeting that changes costs a handshake by UDP another try, so the first measure stays.
+        let measured = self.held.get(&peer).filter(|last| last.face.life == life);
+        let round_trip_ms = measured
+            .map_or(round_trip.as_millis().try_into().unwrap_or(u16::MAX), |it| it.round_trip_ms);
+        self.held
+            .insert(peer, Card { round_trip_ms, ..theirs })
+            .is_some_and(|last| last.face.life != life)
     }
 
     /// Notes that `card` opens a session by UDP, and says whether the peer's earlier ones are another
@@ -174,12 +203,19 @@ impl Twins {
 
     /// Whether this process may yet have to give way. If it signed, its twin would stop too (R2).
     pub fn is_on_probation(&self, now: Instant) -> bool {
-        self.has_rival && self.first_met_at.is_some_and(|at| now < at + PROBATION)
+        self.has_rival && self.first_met_at.is_some_and(|at| now < at + self.probation)
     }
 
     pub fn check(&self) -> Result<(), Twin> {
         if self.has_elder { Err(Twin(self.me)) } else { Ok(()) }
     }
+}
+
+/// It goes by the median, so liars cannot hold up a process that has met a quorum.
+fn probation(mut round_trips_ms: Vec<u16>) -> Duration {
+    let middle = (round_trips_ms.len() - 1) / 2;
+    let median = Duration::from_millis((*round_trips_ms.select_nth_unstable(middle).1).into());
+    (POLLS_WITHIN + median * ROUND_TRIPS).clamp(PROBATION, PROBATION_MAX)
 }
 
 #[cfg(test)]
@@ -196,8 +232,8 @@ mod tests {
 
     fn meet(one: &mut Twins, other: &mut Twins) {
         let (to_other, to_one) = (one.cards_for(other.me), other.cards_for(one.me));
-        other.handle_cards(one.me, to_other);
-        one.handle_cards(other.me, to_one);
+        other.handle_cards(one.me, to_other, Duration::ZERO);
+        one.handle_cards(other.me, to_one, Duration::ZERO);
     }
 
     #[test]
@@ -244,7 +280,7 @@ mod tests {
         let mut twins = [process(1, 0), process(1, 0)];
         for turn in 0..8 {
             meet(&mut peer, &mut twins[turn % 2]);
-            twins[turn % 2].handle_cards(2, [earlier.cards_for(2)[0]; 2]);
+            twins[turn % 2].handle_cards(2, [earlier.cards_for(2)[0]; 2], Duration::ZERO);
         }
         assert_ne!(twins[0].check().is_ok(), twins[1].check().is_ok());
     }
@@ -257,7 +293,7 @@ mod tests {
             for _ in 0..3 {
                 meet(&mut peer, &mut node);
                 for card in cards.clone() {
-                    node.handle_cards(0, [card, card]);
+                    node.handle_cards(0, [card, card], Duration::ZERO);
                     cards.extend(Some(node.cards_for(0)[0]).filter(|own| !cards.contains(own)));
                 }
                 cards.push(node.cards_for(0)[0]);
@@ -281,6 +317,23 @@ mod tests {
     }
 
     #[test]
+    fn a_process_waits_longer_for_one_that_most_peers_found_far_away() {
+        let waits_seconds = |round_trips_ms: &[u64]| {
+            let (original, mut copy) = (process(0, 60), process(0, 0));
+            for (id, &ms) in (1..).zip(round_trips_ms) {
+                let mut peer = process(id, 60);
+                peer.handle_cards(0, original.cards_for(id), Duration::from_millis(ms));
+                meet(&mut peer, &mut copy);
+            }
+            let met_at = copy.first_met_at.unwrap();
+            (0..).find(|after| !copy.is_on_probation(met_at + Duration::from_secs(*after))).unwrap()
+        };
+        assert_eq!(waits_seconds(&[1000, 1000, 0]), 6);
+        assert_eq!(waits_seconds(&[u64::MAX, 20]), 3);
+        assert_eq!(waits_seconds(&[u64::MAX; 3]), 10);
+    }
+
+    #[test]
     fn twins_never_keep_sessions_side_by_side_whichever_way_they_were_met_first() {
         let (mut peer, elder, mut younger) = (process(0, 1), process(1, 60), process(1, 0));
         assert!(!peer.begin_session(1, &elder.cards_for(0)[0]));
@@ -297,7 +350,7 @@ mod tests {
         let (mut liar, mut node) = (process(0, 1), process(1, 0));
         liar.ages.insert(node.life, u64::MAX);
         liar.returned.insert(1, node.life);
-        node.handle_cards(0, [liar.cards_for(1)[0]; 2]);
+        node.handle_cards(0, [liar.cards_for(1)[0]; 2], Duration::ZERO);
         assert!(node.check().is_ok() && !node.is_on_probation(node.began));
     }
 }

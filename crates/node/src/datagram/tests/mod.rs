@@ -30,6 +30,18 @@ fn messages_of_every_size_arrive_whole_and_once_however_their_parts_are_ordered_
 }
 
 #[test]
+fn both_ends_of_a_handshake_learn_its_round_trip_however_long_one_was_down() {
+    let mut net = Net::new(2);
+    net.ends[1].is_up = false;
+    net.run(300);
+    net.ends[1].is_up = true;
+    net.run(1000);
+    for end in &net.ends {
+        assert_eq!(end.heard.round_trips[0].as_micros() / 1000, (2 * net::HOP).as_millis());
+    }
+}
+
+#[test]
 fn nothing_can_be_read_on_the_way_or_changed() {
     let mut net = Net::settled(2);
     net.send(0, 1, b"a secret of some length");

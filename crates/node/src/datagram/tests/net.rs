@@ -20,6 +20,7 @@ pub const HOP: Time = Time::from_millis(10);
 pub struct Heard {
     pub says: Vec<u8>,
     pub meetings: Vec<(NodeId, Vec<u8>)>,
+    pub round_trips: Vec<Time>,
     pub messages: Vec<(NodeId, Vec<u8>)>,
 }
 
@@ -32,7 +33,8 @@ impl Host for Heard {
         greeting != b"another roster"
     }
 
-    fn handle_meeting(&mut self, peer: NodeId, _: [u8; 32], greeting: &[u8]) -> bool {
+    fn handle_meeting(&mut self, peer: NodeId, _: [u8; 32], greeting: &[u8], took: Time) -> bool {
+        self.round_trips.push(took);
         self.meetings.push((peer, greeting.to_vec()));
         false
     }
