@@ -14,6 +14,5 @@
 
 **A wrong guess.** A node that misses more than f members counts none as absent. Keeping those that it had already missed changed little.
 
-**Not fixed.** With f down and a tenth of the small messages lost, operations take over 10 s, also when the dead are hidden sites. The cause was not found, and datagrams turn to TCP only at a fifth.
-`lossy_links_stall_updates_while_f_are_down` is expected to fail. With no loss, the operations that begin as the public sites die take 2.4 to 4.3 s, since polls take 2.5 s to miss them. With 66 of 68 dead among 202 they took
+**Other causes** were [lost cuts and shares](bug-lossy-links-with-f-down.md) and [dead sources](bug-dead-public-sites-asked-first.md). With no loss, the operations that begin as the public sites die take 2.4 to 4.3 s, since polls take 2.5 s to miss them. With 66 of 68 dead among 202 they took
 6.7 s, and those that began 5 s later 2.9 s. These figures are from before this fix.

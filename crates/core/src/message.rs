@@ -83,6 +83,12 @@ pub enum Message {
     /// Is echoed like a tracer, but goes with the small messages.
     Pilot(u64),
     Echo(u64),
+
+    /// From a collector to a cutter: these voters have yet to vouch, and may have missed the cut.
+    Unvouched {
+        cut: Cut,
+        voters: Members,
+    },
 }
 
 /// The messages of polls (R13).
@@ -312,7 +318,7 @@ impl Message {
             Self::Slow { .. } | Self::Tracer(_) | Self::Pilot(_) | Self::Echo(_) => "slow",
             Self::Plea(_) => "plea",
             Self::Probe { .. } | Self::Lacking { .. } => "probe",
-            Self::Cut(_) => "cut",
+            Self::Cut(_) | Self::Unvouched { .. } => "cut",
             Self::Share(_) => "share",
             Self::Seal(_) => "seal",
             Self::Certificate(_) => "certificate",

@@ -46,6 +46,7 @@ impl Collector {
             return;
         }
         tally.voters.insert(from);
+        tally.grew_at = base.cx.now;
         tally.unchecked.insert(from, share);
         let place = self.places.entry(from).or_default();
         place.push_back(key);
@@ -63,6 +64,16 @@ impl Collector {
                 self.tallies.remove(&oldest);
             }
         }
+    }
+
+    /// The sum that is nearest to ending the round, if it has over half of its shares and lacks some.
+    pub(super) fn foremost(&self, base: &Base) -> Option<&Tally> {
+        let quorum = base.cx.roster.quorum();
+        let is_near =
+            |it: &&Tally| it.subject.round() == base.round() && it.voters.len() * 2 > quorum;
+        let near = self.tallies.values().filter(is_near);
+        near.max_by_key(|it| (matches!(it.subject, Subject::Ballot(_)), it.voters.len()))
+            .filter(|it| !it.is_done && it.voters.len() < quorum)
     }
 
     /// `owners` gives those in a cut, if it knows them.

@@ -4,7 +4,7 @@
 //! round's **collectors**, any one of which can make the seal. Every voter then votes for the join of
 //! the seals that it holds, and the collectors make the certificate. If the round stays open, the other
 //! members **stand in** one after another, as cutter and as collector, and **recaps** make up for
-//! whatever was lost.
+//! whatever was lost. A collector that lacks only some shares **reminds** their voters.
 
 mod advocate;
 mod collector;
@@ -13,6 +13,7 @@ mod cutter;
 mod pleas;
 mod probe;
 mod recaps;
+mod reminders;
 mod ripening;
 mod seals;
 mod tally;
@@ -25,6 +26,7 @@ pub(crate) use cutter::{Cutter, RoundState};
 pub(crate) use pleas::Pleas;
 pub(crate) use probe::answer_probe;
 pub(crate) use recaps::Recaps;
+pub(crate) use reminders::Reminders;
 pub(crate) use ripening::Ripening;
 pub(crate) use seals::Seals;
 pub(crate) use voter::Voter;

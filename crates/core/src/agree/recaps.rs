@@ -66,6 +66,10 @@ impl Recaps {
         voter.send_again(base, base.cx.me);
     }
 
+    pub fn collect_from(base: &mut Base, voters: &Members) {
+        base.cx.send_all(voters.iter().collect(), recap(base, 0, true, false));
+    }
+
     pub fn handle_recap(
         &mut self,
         base: &mut Base,

@@ -24,14 +24,16 @@ pub(super) struct Tally {
     pub named: Members,
     groups: Vec<Group>,
     good: Vec<Share>,
+    /// When it last took a share.
+    pub grew_at: Time,
     pub quorum_at: Option<Time>,
     pub is_done: bool,
 }
 
 impl Tally {
     pub fn new(subject: Subject) -> Self {
-        let (voters, unchecked, named, groups, good) = Default::default();
-        Self { subject, voters, unchecked, named, groups, good, quorum_at: None, is_done: false }
+        let (voters, unchecked, named, groups, good, grew_at, quorum_at) = Default::default();
+        Self { subject, voters, unchecked, named, groups, good, grew_at, quorum_at, is_done: false }
     }
 
     /// Whether the shares that are good or unchecked could make a quorum.

@@ -18,6 +18,8 @@ pub(crate) enum Chore {
     Plea,
     /// A pairing, for a certificate below the best.
     LowerCertificate,
+    /// A cut, sent again to up to every voter.
+    Repeat,
 }
 
 #[derive(Default)]
@@ -29,6 +31,7 @@ impl Rations {
             Chore::Probe => Duration::from_micros(100) * cx.roster.slots() as u32,
             Chore::Plea => Duration::from_millis(10),
             Chore::LowerCertificate => Duration::from_millis(100),
+            Chore::Repeat => Duration::from_millis(2) * cx.roster.slots() as u32,
         };
         peer == cx.me
             || self.0.entry((peer, chore)).or_default().try_spend(cx.now, every, every * SAVED)

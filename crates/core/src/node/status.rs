@@ -57,7 +57,9 @@ impl Node {
             };
             let unfit = [&gone, &peers.slow, self.base.hidden(), &peers.convicted()];
             notices.excused = Some(unfit.iter().flat_map(|members| members.iter()).collect());
-            self.base.peers.absent = if is_known { absent } else { Members::default() };
+            // Those that it had missed before that are still gone, or one lost answer would bring back f dead members.
+            let is_still = |id: &NodeId| is_known || peers.absent.contains(*id);
+            self.base.peers.absent = absent.iter().filter(is_still).collect();
         }
         notices.awaits_view
     }

@@ -260,8 +260,7 @@ fn values_are_taken_from_hidden_sites_before_dead_public_ones() {
 }
 
 #[test]
-#[should_panic(expected = "operations took")]
-fn lossy_links_stall_updates_while_f_are_down() {
+fn lossy_links_stall_no_update_while_f_are_down() {
     let times = times_with_loss(0..13, 10, 4);
     assert!(times[3] < ms(5000), "operations took {times:?}");
 }

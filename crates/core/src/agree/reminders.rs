@@ -1,0 +1,77 @@
+//! Completes a sum that has most of its shares, by going back to just the voters that it lacks.
+//!
+//! With f members down a sum needs every share. A stand-in starts from nothing, with a cut that some
+//! miss and shares of which some are lost, so on lossy links hardly any would ever finish.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Collector, Recaps};
+use crate::base::{Base, Chore};
+use crate::context::doubled;
+use crate::lattice::{Cut, Round};
+use crate::members::Members;
+use crate::message::{Proposal, Subject};
+use crate::{Message, NodeId, Time};
+
+/// The gap between a round's reminders doubles after this many, so that lateness makes little work.
+const REMINDERS_PER_DOUBLING: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Reminders {
+    /// Each cutter's last cut.
+    cuts: BTreeMap<NodeId, Cut>,
+    own: Option<Proposal>,
+    /// How many it has sent in this round, and when the last.
+    round: Round,
+    count: u32,
+    sent_at: Time,
+}
+
+impl Reminders {
+    pub fn note_cut(&mut self, base: &Base, from: NodeId, proposal: &Proposal) {
+        self.cuts.insert(from, proposal.cut);
+        if from == base.cx.me {
+            self.own = Some(proposal.clone());
+        }
+    }
+
+    /// Only a cutter's own word gives a cut its turn, so the collector cannot pass it on itself.
+    pub fn handle_unvouched(&self, base: &mut Base, from: NodeId, cut: Cut, voters: &Members) {
+        let Some(own) = self.own.as_ref().filter(|own| own.cut == cut) else { return };
+        if cut.round == base.round() && base.allows(from, Chore::Repeat) {
+            let to = base.cx.others().filter(|id| voters.contains(*id)).collect();
+            base.cx.send_all(to, Message::Cut(Box::new(own.clone())));
+        }
+    }
+
+    pub fn advance(&mut self, base: &mut Base, collector: &Collector) {
+        if std::mem::replace(&mut self.round, base.round()) != base.round() {
+            self.count = 0;
+        }
+        // Among a few, all collect, and stand-ins soon succeed.
+        let Some(tally) = collector.foremost(base).filter(|_| !base.cx.grid.is_flat()) else {
+            return;
+        };
+        let pace = &base.pace;
+        // While many are to spare, those that it lacks are more likely late than lost.
+        let lull = match base.peers.absent.len() * 3 > base.cx.roster.faults() {
+            true => pace.trips.far.max(pace.needed_trip) + pace.linger() + pace.sync.usual(),
+            false => pace.patience(),
+        } + pace.queueing;
+        let lull = doubled(lull, self.count / REMINDERS_PER_DOUBLING, Duration::MAX);
+        if !base.cx.is_due(tally.grew_at.max(self.sent_at) + lull) {
+            return;
+        }
+        (self.count, self.sent_at) = (self.count + 1, base.cx.now);
+        base.cx.after(lull);
+        let is_missing =
+            |id: &NodeId| !tally.voters.contains(*id) && !base.peers.absent.contains(*id);
+        let voters = Members::from_iter(base.cx.others().filter(is_missing));
+        Recaps::collect_from(base, &voters);
+        if let Subject::Cut(cut) = tally.subject {
+            let cutters = self.cuts.iter().filter(|(_, it)| **it == cut).map(|(id, _)| *id);
+            base.cx.send_all(cutters.collect(), Message::Unvouched { cut, voters });
+        }
+    }
+}
