@@ -59,4 +59,4 @@ Nothing removes that file, so the users need not be the same. `up` permits nothi
 **Not used.** Believing a log of 0.2.0 whose date is of this boot: 0.2.0 may have run on a copy since. Naming `/dev/shm` by its device: the numbers are used again.
 
 **What cannot be told.** A copy from after a first start, and a whole machine that is rolled back with its memory. The log that `roster begin` of 0.2.0 made, which is byte for byte what a node writes as its own checkpoint.
-Each is an old disk like any backup: up to f do no harm, and [more are beyond any node's knowledge](bug-earlier-roster-serves.md).
+Each is an old disk like any backup: up to f do no harm, and [more are beyond any node's knowledge](bug-earlier-roster-serves.md). `known_issue_a_restart_that_an_earlier_release_began_is_believed_twice` shows the last.

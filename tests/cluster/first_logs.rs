@@ -276,3 +276,20 @@ async fn first_start_ties_a_new_key_to_no_cluster() {
     }
     cluster.start_all().await;
 }
+
+/// That log is what a node may write as its own checkpoint. See `journal/bug-first-log-believed-twice.md`.
+#[tokio::test]
+#[should_panic(expected = "an update is lost")]
+async fn known_issue_a_restart_that_an_earlier_release_began_is_believed_twice() {
+    let mut cluster = Cluster::init(1);
+    cluster.operate("roster restart --empty").unwrap();
+    cluster.copy("roster.toml", "node-0/roster.toml");
+    cluster.operate("roster begin --dir=node-0").unwrap();
+    let log = recover(&fs::read(cluster.log_file(0)).unwrap()).unwrap();
+    let data = Locked::take(&cluster.folder(0).join("data")).unwrap();
+    Log::create(data, log.header.identity, &[&log.records[0]]).unwrap();
+    cluster.copy_folder();
+    cluster.use_key_after(VOLUME).await;
+    cluster.start_all().await;
+    assert!(cluster.scan(0).await == ["saved"], "an update is lost");
+}

@@ -58,8 +58,14 @@ impl Restart {
         neighbours: impl FnOnce(&Base) -> Vec<NodeId>,
     ) -> bool {
         if base.kernel.standing() == Standing::Voting {
-            let wait = if base.cx.roster.faults() > 0 { READY_AFTER } else { Duration::ZERO };
-            self.ready_at = self.ready_at.min(base.cx.now + wait);
+            // H11: an earlier life may have voted to hand over.
+            let is_changing = base.kernel.is_wary()
+                || base.kernel.snapshot().round() == base.cx.roster.first_round();
+            self.ready_at = self.ready_at.min(match base.cx.roster.faults() {
+                0 => base.cx.now,
+                _ if is_changing => Time::MAX,
+                _ => base.cx.now + READY_AFTER,
+            });
             return false;
         }
         self.inquire(base);

@@ -108,8 +108,8 @@ impl Witness {
 
     /// `voter`'s tag on its answer to an inquiry, under the key that this member shares with `peer`.
     pub(crate) fn answer_tag(&self, peer: NodeId, voter: NodeId, answer: &Answer) -> u64 {
-        let Answer { nonce, voted, counts, base, seals, tag: _ } = answer;
-        let said = (nonce, voted, counts, base, seals);
+        let Answer { nonce, voted, counts, is_wary, base, seals, tag: _ } = answer;
+        let said = (nonce, voted, counts, is_wary, base, seals);
         u64::from_le_bytes(self.mac(peer, &encode(&("answer", self.roster.digest(), voter, said))))
     }
 

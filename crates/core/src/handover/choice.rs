@@ -145,8 +145,15 @@ impl Site {
         choosing.saved_in = self.node.base.kernel.save_state();
     }
 
+    /// H11: `peer`'s answer to an inquiry counts only once this node holds a bid too.
+    pub(super) fn on_wary_answer(&mut self, peer: NodeId) {
+        if self.choosing.best.is_none() && self.may_choose() && self.allows(peer, Favour::Ask) {
+            self.send(vec![peer], Note::WantBid);
+        }
+    }
+
     /// Shows `peer` the decision, or else the best bid.
-    fn show_choice(&mut self, peer: NodeId) {
+    pub(super) fn show_choice(&mut self, peer: NodeId) {
         if self.allows(peer, Favour::Tell) {
             let note = self.chosen().or_else(|| self.header.choice.best.clone().map(Note::Bid));
             note.into_iter().for_each(|note| self.send(vec![peer], note));

@@ -104,6 +104,7 @@ impl Site {
             Note::Next(next) if is_own => self.on_submitted(next),
             Note::Next(next) => self.on_bid(from, Bid::first(next)),
             Note::Bid(bid) => self.on_bid(from, bid),
+            Note::WantBid => self.show_choice(from),
             Note::WantPledge(rank) => self.on_want_pledge(from, rank),
             Note::Closed(successor) => self.on_closed(from, successor),
             Note::Pledge(pledge) => self.on_pledge(from, pledge),

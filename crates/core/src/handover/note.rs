@@ -63,6 +63,8 @@ pub enum Note {
     Shown(SigningKey, Vec<SignedChange>, Certificate),
     /// The sender has closed for the roster with this digest, and has no decision to show (H1).
     Closed(Digest),
+    /// The recipient has said that it holds a bid, and the sender has none (H11).
+    WantBid,
 }
 
 impl Note {

@@ -274,6 +274,9 @@ impl Machine for Site {
         match message.opened() {
             (_, Message::Handover(note)) => self.on_note(from, *note),
             (number, message) if number == self.roster().number() && self.retirement.is_none() => {
+                if matches!(&message, Message::Answer(answer) if answer.is_wary) {
+                    self.on_wary_answer(from);
+                }
                 self.node.handle_message(from, message);
             }
             (number, message) => self.on_other_roster(from, number, message),

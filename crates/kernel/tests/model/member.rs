@@ -134,7 +134,8 @@ impl Member {
     /// is kept from counting under R11, which leaves far fewer states.
     pub fn hear(&mut self, other: Option<&Self>, counts: bool) {
         let (nonce, voted) = (self.nonce(), Height::default());
-        let lie = Answer { nonce, voted, counts, base: voted, seals: Vec::new(), tag: 0 };
+        let lie =
+            Answer { nonce, voted, counts, is_wary: false, base: voted, seals: Vec::new(), tag: 0 };
         let (from, kernel, answer) = match other {
             Some(other) => (other.slot, &other.kernel, other.kernel.answer(self.slot, nonce)),
             None => (LIAR, world::liar(self.number()), Some(lie)),

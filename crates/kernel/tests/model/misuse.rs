@@ -74,6 +74,24 @@ fn an_answer_counts_only_as_its_voter_gave_it() {
     assert!(!is_counted(0, &|slot| Answer { voted: Height::default(), ..answer_of(slot) }));
 }
 
+/// H11.
+#[test]
+fn the_answer_of_one_that_holds_a_bid_counts_only_at_another() {
+    let is_counted = |holds_bid: bool, hides_it: bool| {
+        let mut kernel = world::start(0, OWNER, Vec::new(), 0);
+        holds_bid.then(|| kernel.grow_wary());
+        for slot in 1..4 {
+            let mut voter = Member::voting(slot, 4).kernel;
+            (slot == 1).then(|| voter.grow_wary());
+            let answer = voter.answer(OWNER, Member::born(0, OWNER).nonce()).unwrap();
+            kernel.handle_answer(slot, Answer { is_wary: answer.is_wary && !hides_it, ..answer });
+        }
+        kernel.horizon_from().is_some() || kernel.floor().is_some()
+    };
+    assert!(is_counted(true, false));
+    assert!(!is_counted(false, false) && !is_counted(false, true));
+}
+
 #[test]
 fn no_two_polls_have_one_nonce() {
     let member = Member::voting(OWNER, 4);

@@ -56,7 +56,8 @@ impl Member {
 
     pub fn hear_from(&mut self, from: NodeId, voted: Height, seals: &[&Sealed], counts: bool) {
         let (nonce, seals) = (self.nonce(), seals.iter().map(|it| it.id()).collect());
-        let answer = Answer { nonce, voted, counts, base: Height::default(), seals, tag: 0 };
+        let answer =
+            Answer { nonce, voted, counts, is_wary: false, base: Height::default(), seals, tag: 0 };
         let voter = world::start(self.number(), from, Vec::new(), 0);
         self.kernel.handle_answer(from, voter.witness().forge_answer(self.slot, answer));
     }

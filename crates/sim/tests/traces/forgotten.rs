@@ -1,12 +1,16 @@
 //! A vote that a restored disk has forgotten, and that a later liar makes a certificate of (R17).
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use stillframe_core::handover::Note;
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::message::Subject;
 use stillframe_core::{Message, Node, NodeId, RequestId};
 use stillframe_sim::disk::Image;
 use stillframe_sim::process::Pid;
-use stillframe_sim::{Verdict, ms};
+use stillframe_sim::{Verdict, World, ms};
 
 use crate::script::{Mode, Script, cluster, entries_of, ids, is, is_of_a_round, votes_of};
 
@@ -212,4 +216,82 @@ fn it_acknowledges_no_update_after_a_folder_from_before_its_first_start() {
     script.wait(ms(500));
     script.forget();
     certify_late(&mut script, pids, Some(vec![Node::first_record().into()]), false);
+}
+
+/// X and Y close for the next roster and vote to hand over. X forgets both, and goes on with B and Z, who have
+/// committed but hear no more of the change. Once X is ready, B makes a hand-over of those votes.
+#[test]
+fn it_makes_no_hand_over_that_lacks_later_updates() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let backup = script.processes[x].disk.durable.clone();
+    let next = script.sign(&script.roster, &[]).unwrap();
+    script.block(Verdict::Drop, move |_, to, message| match message {
+        Message::Handover(note) => match **note {
+            Note::Chosen(..) | Note::Closed(_) => to == b || to == z,
+            Note::Pledge(_) => to != y,
+            _ => false,
+        },
+        _ => false,
+    });
+    script.submit(y, &next);
+    let hand_over =
+        |world: &World, pid| votes_of(world, pid).find(|it| it.successor.is_some()).copied();
+    script.until("two vote", |world| [x, y].iter().all(|pid| hand_over(world, *pid).is_some()));
+    let ballot = hand_over(&script, x).unwrap();
+    assert_eq!(hand_over(&script, y), Some(ballot));
+
+    let is_cut = move |from, to| from == y || to == y;
+    script.block(Verdict::Drop, move |from, to, it| {
+        is_cut(from, to) || matches!(it, Message::Handover(_))
+    });
+    script.swap_disk(x, backup);
+    script.start(x);
+    let is_ready = |world: &World| world.status(x).unwrap().ready;
+    let update = script.update(z);
+    let (seq, _) = script.answer(update).saved.unwrap();
+    // First it may hear of no bid, then of no decision, and then all but Y are in touch.
+    script.run_until(ms(8000), is_ready).unwrap();
+    for hides_pledges in [true, false] {
+        if !is_ready(&script) {
+            script.block(Verdict::Drop, move |from, to, it| {
+                let is_pledge =
+                    matches!(it, Message::Handover(it) if matches!(**it, Note::Pledge(_)));
+                is_cut(from, to) || (hides_pledges && is_pledge)
+            });
+            script.run_until(ms(15_000), is_ready).unwrap();
+        }
+    }
+    assert!(is_ready(&script));
+
+    script.cast(&[b], Mode::Silent);
+    let votes = script.forged_sum(&[b, x, y], Subject::Ballot(ballot));
+    let (changes, proof) = (next.changes().to_vec(), Certificate { ballot, votes });
+    script.block(Verdict::Drop, move |from, to, it| {
+        from != b && to == y && !matches!(it, Message::Handover(_) | Message::Under(..))
+    });
+    script.send(b, &ids(&[x, y, z]), Note::InForce { changes, proof }.into());
+    script.until("it is in force", |world| world.roster_in_force() == 1);
+    script.unblock();
+    let scan = script.scan(y);
+    assert!(script.answer(scan).view.seq(z as NodeId) >= seq);
+    script.finish(&[x, y, z]);
+}
+
+/// No campaign need ever send it the bid, if an earlier life has pledged.
+#[test]
+fn a_node_that_starts_during_a_change_asks_for_the_bid() {
+    let (mut script, [_, x, y, _]) = cluster();
+    let is_of = |message: &Message, picks: fn(&Note) -> bool| matches!(message, Message::Handover(note) if picks(note));
+    script.block(Verdict::Drop, move |_, _, it| is_of(it, |it| matches!(it, Note::Pledge(_))));
+    let next = script.sign(&script.roster, &[]).unwrap();
+    script.submit(y, &next);
+    script.wait(ms(100));
+    script.swap_disk(x, Image::default());
+    let has_asked = AtomicBool::new(false);
+    script.block(Verdict::Drop, move |_, to, it| {
+        let is_deaf = !has_asked.fetch_or(is_of(it, |it| *it == Note::WantBid), Relaxed);
+        is_of(it, |it| matches!(it, Note::Pledge(_))) || (is_deaf && to == x && is_of(it, |_| true))
+    });
+    script.start(x);
+    script.until("X votes", |world| is(world, x, Standing::Voting));
 }

@@ -30,7 +30,15 @@ fn no_one_votes_for_a_sealed_entry_without_its_value() {
     script.forget();
     script.until("X asks", |world| sent_by(world, x).any(|it| asks(it).is_some()));
     let (nonce, base) = (sent_by(&script, x).find_map(asks).unwrap(), script.watch.height());
-    let answer = Answer { nonce, voted: base, counts: true, base, seals: Vec::new(), tag: 0 };
+    let answer = Answer {
+        nonce,
+        voted: base,
+        counts: true,
+        is_wary: false,
+        base,
+        seals: Vec::new(),
+        tag: 0,
+    };
     let answer = witness(&script, b).forge_answer(x as NodeId, answer);
     script.send(b, &[x as NodeId], Message::Answer(Box::new(answer)));
     script.until("X votes again", |world| is(world, x, Standing::Mustered));
