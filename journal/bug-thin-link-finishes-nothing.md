@@ -11,4 +11,10 @@ the rounds' messages but for one certificate in 16. In the simulator (`measure -
 finished within 31 s, where none had. With real processes nothing changed. Its word took up to 9 s to get out, and what had been sent by then was still arriving 20 s later. The simulator's links drop
 what would queue for over 5 s, and the test's proxies keep far more. It was not kept.
 
-**What to try.** The senders must notice within a second or two, which takes a window on the datagrams to each peer.
+**A second, at the senders.** A peer whose connection had queued or held unsent bytes got no bundles, cuts, seals or shares for 15 s, one certificate in 16 and one question in 8. `slow-link` still failed. So did a
+real line of 130 kbit/s with a queue of 0.6 s, where nothing finished in 45 s, as in 0.2.0. That line dropped 2,700 to 3,800 packets in place of 9,500, but still over a third, which leaves TCP nothing.
+The slow site itself went on sending nearly a full line of shares, polls, recaps and bundles. It was not kept. It would also starve a slow site that a quorum needs, which the transport cannot know.
+
+[Full lines now get no copies by TCP](bug-thin-line-carries-twice.md) for a loss or a short silence, but that is not enough here.
+
+**What to try.** Both attempts together, in the core: the starved node falls quiet but for one fetch and one poll, and senders need its credit, renewed every few rounds, to send it anything unasked while rounds go on without it.

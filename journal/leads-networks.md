@@ -12,5 +12,5 @@ Model testers left these untried. Real nodes ran in network namespaces on one bu
 | A poll block with no public member, at its real size | Held in the simulator: among 150 members, 75 in a row hidden, an update and a scan at every site took 0.15 s |
 | A site whose line passes only UDP | Its operations still cannot finish, and no relay helps, since each hop of bulk is TCP. Values of any size by UDP would take a second reliable transport, with congestion control. Not built |
 | Updates stall when f of f+1 public sites die together | Real, with two causes: [one collector](bug-one-collector.md), and [dead sources](bug-dead-public-sites-asked-first.md) |
-| Packets of 576 bytes stay after a cut | Still so, by the code, for a peer whose connection was new or whose datagrams still passed. It costs about 7% more bytes, and no operation. Trying larger ones again would cost a truly narrow line 4 s each time |
+| Packets of 576 bytes stay after a cut | A full line [no longer brings them](bug-thin-line-carries-twice.md). After a cut they stay, by the code, for a peer whose connection was new or whose datagrams still passed. It costs about 7% more bytes, and no operation. Trying larger ones again would cost a truly narrow line 4 s each time |
 | Sites on one private network count as public | Still so. Operations find a way, but at a public site the margin counts them as relays, which is too hopeful. Counting only outsiders' dials [stalled fleets](bug-one-path.md) |

@@ -15,6 +15,8 @@ const CALL_GAP_MAX: Time = Time::from_secs(8);
 /// A path is silent when this many calls have had their time. Counting calls, and not time, keeps a
 /// node that was itself held up from blaming every peer.
 const CALLS_BEFORE_SILENT: usize = 4;
+/// How long a full line may leave calls unanswered.
+const QUEUE_MAX: Time = Time::from_secs(4);
 /// Routers forget an idle path after 30 s at the least.
 pub const KEEP_OPEN_GAP: Time = Time::from_secs(20);
 /// Of first hellos, so that messages wait half a millisecond for them at most.
@@ -110,6 +112,7 @@ impl Local {
         if calling.calls >= CALLS_BEFORE_SILENT {
             // A session that only needs renewing still carries data.
             peer.path.is_silent.set(peer.path.has_asked.get() || peer.sessions.is_empty());
+            peer.path.is_blocked.set(peer.sessions.is_empty() || now >= calling.since + QUEUE_MAX);
             self.metrics.dropped.inc_by(std::mem::take(&mut peer.held).len() as u64);
             if !peer.path.is_wanted.take() && peer.keep_open_at.is_none() {
                 return;

@@ -46,10 +46,12 @@ impl Silence {
         Some(route.ends.remote.ip())
     }
 
-    /// Says whether the line to `peer` is full, so that TCP fares no better.
-    pub fn set_crowded(&self, peer: NodeId, is_crowded: bool) {
+    /// Says whether the line to `peer` is full, so that TCP fares no better, and whether that is why it
+    /// loses large packets.
+    pub fn set_crowded(&self, peer: NodeId, is_crowded: bool, is_wide: bool) {
         if let Some(Some(path)) = self.0.load().get(usize::from(peer)) {
             path.is_crowded.set(is_crowded);
+            path.is_wide.set(is_wide);
         }
     }
 
@@ -81,8 +83,11 @@ pub struct Path {
     pub has_asked: Flag,
     pub has_heard: Flag,
     pub is_silent: Flag,
+    /// Its silence has lasted longer than a full queue explains.
+    pub is_blocked: Flag,
     pub is_poor: Flag,
     pub is_crowded: Flag,
+    pub is_wide: Flag,
     pub has_sent_large: Flag,
     /// Flags for the next datagram.
     untold: AtomicU8,
@@ -112,10 +117,10 @@ impl Path {
         self.is_silent.get() || self.is_poor.get()
     }
 
-    /// A full line gets no copies, but for those that a narrow path would lose whatever the load.
+    /// A full line gets no copies, but for those that the path would lose whatever the load.
     pub fn needs_copy(&self, message: &[u8]) -> bool {
         let is_worth_it = !self.is_crowded.get() || message.len() > SMALL_PART_BYTES;
-        self.is_silent.get() || (self.is_poor.get() && is_worth_it)
+        (self.needs_detour() && is_worth_it) || (self.is_silent.get() && self.is_blocked.get())
     }
 
     pub fn tell(&self, flags: u8) {

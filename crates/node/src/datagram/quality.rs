@@ -1,7 +1,7 @@
 //! Notices a path that answers, but loses much of what is sent, or all that is large.
 //!
 //! Such a path is **poor**, and its messages go by TCP too. They still go by UDP, which shows when it
-//! has mended. While its line is full, only large ones go twice. A path that loses nothing costs nothing here.
+//! has mended. What a full line drops does not count. A path that loses nothing costs nothing here.
 
 use stillframe_core::Time;
 
@@ -41,9 +41,13 @@ impl Quality {
             None => self.score.saturating_sub(SCORE_OF_LOSS + 1),
         }
         .min(2 * SCORE_LOSSY);
+        let is_crowded = path.is_crowded.get();
+        if is_crowded {
+            (self.score, self.lossy_until) = (0, Time::ZERO);
+        }
         let is_lossy = self.score >= SCORE_LOSSY;
         // Both ends turn to TCP, since only one of them may be able to dial.
-        if is_lossy || flags & LOSSY != 0 {
+        if is_lossy || (flags & LOSSY != 0 && !is_crowded) {
             self.lossy_until = now + LOSSY_FOR;
             path.is_poor.set(true);
         }
@@ -60,8 +64,8 @@ impl Quality {
     }
 
     pub fn review(&mut self, now: Time, path: &Path, batch: &mut Batch) {
-        if path.is_silent.get() && self.tries <= TRIES {
-            // Small ones are lost too.
+        if (path.is_silent.get() || path.is_wide.get()) && self.tries <= TRIES {
+            // Small ones are lost too, or large ones only to a full queue.
             self.tries = 0;
         } else if self.is_in_doubt && self.try_at <= now && path.has_sent_large.get() {
             self.tries = self.tries.saturating_add(1);

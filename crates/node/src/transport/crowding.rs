@@ -9,9 +9,13 @@ use super::vitals::Vitals;
 use super::{Stage, Transport};
 
 /// A round trip has queued if it takes this much more than twice the least.
-const QUEUED: Duration = Duration::from_millis(100);
+const QUEUED: Duration = Duration::from_millis(60);
 /// Short, since a line that is full of values may be hard on datagrams as well.
 const CROWDED_FOR: Duration = Duration::from_secs(2);
+/// A connection stalls for 4 s before it is given up, and nothing is measured meanwhile.
+const EXPLAINS_FOR: Duration = Duration::from_secs(15);
+/// No tunnel that needs smaller packets carries this much.
+const WIDE_SEGMENT_BYTES: u32 = 1200;
 /// The least grows by this at each measurement, in case the route has become longer.
 const DRIFT: Duration = Duration::from_micros(200);
 
@@ -19,7 +23,9 @@ const DRIFT: Duration = Duration::from_micros(200);
 #[derive(Default)]
 pub struct Crowding {
     least: Option<Duration>,
-    until: Option<Instant>,
+    /// When it was last found crowded, and last carried large segments.
+    crowded_at: Option<Instant>,
+    wide_at: Option<Instant>,
 }
 
 impl Crowding {
@@ -29,12 +35,22 @@ impl Crowding {
             self.least.map_or(vitals.least_trip, |least| vitals.least_trip.min(least + DRIFT));
         self.least = Some(least);
         if vitals.usual_trip > least * 2 + QUEUED {
-            self.until = Some(now + CROWDED_FOR);
+            self.crowded_at = Some(now);
+        }
+        if vitals.received_segment_bytes >= WIDE_SEGMENT_BYTES {
+            self.wide_at = Some(now);
         }
     }
 
     fn is_crowded(&self, now: Instant) -> bool {
-        self.until.is_some_and(|until| now < until)
+        self.crowded_at.is_some_and(|at| now < at + CROWDED_FOR)
+    }
+
+    /// Whether a stall is the queue's doing, so that smaller packets would only add to it.
+    pub fn explains_stall(&self, now: Instant) -> bool {
+        [self.crowded_at, self.wide_at]
+            .iter()
+            .all(|at| at.is_some_and(|at| now < at + EXPLAINS_FOR))
     }
 }
 
@@ -52,7 +68,8 @@ impl Transport {
             }
         }
         for (peer, crowding) in (0..).zip(&self.crowding) {
-            self.detours.silence.set_crowded(peer, crowding.is_crowded(self.now));
+            let is_wide = crowding.explains_stall(self.now);
+            self.detours.silence.set_crowded(peer, crowding.is_crowded(self.now), is_wide);
         }
     }
 }
@@ -78,5 +95,17 @@ mod tests {
         assert!(is_crowded(4000, 400, 350), "a new connection has only seen it full");
         assert!(is_crowded(4500, 30, 20) && !is_crowded(6000, 30, 20));
         assert!((0..2000).any(|turn| !is_crowded(7000 + 500 * turn, 400, 400)), "a longer route");
+    }
+
+    #[test]
+    fn a_queue_explains_a_stall_only_if_large_segments_have_lately_passed() {
+        let (now, ms) = (Instant::now(), Duration::from_millis);
+        for (usual, bytes, explains) in [(400, 1208, true), (400, 536, false), (20, 1208, false)] {
+            let (mut crowding, usual_trip) = (Crowding::default(), ms(usual));
+            let vitals = Vitals { usual_trip, received_segment_bytes: bytes, ..Vitals::default() };
+            crowding.note(now, vitals);
+            assert_eq!(crowding.explains_stall(now + ms(5000)), explains);
+            assert!(!crowding.explains_stall(now + ms(20_000)));
+        }
     }
 }

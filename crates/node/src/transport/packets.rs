@@ -81,6 +81,9 @@ impl Transport {
     }
 
     fn shrink(&mut self, key: usize, peer: NodeId, is_alone: bool) {
+        if self.crowding.get(usize::from(peer)).is_some_and(|it| it.explains_stall(self.now)) {
+            return;
+        }
         let used = SockRef::from(&self.connections[key].stream.socket).tcp_mss();
         let is_jumbo = used.is_ok_and(|bytes| bytes > SAFE_SEGMENT_BYTES);
         let bytes = if is_jumbo { SAFE_SEGMENT_BYTES } else { LEAST_SEGMENT_BYTES };

@@ -15,6 +15,8 @@ pub struct Vitals {
     pub age: Duration,
     /// How often in a row it has waited in vain for an acknowledgment. Each wait follows the round trip.
     pub timeouts: u8,
+    /// The kernel's guess at the peer's segment size, from the largest that have arrived.
+    pub received_segment_bytes: u32,
 }
 
 impl Vitals {
@@ -35,6 +37,7 @@ impl Vitals {
                 info.tcpi_last_data_sent.max(info.tcpi_last_ack_recv).into(),
             ),
             timeouts: info.tcpi_retransmits,
+            received_segment_bytes: info.tcpi_rcv_mss,
         }
     }
 }

@@ -140,12 +140,22 @@ fn a_full_line_gets_no_copies_of_small_messages_however_many_it_loses() {
     let (mut net, mut random) = (Net::settled(2), fastrand::Rng::with_seed(1));
     net.loses = Box::new(move |datagram| datagram.from == 0 && random.u8(..10) < 4);
     let silence = net.ends[0].endpoint.silence();
-    silence.set_crowded(1, true);
+    silence.set_crowded(1, true, true);
     let both = |net: &mut Net| (net.send(1, 0, b"back"), stream(net, 10)).1;
     assert!((0..1000).all(|_| both(&mut net) == 0));
-    assert!(net.send(0, 1, &[0; 1000]), "it may be narrow too");
-    silence.set_crowded(1, false);
-    assert_eq!(both(&mut net), 1);
+    silence.set_crowded(1, false, false);
+    assert!((0..100).any(|_| both(&mut net) == 1));
+}
+
+#[test]
+fn a_full_line_still_gets_copies_of_what_it_never_carries() {
+    for (bytes, carried) in [(1000, 548), (10, 0)] {
+        let mut net = Net::settled(2);
+        net.ends[0].endpoint.silence().set_crowded(1, true, false);
+        net.loses = Box::new(move |datagram| datagram.bytes.len() > carried);
+        let mut turn = |_| (net.send(0, 1, &vec![0; bytes]), stream(&mut net, 500)).0;
+        assert!(!(0..6).any(&mut turn) && (0..50).any(&mut turn));
+    }
 }
 
 /// Linux gives loopback all of 127.0.0.0/8, and would answer from 127.0.0.1.
