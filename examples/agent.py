@@ -6,6 +6,7 @@ docs/dispatcher.md explains the rules.
 import asyncio
 import itertools
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -131,6 +132,7 @@ class Agent:
         self.fleet.observe(await self.node.scan(since=self.fleet.view), began)
         self.fleet.note_retired(horizon := self._horizon())
         self.fleet.note_restart(self.period_seconds)
+        self.fleet.note_lies(self.period_seconds)
         # A thief or a wrong clock dated this claim, which would stop the site until that date. Or
         # the clocks are wrong now, so it goes on counting around that date.
         if self.sold.period > horizon:
@@ -168,6 +170,10 @@ class Agent:
         report = self.fleet.report(own)
         self.sold = report.claim if report else Claim(self._horizon(), SITE_KW)
         self._shelved = report.shelved if report else ()
+        if self.slot in self.fleet.doubted(self.fleet.view):
+            self._shelve()
+            self.sold = Claim(self._horizon(), SITE_KW)
+        self.fleet.caught |= dict.fromkeys(report.caught if report else (), math.inf)
         # It may also have seen every retirement, which tells how long ago they were.
         if report and report.retired[0] == len(self.fleet.view.retired):
             self.fleet.note_retired(report.retired[1])
@@ -248,7 +254,8 @@ class Agent:
         claim = self._asked or self.sold
         telemetry = msgspec.Raw(msgspec.json.encode(self.telemetry()))
         notes = self._shelved, self._opened_at, self.fleet.retired(), self.fleet.waited_out
-        report = Report(claim.period, claim.kw, self.clock(), telemetry, *notes)
+        caught = frozenset(self.fleet.caught)
+        report = Report(claim.period, claim.kw, self.clock(), telemetry, *notes, caught)
         return msgspec.json.encode(report)
 
     def _horizon(self) -> int:

@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections import Counter
 from typing import Annotated, Literal
 
 import msgspec
@@ -57,6 +58,8 @@ class Report(Claim, frozen=True):
     """How many slots the site has seen retired, and the last period that any can have sold."""
     waited_out: int | None = None
     """The last restart after a disaster whose lost sales the site knows to be over."""
+    caught: frozenset[int] = frozenset()
+    """The slots that it has seen lying, while a sale that they hid can still be open."""
 
     def kw_in(self, period: int) -> int:
         return max([self.claim.kw_in(period), *(c.kw_if_dated_right(period) for c in self.shelved)])
@@ -79,6 +82,8 @@ class Fleet:
         self._restart: tuple[int | None, float] = None, 0.0
         """The last restart after a disaster, and when this process first saw it."""
         self.waited_out: int | None = None
+        self.caught: dict[int, float] = {}
+        """For each slot that was seen lying, when its mark was first seen gone."""
 
     def observe(self, view: stillframe.View, began: float) -> None:
         """Takes the scan that followed the last one, and began at that `time.monotonic()`."""
@@ -103,6 +108,22 @@ class Fleet:
             self._restart = self.view.restarted, time.monotonic()
         if time.monotonic() - self._restart[1] > (PERIODS_AHEAD_MAX + 1) * period_seconds:
             self.waited_out = self.view.restarted
+
+    def note_lies(self, period_seconds: float) -> None:
+        """A new key or a retirement clears a slot's mark, but leaves the thief's claim in it."""
+        now, earlier = time.monotonic(), self.caught
+        over = now - (PERIODS_AHEAD_MAX + 1) * period_seconds
+        self.caught = {slot: min(gone, now) for slot, gone in earlier.items() if gone > over}
+        for slot in self.view.slots:
+            if self._is_lying(slot) and slot.slot not in self.view.retired:
+                self.caught[slot.slot] = math.inf
+
+    def doubted(self, view: stillframe.View) -> set[int]:
+        """The slots whose claim may be a thief's, as this site has seen or f+1 sites say."""
+        reports = self._member_reports(view)
+        named = Counter(slot for report in reports if report for slot in report.caught)
+        faults = (len(reports) - 1) // 3
+        return {slot for slot, sites in named.items() if sites > faults} | self.caught.keys()
 
     def retired(self) -> tuple[int, int]:
         """For `Report.retired`."""
@@ -134,7 +155,9 @@ class Fleet:
         """Whether the line has room for `claim`. A silent site may have sold all that it claims."""
         if view.restarted not in (None, self.waited_out):
             return False
-        taken = sum(self._taken(slot, claim.period) for slot in view.slots if slot.slot != site)
+        doubted = self.doubted(view)
+        others = (slot for slot in view.slots if slot.slot != site)
+        taken = sum(self._taken(slot, claim.period, slot.slot in doubted) for slot in others)
         return claim.kw <= SITE_KW and taken + claim.kw <= LINE_KW
 
     def time(self) -> float:
@@ -143,14 +166,16 @@ class Fleet:
         Liars cannot move it past every honest clock, and f silent sites and a slow clock cannot
         hold it back.
         """
-        members = (slot for slot in self.view.slots if slot.slot not in self.view.retired)
-        times = [report.time if report else 0.0 for report in map(self.report, members)]
+        times = [report.time if report else 0.0 for report in self._member_reports(self.view)]
         return sorted(times, reverse=True)[(len(times) - 1) // 3]
 
-    def _taken(self, slot: stillframe.Slot, period: int) -> int:
+    def _member_reports(self, view: stillframe.View) -> list[Report | None]:
+        return [self.report(slot) for slot in view.slots if slot.slot not in view.retired]
+
+    def _taken(self, slot: stillframe.Slot, period: int, is_doubted: bool) -> int:
         report = self.report(slot)
         if period <= self._sold_until.get(slot.slot, period):
-            return report.kw_in(period) if report else SITE_KW
+            return report.kw_in(period) if report and not is_doubted else SITE_KW
         # A retired site's last value stays for good, so it must not be the worst case for good.
         claims = (report.claim, *report.shelved) if report else ()
         return max((claim.kw_if_dated_right(period) for claim in claims), default=0)

@@ -22,6 +22,9 @@ pytestmark = pytest.mark.anyio
 
 PERIOD = 7
 NOW = 2_000_000_000
+LONG = 900
+"""Seconds of a period that no test outlasts."""
+
 Sites = list[AsyncClient]
 Request = Callable[..., Awaitable[Any]]
 
@@ -38,9 +41,13 @@ async def sites(cluster: Cluster) -> AsyncIterator[Sites]:
         yield [await stack.enter_async_context(client) for client in clients]
 
 
-async def opened(node: AsyncClient, kind: type[Agent] = Agent, now: float = PERIOD) -> Agent:
+async def opened(
+    node: AsyncClient, kind: type[Agent] = Agent, now: float = PERIOD, period_seconds: float = 1
+) -> Agent:
     """An agent whose clock stands still, and that publishes and scans only when told to."""
-    agent = kind(node, lambda: {"sample": time.monotonic_ns()}, 1, lambda: now)
+    agent = kind(
+        node, lambda: {"sample": time.monotonic_ns()}, period_seconds, lambda: now * period_seconds
+    )
     await agent.open()
     return agent
 
@@ -264,6 +271,37 @@ async def test_a_liar_that_the_status_names_counts_in_full(sites: Sites) -> None
     honest = await opened(sites[0])
     assert state(honest, 3) == "lying"
     await assert_room(honest, PERIOD, LINE_KW - SITE_KW)
+
+
+async def see_it_lie(agent: Agent, slot: int) -> None:
+    """The mark comes, and goes as with a new key."""
+    for agent.fleet.equivocators in (slot,), ():
+        await agent.scan()
+    await agent.publish()
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+async def test_a_thiefs_claim_is_not_believed_once_its_mark_is_gone(
+    sites: Sites, is_retired: bool
+) -> None:
+    await sites[3].update(msgspec.json.encode(Claim(0, 0)))
+    await see_it_lie(await opened(sites[0], period_seconds=LONG), 3)
+    if is_retired:
+        retire(sites[0], 3)
+    restarted = await opened(sites[0], period_seconds=LONG)
+    await assert_room(restarted, PERIOD, LINE_KW - SITE_KW)
+    restarted.period_seconds = 1e-9
+    await assert_room(restarted, PERIOD + 1, SITE_KW)
+
+
+async def test_sites_that_never_saw_a_mark_take_it_from_more_than_f_others(sites: Sites) -> None:
+    for witness, room in (0, SITE_KW), (1, LINE_KW - SITE_KW):
+        await sites[3].update(msgspec.json.encode(Claim(0, 0)))
+        await see_it_lie(await opened(sites[witness], period_seconds=LONG), 3)
+        fleet = (await opened(sites[2])).fleet
+        assert fleet.fits(2, Claim(PERIOD, room), fleet.view)
+        assert not fleet.fits(2, Claim(PERIOD, room + 1), fleet.view)
+    assert not await sells(await opened(sites[3]), PERIOD, 1)
 
 
 async def test_a_dead_sites_value_is_old_but_its_claim_counts(sites: Sites) -> None:
