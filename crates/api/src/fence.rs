@@ -4,30 +4,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use stillframe_core::lattice::Round;
 
+#[derive(Default)]
 pub(crate) struct Fences {
     /// The lowest fence that may still be taken.
     lowest: AtomicU64,
     /// One above the highest fence whose update failed.
     failed: AtomicU64,
-    /// The lowest round of any fresh view of this run. Earlier runs took no higher fence.
-    inherited: AtomicU64,
-}
-
-impl Default for Fences {
-    fn default() -> Self {
-        Self { lowest: 0.into(), failed: 0.into(), inherited: Round::MAX.into() }
-    }
 }
 
 impl Fences {
-    pub fn note_fresh(&self, round: Round) {
-        self.inherited.fetch_min(round, Ordering::SeqCst);
-    }
-
-    pub fn inherited(&self) -> Round {
-        self.inherited.load(Ordering::SeqCst)
-    }
-
     /// Fails with the highest fence that has been taken.
     pub fn check(&self, fence: Round) -> Result<(), Round> {
         match self.lowest.load(Ordering::SeqCst) {

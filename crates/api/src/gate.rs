@@ -4,18 +4,20 @@
 //! gate, which refuses it, queues it, or queues the newest value again in its place.
 //!
 //! All of this is in memory, and a request can outlive the process. So the gate refuses whatever an
-//! earlier process may have overruled: a ticket of another run, and a fence or a writer from before
-//! this run's first fresh view.
+//! earlier process may have overruled: a ticket of another run, a fence that it can have shown, and
+//! a writer from before this run's first fresh view.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use bytes::Bytes;
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::{Digest, hash_of};
-use stillframe_core::lattice::{Round, Seq, round_of};
+use stillframe_core::lattice::{Round, Seq};
 use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep_until};
 
 use crate::Handle;
 use crate::failure::Failure;
@@ -23,6 +25,9 @@ use crate::fence::{Fence, Fences};
 use crate::handle::{Pending, Saved, Stopped};
 use crate::stamp::{Stamp, Stamps, Verdict};
 use crate::ticket::{Position, Ticket, Tickets};
+
+/// Time for a refused opening's client to scan, take a ticket and come again.
+const OPENING_GAP: Duration = Duration::from_secs(2);
 
 /// Where an update says that it stands among the others.
 #[derive(Clone, Copy)]
@@ -56,6 +61,8 @@ struct Queued {
     highest_unstamped: Position,
     /// Also of overtaken steps, if they had a ticket.
     highest_stamped: Position,
+    /// Steps wait until then, or a fast writer's would pass every opening on its way.
+    gap_until: Option<Instant>,
     value: Bytes,
     /// The value's digest, once it has been queued again.
     repeated: Arc<OnceLock<Digest>>,
@@ -87,14 +94,13 @@ impl Gate {
         Self { handle, tickets, fences, stamps, queued, inherited, has_queued }
     }
 
-    /// A fresh scan, whose round and seq are good for a fence and a stamp from then on.
+    /// A fresh scan, whose seq is good for a stamp from then on.
     pub async fn scan(&self) -> Result<Arc<Snapshot>, Stopped> {
         self.handle.scan().await.inspect(|snapshot| self.note_fresh(snapshot))
     }
 
     fn note_fresh(&self, snapshot: &Snapshot) {
         self.inherited.fetch_min(self.seq_in(snapshot), Ordering::SeqCst);
-        self.fences.note_fresh(snapshot.round());
     }
 
     fn seq_in(&self, snapshot: &Snapshot) -> Seq {
@@ -107,6 +113,20 @@ impl Gate {
             return Err(fenced("only an opening, a stamp with step 0, can `keep` a value".into()));
         }
         let position = rank.ticket.map(|ticket| self.tickets.check(ticket)).transpose()?;
+        if let Some(fence) = rank.fence
+            && fence < self.handle.own_round().await?
+        {
+            return Err(fenced(format!(
+                "fence {fence} may have been used before the node restarted: scan, and use the \
+                 new view's round"
+            )));
+        }
+        if rank.stamp.is_some_and(|stamp| !stamp.opens()) {
+            let gap_until = self.queued.lock().await.gap_until;
+            if let Some(end) = gap_until.filter(|end| Instant::now() < *end) {
+                sleep_until(end).await;
+            }
+        }
         let mut stamp = match rank.stamp {
             Some(stamp) => Some((stamp, self.stamps.lock().await)),
             None => None,
@@ -137,18 +157,10 @@ impl Gate {
     fn within(&self, rank: Rank, snapshot: &Snapshot) -> Result<(), Failure> {
         let (round, seq) = (snapshot.round(), self.seq_in(snapshot));
         let inherited = self.inherited.load(Ordering::SeqCst);
-        // What an earlier run left unanswered can be saved late, in a round above its fence.
-        let saved_late = if self.has_queued.load(Ordering::SeqCst) { 0 } else { round_of(seq) };
         match (rank.fence, rank.stamp.map(|stamp| stamp.writer)) {
             (Some(fence), _) if fence > round => Err(fenced(format!(
                 "fence {fence} is ahead of the node's round, {round}: scan, and use the view's round"
             ))),
-            (Some(fence), _) if fence < self.fences.inherited().max(saved_late) => {
-                Err(fenced(format!(
-                    "fence {fence} may have been used before the node restarted: scan, and use the \
-                 new view's round"
-                )))
-            }
             (_, Some(writer)) if writer > seq => Err(fenced(format!(
                 "writer {writer} is ahead of the slot's seq, {seq}: scan, and use that seq"
             ))),
@@ -231,7 +243,11 @@ impl<'a> Admitted<'a> {
             Some((stamp, _)) => stamp.opens(),
             None => position > queued.highest,
         };
-        if cannot_give_way && position < queued.highest_stamped {
+        let is_stale = cannot_give_way && position < queued.highest_stamped;
+        if stamp.as_ref().is_some_and(|(stamp, _)| stamp.opens()) {
+            queued.gap_until = is_stale.then(|| Instant::now() + OPENING_GAP);
+        }
+        if is_stale {
             let message = "a stamped update that was begun later has arrived first: try again \
                            with a new ticket, and scan first if this one opens";
             return Err(Failure::new(StatusCode::CONFLICT, "stale_ticket", message));

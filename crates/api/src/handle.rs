@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use stillframe_core::crypto::PublicKeys;
-use stillframe_core::lattice::{Certificate, Equivocation, Height, Seq};
+use stillframe_core::lattice::{Certificate, Equivocation, Height, Round, Seq};
 use stillframe_core::members::Members;
 use stillframe_core::roster::{SignedChange, SigningKey, number_at};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
@@ -54,6 +54,8 @@ pub(crate) struct Newest {
     pub ages: Ages,
     /// One proof for each slot whose present key has signed two values for one seq.
     pub evidence: Vec<Equivocation>,
+    /// A round that the node has reached, and that no earlier process has shown.
+    pub own_round: Option<Round>,
 }
 
 impl Newest {
@@ -113,6 +115,7 @@ pub fn channel(
         snapshot: Arc::new(Snapshot::genesis(&roster)),
         ages: Ages::default(),
         evidence: Vec::new(),
+        own_round: None,
     });
     let halted = Arc::<OnceLock<String>>::default();
     let (keys, listed) = (roster.keys(slot).cloned(), roster.number());
@@ -231,6 +234,15 @@ impl Inbox {
     /// Passes on `Output::Advanced`, once the node has caught up.
     pub fn advanced(&self, snapshot: Arc<Snapshot>) {
         self.newest.send_modify(|newest| newest.advance(snapshot, &self.fresh));
+    }
+
+    /// Passes on `Output::Rejoined`. The first counts.
+    pub fn rejoined(&self, round: Round) {
+        self.newest.send_if_modified(|newest| {
+            let is_first = newest.own_round.is_none();
+            newest.own_round.get_or_insert(round);
+            is_first
+        });
     }
 
     /// Replaces the proofs of equivocation, whose slots are marked in every view from now on.
@@ -449,6 +461,16 @@ impl Handle {
 
     pub(crate) fn newest(&self) -> watch::Receiver<Newest> {
         self.0.newest.clone()
+    }
+
+    /// Waits for [`Newest::own_round`].
+    pub(crate) async fn own_round(&self) -> Result<Round, Stopped> {
+        let mut newest = self.newest();
+        let known = async {
+            let newest = newest.wait_for(|newest| newest.own_round.is_some()).await;
+            newest.ok().and_then(|newest| newest.own_round).ok_or_else(|| self.0.stopped())
+        };
+        self.while_member(known).await
     }
 
     pub(crate) fn roster(&self) -> Arc<Roster> {

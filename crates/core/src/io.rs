@@ -81,6 +81,8 @@ pub enum Output {
         /// may see it. If that comes to hold only later, the view is given again.
         has_caught_up: bool,
     },
+    /// R11 has ended. The node holds a view of this round, which is above all that it showed before it started.
+    Rejoined(Round),
     /// The outputs that follow belong to this roster. If it does not list the node's key, the node
     /// is retired: it serves no client, but still helps the last roster's members across.
     Roster(Arc<Roster>),

@@ -219,6 +219,7 @@ impl<P: Machine> Driver<P> {
                     self.requests.inbox.advanced(snapshot)
                 }
                 Output::Advanced { .. } => {}
+                Output::Rejoined(round) => self.requests.inbox.rejoined(round),
                 Output::Roster(roster) => self.change_roster(roster)?,
                 Output::Tidings(tidings) => self.set_tidings(*tidings),
                 Output::Equivocation(proof) => self.evidence.learn(*proof),

@@ -1,7 +1,7 @@
 //! Fences and stamps.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use stillframe_api::Command;
@@ -27,6 +27,7 @@ async fn started_at(inherited: u64) -> Served {
     let (client, view) = (node.client.clone(), nth(&node, inherited));
     node.showing(&view, client.scan()).await.unwrap();
     node.inbox.advanced(view);
+    node.inbox.rejoined(inherited);
     node
 }
 
@@ -184,18 +185,36 @@ async fn a_restarted_node_refuses_what_its_last_process_may_have_overruled() {
     for taken in [client.fenced(20), client.stamped(20, 0)] {
         drive(&mut node, &mut 20, taken.update("new")).await.0.unwrap();
     }
+}
 
-    // No client need have scanned there.
+#[tokio::test]
+async fn a_fence_waits_until_the_node_knows_what_its_last_process_can_have_shown() {
+    // Its first scan shows round 9, in which the last process may have taken an update.
     let mut node = Served::start(4).await;
-    node.inbox.advanced(nth(&node, 20));
-    let client = node.client.clone();
-    refuse(&mut node, 20, client.fenced(19), "fenced").await;
+    let (client, view) = (node.client.clone(), ninth(&node));
+    node.showing(&view, client.scan()).await.unwrap();
+    node.inbox.advanced(view);
+    let hasty = client.fenced(9).with_timeout(Duration::from_millis(200));
+    let status = healthy();
+    let driver = async {
+        loop {
+            match node.inbox.recv().await.unwrap() {
+                Command::Status { request } => node.inbox.status(request, status.clone()),
+                other => panic!("{other:?}"),
+            }
+        }
+    };
+    tokio::select! {
+        outcome = hasty.update("too early") => assert!(outcome.is_err()),
+        never = driver => never,
+    }
 
-    // An update of the last process is saved after the first scan. Seq 24 is of round 10.
-    let mut node = started_at(9).await;
-    node.inbox.advanced(nth(&node, 24));
-    let client = node.client.clone();
-    refuse(&mut node, 24, client.fenced(9), "fenced").await;
+    // A later roster's first round bars no more.
+    [13, 20].into_iter().for_each(|round| node.inbox.rejoined(round));
+    for fence in [9, 12] {
+        refuse(&mut node, 13, client.fenced(fence), "fenced").await;
+    }
+    drive(&mut node, &mut 13, client.fenced(13).update("new")).await.0.unwrap();
 }
 
 #[tokio::test]
@@ -231,6 +250,18 @@ async fn an_opening_that_a_later_step_has_passed_has_no_effect() {
     assert_eq!((status, problem["error"].as_str(), queued), (409, Some("stale_ticket"), vec![]));
     assert!(!save(&mut node, client.stamped(8, 2), "goes on", "goes on").await.superseded);
     assert!(!open(&mut node, client.stamped(9, 0), "in time").await.superseded);
+}
+
+#[tokio::test]
+async fn steps_leave_a_gap_for_an_opening_that_they_have_passed() {
+    let mut node = in_round_nine().await;
+    let (client, address) = (node.client.clone(), node.address);
+    let head = format!("PUT /v1/slot?stamp=9.0&ticket={}", ticket(&node).await);
+    save(&mut node, client.stamped(8, 1), "sale", "sale").await;
+    let began = Instant::now();
+    assert_eq!(drive(&mut node, &mut 10, ask(address, &head, b"late")).await.0.0, 409);
+    save(&mut node, client.stamped(8, 2), "goes on", "goes on").await;
+    assert!(began.elapsed() >= Duration::from_secs(2));
 }
 
 #[tokio::test]

@@ -1,6 +1,8 @@
-//! Says which snapshots a watch may show (R11, R17).
+//! Says which snapshots a watch may show, and which rounds no earlier process has shown (R11, R17).
 
 use std::sync::Arc;
+
+use stillframe_kernel::Standing;
 
 use crate::base::Base;
 use crate::fetch::Views;
@@ -11,6 +13,7 @@ use crate::{Output, Snapshot};
 pub(super) struct Showing {
     /// The newest snapshot, while it lacks only a date.
     withheld: Option<Arc<Snapshot>>,
+    has_rejoined: bool,
 }
 
 impl Showing {
@@ -26,6 +29,10 @@ impl Showing {
     }
 
     pub fn advance(&mut self, base: &mut Base, views: &Views, notices: &mut Notices) {
+        if !self.has_rejoined && base.kernel.standing() == Standing::Voting {
+            self.has_rejoined = true;
+            base.cx.outputs.push_back(Output::Rejoined(base.kernel.snapshot().round()));
+        }
         let (best, held) = (&views.best(base).ballot, base.kernel.snapshot().height());
         notices.dates.note_certificate(base.cx.now, best, held);
         if let Some(snapshot) =

@@ -1,0 +1,14 @@
+# A new agent 60 ms from its node never took over from a running one
+
+**Found by** a model tester. The new agent got 102 refusals in 20 s, and the old one ran on.
+
+**Cause.** The node refuses an opening whose ticket is below that of a step it has taken, since a late opening that was given up on must not shut a writer out. A ticket is a round trip old
+when it comes back, and an agent writes every 50 ms.
+
+**Fix.** After such a refusal, steps wait for 2 s or until an opening is taken. A client that is still there comes again in the gap. One that has gone delays the writer, and shuts no one out.
+
+**Test.** `steps_leave_a_gap_for_an_opening_that_they_have_passed`.
+
+**Cost.** A late opening that was given up on holds the writer's updates up for 2 s. A client whose scan and ticket take over 2 s still cannot take over from a fast writer.
+
+**Dropped,** on paper: taking an opening with `keep` whatever its ticket. It changes no value, but a late one would shut out a program that does not open again.
