@@ -10,9 +10,10 @@ for 4 s, and counts them. Then every operation must finish within 5 s.
 | With the fixes | 51 | 106 | 91 | 123 |
 | With all four of their thresholds out of reach | 59 | 580 | 646 | 284 |
 
-They were switched off only together, and the test leaves out the search for NAT. `stillframe-sim measure --start-speedup 1` now charges a start in full.
+They were switched off only together, and the test leaves out the search for NAT. `stillframe-sim measure` now charges a start in full by default, and with `--blackout` it restarts all members on
+their simulated processors, with shards to fetch and connections to make. That [showed a further bug](bug-lateness-makes-work.md).
 
 **Cost.** None.
 
-**What is left.** The last of 600 real sites waited 14 s. Nothing was tried for that, and it was not measured again. With `--fleet --start-speedup 1`, all 600 vote after 2.8 s,
-but that is a first start, with no shards to fetch and no load. So no test shows the 14 s.
+**What is left.** The last of 600 real sites waited 14 s, on machines of their own, and that was not measured again. `the_last_sites_wait_long_after_a_blackout` shows the like among 40, and is expected to fail:
+machines that serve its load in 1.2 s need 15 s after a blackout, and 22 s before that fix. Each member still inquires of all the others, and makes a connection for most shards.

@@ -22,5 +22,4 @@ up to 10 s, and asks no second hub. That gap at least halves each second once th
 **Failed attempts.** Waits that follow the driver's lateness, as in the last two rows, stop the stand-ins' storm. But with them, seeds with no liars stalled for up to 18 s. We take it that pauses and
 clock jumps fed the measure, and that deadlines which were set meanwhile were kept. The gap was first counted from the open polls, so it was void whenever the last had been served.
 
-**What is left.** The stand-ins still make work of lateness. With cores twice as slow again, updates do not finish in 40 s: `full_processors_finish_nothing`.
-The simulator's threads have strict priorities, unlike real ones. The fix has not been run with 600 real nodes, and the recovery after a load has not been measured.
+**What was left.** The stand-ins still made work of lateness, which [a later fix](bug-lateness-makes-work.md) took up. The simulator's threads have strict priorities, unlike real ones.

@@ -21,6 +21,8 @@ pub(crate) struct Context {
     pub rng: ChaCha20Rng,
     pub now: Time,
     pub deadline: Time,
+    /// On the read path: how far apart asks are left while the processor is full.
+    pub strain: Duration,
     pub outputs: VecDeque<Output>,
     /// What this node sent to itself, so that no component treats itself as a special case.
     pub loopback: VecDeque<Message>,
@@ -42,6 +44,7 @@ impl Context {
             rng: ChaCha20Rng::from_seed(entropy),
             now,
             deadline: now,
+            strain: Duration::ZERO,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
         }

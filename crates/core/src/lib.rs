@@ -26,6 +26,7 @@ mod fetch;
 pub mod grid;
 pub mod handover;
 pub mod io;
+mod lateness;
 pub mod message;
 pub mod nat;
 mod node;

@@ -82,7 +82,9 @@ impl Publisher {
         // A snapshot from before the entry went out says nothing about its fate.
         let is_too_old =
             lag > 1 && self.uncovered_since.is_some_and(|(_, since)| round <= since + 3);
-        (!is_too_old && self.repeat(base, stock, relay, bytes)) || is_below_floor
+        // On full links, a node that is behind needs them for the view, which may well show the entry.
+        let is_crowded = lag > 1 && self.are_links_full && self.gauge.has_bulk();
+        (!is_too_old && !is_crowded && self.repeat(base, stock, relay, bytes)) || is_below_floor
     }
 
     fn may_sign(&self, base: &Base) -> bool {
@@ -104,6 +106,7 @@ impl Publisher {
             self.to_cover.age(base.cx.now, base.pace.harmless());
         }
         self.gauge.age(base);
+        self.gauge.sound(base, are_links_full);
     }
 
     /// An entry that waits this long makes the next measurement, so only full links let the wait outgrow one.
@@ -173,6 +176,8 @@ impl Publisher {
         }
         let voters = base.cx.roster.voters().len();
         let to_all = PLEA_TAKES * voters as u32 + base.cx.time_for(held.value().len() * voters);
+        // Where waves fill the links, a plea to all takes as long as one of them.
+        let to_all = to_all.max(base.pace.queueing * 4);
         let again_at = self.repeated_at + doubled(wait, self.repeats / 4, WAIT_MAX).max(to_all);
         if self.repeats == 0 || base.cx.is_due(again_at) {
             // Or the updates that have come since would wait for a plea of their own.

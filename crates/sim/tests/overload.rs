@@ -1,7 +1,10 @@
-//! Full processors make operations slow, and no more. Times are simulated, so runs repeat exactly.
+//! Full processors and links make operations slow, and no more. Times are simulated, so runs repeat exactly.
 
 use clap::Parser;
 use stillframe_sim::measure;
+
+/// Eight nodes share two slow cores, once all of them vote.
+const CROWDED: &str = "-n 40 --nodes-a-machine 8 --start-speedup 64";
 
 #[derive(Parser)]
 struct Arguments {
@@ -9,15 +12,49 @@ struct Arguments {
     options: measure::Options,
 }
 
-/// Eight nodes share two cores that are fifteen times as slow as a server's. Polls alone could fill them.
+/// Of any scan or update, in seconds. It is infinite if one did not finish.
+fn longest_wait(flags: &str) -> f64 {
+    let options = Arguments::parse_from(format!("measure {flags}").split_whitespace()).options;
+    let report = measure::run(&options, None).unwrap();
+    let [scan, update] = [" scan", " update"].map(|operation| {
+        let row = report.lines().find(|line| line.starts_with(operation)).unwrap();
+        row.split_whitespace().nth(5).unwrap().parse::<f64>().unwrap()
+    });
+    scan.max(update) / 1e3
+}
+
+/// The cores are fifteen times as slow as a server's. Polls alone could fill them.
 #[test]
 fn every_operation_finishes_on_full_processors() {
-    let line = "measure -n 40 --work 15 --nodes-a-machine 8 --span 5s --drain 120s";
-    let report =
-        measure::run(&Arguments::parse_from(line.split_whitespace()).options, None).unwrap();
-    for operation in [" scan", " update"] {
-        let row = report.lines().find(|line| line.starts_with(operation)).unwrap();
-        let longest: f64 = row.split_whitespace().nth(5).unwrap().parse().unwrap();
-        assert!(longest.is_finite(), "{report}");
+    assert!(longest_wait(&format!("{CROWDED} --work 15 --span 5s --drain 120s")).is_finite());
+}
+
+/// If waits ignore how late a node's turns are, stand-ins split every round, and it takes over two minutes.
+#[test]
+fn stand_ins_wait_for_full_processors() {
+    assert!(longest_wait(&format!("{CROWDED} --work 20 --span 2s --drain 90s")).is_finite());
+}
+
+#[test]
+fn slow_machines_recover_when_a_surge_ends() {
+    let load = "--updates 0.4 --scans 0.1 --surge 50 --warm-up 20s --span 10s --drain 30s";
+    let longest = longest_wait(&format!("{CROWDED} --work 15 {load}"));
+    assert!(longest < 15.0, "an operation took {longest} s");
+}
+
+/// Polls begin before the rest of a node has had its first turn, and can keep it from that for half a minute.
+#[test]
+fn slow_machines_come_back_from_a_blackout() {
+    let load = "--updates 1 --scans 1 --settle 1s --warm-up 5s --span 2s --drain 30s";
+    assert!(longest_wait(&format!("{CROWDED} --work 15 --blackout {load}")).is_finite());
+}
+
+/// A wave alone takes the links 4 s.
+#[test]
+fn largest_values_on_full_links_finish() {
+    let load = "-n 16 --regions 1 --link-mbit 2 --value-bytes 65536 --span 5s --updates 2";
+    assert!(longest_wait(&format!("{load} --drain 60s")).is_finite());
+    for seed in 1..4 {
+        assert!(longest_wait(&format!("{load} --drain 180s --seed {seed}")).is_finite(), "{seed}");
     }
 }

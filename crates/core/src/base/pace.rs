@@ -3,22 +3,27 @@
 //! They follow pings, this node's own disk, and how long its shares usually take to come back as
 //! seals and certificates. That is up to the quickest correct collector, so liars can stretch it only
 //! to what a quorum would take without them. A fault can stretch it further, so measurements lapse.
+//! They also follow how late this node's own turns are, which pings do not show.
 
 use std::time::Duration;
 
 use crate::Time;
 use crate::context::Context;
-use crate::read::RoundTrips;
-use crate::samples::Samples;
+use crate::lateness::Lateness;
+use crate::read::{LOOK_EVERY, RoundTrips};
+use crate::samples::{SAMPLE_MAX, Samples};
 
 /// After a sign of liars, cutters check entries and ask who holds them, for this long.
 const TROUBLED_FOR: Duration = Duration::from_secs(20);
 /// Stand-ins follow each other ever more slowly, down to this.
 const STAGGER_MAX: Duration = Duration::from_millis(500);
+/// About how many late turns, at one node or another, lie between a share and its sum.
+const TURNS_A_QUORUM: u32 = 8;
 
 #[derive(Clone)]
 pub(crate) struct Pace {
     pub trips: RoundTrips,
+    pub lateness: Lateness,
     pub sync: Samples<9>,
     /// From a cut's arrival to its seal's, and from a vote to its certificate.
     pub to_seal: Samples<9>,
@@ -31,6 +36,7 @@ pub(crate) struct Pace {
     pub queued_until: Time,
     /// When the current round began here.
     pub round_at: Time,
+    aged_at: Time,
     patience_min: Duration,
     troubled_until: Time,
 }
@@ -39,6 +45,7 @@ impl Pace {
     pub fn new(cx: &Context) -> Self {
         Self {
             trips: RoundTrips::default(),
+            lateness: Lateness::default(),
             sync: Samples::default(),
             to_seal: Samples::default(),
             to_certify: Samples::default(),
@@ -46,12 +53,16 @@ impl Pace {
             queueing: Duration::ZERO,
             queued_until: Time::ZERO,
             round_at: cx.now,
+            aged_at: cx.now,
             patience_min: cx.tuning.patience_min,
             troubled_until: Time::ZERO,
         }
     }
 
+    /// Call this [`LOOK_EVERY`] after the last time, or as soon after as the processor allows.
     pub fn age(&mut self, now: Time) {
+        let due_at = std::mem::replace(&mut self.aged_at, now) + LOOK_EVERY;
+        self.lateness.note_timer(now.saturating_sub(due_at));
         let harmless = self.harmless();
         for samples in [&mut self.sync, &mut self.to_seal, &mut self.to_certify] {
             samples.age(now, harmless);
@@ -60,7 +71,7 @@ impl Pace {
 
     /// What a measurement may count for once it has lapsed. Pings never stop, so they do not lapse.
     pub fn harmless(&self) -> Duration {
-        self.patience_min / 2 + self.trips.far * 2
+        self.patience_min / 2 + self.trips.far * 2 + self.crowding()
     }
 
     /// How long to wait for something that set out together with what has come.
@@ -75,7 +86,12 @@ impl Pace {
         } else {
             self.usual(&self.to_certify)
         };
-        measured.max(self.trips.far).max(self.needed_trip)
+        measured.max(self.trips.far).max(self.needed_trip).max(self.crowding())
+    }
+
+    /// What a quorum takes if its processors are as full as this node's.
+    pub fn crowding(&self) -> Duration {
+        (self.lateness.level() * TURNS_A_QUORUM).min(SAMPLE_MAX)
     }
 
     /// The first round or two may have met a fault, and no further sample comes while a round lasts.

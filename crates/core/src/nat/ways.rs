@@ -12,6 +12,7 @@ use bytes::Bytes;
 
 use super::letters::{Echo, Life, Probe};
 use crate::context::{Budget, Context, doubled};
+use crate::lateness::Lateness;
 use crate::members::Members;
 use crate::{NodeId, Time};
 
@@ -138,7 +139,11 @@ pub(super) struct Ways {
     checks: Budget,
     steps: Budget,
     lateness: Duration,
+    /// That of the reviews.
+    own_lateness: Lateness,
+    /// Whether a review is needed, and whether one was after the last.
     is_busy: bool,
+    was_busy: bool,
     review_at: Time,
 }
 
@@ -336,6 +341,7 @@ impl Ways {
     pub fn advance(&mut self, cx: &mut Context, life: Life) -> Option<Vec<(NodeId, Probe)>> {
         (self.is_busy && cx.is_due(self.review_at)).then_some(())?;
         let (now, mut probes) = (cx.now, Vec::new());
+        self.own_lateness.note_timer((now - self.review_at) * self.was_busy.into());
         self.lateness = self.lateness(now);
         let cut_off = self.notice_losses(now);
         let relays = self.relays(cx);
@@ -344,7 +350,7 @@ impl Ways {
         self.check(now, life, &mut probes);
         self.seek(now, life, &relays, &mut probes);
         self.is_busy = self.ways.values().any(|way| way.is_in_use(now) || way.hint.is_some());
-        self.review_at = cx.after(REVIEW_GAP);
+        (self.review_at, self.was_busy) = (cx.after(REVIEW_GAP), self.is_busy);
         Some(probes)
     }
 
@@ -354,7 +360,7 @@ impl Ways {
         let mut trips = Vec::from_iter(recent.map(|(_, took)| took));
         trips.sort();
         let median = trips.get(trips.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        (median * 2).min(LATENESS_MAX)
+        (median * 2).max(self.own_lateness.level() * 16).min(LATENESS_MAX)
     }
 
     /// Returns the peers that can no longer be reached directly.

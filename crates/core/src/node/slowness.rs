@@ -34,7 +34,12 @@ impl Slowness {
         let (own, said_at) = self.own.unwrap_or_default();
         let is_due = |wait| self.own.is_none() || now >= said_at + wait;
         let has_changed = is_slower(least, own) || is_slower(own, least);
-        if (has_changed && is_due(SAID_FOR / 30)) || (least >= SLOW_BY && is_due(SAID_FOR / 3)) {
+        // Pings that wait for a processor say nothing about the link.
+        let is_telling = base.pace.lateness.level() * 2 <= least;
+        if is_telling
+            && ((has_changed && is_due(SAID_FOR / 30))
+                || (least >= SLOW_BY && is_due(SAID_FOR / 3)))
+        {
             self.own = Some((least, now));
             let millis = least.as_millis().try_into().unwrap_or(u16::MAX);
             base.cx.send_all(base.cx.roster.voters().iter().collect(), Message::Slow { millis });

@@ -1,4 +1,4 @@
-//! How long this node's own entries queue for the link, where it sends them to every member itself.
+//! How long this node's own entries queue for the link.
 //!
 //! Small messages overtake them, so a round's other timings do not show that. A tracer follows the entry,
 //! and a pilot overtakes both. A pause holds up the two alike, so only their difference counts.
@@ -8,8 +8,10 @@ use std::time::Duration;
 use rand_chacha::rand_core::Rng;
 
 use crate::base::Base;
+use crate::context::shuffle;
 use crate::members::Members;
 use crate::samples::{LAPSE_AFTER, Samples};
+use crate::spread::LARGE_BYTES_MIN;
 use crate::{Message, NodeId, Time};
 
 /// A delay that a link of this rate would not explain is a stall, which a slower pace does not mend.
@@ -20,11 +22,18 @@ const SLACK: Duration = Duration::from_millis(30);
 /// A flood is easier to prevent than to end, so this many bytes are traced now and then in any case.
 const TRACED_FROM_BYTES: usize = 8 << 10;
 const TRACED_EVERY: Duration = Duration::from_secs(5);
+/// Among many: the least value whose owner sends tracers, and to how many neighbours.
+const SOUNDED_FROM_BYTES: usize = 4000;
+const SOUNDED_MAX: usize = 6;
+/// A queue that they have met is forgotten in this many times its length.
+const SOUNDING_FADES_IN: u32 = 4;
 
 struct Tracer {
     number: u64,
     sent_at: Time,
     longest: Duration,
+    /// How many must return it, this node included.
+    needed: usize,
     returned: Members,
     pilots: Members,
     /// When a quorum's pilots were back.
@@ -37,6 +46,8 @@ pub(crate) struct Gauge {
     trace_at: Time,
     measured_at: Time,
     samples: Samples<3>,
+    /// Of the last entry.
+    value_bytes: usize,
 }
 
 impl Gauge {
@@ -46,18 +57,57 @@ impl Gauge {
         let is_needed =
             are_entries_slow || (bytes >= TRACED_FROM_BYTES && base.cx.now >= self.trace_at);
         (self.open, base.pace.queued_until) = Default::default();
+        self.value_bytes = value_bytes;
         if base.cx.grid.is_flat() && (is_needed || !base.pace.queueing.is_zero()) {
-            let (number, sent_at) = (base.cx.rng.next_u64(), base.cx.now);
-            let longest = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
-            let (longest, returned) = (longest.min(QUEUEING_MAX), Members::from_iter([base.cx.me]));
-            let pilots = returned.clone();
-            self.open =
-                Some(Tracer { number, sent_at, longest, returned, pilots, piloted_at: None });
-            base.pace.queued_until = sent_at + longest;
-            self.trace_at = sent_at + TRACED_EVERY;
-            base.cx.broadcast(Message::Pilot(!number));
-            base.cx.broadcast(Message::Tracer(number));
+            let to = base.cx.grid.outward_from(base.cx.me).collect();
+            base.pace.queued_until = self.trace(base, to, base.cx.roster.quorum());
         }
+    }
+
+    /// Whether this node's entries are large enough to be worth tracers among many.
+    pub fn has_bulk(&self) -> bool {
+        self.value_bytes >= SOUNDED_FROM_BYTES
+    }
+
+    /// Among many, most of a node's bulk is others' entries. So tracers go all the time, to a few neighbours.
+    pub fn sound(&mut self, base: &mut Base, are_links_full: bool) {
+        let is_large = self.value_bytes > LARGE_BYTES_MIN && base.kernel.uncovered() > 0;
+        let is_needed = is_large || are_links_full || !base.pace.queueing.is_zero();
+        if base.cx.grid.is_flat() || !self.has_bulk() || !is_needed {
+            return;
+        }
+        if let Some(tracer) = &self.open {
+            if base.cx.now < tracer.sent_at + tracer.longest {
+                return;
+            }
+            // A queue that is too long drops it.
+            if tracer.piloted_at.is_some() && are_links_full {
+                (base.pace.queueing, self.measured_at) = (tracer.longest, base.cx.now);
+            }
+            return self.open = None;
+        }
+        let cx = &mut base.cx;
+        let rows = (0..cx.grid.rows()).filter(|row| *row != cx.row());
+        let sources = rows.flat_map(|row| cx.grid.sources(cx.me, row).next());
+        let mut to = Vec::from_iter(sources.chain(cx.row_mates()));
+        shuffle(&mut to, &mut cx.rng);
+        to.truncate(SOUNDED_MAX);
+        // The first to return it counts, so liars can stretch nothing unless they are all of them.
+        self.trace(base, to, 2);
+    }
+
+    /// Returns when it should be back at the latest.
+    fn trace(&mut self, base: &mut Base, to: Vec<NodeId>, needed: usize) -> Time {
+        let (number, sent_at) = (base.cx.rng.next_u64(), base.cx.now);
+        let bytes = self.value_bytes * base.cx.others().count();
+        let longest = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        let (longest, returned) = (longest.min(QUEUEING_MAX), Members::from_iter([base.cx.me]));
+        let (pilots, piloted_at) = (returned.clone(), None);
+        self.open = Some(Tracer { number, sent_at, longest, needed, returned, pilots, piloted_at });
+        self.trace_at = sent_at + TRACED_EVERY;
+        base.cx.send_all(to.clone(), Message::Pilot(!number));
+        base.cx.send_all(to, Message::Tracer(number));
+        sent_at + longest
     }
 
     /// An owner that goes on writing traces its next entry after two such delays, and has it back after a third.
@@ -69,22 +119,29 @@ impl Gauge {
 
     /// Liars can stretch it only to what a quorum takes without them.
     pub fn handle_echo(&mut self, base: &mut Base, from: NodeId, number: u64) {
-        let (now, quorum) = (base.cx.now, base.cx.roster.quorum());
+        let now = base.cx.now;
         if let Some(tracer) = self.open.as_mut().filter(|it| it.number == !number) {
             tracer.pilots.insert(from);
             tracer.piloted_at =
-                tracer.piloted_at.or((tracer.pilots.len() >= quorum).then_some(now));
+                tracer.piloted_at.or((tracer.pilots.len() >= tracer.needed).then_some(now));
+            base.pace.queued_until = tracer.sent_at + tracer.longest;
         }
         let Some(tracer) = self.open.as_mut().filter(|it| it.number == number) else { return };
         tracer.returned.insert(from);
-        if tracer.returned.len() >= quorum {
+        if tracer.returned.len() >= tracer.needed {
             let due_at = tracer.sent_at + base.pace.trips.far * 2 + SLACK;
             let due_at = due_at.max(tracer.piloted_at.unwrap_or(now));
-            self.samples.add(now.saturating_sub(due_at).min(tracer.longest));
-            self.measured_at = now;
+            let sample = now.saturating_sub(due_at).min(tracer.longest);
+            self.samples.add(sample);
+            let passed = now - std::mem::replace(&mut self.measured_at, now);
             // One quick entry must not bring back the flood.
             let fading = (base.pace.queueing * 7 / 8).saturating_sub(Duration::from_millis(1));
-            (base.pace.queueing, self.open) = (self.samples.usual().max(fading), None);
+            base.pace.queueing = match base.cx.grid.is_flat() {
+                true => self.samples.usual().max(fading),
+                // Most tracers meet only the end of a wave's queue.
+                false => sample.max(base.pace.queueing.saturating_sub(passed / SOUNDING_FADES_IN)),
+            };
+            self.open = None;
             base.pace.queued_until = Time::ZERO;
         }
     }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::hub::Gathered;
-use super::rota::Rota;
-use super::{RoundTrips, gap, tick_length};
+use super::rota::{Rota, stride};
+use super::{RoundTrips, gap, strained_gap, tick_length};
 use crate::context::{Budget, Context};
 use crate::members::Members;
 use crate::message::{Poll, Read, Request, Tick};
@@ -49,7 +49,9 @@ impl Intake {
         {
             return;
         }
-        match rota.own_turn(cx, tick).filter(|_| !self.used.contains(&tick)) {
+        // A few scanners that are not short of processor time could otherwise use every turn.
+        let is_spared = hops == 0 && !tick.is_multiple_of(stride(cx, strained_gap(cx)));
+        match rota.own_turn(cx, tick).filter(|_| !is_spared && !self.used.contains(&tick)) {
             Some(at) => self.turn = Some(self.turn.map_or((at, tick), |it| it.min((at, tick)))),
             None if hops < HOPS_MAX => {
                 let tick = rota.next_tick(cx, trips, block, gap(cx, trips, request.idle));
@@ -71,6 +73,7 @@ impl Intake {
         }
         let size = cx.grid.block_members(cx.grid.block_of(cx.me)).len() as u32;
         let every = (tick_length(cx) * size / 2).min(OUT_OF_TURN_EVERY_MAX);
+        let every = every.max(strained_gap(cx) * size / 4);
         if let Some((_, tick)) = self.turn.filter(|(at, _)| cx.is_due(*at)) {
             self.used.truncate(TURNS_KEPT - 1);
             self.used.push_front(tick);

@@ -31,6 +31,8 @@ use crate::context::Context;
 pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Polls that no client waits for are gathered for this long.
 const IDLE_GAP: Duration = Duration::from_millis(100);
+/// A hub would not honour a turn that is much further off.
+const STRAINED_GAP_MAX: Duration = Duration::from_millis(200);
 
 /// Round trips to a quorum, and within the node's row.
 #[derive(Clone, Copy, Default)]
@@ -56,9 +58,15 @@ fn tick_length(cx: &Context) -> Duration {
 /// How long this node's polls may be gathered. Less than its round trips would gain it little.
 fn gap(cx: &Context, trips: RoundTrips, is_idle: bool) -> Duration {
     let most = cx.tuning.poll_gap;
+    let busy = (trips.far / 2).min(most).max((trips.near / 4).min(most * 4));
     tick_length(cx).max(match (cx.grid.is_flat(), is_idle) {
         (true, _) => Duration::ZERO,
-        (false, true) => IDLE_GAP,
-        (false, false) => (trips.far / 2).min(most).max((trips.near / 4).min(most * 4)),
+        (false, true) => IDLE_GAP.max(strained_gap(cx)),
+        (false, false) => busy.max(strained_gap(cx)),
     })
+}
+
+/// Fewer polls spare the voters little for as long as each has a question of its own.
+fn strained_gap(cx: &Context) -> Duration {
+    cx.strain.min(STRAINED_GAP_MAX)
 }

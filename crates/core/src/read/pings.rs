@@ -53,7 +53,8 @@ impl Pings {
             return;
         }
         let is_new = !self.far.is_full() && self.open.len() < OPEN_MAX;
-        self.ping_at = cx.after(if is_new { PING_EVERY / HASTE } else { PING_EVERY });
+        self.ping_at =
+            cx.after(if is_new { PING_EVERY / HASTE } else { PING_EVERY.max(cx.strain / 4) });
         self.sent += 1;
         let is_near = self.sent % 3 == 1;
         let region = cx.grid.region_of(cx.me);

@@ -36,6 +36,11 @@ fn micros(time: Duration) -> u64 {
     time.as_micros() as u64
 }
 
+/// Polls that may be gathered for `gap` use only the multiples of this tick.
+pub(super) fn stride(cx: &Context, gap: Duration) -> Tick {
+    1 << (micros(gap) / micros(tick_length(cx))).max(1).ilog2()
+}
+
 impl Rota {
     pub fn new(cx: &Context) -> Self {
         Self { beats: vec![Beat::default(); cx.grid.blocks()], excused: Members::default() }
@@ -75,8 +80,7 @@ impl Rota {
     /// use only some of the ticks, and so share questions.
     pub fn next_tick(&self, cx: &Context, trips: RoundTrips, block: usize, gap: Duration) -> Tick {
         let way = trips.to(cx, cx.grid.block_members(block)[0]) / 2 + trips.near / 4;
-        let length = micros(tick_length(cx));
-        let stride = 1 << (micros(gap) / length).max(1).ilog2();
+        let (length, stride) = (micros(tick_length(cx)), stride(cx, gap));
         (self.beat_of(cx, block).wrapping_add(micros(way)) / length / stride + 1) * stride
     }
 

@@ -188,7 +188,12 @@ impl Scanner {
             notices.abstains && notices.quorum_heard_at.is_none()
         };
         let mut gap = self.strain.gap(cx.now);
-        self.is_strained = !gap.is_zero();
+        (self.is_strained, cx.strain) = (!gap.is_zero(), gap);
+        // In a lull every scanner has an old poll, and would ask all the voters at once.
+        if self.is_strained {
+            self.direct = Budget::default();
+            self.direct.spend(cx.now, DIRECT_SAVED + direct_cost(cx));
+        }
         if is_starting && cx.roster.voters().len() > PATIENT_FROM_VOTERS {
             gap = gap.max(START_GAP * cx.roster.voters().len() as u32);
         }
@@ -381,7 +386,7 @@ impl Scanner {
         if is_awaited && is_pressed && (is_long || direct_cost(cx) <= poll.late(cx, rota.1)) {
             self.ask_directly(cx);
         }
-        let count = if is_awaited { 3 } else { 2 };
+        let count = if self.is_strained { 1 } else { 2 + usize::from(is_awaited) };
         let cost = SPARE_POLL_EVERY * (count * needy.len()) as u32 / cx.grid.blocks() as u32;
         match self.spare.try_spend(cx.now, cost, SPARE_SAVED) {
             true => self.ask(cx, rota, at, needy, count),

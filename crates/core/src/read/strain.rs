@@ -33,7 +33,9 @@ impl Strain {
 
     pub fn gap(&mut self, now: Time) -> Duration {
         let passed = now.saturating_sub(std::mem::replace(&mut self.seen_at, now));
-        let overdue = self.due_at.map_or(Duration::ZERO, |at| now.saturating_sub(at).min(passed));
+        // After a start, polls can keep the rest of the node from its very first look.
+        let due_at = *self.due_at.get_or_insert(now + LOOK_EVERY + GRACE);
+        let overdue = now.saturating_sub(due_at).min(passed);
         let kept = self.level.mul_f64(HALF_LIFE.div_duration_f64(HALF_LIFE + passed - overdue));
         self.level = (kept + (overdue * RISE).min(STEP_MAX)).min(STEP_MAX + GAP_MAX);
         self.level.saturating_sub(STEP_MAX)

@@ -17,5 +17,5 @@ pub(crate) use evidence::Evidence;
 pub(crate) use pool::Pool;
 pub(crate) use relay::Relay;
 pub(crate) use sources::Sources;
-pub(crate) use turns::{is_own_turn, may_spread};
+pub(crate) use turns::{LARGE_BYTES_MIN, is_own_turn, may_spread};
 pub(crate) use wave::Wave;

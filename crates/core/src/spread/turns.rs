@@ -12,7 +12,7 @@ use crate::NodeId;
 use crate::base::Base;
 use crate::lattice::{Round, Seq, round_of};
 
-pub(super) const LARGE_BYTES_MIN: usize = 16 << 10;
+pub(crate) const LARGE_BYTES_MIN: usize = 16 << 10;
 /// Large values get about one part in this many of each wave.
 const LARGE_SHARE_INVERSE: usize = 8;
 const BUSY_WITHIN_ROUNDS: Round = 64;

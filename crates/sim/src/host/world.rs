@@ -8,7 +8,8 @@ use crate::world::{Event, World};
 
 impl World {
     /// Puts the members on machines, so that work takes time. Call it before any starts, and only
-    /// when measuring: hosts show no message to the checks, and know of no restart and no twin.
+    /// when measuring: hosts show no message to the checks, and know of no twin, nor of a restart
+    /// but by [`World::reboot_hosts`].
     pub(crate) fn put_on_hosts(&mut self, hardware: Hardware) {
         let members = self.setup.members;
         for first in (0..members).step_by(hardware.nodes) {
@@ -16,6 +17,13 @@ impl World {
             self.hosts.push(Host::new(hardware, pids, self.rng.fork()));
         }
         self.visit(self.now);
+    }
+
+    /// Forgets all connections and work. Every member must be down.
+    pub(crate) fn reboot_hosts(&mut self) {
+        if let Some(host) = std::mem::take(&mut self.hosts).first() {
+            self.put_on_hosts(host.hardware);
+        }
     }
 
     /// Makes every cost `factor` times as large.

@@ -120,6 +120,7 @@ impl Options {
             measuring: true,
             seed: self.seed,
         });
+        world.processes.iter_mut().for_each(|process| process.disk.forgetful = !self.blackout);
         world.network.noise.jitter = self.jitter;
         world.network.noise.packet_loss = self.loss / 100.0;
         world.transport.hints = if self.no_hints { Hints::Absent } else { Hints::Right };
@@ -203,7 +204,7 @@ impl Options {
         groups: &mut Vec<Group>,
     ) -> Result<Cast, Violation> {
         world.run_for(self.settle)?;
-        world.clients.loads.fill(self.load());
+        world.clients.loads.fill(self.load(self.surge));
         live.iter().for_each(|pid| world.begin_load(*pid));
         if self.slow_link_mbit.is_some() {
             self.set_link(world, 1, self.slow_link_mbit);
@@ -212,6 +213,13 @@ impl Options {
         let cast = self.corrupt(world, honest_for);
         live.retain(|pid| !world.watch.dishonest.contains(world.processes[*pid].id));
         world.run_for(self.warm_up)?;
+        world.clients.loads.fill(self.load(1.0));
+        if self.blackout {
+            live.iter().for_each(|pid| world.crash(*pid));
+            world.reboot_hosts();
+            world.run_for(ms(1000))?;
+            live.iter().for_each(|pid| world.start(*pid));
+        }
         if let Some(span) = self.unheard_for {
             let pids = Vec::from_iter(self.members_of(1 % self.regions));
             leave_unheard(world, &pids, span)?;
@@ -244,10 +252,10 @@ impl Options {
         (0..self.n).filter(move |pid| self.region_of(*pid) == region)
     }
 
-    fn load(&self) -> Load {
+    fn load(&self, factor: f64) -> Load {
         Load {
-            updates_per_second: self.updates,
-            scans_per_second: self.scans,
+            updates_per_second: self.updates * factor,
+            scans_per_second: self.scans * factor,
             values: if self.telemetry {
                 ValueKind::Telemetry
             } else {

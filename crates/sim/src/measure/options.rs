@@ -126,8 +126,8 @@ pub struct Options {
     #[arg(long, default_value_t = 0.0, value_name = "FACTOR")]
     pub(super) work: f64,
     /// With --work: machines are this much faster until every member votes. The model charges each
-    /// message of a start in full, where real ones go in batches. Give 1 to measure the start itself
-    #[arg(long, default_value_t = 64.0, value_name = "FACTOR")]
+    /// message of a start in full, where real ones go in batches
+    #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
     pub(super) start_speedup: f64,
     /// The slowest machine takes this many times as long as the fastest
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
@@ -207,6 +207,12 @@ pub struct Options {
     /// Time under load before the measured span
     #[arg(long, default_value = "1500ms", value_parser = parse_duration)]
     pub(super) warm_up: Duration,
+    /// The warm-up has this many times the load
+    #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
+    pub(super) surge: f64,
+    /// All members lose power after the warm-up, and start again as the measured span begins
+    #[arg(long, conflicts_with = "lie")]
+    pub(super) blackout: bool,
     /// The measured span
     #[arg(long, default_value = "3s", value_parser = parse_duration)]
     pub(super) span: Duration,

@@ -1,0 +1,30 @@
+//! How late a thread's own timers keep firing, which shows that its processor is full.
+//!
+//! No peer can stretch it, and a pause or a jump of the clock makes only one timer late.
+
+use std::time::Duration;
+
+use crate::samples::Samples;
+
+/// A machine that is only busy can be this late every time.
+const GRACE: Duration = Duration::from_millis(30);
+
+#[derive(Clone, Default)]
+pub(crate) struct Lateness {
+    timers: Samples<2>,
+    level: Duration,
+}
+
+impl Lateness {
+    pub fn note_timer(&mut self, late_by: Duration) {
+        self.timers.add(late_by);
+        // A full processor has its lulls, and the waits must outlast them.
+        let fading = (self.level / 2).saturating_sub(Duration::from_millis(1));
+        self.level = self.timers.usual().saturating_sub(GRACE).max(fading);
+    }
+
+    /// Zero unless the processor is full.
+    pub fn level(&self) -> Duration {
+        self.level
+    }
+}

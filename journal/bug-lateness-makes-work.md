@@ -1,0 +1,43 @@
+# On full processors, lateness made more cuts, questions and probes
+
+**Found by** a model, with 600 nodes on [one machine](one-machine.md). It is what [holding polls back](bug-polls-starve-rounds.md) left open.
+
+**Causes and fixes.** Counts of messages by kind, on 300 real nodes and in the simulator, showed these.
+
+| What lateness multiplied | Fix |
+|---|---|
+| Waits followed pings, which are prompt, and rounds, whose times had lapsed. So stand-ins, pleas, inquiries and requests for shards came while the first try was only queued | A quorum is taken to need eight times the lateness of the node's own timers, up to 2 s |
+| Scanners polled less, but each poll still had a question of its own: 200 to 280 messages a second at each node | While a node is strained, polls share a turn every 200 ms or so. Hubs pass other polls on, and ask out of turn less |
+| Scanners with an old poll asked all the voters, or three more hubs | A strained one asks one more hub, and the voters only after a calm spell. It pings less too |
+| After a blackout, each node sent 200 messages a second of the kind that has the router's probes | The router's gaps and patience follow its own timers too |
+| Pings that waited for a processor made members tell all that their links were slow | They say nothing while their own lateness explains it |
+| Polls were held back only after the driver's first turn, which they could put off for 25 s | They are held back from the start |
+
+Lateness is the lesser of the last two timers', beyond 30 ms, and halves with each prompt one. So one pause or jump of the clock counts for nothing, and no peer can stretch it.
+
+**Tests.** They are in `crates/sim/tests/overload.rs`, with eight of 40 nodes on two slow cores. The figures are the longest update. The fixes were not measured one by one, and no test covers the router's.
+
+| Test | Before | After |
+|---|---|---|
+| `stand_ins_wait_for_full_processors` | 125 s | 60 s |
+| `slow_machines_recover_when_a_surge_ends` | 20 s | 10 s |
+| `slow_machines_come_back_from_a_blackout` | 65 s | 20 s |
+
+**Real nodes.** One run each, with timeouts of 60 s, on 20 cores that other work shared. The nodes got only 5 to 9 of them, and less at some times than at others, so the rows compare only roughly.
+Times are median / longest, in seconds. The light load is an update in 10 s and a scan in 5 s at each node, straight after the full one.
+
+| Nodes | Load average | Full rates: failed, scans, updates | Light load: scans, updates | Blackout: first / last update |
+|---|---|---|---|---|
+| 300, before | 115 to 530 | 0 of 150,000 in 20 s, 7.4 / 29, 15 / 31 | 2.6 / 12, 13 / 21 | 70 / 73 |
+| 300, with most of the fixes | 160 to 510 | 0 of 150,000 in 20 s, 5.5 / 21, 16 / 28 | 0.4 / 5.6, 3.5 / 8.1 | 36 / 44 |
+| 600, with all | 250 to 880 | 0 of 150,000 in 10 s, 14 / 33, 33 / 42 | 0.4 / 2.3, 3.2 / 6.1 | Not run |
+
+The histories of the full and light loads pass. With a node's share at 14 thousandths of a core, the first start of 600 took a minute.
+
+**Cost.** On a full machine, a cutter that really has failed is replaced after up to 3 s, and a poll waits up to 200 ms for its turn. A recap or an inquiry that was put off then keeps its time, of up to 5 s.
+
+**Failed attempts.** The second least of five timers came too late: the first round had a dozen cuts by then. Waits of up to 16 s, or 30 s between a scanner's asks, did not bring
+`full_processors_finish_nothing` near its 40 s.
+
+**What is left.** That test is still expected to fail. Its clients and HTTP threads take seven tenths of the cores at a strict priority, and a driver gets half a millisecond of a server's work a second,
+where a pairing takes 1.25. Rounds do end, in 20 to 80 s each, but the median update takes two minutes and some take over five.
