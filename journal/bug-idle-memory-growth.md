@@ -22,8 +22,23 @@ A model tester then found the same growth with the lie `stockpile`: liars had on
 **Fix.** In one round a voter vouches for at most 32 cuts of earlier rounds. (With 8, the lie `jam` no longer reached the case that it tests.) No round needs such a cut to end. A cut of the current round makes the round end, and so its seal soon dies.
 This also bounds the seals that a collector has added up, offered itself and `announced`, since each takes a quorum's vouches.
 
-**Test.** `memory.rs` weighs the victim after 20 s and 80 s of stocking. Before, the liars had 83 and 171 seals. On request, `no_lie_makes_a_node_grow_at_rest` weighs the victim of each lie among four members, idle and with no quorum, after 120 s and 480 s.
-None grew by a tenth. (From 30 s to 120 s, `usurp`, which makes rounds, grew by 15 KB.) **Cost.** None was measured.
+**Test.** `memory.rs` weighs the victim after 20 s and 80 s of stocking. Before, the liars had 83 and 171 seals. On request, `no_lie_makes_a_node_grow_at_rest` weighs the victim of each lie among four members, idle and with no quorum, after 30, 120, 600 and 1,200 s.
+It allows for what a node gains with no lie: its record of polls fills to a cap of about 25 KB in ten minutes, and the test shows that it is level from then on.
+`usurp` makes rounds, and its victim's list of written values rises and falls with each checkpoint. With one every 64 KiB it held 54,589, 69,915 and 54,727 bytes after 30, 120 and 480 s. **Cost.** None was measured.
 
-**What is left.** If liars vouch but do not vote, and too few others run to end the round, cuts of the current round are only paced. Their seals can then grow as the root of the outage's length. This was only read.
-A cap would keep a correct cutter from ending the round. Dropping seals that add nothing was not tried: musters and recaps name seals by id.
+The script that first showed this holds on real processes: after 60 s the liars had 32 seals, and the victim had grown by 14 MiB.
+
+## Seals that were stocked during an outage
+
+If liars vouch but do not vote, and too few others run to end the round, cuts of the current round were only paced. Their seals could grow as the root of the outage's length. A plain cap would have kept a correct cutter from ending the round.
+
+**Fix.** After as many such cuts as there are members, but from 16 to 48, a voter vouches only for bare ones. There is one empty cut, and it is enough to end the round. A cut that must hold a plea may have that slot's entry and no other, and each cutter's next waits twice as long.
+A spent voter says so to any other cut's cutter, with a new message. A cutter that is told so cuts bare once the round has lasted half as many steps again, so a liar cannot empty a round that is merely under way.
+
+**Tests.** `crates/sim/tests/stalls/outages.rs` counts the vouches after one minute and after ten, and then heals the fleet.
+
+**Cost.** The round that an outage held open may end empty, and the updates then take one round more. If the outage falls in a liar's own run, each liar can still add one value for each doubling of its length.
+
+**Failed attempt.** At first the voter answered with the empty cut, to save a message. Cutters took ordinary empty cuts for that, so long rounds on lossy links ended empty, and `hidden_sites_collect_too_when_one_public_site_is_left` failed.
+
+**Not taken.** Dropping seals that add nothing: musters and recaps name seals by id, and liars can make each add something.

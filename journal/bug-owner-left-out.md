@@ -15,7 +15,7 @@ Seed 114,621 of the simulator showed the same with no liar: a twin was the stand
 It first asks who holds the entries, so a liar cannot make it the only source of large values. An owner signs its newest update before it pleads, begins anew only once the entry of its first plea is in,
 and pleads with all at once if it needed that last time. The two updates now take 1.2 s and 0.24 s.
 
-**Tests.** `crates/sim/tests/left_out.rs`, and `an_owner_that_a_standing_cutter_never_hears_of_gets_in_by_the_advocates` in `detours/cutters.rs`.
+**Tests.** `crates/sim/tests/left_out.rs`. A test with one censoring cutter was dropped, since it passed with no advocates too.
 
 **Cost.** While an owner is censored in every round, the advocates' seals split ballots: the others' median rose from 110 to 176 ms. Otherwise an advocate sends one probe in a round that begins with an entry two rounds old.
 No message or format changed. An advocate's cut must be sealed within its three rounds, so the bound that holds under any timing is still the slot's run.
@@ -25,5 +25,3 @@ No message or format changed. An advocate's cut must be sealed within its three 
 - Insisting on all old pleas at once, or on each voter's most urgent. A liar can plead with only some voters, which costs a correct cutter a second cut, of values that no one else holds.
 - Letting each such owner cut for itself. Serving them all lets 199 liars drip seals into one round. Serving one a round lets them crowd out the victim.
 - A first try had the advocate act only on pleas. It changed nothing, since the owner never got as far as pleading with all.
-
-`known_issue_withheld_certificates_slow_a_scanner_by_over_half`, in `detours/polls.rs`, is open. The test beside it shows that the scan loses less than 20 ms.

@@ -84,6 +84,9 @@ pub enum Message {
     Pilot(u64),
     Echo(u64),
 
+    /// To a cutter: in this round the sender vouches only for bare cuts from now on.
+    Spent(Round),
+
     /// From a collector to a cutter: these voters have yet to vouch, and may have missed the cut.
     Unvouched {
         cut: Cut,
@@ -318,7 +321,7 @@ impl Message {
             Self::Slow { .. } | Self::Tracer(_) | Self::Pilot(_) | Self::Echo(_) => "slow",
             Self::Plea(_) => "plea",
             Self::Probe { .. } | Self::Lacking { .. } => "probe",
-            Self::Cut(_) | Self::Unvouched { .. } => "cut",
+            Self::Cut(_) | Self::Spent(_) | Self::Unvouched { .. } => "cut",
             Self::Share(_) => "share",
             Self::Seal(_) => "seal",
             Self::Certificate(_) => "certificate",

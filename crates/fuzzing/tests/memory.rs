@@ -41,9 +41,10 @@ fn held(lies: &str, seconds: u64) -> usize {
 /// Also says whether the lie was told much, and made no round.
 fn held_at_rest(lie: &str, has_quorum: bool, seconds: u64) -> (usize, bool) {
     let mut setup = Setup { grain: ms(2), ..Setup::new(4) };
-    // Some other lies make rounds, and so checkpoints.
+    // Some other lies make rounds. A node lists the values written since its last checkpoint, so even the
+    // shortest run must span several.
     if lie != "amass" {
-        setup.tuning.checkpoint_after_bytes = 64 << 10;
+        setup.tuning.checkpoint_after_bytes = 8 << 10;
     }
     let mut world = World::new(setup);
     world.start_all();
@@ -101,13 +102,18 @@ fn held_after_a_stockpile(seconds: u64) -> usize {
 #[ignore = "has the heap to itself only on request"]
 fn no_lie_makes_a_node_grow_at_rest() {
     let mut grown = Vec::new();
-    for (kind, has_quorum) in
-        Kind::ALL.iter().chain(Kind::STAGED).flat_map(|it| [(it, true), (it, false)])
-    {
-        let [early, late] =
-            [120, 480].map(|seconds| held_at_rest(kind.name, has_quorum, seconds).0);
-        println!("{kind:?}, {has_quorum}: {early} bytes, then {late}");
-        grown.extend((late > early * 5 / 4).then_some((kind, has_quorum)));
+    for has_quorum in [true, false] {
+        let weigh =
+            |lie| [30, 120, 600, 1200].map(|seconds| held_at_rest(lie, has_quorum, seconds).0);
+        // This lie does nothing at rest. The node's record of its own polls takes minutes to reach its cap.
+        let calm = weigh("sign-anything");
+        assert!(calm[3] < calm[2] * 21 / 20, "{calm:?} bytes with no lie");
+        for kind in Kind::ALL.iter().chain(Kind::STAGED) {
+            let held = weigh(kind.name);
+            println!("{kind:?}, {has_quorum}: {held:?} bytes");
+            let grows = |at: usize| held[at + 1] + calm[at] > held[at] * 5 / 4 + calm[at + 1];
+            grown.extend((0..3).any(grows).then_some((kind, has_quorum)));
+        }
     }
     assert!(grown.is_empty(), "{grown:?}");
 }

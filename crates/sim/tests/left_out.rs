@@ -27,3 +27,9 @@ fn liars_that_cut_first_leave_no_owner_out_for_long() {
 fn an_owner_behind_a_standing_twin_meets_the_timeout() {
     Plan { lies: None, ..Plan::new(114_621, None) }.run(None).map(drop).unwrap();
 }
+
+/// Every member cuts at once, and each voter has one place.
+#[test]
+fn rival_cuts_with_the_least_caps_meet_the_timeout() {
+    Plan { lies: None, ..Plan::new(117_409, None) }.run(None).map(drop).unwrap();
+}

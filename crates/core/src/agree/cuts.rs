@@ -10,10 +10,12 @@ use std::time::Duration;
 use stillframe_kernel::{Filled, Held, NoVouch};
 
 use super::advocate::has_passed_over;
+use super::pleas::is_bare;
 use super::vouched::Vouched;
 use super::{Pleas, Stock, Voter};
 use crate::base::{Base, stagger};
 use crate::context::doubled;
+use crate::crypto::Digest;
 use crate::fetch::Need;
 use crate::lattice::{Cut, LIVE_ROUNDS, Places, Round};
 use crate::members::Members;
@@ -29,6 +31,9 @@ const EVICTIONS_PER_DOUBLING: u32 = 4;
 /// Cuts of earlier rounds open none, so liars could stock their seals for as long as the fleet is idle.
 /// No round needs one to end.
 const OLD_VOUCHES_MAX: u32 = 32;
+/// Each batch in such a stock can keep the ballots apart for two round trips. So those cuts may have only this many,
+/// until their seals are dead.
+const OLD_BATCHES_MAX: usize = 6;
 
 /// Liars may hold a long run of the order. So after this many steps, each step also goes to a member far down it.
 const SINGLE_FILE: u32 = 8;
@@ -65,6 +70,12 @@ fn lacks_signatures(base: &mut Base, stock: &mut Stock, cutter: &Members, filled
     slots.iter().for_each(|slot| stock.pool.drop_forged(base, *slot));
     stock.batches.mend(base, &mut stock.fetcher, filled.batch().id(), &slots, cutter);
     true
+}
+
+/// Liars can keep a round open during an outage, by vouching and never voting. So after this many of its cuts a voter
+/// is **spent**, and vouches only for bare ones, which are enough to end it. On lossy links many stand in.
+pub(super) fn vouches_max(base: &Base) -> u32 {
+    base.cx.roster.voters().len().clamp(16, 48) as u32
 }
 
 struct Offer {
@@ -130,12 +141,19 @@ pub(crate) struct Cuts {
     /// The first cutter's cut, and when it arrived. Any other waits for steps, so its time would feed on itself.
     timed: Option<(Cut, Time)>,
     round: Round,
-    /// How often each cutter has been admitted in this round.
-    turns: BTreeMap<NodeId, u32>,
+    /// How often each cutter has been admitted in this round, with cuts of earlier rounds and with the rest.
+    /// One that is left over from the last round must not put the same cutter's next behind all others.
+    turns: BTreeMap<(NodeId, bool), u32>,
     vouches: u32,
     /// How many of them were for cuts of earlier rounds.
     old_vouches: u32,
+    /// The batches of such cuts, in this round or before, each with its newest cut's round.
+    old_batches: BTreeMap<Digest, Round>,
     vouched_at: Time,
+    /// How many bare cuts of each cutter it has vouched for since it was spent, and when it last did.
+    bare_vouches: BTreeMap<NodeId, (u32, Time)>,
+    /// Whether some voter has said that it is spent in this round.
+    pub is_asked_for_bare: bool,
     /// The live rounds in which it has vouched for a cut of their advocate.
     advocated: BTreeSet<Round>,
     evictions: u32,
@@ -175,6 +193,10 @@ impl Cuts {
             self.offers
                 .insert(from, Offer { proposal, arrived_at, rank, admitted_at, gain, is_outdone });
         }
+    }
+
+    pub fn handle_spent(&mut self, round: Round) {
+        self.is_asked_for_bare |= round == self.round;
     }
 
     /// The name of a cut's batch, if the cut has been offered.
@@ -219,7 +241,7 @@ impl Cuts {
             let (round, late) = (offer.proposal.cut.round, self.round - offer.proposal.cut.round);
             let rank = *offer.rank.get_or_insert_with(|| base.rank(round, cutter) + late as u32);
             queue.push((
-                self.turns.get(&cutter).copied().unwrap_or(0)
+                self.turns.get(&(cutter, late > 0)).copied().unwrap_or(0)
                     - u32::from(offer.admitted_at.is_some()),
                 rank,
                 cutter,
@@ -293,17 +315,19 @@ impl Cuts {
             self.offers
                 .retain(|_, it| it.proposal.cut.round > round || it.proposal.cut.is_live_in(round));
             self.vouched.retain(|cut| cut.is_live_in(round));
+            self.old_batches.retain(|_, of| *of + LIVE_ROUNDS >= round);
             self.advocated.retain(|of| of + LIVE_ROUNDS > round);
             self.turns = self
                 .offers
                 .iter()
                 .filter(|(_, it)| it.admitted_at.is_some())
-                .map(|(id, _)| (*id, 1))
+                .map(|(id, _)| ((*id, true), 1))
                 .collect();
             // A cut that is still open keeps its head start, so that liars cannot hurry it out of its rounds.
             self.vouches = self.vouched.cuts().any(|cut| cut.round + 1 == round).into();
             (self.evictions, self.visits, self.first, self.timed) = Default::default();
-            (self.has_wave, self.old_vouches) = (false, 0);
+            (self.has_wave, self.old_vouches, self.bare_vouches, self.is_asked_for_bare) =
+                Default::default();
         }
     }
 
@@ -321,7 +345,8 @@ impl Cuts {
             let (at, oldest) = admitted().min().expect("there is at least one");
             let is_old = |id| self.offers[&id].proposal.cut.round < self.round;
             let was_old = is_old(oldest);
-            let gives_way = was_old && !is_old(cutter) && rank == 0;
+            let is_new = !self.turns.contains_key(&(cutter, false));
+            let gives_way = (was_old || is_new) && !is_old(cutter) && rank == 0;
             if !gives_way
                 && !base.cx.is_due(
                     at + doubled(
@@ -339,7 +364,7 @@ impl Cuts {
         }
         let offer = self.offers.get_mut(&cutter).expect("it is in the queue");
         offer.admitted_at = Some(base.cx.now);
-        *self.turns.entry(cutter).or_default() += 1;
+        *self.turns.entry((cutter, offer.proposal.cut.round < self.round)).or_default() += 1;
         if offer.proposal.cut.round == self.round {
             if rank == 0 && self.first.is_none() {
                 self.timed = Some((offer.proposal.cut, offer.arrived_at));
@@ -381,8 +406,13 @@ impl Cuts {
         }
         self.first.iter_mut().for_each(|first| first.is_filled |= first.cut == cut);
         let is_repeated = self.vouched.cuts().any(|vouched| *vouched == cut);
-        let is_needless = cut.round < self.round
-            && (self.old_vouches >= OLD_VOUCHES_MAX || !filled.raises(&base.kernel.joined_view()));
+        // An advocate's one cut comes first, so liars cannot use up the room for it.
+        let is_stocked = !is_first
+            && (self.old_vouches >= OLD_VOUCHES_MAX
+                || self.old_batches.len() >= OLD_BATCHES_MAX
+                    && !self.old_batches.contains_key(&cut.batch));
+        let is_needless =
+            cut.round < self.round && (is_stocked || !filled.raises(&base.kernel.joined_view()));
         if is_repeated
             || is_needless
             || has_a_liars_entry(base, cutter, &filled)
@@ -392,6 +422,20 @@ impl Cuts {
             return;
         }
         let step = base.pace.step();
+        let is_spent =
+            cut.round == self.round && self.vouches - self.old_vouches >= vouches_max(base);
+        if is_spent && !is_bare(base, cut.round, &filled) {
+            self.offers.remove(&cutter);
+            return base.cx.send(cutter, Message::Spent(cut.round));
+        }
+        // There is one empty cut, but a liar can make any number with the entry of its own run.
+        let last_bare =
+            self.bare_vouches.get(&cutter).filter(|_| is_spent && !filled.items().is_empty());
+        if last_bare
+            .is_some_and(|(count, at)| !base.cx.is_due(*at + doubled(step, *count, Duration::MAX)))
+        {
+            return;
+        }
         let paced_at = self.vouched_at.max(voter.last_vote_at.unwrap_or_default())
             + (step * (5 + self.vouches)) / 8;
         // Slight cuts must not hold the wave's back.
@@ -410,8 +454,16 @@ impl Cuts {
             Ok(()) => {
                 (self.vouches, self.vouched_at) = (self.vouches + 1, base.cx.now);
                 voter.forget_vouches(&self.vouched.push(cutter, cut, filled));
-                self.old_vouches += u32::from(cut.round < self.round);
+                if cut.round < self.round {
+                    self.old_vouches += 1;
+                    let newest = self.old_batches.entry(cut.batch).or_default();
+                    *newest = cut.round.max(*newest);
+                }
                 self.has_wave |= is_wave;
+                if is_spent {
+                    let (count, at) = self.bare_vouches.entry(cutter).or_default();
+                    (*count, *at) = (*count + 1, base.cx.now);
+                }
                 self.advocated
                     .extend((base.order(cut.round).advocate() == cutter).then_some(cut.round));
             }

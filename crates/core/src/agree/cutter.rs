@@ -5,12 +5,13 @@ use std::sync::Arc;
 use stillframe_kernel::{Filled, Held};
 
 use super::advocate::Advocate;
-use super::cuts::{Foremost, wait_of};
-use super::pleas::is_left_out;
+use super::cuts::{Foremost, vouches_max, wait_of};
+use super::pleas::{is_bare, is_left_out};
 use super::probe::Probe;
 use super::ripening::news;
 use super::{Cuts, Pleas, Ripening, Stock, Voter};
 use crate::base::{Base, stagger};
+use crate::context::doubled;
 use crate::lattice::{Cut, Round, may_cut};
 use crate::members::Members;
 use crate::message::Proposal;
@@ -19,6 +20,8 @@ use crate::{Message, NodeId, Time};
 /// Voters that are full of shards vouch only for cuts with no coding (R15), so cuts have none once a
 /// round has been open for this many steps.
 const CODED_FOR_STEPS: u32 = 8;
+/// Each further cut for an objection waits twice as long for its seal, up to this many steps.
+const OBJECTED_AFTER_STEPS_MAX: u32 = 4;
 /// A cut in which its cutter finds no flaw is offered about this often before another takes its place.
 const REPEATS_MIN: u32 = 64;
 
@@ -35,8 +38,9 @@ pub(crate) struct Cutter {
     checked: u64,
     /// Its own last cut, whose values it supplies for as long as that is live.
     own: Option<(Proposal, Arc<Filled>)>,
-    /// When the voters' objections to that cut will be in, until it has looked at them.
-    objected_at: Option<Time>,
+    /// When the voters' objections to that cut will be in, and how many it has met in this round.
+    objected_at: Time,
+    objections: u32,
     /// Whether it has asked the voters for their shares in this round.
     pub stands_in: bool,
     advocate: Advocate,
@@ -55,10 +59,27 @@ fn is_stuck(base: &Base, cuts: &Cuts) -> bool {
     cuts.first.is_some_and(|it| base.cx.now > it.admitted_at + base.pace.step() * CODED_FOR_STEPS)
 }
 
-/// Whether voters may refuse the batch, for a plea that it lacks or for a proven liar's entry.
-fn is_objected_to(base: &Base, pleas: &Pleas, filled: &Filled) -> bool {
-    pleas.required(base).is_some_and(|plea| is_left_out(plea, filled))
+/// Whether some voters may be spent. Vouches are paced, so none is before this time.
+fn must_be_bare(base: &mut Base, cuts: &Cuts) -> bool {
+    let first = cuts.first.filter(|_| cuts.is_asked_for_bare);
+    let wait = base.pace.step() * vouches_max(base) * 3 / 2;
+    first.is_some_and(|it| base.cx.is_due(it.admitted_at + wait))
+}
+
+/// Whether voters may refuse the batch: for a plea that it lacks, for a proven liar's entry, or for being spent.
+fn is_objected_to(base: &mut Base, state: &RoundState, filled: &Filled) -> bool {
+    state.pleas.required(base).is_some_and(|plea| is_left_out(plea, filled))
         || base.peers.equivocations.keys().any(|slot| filled.item(*slot).is_some())
+        || (must_be_bare(base, state.cuts) && !is_bare(base, base.round(), filled))
+}
+
+/// To this node too, whose own vouch a liar's cuts may have pushed out of its collector.
+fn offer(base: &mut Base, proposal: &Proposal) {
+    // Other regions are further away.
+    let mut to: Vec<_> =
+        [base.cx.me].into_iter().chain(base.cx.grid.outward_from(base.cx.me)).collect();
+    to.reverse();
+    base.cx.send_all(to, Message::Cut(Box::new(proposal.clone())));
 }
 
 impl Cutter {
@@ -79,6 +100,7 @@ impl Cutter {
         if std::mem::replace(&mut self.round, round) != round {
             self.rank = if base.cx.tuning.leaderless { 0 } else { base.rank(round, base.cx.me) };
             (self.acted_at, self.acts, self.probe, self.stands_in) = Default::default();
+            self.objections = 0;
             self.own.take_if(|(proposal, _)| !proposal.cut.is_live_in(round));
             self.advocate.begin_round(base, &stock.pool);
         }
@@ -130,7 +152,7 @@ impl Cutter {
         if voter.first_vote_at.is_none() {
             match &self.own {
                 Some((proposal, filled)) if self.stands_by(base, &state, proposal, filled) => {
-                    base.cx.broadcast(Message::Cut(Box::new(proposal.clone())));
+                    offer(base, proposal);
                 }
                 _ => self.begin_cut(base, stock, &state),
             }
@@ -154,9 +176,8 @@ impl Cutter {
         }
         Held::check_all(&base.cx.roster, filled.items(), &mut base.cx.rng);
         let is_flawed = filled.items().iter().any(|held| held.verdict() == Some(false))
-            || (proposal.cut.root.is_some() && is_stuck(base, state.cuts))
-            || is_objected_to(base, state.pleas, filled);
-        !self.acts.is_power_of_two() || !(is_flawed || self.acts >= REPEATS_MIN)
+            || (proposal.cut.root.is_some() && is_stuck(base, state.cuts));
+        !is_flawed && (self.acts < REPEATS_MIN || !self.acts.is_power_of_two())
     }
 
     /// The cut that it must leave time to. No slight one counts while this node could do much better, nor
@@ -177,15 +198,15 @@ impl Cutter {
         }
     }
 
-    /// Cuts once more if voters have sent a plea or a proof against its cut. The next stand-in would lack that too.
+    /// Cuts again whenever voters have sent a plea or a proof against its cut. The next stand-in would lack that too.
     fn meet_objections(&mut self, base: &mut Base, stock: &mut Stock, state: &RoundState) {
         let Some((proposal, filled)) = &self.own else { return };
         let is_refused = proposal.cut.round == self.round
             && state.voter.first_vote_at.is_none()
-            && is_objected_to(base, state.pleas, filled);
-        if is_refused && self.objected_at.is_some_and(|at| base.cx.is_due(at)) {
+            && is_objected_to(base, state, filled);
+        if is_refused && base.cx.is_due(self.objected_at) {
+            self.objections += 1;
             self.cut(base, stock, state, filled.items().to_vec());
-            self.objected_at = None;
         }
     }
 
@@ -267,6 +288,9 @@ impl Cutter {
         state: &RoundState,
         mut entries: Vec<Arc<Held>>,
     ) {
+        if must_be_bare(base, state.cuts) {
+            entries.clear();
+        }
         if base.kernel.is_wary() {
             Held::check_all(&base.cx.roster, &entries, &mut base.cx.rng);
         }
@@ -303,13 +327,10 @@ impl Cutter {
             places: filled.batch().places(),
             wave_in_micros: wave_in.as_micros().try_into().unwrap_or(u32::MAX),
         };
-        // Other regions are further away.
-        let mut to: Vec<_> =
-            [base.cx.me].into_iter().chain(base.cx.grid.outward_from(base.cx.me)).collect();
-        to.reverse();
-        base.cx.send_all(to, Message::Cut(Box::new(proposal.clone())));
+        offer(base, &proposal);
         stock.batches.hold(&filled);
         self.own = Some((proposal, filled));
-        self.objected_at = Some(base.cx.now + base.pace.quorum());
+        let longest = base.pace.step() * OBJECTED_AFTER_STEPS_MAX;
+        self.objected_at = base.cx.now + doubled(base.pace.quorum(), self.objections, longest);
     }
 }

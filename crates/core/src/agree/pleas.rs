@@ -12,6 +12,7 @@ use stillframe_kernel::{Filled, Held};
 use super::{Recaps, Stock};
 use crate::base::{Base, Chore};
 use crate::lattice::{Cut, LIVE_ROUNDS, Published, Round, may_cut};
+use crate::members::Members;
 use crate::spread::may_spread;
 use crate::{Message, NodeId};
 
@@ -25,6 +26,8 @@ struct Plea {
     since: Round,
     /// What it cuts. A liar may have pleaded with another entry at each voter.
     highest: Arc<Held>,
+    /// Those who have raised that in this round. Each may once, since each time can cost a new cut.
+    raised_by: Members,
 }
 
 #[derive(Default)]
@@ -35,6 +38,17 @@ pub(crate) struct Pleas {
 
 pub(super) fn is_left_out(plea: &Held, filled: &Filled) -> bool {
     filled.batch().entry(plea.entry().slot).is_none_or(|it| it.seq < plea.entry().seq)
+}
+
+/// The slot whose run `round` is in. A run's last ballot can rest on no seal from before the run.
+fn slot_of_run(base: &Base, round: Round) -> Option<NodeId> {
+    let voters = base.cx.roster.voters();
+    voters.iter().nth((round / LIVE_ROUNDS % voters.len() as u64) as usize)
+}
+
+/// Whether a batch of `round` has nothing but what voters may insist on.
+pub(super) fn is_bare(base: &Base, round: Round, filled: &Filled) -> bool {
+    filled.batch().entries().iter().all(|it| Some(it.slot) == slot_of_run(base, round))
 }
 
 impl Pleas {
@@ -59,10 +73,19 @@ impl Pleas {
             base.ban(from);
             return false;
         }
-        let new = Plea { first: held.clone(), since: round, highest: held.clone() };
+        let new = Plea {
+            first: held.clone(),
+            since: round,
+            highest: held.clone(),
+            raised_by: Members::default(),
+        };
         let plea = self.pleaded.entry(slot).or_insert(new);
         let highest = plea.highest.entry().seq;
-        if may_cut(seq, round) && (seq > highest || !may_cut(highest, round)) {
+        if may_cut(seq, round)
+            && (seq > highest || !may_cut(highest, round))
+            && !plea.raised_by.contains(from)
+        {
+            plea.raised_by.insert(from);
             plea.highest = held.clone();
         }
         if may_spread(base, &stock.wave, slot, seq, held.value().len()) {
@@ -77,6 +100,7 @@ impl Pleas {
         self.pleaded.retain(|slot, Plea { first, .. }| {
             first.entry().seq > view.seq(*slot) && may_cut(first.entry().seq, round)
         });
+        self.pleaded.values_mut().for_each(|plea| plea.raised_by = Members::default());
         self.pass_on(base);
     }
 
@@ -94,10 +118,7 @@ impl Pleas {
 
     /// The plea of the slot whose run `round` is in.
     fn due(&self, base: &Base, round: Round) -> Option<&Plea> {
-        let voters = base.cx.roster.voters();
-        let turn = (round / LIVE_ROUNDS % voters.len() as u64) as usize;
-        // The run's last ballot can rest on no seal from before the run.
-        let slot = voters.iter().nth(turn)?;
+        let slot = slot_of_run(base, round)?;
         self.pleaded.get(&slot).filter(|_| !base.peers.is_equivocator(slot))
     }
 

@@ -45,9 +45,17 @@ pub(super) struct Fetch {
     request: Option<Request>,
     ask_at: Time,
     timeouts: u32,
+    /// How many requests each peer has failed. Demerits alone could keep a liar ahead of the rest for good.
+    failures: BTreeMap<NodeId, u32>,
 }
 
 impl Fetch {
+    /// The peers with an offer that have failed least often.
+    fn candidates(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let least = self.offers.keys().map(|peer| self.failures.get(peer)).min();
+        self.offers.keys().copied().filter(move |peer| Some(self.failures.get(peer)) == least)
+    }
+
     /// Whether `certificate` has been checked as a hand-over to `roster`.
     pub fn knows(&self, certificate: &Certificate, roster: &Roster) -> bool {
         certificate.ballot.successor == Some(roster.digest())
@@ -76,6 +84,16 @@ impl Site {
         if let Some(late) = self.fetch.request.take_if(|request| base.cx.is_due(request.until)) {
             base.peers.strike(late.peer, base.cx.now);
             self.fetch.timeouts += 1;
+            *self.fetch.failures.entry(late.peer).or_default() += 1;
+        }
+        // A peer that has long been the only one may have made the wait a minute.
+        if self
+            .fetch
+            .request
+            .as_ref()
+            .is_some_and(|it| self.fetch.candidates().all(|id| id != it.peer))
+        {
+            self.fetch.request = None;
         }
         if self.fetch.request.is_none() && base.cx.is_due(self.fetch.ask_at) {
             self.ask_for_chunk();
@@ -84,9 +102,13 @@ impl Site {
 
     /// Each chunk's peer is picked afresh, so one that dawdles has only its share of them.
     fn ask_for_chunk(&mut self) {
-        let Some(peer) = self.node.base.pick_peer(self.fetch.offers.keys().copied()) else {
-            return;
+        let (base, candidates) = (&mut self.node.base, Vec::from_iter(self.fetch.candidates()));
+        // Or every public liar would have its wait before any hidden member was asked.
+        let peer = match self.fetch.timeouts {
+            0 => base.pick_peer(candidates.into_iter()),
+            _ => base.cx.pick(&candidates),
         };
+        let Some(peer) = peer else { return };
         let offer = self.fetch.offers[&peer].clone();
         let view = offer.certificate.ballot.view;
         let known = self.fetch.views.get(&view);
@@ -142,6 +164,7 @@ impl Site {
 
     fn drop_offer(&mut self, peer: NodeId) {
         self.fetch.offers.remove(&peer);
+        *self.fetch.failures.entry(peer).or_default() += 1;
         self.node.base.peers.strike(peer, self.node.base.cx.now);
     }
 

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::liar::Lie;
 use crate::sealer::cut_of;
 
-/// Each of three voters vouches for 32 cuts of earlier rounds.
+/// It takes as many as voters will vouch for, up to this.
 const STOCK: usize = 48;
 
 #[derive(Default)]

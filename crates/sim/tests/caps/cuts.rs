@@ -65,17 +65,25 @@ fn a_plea_that_only_one_voter_holds_does_not_keep_a_round_open() {
     assert!(fleet.now() - began_at < ms(1000), "it took {:?}", fleet.now() - began_at);
 }
 
-/// While there is no quorum, a liar has a voter store shards until it has no room for more.
+/// While there is no quorum, a liar has a voter store shards until it has no room for more. The voter restarts
+/// now and then, or it would be spent long before.
 #[test]
 fn a_voter_that_is_full_of_shards_still_ends_the_round() {
     let (mut fleet, [voter, writer, absent, liar]) = (Fleet::new(4), [0, 1, 2, 3]);
     fleet.take_over(&[liar]);
-    fleet.lose(move |parcel, to| parcel.from == absent || to == absent);
+    let is_muster = |it: &Message| matches!(it, Message::Inquiry(_) | Message::Answer(_));
+    fleet
+        .lose(move |parcel, to| [parcel.from, to].contains(&absent) && !is_muster(&parcel.message));
     fleet.clients.loads[usize::from(writer)].values = ValueKind::Random(VALUE_BYTES_MAX);
     fleet.update(writer.into());
     let (round, code) = (fleet.round(), Code::new(&fleet.roster).unwrap());
     let stored = |fleet: &Fleet| fleet.processes[usize::from(voter)].disk.durable.last().cloned();
     for attempt in 0_u32.. {
+        if attempt % 10 == 9 {
+            fleet.crash(voter.into());
+            fleet.start(voter.into());
+            fleet.wait(ms(5000));
+        }
         let value = Bytes::from(attempt.to_le_bytes().repeat(VALUE_BYTES_MAX / 4));
         let entry = |slot| Published {
             slot,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stillframe_core::Message;
 use stillframe_core::lattice::round_of;
-use stillframe_sim::{Setup, Verdict, ms, wire};
+use stillframe_sim::{Verdict, ms, wire};
 
 use crate::fleet::{Fleet, MEMBERS, X, count, cuts, views_wanted};
 
@@ -38,28 +38,6 @@ fn a_censored_owner_gets_in_though_no_plea_is_heard() {
     fleet.corrupt("censor-slot");
     fleet.drop_if(|_, _, message| matches!(message, Message::Plea(_)));
     fleet.watch(5000);
-    fleet.finish();
-}
-
-#[test]
-fn an_owner_that_a_standing_cutter_never_hears_of_gets_in_by_the_advocates() {
-    let mut setup = Setup::new(MEMBERS);
-    setup.tuning.cutter_rounds = u64::MAX;
-    let mut fleet = Fleet::loaded(Fleet::settled(setup, 5000));
-    let cutter = fleet.line()[0];
-    // A row mate's entries come alone, so the cutter loses no others with them.
-    let victim = *fleet
-        .grid
-        .row_members(fleet.grid.row_of(cutter))
-        .iter()
-        .find(|id| **id != cutter)
-        .unwrap();
-    fleet.drop_if(move |_, to, message| {
-        to == cutter && wire::carried(message).any(|it| it.slot == victim)
-    });
-    let longest = *fleet.waits(true, 2000).last().unwrap();
-    assert!(longest < ms(600), "{longest:?}");
-    assert!(cuts(&fleet.watch(1000)).any(|(from, _)| from != cutter));
     fleet.finish();
 }
 

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stillframe_core::Message;
+use stillframe_core::handover::Note;
 use stillframe_core::members::Members;
 use stillframe_core::message::Read;
 use stillframe_core::nat::margin;
@@ -96,4 +97,41 @@ fn two_thirds_of_a_hundred_sites_only_dial_out_and_carry_nothing_and_are_hardly_
         assert!(members.is_disjoint(&hidden), "a hidden member sent others a {kind}");
     }
     assert!((0..2).all(|at| p99s[at] < plain[at] * 5 / 4));
+}
+
+/// Member 0 lies. It helps to make a hand-over, offers that to member 1, and never supplies it.
+#[test]
+fn a_hand_over_is_asked_of_hidden_members_once_a_public_one_has_failed() {
+    let (mut world, _) = fleet(Setup::new(4), &(2..4).collect());
+    let cut_off = |world: &mut World, is_offered: bool| {
+        world.filter(move |parcel, to| {
+            let is_offer = |note: &Note| is_offered && matches!(note, Note::InForce { .. });
+            let is_lost = match (&parcel.message, parcel.from, to) {
+                (Message::Under(..), 0, _) | (Message::Under(..), _, 0) => true,
+                (Message::Handover(note), 0, 1) => !is_offer(note),
+                (_, 1, 0) => !is_offered,
+                (_, from, to) => from == 1 || to == 1,
+            };
+            if is_lost { Verdict::Drop } else { Verdict::Pass }
+        })
+    };
+    cut_off(&mut world, false);
+    world.transport.log = Some(Vec::new());
+    assert!(serves(&mut world, 2..4, ms(10_000)));
+    let next = world.sign(&world.roster, &[]).unwrap();
+    world.submit(2, &next);
+    let number_at = |world: &World, pid: usize| world.processes[pid].roster.number();
+    assert!(world.run_until(ms(10_000), |it| (2..4).all(|pid| number_at(it, pid) == 1)).unwrap());
+    cut_off(&mut world, true);
+    let is_offer = |it: &Message| matches!(it, Message::Handover(note) if matches!(**note, Note::InForce { .. }));
+    let mut sent = world.transport.log.iter().flatten().map(|parcel| &parcel.message);
+    let offer = sent.find(|it| is_offer(it)).unwrap().clone();
+    world.send(0, &[1], offer);
+    world.run_for(ms(30_000)).unwrap();
+    let asks = |it: &Arc<Parcel>| matches!(&it.message, Message::Handover(note) if matches!(**note, Note::WantValues { .. }));
+    assert!(world.transport.log.iter().flatten().any(asks), "no offer was taken up");
+    assert_eq!((number_at(&world, 1), world.roster_in_force()), (0, 0));
+    world.crash(0);
+    world.filter(|_, _| Verdict::Pass);
+    assert!(serves(&mut world, 1..4, ms(10_000)));
 }

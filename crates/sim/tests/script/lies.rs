@@ -10,10 +10,13 @@ use stillframe_core::lattice::{
 };
 use stillframe_core::message::{Proposal, Pushed, Subject};
 use stillframe_core::{Message, NodeId};
+use stillframe_sim::ms;
 use stillframe_sim::process::Pid;
 
 use super::puppet::{Plot, Puppet};
 use super::{Mode, Script, has_signed, ids};
+
+const VOUCHES_AWAITED: usize = 12;
 
 impl Script {
     /// Makes liars of running members. They supply everyone, until the script says otherwise.
@@ -118,6 +121,18 @@ impl Script {
     #[track_caller]
     pub fn seal(&mut self, liar: Pid, vouchers: &[Pid], entries: &[Published]) -> Seal {
         self.seal_cut(liar, vouchers, self.cut_of(entries))
+    }
+
+    /// The seal of the `number`th cut that liars have proposed in this round. Voters would be spent before
+    /// they had vouched for many, so the script signs for the later ones, whatever they do.
+    #[track_caller]
+    pub fn hoarded_seal(&mut self, vouchers: &[Pid], cut: Cut, number: usize) -> Seal {
+        if number < VOUCHES_AWAITED {
+            self.sum(vouchers, Subject::Cut(cut));
+        } else {
+            self.wait(ms(200));
+        }
+        self.forged_seal(&[vouchers, &self.liars].concat(), cut)
     }
 
     pub fn show(&mut self, liar: Pid, to: &[Pid], seal: &Seal) {

@@ -6,6 +6,7 @@
 mod churn;
 mod climb;
 mod judge;
+mod outages;
 mod pins;
 mod pool;
 #[path = "../script/mod.rs"]

@@ -14,7 +14,10 @@ const LIAR: Pid = 0;
 
 /// Member 0 will tell `lie` once it is signalled. Also returns the correct members, with the victim first.
 fn besieged(members: usize, lie: &str) -> (Script, Vec<Pid>) {
-    let mut script = fleet(members, NEAR);
+    besiege(fleet(members, NEAR), lie)
+}
+
+fn besiege(mut script: Script, lie: &str) -> (Script, Vec<Pid>) {
     let (roster, tuning) = (script.roster.clone(), script.setup.tuning.clone());
     let plot = |seed| Plot::new(roster.clone(), tuning.clone(), &lie.parse().unwrap(), 1, seed);
     let plot = (0..).map(plot).find(|it| it.liars().contains(LIAR as NodeId)).unwrap();
@@ -114,4 +117,19 @@ fn littered(renewals: usize) -> Duration {
 #[test]
 fn useless_renewals_crowd_out_none_that_the_round_needs() {
     assert_no_stall("litter", littered(6), littered(1));
+}
+
+#[test]
+fn a_stock_of_old_seals_holds_no_round_open_for_long() {
+    let mut script = fleet(4, ms(100));
+    // A cut of round c may hold about c / 2 different seqs.
+    script.urge(LIAR, 100);
+    let (mut script, correct) = besiege(script, "leapfrog");
+    signal(&mut script, 8);
+    script.wait(ms(100_000));
+    signal(&mut script, 200);
+    script.wait(ms(300));
+    let took = time(&mut script, &correct, ms(10), |_, _| {});
+    assert!(sent_by(&script, LIAR).filter(|it| matches!(it, Message::Seal(_))).count() >= 6);
+    assert!(took <= ms(5000), "{took:?}");
 }

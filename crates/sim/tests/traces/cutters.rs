@@ -84,9 +84,10 @@ fn an_owner_that_offers_forbidden_seqs_delays_no_one_else() {
     script.urge(x, script.round() + 100);
     script.take_over(z);
     let (top, floor) = (script.seq(), script.round() + 5);
-    for seq in (top - 40..=top).step_by(2) {
-        let entry = script.entry(z, seq, "high");
-        script.seal(z, &[x], &[entry]);
+    for (number, seq) in (top - 40..=top).step_by(2).enumerate() {
+        let cut = script.cut_of(&[script.entry(z, seq, "high")]);
+        script.propose(z, &[x], cut);
+        script.hoarded_seal(&[x], cut, number);
     }
     script.hoard();
     script.unblock();
