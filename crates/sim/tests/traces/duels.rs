@@ -8,10 +8,11 @@ use stillframe_core::crypto::Statement;
 use stillframe_core::handover::{Bid, Note, Pledge};
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::changes::Step;
+use stillframe_sim::network::Geography;
 use stillframe_sim::process::Pid;
-use stillframe_sim::{Verdict, ms};
+use stillframe_sim::{Setup, Verdict, ms};
 
-use crate::script::{Script, cluster, ids};
+use crate::script::{Mode, Script, cluster, ids};
 
 /// It shows each rival in turn, and keeps the backing for a bid that will outrank the other.
 #[test]
@@ -63,4 +64,31 @@ fn it_cannot_put_the_choice_off_for_ever() {
     }
     assert!(bids.iter().all(|bid| bid.level >= 4), "the liar led for a while");
     script.finish(&correct);
+}
+
+/// It has each member change sides at a high level, and falls silent. One of the four liars holds the term.
+#[test]
+#[should_panic(expected = "the change took")]
+fn known_issue_a_liars_term_outlasts_the_timeout_on_far_links() {
+    for liar in 0..4 {
+        let geography = Geography { round_trip_near: ms(100), ..Geography::default() };
+        let mut script = Script::settled(Setup { geography, ..Setup::new(4) });
+        let correct = Vec::from_iter((0..4).filter(|pid| *pid != liar));
+        let rivals = [0, 1].map(|id| script.sign(&script.roster, &[Step::Move(id)]).unwrap());
+        let [mut high, low] = rivals.each_ref().map(|it| Bid::first(it.changes()[0].clone()));
+        // Anyone can collect the backing for such a level.
+        high.level = 4;
+        let topic = Statement::Back(high.rank().below().unwrap()).topic(&script.roster);
+        let backing =
+            Vec::from_iter((0..4).map(|pid| script.keys[pid].share(pid as NodeId, topic)));
+        high.backing = script.roster.add_up(backing.iter());
+        script.cast(&[liar], Mode::Silent);
+        [low, high]
+            .into_iter()
+            .for_each(|bid| script.send(liar, &ids(&correct), Note::Bid(bid).into()));
+        let start = script.now();
+        script.submit(correct[0], &rivals[0]);
+        script.until("the roster changes", |world| world.roster_in_force() == 1);
+        assert!(script.now() - start <= ms(5000), "the change took {:?}", script.now() - start);
+    }
 }
