@@ -17,10 +17,10 @@ const NODES: usize = 4;
 const NODE_FILES: [&str; 3] = ["secret.key", "data/log", "data/receipt"];
 
 /// The oldest first.
-const FIXTURES: [&str; 3] = ["disk-2", "disk-2-receipt", "disk-3"];
+const FIXTURES: [&str; 4] = ["disk-2", "disk-2-receipt", "disk-3", "disk-4"];
 const NEWEST: &str = FIXTURES[FIXTURES.len() - 1];
 
-/// The first byte of a shard, a checkpoint and a state, in formats 2 and 3.
+/// The first byte of a shard, a checkpoint and a state, in format 2 and since format 3.
 const KINDS_2: [u8; 3] = [2, 3, 4];
 const KINDS_3: [u8; 3] = [5, 6, 7];
 
@@ -58,8 +58,7 @@ pub fn restore(name: &str) -> Cluster {
 
 #[tokio::test]
 async fn any_quorum_of_the_fixture_has_every_value() {
-    for (name, absent) in FIXTURES.into_iter().flat_map(|name| (0..NODES).map(move |at| (name, at)))
-    {
+    let without = async |name: &str, absent: usize| {
         let mut cluster = restore(name);
         let present = || (0..NODES).filter(move |node| *node != absent);
         let mut kinds = BTreeSet::new();
@@ -75,6 +74,9 @@ async fn any_quorum_of_the_fixture_has_every_value() {
             assert_eq!(cluster.scan(node).await, Vec::from_iter((0..NODES).map(|at| value(at, 2))));
         }
         cluster.update((absent + 1) % NODES, "it carries on").await;
+    };
+    for name in FIXTURES {
+        tokio::join!(without(name, 0), without(name, 1), without(name, 2), without(name, 3));
     }
 }
 
@@ -111,8 +113,9 @@ fn the_manual_states_both_versions() {
 }
 
 #[tokio::test]
-#[ignore = "it replaces the newest fixture"]
+#[ignore = "it writes the newest fixture"]
 async fn write_the_fixture() {
+    assert!(!fixture(NEWEST).exists(), "a fixture is never written again");
     let mut cluster = Cluster::init(NODES);
     for node in 0..NODES {
         let mut command = cluster.command(node);

@@ -51,7 +51,9 @@ def catch_a_liar(fleet: Fleet) -> int:
     fleet.spawn(liar, *lie)
 
     def is_caught() -> bool:
-        fleet.attempt("update two-faced", liar)
+        # It lies from its first update on, as each round begins.
+        fleet.attempt("update --timeout-ms=500 two-faced", liar)
+        fleet.update(0, STEADY)
         return bool(fleet.scan(0)["slots"][liar].get("equivocated"))
 
     until("the liar is caught", is_caught)

@@ -10,7 +10,7 @@ from typing import Any
 import pytest
 from fleet import FIXTURES, Fleet, slots
 
-RELEASES = ["0.2.0"]
+RELEASES = ["0.2.0", "0.3.0"]
 
 
 @pytest.fixture(params=RELEASES)
