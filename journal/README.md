@@ -66,16 +66,20 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [chance-failures-in-ci](bug-chance-failures-in-ci.md) | Five checks failed by chance |
 | [changing-wrong-answers](bug-changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [closed-output-aborts](bug-closed-output-aborts.md) | Commands aborted on a closed output, some after they had changed files |
+| [copy-outruns-far-original](bug-copy-outruns-far-original.md) | A copy near the fleet signed before an original on a slow link could stop it |
 | [copy-stops-original](bug-copy-stops-original.md) | A stray copy of a node stopped the original, or was not stopped |
 | [crowd-resets-writer](bug-crowd-resets-writer.md) | A crowd that did not read had a healthy writer's connections reset |
 | [current-file-serves-earlier-roster](bug-current-file-serves-earlier-roster.md) | A restored site with the current file served an earlier roster |
+| [cutter-loses-own-vouch](bug-cutter-loses-own-vouch.md) | After an outage, no cut was sealed because each cutter had lost its own vouch |
 | [damaged-log-gives-no-salvage](bug-damaged-log-gives-no-salvage.md) | A backup of a running site gave no salvage |
 | [dead-connection-kept](bug-dead-connection-kept.md) | A Rust client went on using a connection that had gone silent |
+| [dead-public-sites-asked-first](bug-dead-public-sites-asked-first.md) | Values were sought at dead public sites before live hidden ones |
 | [dials-stick-on-dead-address](bug-dials-stick-on-dead-address.md) | Dials stuck on a name's dead address |
 | [disaster-frees-sold-power](bug-disaster-frees-sold-power.md) | Agents sold a period's power again after a restart from a saved view |
 | [documents-disagree](bug-documents-disagree.md) | The documents contradicted each other in 24 places |
 | [dotted-placeholder](bug-dotted-placeholder.md) | `t.b.d.` and `0.0.0.0` in a host list became members in silence |
 | [earlier-roster-serves](bug-earlier-roster-serves.md) | A whole quorum of an earlier roster serves it, and no node can tell |
+| [earlier-twin-stops](bug-earlier-twin-stops.md) | Of two processes with one key that started almost together, the earlier could stop |
 | [early-signal-kills-node](bug-early-signal-kills-node.md) | A reload just after the start killed the node |
 | [empty-file-is-staged](bug-empty-file-is-staged.md) | An empty file was staged as the next release |
 | [equal-values-keep-fleet-down](bug-equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
@@ -84,15 +88,19 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [failed-start-loses-salvage](bug-failed-start-loses-salvage.md) | A damaged log gave no salvage once the first start on it had failed |
 | [fence-serves-twice-after-restart](bug-fence-serves-twice-after-restart.md) | After a node's restart, a lower fence replaced a value that scans had shown |
 | [fence-serves-twice](bug-fence-serves-twice.md) | A late fenced update replaced a newer one that had timed out and was saved |
+| [first-cut-served-last](bug-first-cut-served-last.md) | A voter served the round's first cut after all its rivals |
 | [first-log-believed-twice](bug-first-log-believed-twice.md) | Where a mount failed, nodes served an empty view from the log that `keygen` had made |
 | [first-scans-after-restart-unproven](bug-first-scans-after-restart-unproven.md) | The first scans after a restart failed `verify` |
 | [flood-delays-newcomers](bug-flood-delays-newcomers.md) | A flood of handshakes from one address made new clients with the token fail |
 | [floods-by-a-member](bug-floods-by-a-member.md) | One member's flood of datagrams drowned the others', and bundles were read at any rate |
 | [follower-keeps-no-old-log](bug-follower-keeps-no-old-log.md) | A site that followed a restart by itself kept no copy of its old log |
+| [forgotten-connection](bug-forgotten-connection.md) | A site without UDP lost nearly 5 s whenever its router forgot its connections |
+| [forgotten-hand-over](bug-forgotten-hand-over.md) | A forgotten vote to hand over let a later liar begin the next roster on an old view |
 | [forgotten-vote](bug-forgotten-vote.md) | A vote that a restored disk forgot stayed good for ever, and lost an acknowledged update |
 | [forwarding](bug-forwarding.md) | A relay could repeat or drop a hidden member's messages, and any member could flood a third through one |
 | [goaway-fails-unsent-requests](bug-goaway-fails-unsent-requests.md) | The Rust client failed requests that a closing connection had turned away |
 | [half-a-cluster](bug-half-a-cluster.md) | An interrupted `init` or `up` left half a cluster that blocked the next |
+| [hand-over-asked-of-a-liar](bug-hand-over-asked-of-a-liar.md) | A late node asked only a liar for the hand-over, and the fleet stayed down |
 | [hidden-site-ignores-file](bug-hidden-site-ignores-file.md) | A hidden site never dialled the addresses in a file with no certificate |
 | [hub-tests-weakened](bug-hub-tests-weakened.md) | Two tests of hubs faulted only a fixed third of them |
 | [hung-disk-not-shown](bug-hung-disk-not-shown.md) | A hung disk stayed in the margin |
@@ -105,22 +113,27 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [large-salvage-is-reset](bug-large-salvage-is-reset.md) | A large salvage broke off on every try |
 | [large-salvage-times-out](bug-large-salvage-times-out.md) | A large salvage missed the timeout of 5 s |
 | [large-value-waits-for-turn](bug-large-value-waits-for-turn.md) | A large value waited past the timeout for its turn, on idle links |
-| [large-values-fill-links](bug-large-values-fill-links.md) | Large values on full links never finish |
+| [large-values-fill-links](bug-large-values-fill-links.md) | Large values on full links never finished |
 | [late-hand-over](bug-late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
 | [late-update-undoes-newer](bug-late-update-undoes-newer.md) | A client's older update replaced its newer, acknowledged one |
+| [lateness-makes-work](bug-lateness-makes-work.md) | On full processors, lateness made more cuts, questions and probes |
 | [lines-exit-status](bug-lines-exit-status.md) | `update --lines` said "no effect" after it had saved lines |
 | [long-history](bug-long-history.md) | A member that had missed over 1 MiB of changes never caught up |
+| [lossy-links-with-f-down](bug-lossy-links-with-f-down.md) | With f sites down, links that lost a tenth stalled updates |
 | [lossy-udp](bug-lossy-udp.md) | A line that lost most datagrams never fell back to TCP |
 | [lost-output-passes-for-success](bug-lost-output-passes-for-success.md) | `roster show` and `--dry-run` reported success although their output was lost |
 | [lost-sector-passes-for-torn](bug-lost-sector-passes-for-torn.md) | A synced sector that was lost together with the receipt passed for a torn tail |
 | [margin-counts-the-dead](bug-margin-counts-the-dead.md) | The margin counted dead members after a start or a pause |
 | [mark-shed-at-roster-change](bug-mark-shed-at-roster-change.md) | A liar shed its mark at the next change of the roster |
+| [moved-site-takes-wrong-port](bug-moved-site-takes-wrong-port.md) | A site that moved between shared hosts could not listen, or took a neighbour's port |
 | [narrow-tunnel](bug-narrow-tunnel.md) | Behind a tunnel that lost packets of 1,280 bytes, a site was ready and every operation failed |
+| [new-key-frees-sold-power](bug-new-key-frees-sold-power.md) | A liar's new key freed power that its site had sold |
 | [no-alert-in-blackout](bug-no-alert-in-blackout.md) | No critical alert fired when every node was down |
 | [no-alert-without-targets](bug-no-alert-without-targets.md) | No alert fired once service discovery had dropped every node |
 | [old-disks-from-before-a-change](bug-old-disks-from-before-a-change.md) | Over f disks from before a change keep the fleet down until a restart |
 | [old-file-called-forged](bug-old-file-called-forged.md) | A genuine old roster file was called forged |
 | [old-fleet-serves-beside-restart](bug-old-fleet-serves-beside-restart.md) | The old fleet served beside a restarted one |
+| [older-log-drops-proof](bug-older-log-drops-proof.md) | A start with an older log dropped the proof that a member lied |
 | [one-batch-hides-the-log](bug-one-batch-hides-the-log.md) | One batch that could not be decoded hid the rest of the log from a salvage |
 | [one-collector](bug-one-collector.md) | With one public site left, lost messages stalled updates |
 | [one-fetch-for-all-seals](bug-one-fetch-for-all-seals.md) | One liar stopped the fleet for good, since all seals of a batch shared one fetch |
@@ -133,7 +146,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [overtaken-step-drops-update](bug-overtaken-step-drops-update.md) | An overtaken step made a plain update give way to an older value |
 | [overview-says-never-written](bug-overview-says-never-written.md) | The overview said that written slots never were |
 | [owner-cut-off-from-cutter](bug-owner-cut-off-from-cutter.md) | An owner that could not reach a standing cutter waited for its slot's turn |
-| [owner-left-out](bug-owner-left-out.md) | Liars that cut first in every round leave an owner out for up to 3n rounds |
+| [owner-left-out](bug-owner-left-out.md) | Liars that cut first in every round left an owner out for up to 3n rounds |
 | [owner-waits-ever-longer](bug-owner-waits-ever-longer.md) | An owner's wait was fed by its own earlier waits |
 | [page-own-age-unknown](bug-page-own-age-unknown.md) | The page's own site had no age while it wrote, and five small faults |
 | [page-search-opens-wrong-site](bug-page-search-opens-wrong-site.md) | The page's search opened the wrong site |
@@ -149,6 +162,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [ready-while-timing-out](bug-ready-while-timing-out.md) | A node said that it served while every operation there timed out |
 | [real-hosts-refused](bug-real-hosts-refused.md) | Host lists that the release took were refused as holding a placeholder |
 | [refusals-starve-writer](bug-refusals-starve-writer.md) | A replaced program that went on sending made its successor's updates time out |
+| [refused-cut-stands](bug-refused-cut-stands.md) | Cutters repeated a refused cut for as long again as an outage had lasted |
 | [refused-stream-fails-lines](bug-refused-stream-fails-lines.md) | The Rust client failed requests that a proxy had no room for |
 | [repeated-upgrade-loses-previous](bug-repeated-upgrade-loses-previous.md) | A repeated upgrade overwrote the previous release |
 | [replaced-writer-still-writes](bug-replaced-writer-still-writes.md) | A writer that had been replaced still got 200, and undid its successor's opening |
@@ -172,13 +186,17 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [slow-first-try](bug-slow-first-try.md) | On a slow link, each dial of a name with two addresses gave up the good one |
 | [slow-quorum-stalls](bug-slow-quorum-stalls.md) | A quorum that needed its slow members missed the timeout on a quarter of the seeds |
 | [slow-rounds-stretch-later-waits](bug-slow-rounds-stretch-later-waits.md) | Pauses stretched every wait of a round, and only a finished round undid that |
+| [stage-passes-exposed-api](bug-stage-passes-exposed-api.md) | `upgrade stage` passed settings with which the node then refused to start |
 | [staggered-boot-stalls](bug-staggered-boot-stalls.md) | Nodes that started early took the wait for their peers' speed |
 | [stall-after-one-pause](bug-stall-after-one-pause.md) | Operations stalled for up to 30 s after one pause, and it has not been seen again |
 | [stamps-after-disaster](bug-stamps-after-disaster.md) | A site that followed a restart after a disaster refused every stamp |
 | [stamps-forgotten](bug-stamps-forgotten.md) | A node forgot its stamps and fences when it restarted |
+| [stocked-seals-split-ballots](bug-stocked-seals-split-ballots.md) | A liar with a stock of seals held a round open for 100 round trips |
 | [submit-counts-dead-site](bug-submit-counts-dead-site.md) | `submit` counted on a site that had just died, and the fleet stopped |
 | [submit-leaves-no-quorum](bug-submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
+| [takeover-starves](bug-takeover-starves.md) | A new agent 60 ms from its node never took over from a running one |
 | [takeover-undoes-sale](bug-takeover-undoes-sale.md) | An agent that took over from a running one erased its last sale |
+| [thin-line-carries-twice](bug-thin-line-carries-twice.md) | A full line was taken for a lossy one, and carried every small message twice |
 | [thin-link-finishes-nothing](bug-thin-link-finishes-nothing.md) | A site on a very thin link finishes nothing |
 | [to-json-drops-evidence](bug-to-json-drops-evidence.md) | Python's `to_json()` dropped the evidence against a liar |
 | [totals-row-becomes-members](bug-totals-row-becomes-members.md) | A row of totals or a placeholder in a host list became members |
@@ -198,6 +216,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [watch-misses-retirement](bug-watch-misses-retirement.md) | A watch missed a retirement |
 | [withdrawn-change-comes-into-force](bug-withdrawn-change-comes-into-force.md) | `withdraw` succeeded, and the change came into force |
 | [withdrawn-restart-strands-site](bug-withdrawn-restart-strands-site.md) | A site that began a withdrawn restart never came back |
+| [withheld-certificates](bug-withheld-certificates.md) | A scanner from which its whole region keeps certificates is slower by over half |
 | [write-covers-synced-bytes](bug-write-covers-synced-bytes.md) | A power cut in mid-write destroyed records that had been synced |
 | [writers-shared](bug-writers-shared.md) | A new writer's first value was dropped, and two agents got one writer |
 | [wrong-dns-answer](bug-wrong-dns-answer.md) | One wrong DNS answer erased the addresses that worked |
