@@ -17,3 +17,4 @@ A model tester listed these, most from reading alone.
 `crates/sim/tests/sealsmith.rs` passed 20,000 seeds: 16,000 with four members, 3,000 after a change of the roster, and 1,000 with 13. CI's sample has 34 and 401.
 It then passed 16,000 in which the roster changes while the liar acts: 14,000 with four members and 2,000 with 13. The liar makes the hand-overs, and speaks under both rosters.
 In 10,464 of them a member entered the next roster before the liar fell silent.
+After the fixes for outages it passed 20,000 again: 10,700 with a change meanwhile, 2,000 after one and 7,300 with none. Of those, 1,000 had 13 members.
