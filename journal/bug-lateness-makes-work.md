@@ -30,9 +30,13 @@ Times are median / longest, in seconds. The light load is an update in 10 s and 
 |---|---|---|---|---|
 | 300, before | 115 to 530 | 0 of 150,000 in 20 s, 7.4 / 29, 15 / 31 | 2.6 / 12, 13 / 21 | 70 / 73 |
 | 300, with most of the fixes | 160 to 510 | 0 of 150,000 in 20 s, 5.5 / 21, 16 / 28 | 0.4 / 5.6, 3.5 / 8.1 | 36 / 44 |
-| 600, with all | 250 to 880 | 0 of 150,000 in 10 s, 14 / 33, 33 / 42 | 0.4 / 2.3, 3.2 / 6.1 | Not run |
+| 600, with all | 250 to 880 | 0 of 150,000 in 10 s, 14 / 33, 33 / 42 | 0.4 / 2.3, 3.2 / 6.1 | See below |
 
 The histories of the full and light loads pass. With a node's share at 14 thousandths of a core, the first start of 600 took a minute.
+
+**A blackout of 600 was not shown to end.** In a second run a node got about 12 thousandths, at a load average of up to 1,300. The first start took two minutes, and one node was still not ready after 150 s.
+After the blackout, 100 s passed with no round, and then the run's time was up. Messages stayed under 350 a second, and the members that each node had not heard fell from 540 to 150, much as at the first start.
+Inquiries and their answers, from each to all, were the largest part.
 
 **Cost.** On a full machine, a cutter that really has failed is replaced after up to 3 s, and a poll waits up to 200 ms for its turn. A recap or an inquiry that was put off then keeps its time, of up to 5 s.
 
@@ -41,3 +45,7 @@ The histories of the full and light loads pass. With a node's share at 14 thousa
 
 **What is left.** That test is still expected to fail. Its clients and HTTP threads take seven tenths of the cores at a strict priority, and a driver gets half a millisecond of a server's work a second,
 where a pairing takes 1.25. Rounds do end, in 20 to 80 s each, but the median update takes two minutes and some take over five.
+
+A model tester's script of a spell of pauses among 13 failed once with these fixes, while 600 nodes ran beside it: two updates timed out with four members paused. The same build then held three times out of three.
+The cause was not found. There are two suspects: fewer pings keep slow pongs for longer, and a pause between a pilot and its tracer passes for [a queue](bug-large-values-fill-links.md), which takes up to 16 s to fade.
+A change that removed both held three times too. It was not kept, since `largest_values_on_full_links_finish` then missed its minute.
