@@ -11,3 +11,6 @@
 **Test.** `values_are_taken_from_hidden_sites_before_dead_public_ones`.
 
 **Cost.** A public member that only seems absent sends some values through a relay. Fleets with no hidden member are unchanged.
+
+**With real nodes** it has been run only on a machine whose processors were nearly full. In three runs of four no operation failed from 5 s after the kill, and the longest took 1.6 to 1.9 s. In the fourth, 4 of 231 updates
+failed, and the cause was not traced. Updates that began as the sites died took 5 s in the one run that timed them.
