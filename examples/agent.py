@@ -173,7 +173,9 @@ class Agent:
         if self.slot in self.fleet.doubted(self.fleet.view):
             self._shelve()
             self.sold = Claim(self._horizon(), SITE_KW)
-        self.fleet.caught |= dict.fromkeys(report.caught if report else (), math.inf)
+        if report:
+            caught = report.caught.intersection(range(len(self.fleet.view.slots)))
+            self.fleet.caught |= dict.fromkeys(caught, math.inf)
         # It may also have seen every retirement, which tells how long ago they were.
         if report and report.retired[0] == len(self.fleet.view.retired):
             self.fleet.note_retired(report.retired[1])

@@ -19,7 +19,7 @@ A node may still hold such a certificate for a while. The view after it may then
 **Tests.** `crates/sim/tests/traces/forgotten.rs` runs the case on the real core, for an update and for a scan. `crates/sim/tests/model/late_votes.rs` searches an abstract model with time, and breaks with no scan or with a slow clock.
 The weakenings are `acknowledge-when-overdue`, `trust-a-late-poll` and `add-to-a-view-passed-over`.
 
-**Cost.** After a blackout the nodes serve as soon as before, but report ready 6 s later. An operation that has already taken 5 s takes one more poll. So an update now needs polls if it is that slow, and those need round trips under 4 s.
+**Cost.** After a blackout the nodes serve as soon as before, but report ready 6 s later. An operation that has already taken 5 s takes one more poll. So an update now needs polls if it is that slow, and those need round trips of under about 3 s: at 3.6 s under load, a model tester saw a watch lag 26 to 34 s (8 to 10 in 0.2.0), and operations miss 18 s.
 
 **Tried.** Shorter bounds, which need no wait for readiness, since a muster comes late enough. At 400 ms four of the simulator's timing tests failed: on slow links updates took up to 25% longer, and one passed 5 s. At 2.5 s that one still did.
 Confirming every update is the bound 0, so the way without clocks would make stalls. A counter outside `data/` was not tried: a machine that is rolled back takes it along.

@@ -12,6 +12,9 @@ It takes the later one once the move is in force. An address that comes with ano
 
 **Tests.** The unit tests there, `a_site_that_moves_between_shared_hosts_takes_only_its_own_port` and `an_old_key_leaves_the_port_of_its_signed_replacement_alone`.
 
+**A bug of this fix,** found by a second model tester. A site behind a router, with a move to its own private address, took itself for moved and left its forwarded port. With four such sites a fleet stayed down after a blackout.
+It now takes both ports, unless the old one is a neighbour's (`a_site_whose_later_address_is_its_own_may_still_be_behind_its_router`).
+
 **Cost.** A start with such a file may look up two names. A site that cannot tell its host, and whose ports both clash, only dials out until the move is in force, or until its next start if the move is withdrawn.
 
 **Not used.** Changing ports whenever a node follows its move: the usual mover is still on its old host then.

@@ -9,6 +9,9 @@ when it comes back, and an agent writes every 50 ms.
 
 **Test.** `steps_leave_a_gap_for_an_opening_that_they_have_passed`.
 
+**A bug of this fix,** found by a second model tester. A step with no ticket was dated after its wait in the gap, and replaced a newer update that had been acknowledged meanwhile. The same held for any
+update with no ticket that waited for a scan. All are now dated as they arrive (`an_update_with_no_ticket_is_as_old_as_its_arrival_though_it_has_waited`).
+
 **Cost.** A late opening that was given up on holds the writer's updates up for 2 s. A client whose scan and ticket take over 2 s still cannot take over from a fast writer.
 
 **Dropped,** on paper: taking an opening with `keep` whatever its ticket. It changes no value, but a late one would shut out a program that does not open again.

@@ -294,6 +294,13 @@ async def test_a_thiefs_claim_is_not_believed_once_its_mark_is_gone(
     await assert_room(restarted, PERIOD + 1, SITE_KW)
 
 
+async def test_a_thiefs_list_of_liars_does_not_stop_the_sites_next_agent(sites: Sites) -> None:
+    report = {"period": 10**9, "kw": 600, "caught": list(range(12_760))}
+    await sites[3].update(msgspec.json.encode(report))
+    await (await opened(sites[3])).publish()
+    assert len((await sites[3].scan()).slots[3].value or b"") < 1000
+
+
 async def test_sites_that_never_saw_a_mark_take_it_from_more_than_f_others(sites: Sites) -> None:
     for witness, room in (0, SITE_KW), (1, LINE_KW - SITE_KW):
         await sites[3].update(msgspec.json.encode(Claim(0, 0)))

@@ -16,8 +16,8 @@ use bytes::Bytes;
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::{Digest, hash_of};
 use stillframe_core::lattice::{Round, Seq};
-use tokio::sync::{Mutex, MutexGuard};
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{Mutex, MutexGuard, Notify};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Handle;
 use crate::failure::Failure;
@@ -52,6 +52,7 @@ pub(crate) struct Gate {
     /// or below it, and had a lower writer.
     inherited: AtomicU64,
     has_queued: AtomicBool,
+    gap_ended: Notify,
 }
 
 #[derive(Default)]
@@ -71,7 +72,8 @@ struct Queued {
 /// An update that has had no effect yet.
 pub(crate) struct Admitted<'a> {
     gate: &'a Gate,
-    position: Option<Position>,
+    position: Position,
+    has_ticket: bool,
     fence: Option<Round>,
     stamp: Option<(Stamp, MutexGuard<'a, Stamps>)>,
     keeps: bool,
@@ -89,9 +91,9 @@ pub(crate) struct Passed<'a> {
 
 impl Gate {
     pub fn new(handle: Handle) -> Self {
-        let (tickets, fences, stamps, queued, has_queued) = Default::default();
+        let (tickets, fences, stamps, queued, has_queued, gap_ended) = Default::default();
         let inherited = AtomicU64::new(Seq::MAX);
-        Self { handle, tickets, fences, stamps, queued, inherited, has_queued }
+        Self { handle, tickets, fences, stamps, queued, inherited, has_queued, gap_ended }
     }
 
     /// A fresh scan, whose seq is good for a stamp from then on.
@@ -112,7 +114,11 @@ impl Gate {
         if rank.keeps && !rank.stamp.is_some_and(Stamp::opens) {
             return Err(fenced("only an opening, a stamp with step 0, can `keep` a value".into()));
         }
-        let position = rank.ticket.map(|ticket| self.tickets.check(ticket)).transpose()?;
+        // An update with no ticket counts as begun now, before any wait.
+        let position = match rank.ticket {
+            Some(ticket) => self.tickets.check(ticket)?,
+            None => self.tickets.next(),
+        };
         if let Some(fence) = rank.fence
             && fence < self.handle.own_round().await?
         {
@@ -122,9 +128,10 @@ impl Gate {
             )));
         }
         if rank.stamp.is_some_and(|stamp| !stamp.opens()) {
+            let ended = self.gap_ended.notified();
             let gap_until = self.queued.lock().await.gap_until;
             if let Some(end) = gap_until.filter(|end| Instant::now() < *end) {
-                sleep_until(end).await;
+                timeout_at(end, ended).await.ok();
             }
         }
         let mut stamp = match rank.stamp {
@@ -149,7 +156,15 @@ impl Gate {
             // This update will be refused, and the next scan must show a fence that is free.
             self.save_again().await?;
         }
-        Ok(Admitted { gate: self, position, fence: rank.fence, stamp, keeps: rank.keeps })
+        let Rank { fence, keeps, .. } = rank;
+        Ok(Admitted {
+            gate: self,
+            position,
+            has_ticket: rank.ticket.is_some(),
+            fence,
+            stamp,
+            keeps,
+        })
     }
 
     /// Refuses a number that an earlier process may have overruled, and one that no scan has shown,
@@ -221,11 +236,8 @@ impl<'a> Admitted<'a> {
     /// Queues the update. If a later one has overtaken it, the newest value is queued in its place,
     /// so that its answer too waits until that value is saved.
     pub async fn pass(self, value: Bytes) -> Result<Passed<'a>, Failure> {
-        let Self { gate, position, fence, mut stamp, keeps } = self;
+        let Self { gate, position, has_ticket, fence, mut stamp, keeps } = self;
         let mut queued = gate.queued.lock().await;
-        // An update with no ticket counts as begun now.
-        let has_ticket = position.is_some();
-        let position = position.unwrap_or_else(|| gate.tickets.next());
         if position == queued.highest && value != queued.value {
             return Err(fenced("another update has used this ticket: take one for each".into()));
         }
@@ -246,6 +258,9 @@ impl<'a> Admitted<'a> {
         let is_stale = cannot_give_way && position < queued.highest_stamped;
         if stamp.as_ref().is_some_and(|(stamp, _)| stamp.opens()) {
             queued.gap_until = is_stale.then(|| Instant::now() + OPENING_GAP);
+            if !is_stale {
+                gate.gap_ended.notify_waiters();
+            }
         }
         if is_stale {
             let message = "a stamped update that was begun later has arrived first: try again \

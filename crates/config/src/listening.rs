@@ -35,7 +35,9 @@ pub(crate) fn choose(
     let must_wait = is_taken_on(own, later.port);
     let spare = LaterListen { address: new, must_wait };
     match (is_at_old, is_at_new) {
-        (false, true) => (new, None),
+        (false, true) if is_taken_on(later, own.port) => (new, None),
+        // The old host may be this machine's router.
+        (false, true) => (old, Some(LaterListen { address: new, must_wait: false })),
         (true, false) => (old, Some(spare).filter(|_| !must_wait)),
         _ if new == (Ipv6Addr::UNSPECIFIED, own.port).into() => (new, None),
         _ if !is_taken_on(later, own.port) => (old, Some(spare)),
@@ -62,7 +64,13 @@ mod tests {
         let (moved, others) = (["old:1", "new:2"], ["old:2", "new:1"]);
         assert_eq!(ports(moved, &others, "old"), (1, None, None));
         assert_eq!(ports(moved, &others, "new"), (2, None, None));
-        assert_eq!(ports(moved, &[], "new"), (2, None, None));
+    }
+
+    #[test]
+    fn a_site_whose_later_address_is_its_own_may_still_be_behind_its_router() {
+        for others in [&[][..], &["router:2"]] {
+            assert_eq!(ports(["router:1", "lan:2"], others, "lan"), (1, Some(2), None));
+        }
     }
 
     #[test]

@@ -265,6 +265,19 @@ async fn steps_leave_a_gap_for_an_opening_that_they_have_passed() {
 }
 
 #[tokio::test]
+async fn an_update_with_no_ticket_is_as_old_as_its_arrival_though_it_has_waited() {
+    let mut node = in_round_nine().await;
+    let client = node.client.clone();
+    // Its writer is ahead of the node's view, so it waits for a scan.
+    let older = tokio::spawn(ask(node.address, "PUT /v1/slot?stamp=10.1", b"older"));
+    let scan = node.next_scan().await;
+    save(&mut node, client, "newer", "newer").await;
+    node.inbox.scanned(scan, nth(&node, 10));
+    let (answer, queued) = drive(&mut node, &mut 10, older).await;
+    assert_eq!((&answer.unwrap().1["superseded"], queued), (&true.into(), vec!["newer".into()]));
+}
+
+#[tokio::test]
 async fn an_opening_that_keeps_replaces_no_value_of_this_run_and_shuts_out_its_writer() {
     let (mut node, mut seq) = (in_round_nine().await, 9);
     let client = node.client.clone();
