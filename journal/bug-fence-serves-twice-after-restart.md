@@ -12,7 +12,7 @@ brings a new round in a quiet fleet. That was a wrong guess: every start asks fo
 The node holds a view of that round, so the next scan gives a fence that is free.
 
 **Tests.** `a_restarted_node_refuses_what_its_last_process_may_have_overruled` and `a_fence_waits_until_the_node_knows_what_its_last_process_can_have_shown`. The second replaces two cases of the first,
-which asked for the first fix's two bounds.
+which asked for the first fix's two bounds. The core's half is `a_restarted_node_names_a_round_that_it_has_reached_and_never_showed_before`.
 
 **Cost.** A fence from a scan before the restart, or in the first few rounds after it, gets one 409.
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::io::Standing;
+use stillframe_core::lattice::Round;
 use stillframe_core::message::Lane;
 use stillframe_core::{Machine, Message, NodeId, Output, Reader, RequestId, Roster, Status, Time};
 
@@ -56,6 +57,8 @@ pub struct Process {
     pub(crate) tidings: Tidings,
     /// When it last heard each peer's tidings, in this life.
     pub(crate) met: BTreeMap<Pid, Time>,
+    /// The round in which R11 last ended.
+    pub rejoined_in: Option<Round>,
     pub clock: Clock,
     pub disk: Disk,
     pub uplink: Pipe,
@@ -99,6 +102,7 @@ impl Process {
             paused: false,
             amnesiac: false,
             voting_since: None,
+            rejoined_in: None,
             outputs_left: None,
             machine: None,
             reader: None,

@@ -349,7 +349,7 @@ impl World {
             Output::Send { to, message } => self.send(pid, &to, message),
             // The node finds the result at its next turn. Some never come, as on a busy machine.
             Output::Wake => {}
-            Output::Rejoined(_) => {}
+            Output::Rejoined(round) => self.processes[pid].rejoined_in = Some(round),
             Output::Write(write) => {
                 let (number, bytes) = (write.number, write.record.len());
                 let kind = if write.checkpoint { "checkpoint" } else { "record" };

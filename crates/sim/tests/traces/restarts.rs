@@ -217,6 +217,18 @@ fn a_wiped_node_does_not_vote_again_before_r_plus_4() {
 }
 
 #[test]
+fn a_restarted_node_names_a_round_that_it_has_reached_and_never_showed_before() {
+    let (mut script, all) = cluster();
+    let shown = script.round();
+    script.blackout(&all);
+    script.wait(ms(10_000));
+    for pid in all {
+        let rejoined_in = script.processes[pid].rejoined_in.unwrap();
+        assert!(shown + 1 < rejoined_in && rejoined_in <= script.status(pid).unwrap().round);
+    }
+}
+
+#[test]
 fn a_value_that_no_disk_holds_whole_survives_a_blackout_and_a_dead_node() {
     for dead in 0..4 {
         let (mut script, [_, x, ..]) =
