@@ -10,14 +10,14 @@
 mod args;
 mod demo;
 mod load;
+mod output;
 mod recording;
 mod report;
 mod value;
 mod workload;
 
-use std::fs::{self, File};
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use stillframe_history::{Assumptions, History};
@@ -26,6 +26,7 @@ pub use args::{BenchArgs, CheckArgs};
 pub use demo::demo;
 
 use args::ReportArgs;
+use output::Output;
 use recording::Recording;
 use report::Report;
 
@@ -33,10 +34,10 @@ use report::Report;
 pub fn bench(args: BenchArgs) -> Result<()> {
     args.workload.validate()?;
     // Better to learn of a bad path now than after the run.
-    let out = args.out.as_deref().map(create).transpose()?;
+    let out = args.out.as_deref().map(Output::create).transpose()?;
     let recording = load::run(&args)?;
     if let Some(out) = out {
-        recording.write(out).context("cannot write the recording")?;
+        out.fill(|file| recording.write(file)).context("cannot write the recording")?;
     }
     let report = Report::new(&recording, &args.report);
     if report.check.passed || args.out.is_some() {
@@ -53,8 +54,9 @@ pub fn bench(args: BenchArgs) -> Result<()> {
 /// Saves a failing run in a new folder. It may be the only one ever to show its fault.
 fn keep(recording: &Recording, report: &Report) -> Result<PathBuf> {
     let folder = tempfile::Builder::new().prefix("stillframe-failed.").tempdir()?.keep();
-    fs::write(folder.join("report.txt"), format!("{}\n{report}\n", report.timeline))?;
-    recording.write(create(&folder.join("recording"))?)?;
+    Output::create(&folder.join("report.txt"))?
+        .fill(|mut file| Ok(writeln!(file, "{}\n{report}", report.timeline)?))?;
+    Output::create(&folder.join("recording"))?.fill(|file| recording.write(file))?;
     Ok(folder)
 }
 
@@ -86,7 +88,9 @@ fn conclude(report: &Report, args: &ReportArgs) -> Result<()> {
     let printed = writeln!(std::io::stdout(), "{timeline}{report}");
     if let Some(path) = &args.json {
         let json = serde_json::to_vec(report)?;
-        create(path)?.write_all(&json).with_context(|| format!("cannot write {path:?}"))?;
+        Output::create(path)?
+            .fill(|mut file| Ok(file.write_all(&json)?))
+            .with_context(|| format!("cannot write {path:?}"))?;
     }
     ensure!(report.check.passed, "the history breaks a promise");
     match printed {
@@ -94,10 +98,4 @@ fn conclude(report: &Report, args: &ReportArgs) -> Result<()> {
         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
         printed => printed.context("cannot print the report"),
     }
-}
-
-/// Makes the file's folder too.
-fn create(path: &Path) -> Result<File> {
-    let made = path.parent().map_or(Ok(()), fs::create_dir_all);
-    made.and_then(|()| File::create(path)).with_context(|| format!("cannot create {path:?}"))
 }

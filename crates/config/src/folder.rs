@@ -97,7 +97,9 @@ impl Folder {
     /// Notes that the proofs in `roster` are good, which spares later starts the check. If the
     /// note cannot be written, they only take longer.
     pub fn note_checked(&self, roster: &Roster) {
-        fs::write(self.checked(), fingerprint(roster)).ok();
+        fs::write(self.checked(), fingerprint(roster))
+            .or_else(|_| fs::remove_file(self.checked()))
+            .ok();
     }
 
     /// `overrides` have the form `section.key=value`.

@@ -1,12 +1,13 @@
 //! Reads and writes small text files.
 
-use std::fs::{File, OpenOptions, Permissions};
+use std::fs::{File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
 
 pub const PUBLIC: u32 = 0o644;
 pub const PRIVATE: u32 = 0o600;
@@ -21,30 +22,33 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     toml::from_str(&read(path)?).with_context(|| format!("{} has a mistake", path.display()))
 }
 
-/// Writes and syncs a file that must not exist yet.
+/// Makes a file that must not exist yet, whole or not at all.
 pub fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
+        write_beside(path, text, mode)?.persist_noclobber(path)?;
         sync_name(path)
     };
     write().with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Puts a new file in the old one's place, atomically, by way of a name that nothing has.
+/// Puts a new file in the old one's place, atomically.
 pub fn replace(path: &Path, text: &str) -> Result<()> {
     let write = || {
-        let mut new = tempfile::Builder::new()
-            .prefix(".stillframe-")
-            .permissions(Permissions::from_mode(PUBLIC))
-            .tempfile_in(folder_of(path)?)?;
-        new.as_file_mut().write_all(text.as_bytes())?;
-        new.as_file().sync_all()?;
-        new.persist(path)?;
+        write_beside(path, text, PUBLIC)?.persist(path)?;
         sync_name(path)
     };
     write().with_context(|| format!("cannot replace {}", path.display()))
+}
+
+/// Writes and syncs a file under a name that nothing has.
+fn write_beside(path: &Path, text: &str, mode: u32) -> io::Result<NamedTempFile> {
+    let mut new = tempfile::Builder::new()
+        .prefix(".stillframe-")
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(folder_of(path)?)?;
+    new.as_file_mut().write_all(text.as_bytes())?;
+    new.as_file().sync_all()?;
+    Ok(new)
 }
 
 /// Makes a folder and any that it lacks above it, and syncs the name of each.
