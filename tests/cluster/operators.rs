@@ -41,3 +41,20 @@ async fn only_the_new_operator_key_changes_the_roster() {
     cluster.start_all().await;
     assert_eq!(cluster.scan(0).await[3], "after");
 }
+
+#[tokio::test]
+async fn withdraw_names_a_change_that_it_was_too_late_for() {
+    let cluster = Cluster::running(1).await;
+    cluster.operate("roster move 0 --region=north").unwrap();
+    cluster.copy("roster.toml", "unaware.toml");
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.operate("roster move 0 --region=south --roster=unaware.toml").unwrap();
+    let node = format!("--node=http://127.0.0.1:{} --timeout-ms=30000", cluster.ports.api(0));
+    let withdraw = || cluster.operate(&format!("roster withdraw {node} --roster=unaware.toml"));
+    let said = withdraw().unwrap();
+    assert_says(said.clone(), "Roster 1 had come into force already");
+    assert_says(said, "ends at roster 2");
+
+    cluster.operate("roster move 0 --region=east --roster=unaware.toml").unwrap();
+    assert!(!withdraw().unwrap().contains("NOT withdrawn"));
+}

@@ -5,7 +5,7 @@
 use anyhow::{Context, Result, ensure};
 use stillframe_cli::{Connection, certificate_of, say};
 use stillframe_client::{Client, View};
-use stillframe_config::{keys, read_roster, replace_roster};
+use stillframe_config::{keys, read_roster_and_fate, replace_roster};
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
 use stillframe_core::handover::Fate;
@@ -27,7 +27,7 @@ pub struct Args {
 pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
     let (path, key_path) = (&operator.file.roster, operator.key_path());
     let _turn = operator.take_turn()?;
-    let (roster, shown) = (read_roster(path)?, path.display());
+    let ((roster, fate), shown) = (read_roster_and_fate(path)?, path.display());
     let (key, client) = (keys::read_secret(&key_path)?, connection.client()?.with_proofs(true));
     let blank_after = |last: &Roster| last.follow(&[last.propose(Vec::new()).sign(&key)]);
 
@@ -67,10 +67,19 @@ pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
     );
 
     let number = in_force.number();
+    // The file had no proof of these, so the operator may mean them too.
+    let unproven = in_force.changes().iter().skip(fate.in_force() as usize).map(|it| &it.change);
+    let kept: Vec<_> = unproven.filter(|it| !it.edits.is_empty()).map(|it| it.number).collect();
     replace_roster(path, &in_force, &Fate { certificate: Some(certificate), ..Fate::default() })?;
     if connection.json {
-        say!("{}", serde_json::json!({ "roster": number }));
+        say!("{}", serde_json::json!({ "roster": number, "not_withdrawn": kept }));
     } else {
+        for number in kept {
+            say!(
+                "Roster {number} had come into force already, and is NOT withdrawn. Only a new \
+                 change can undo it."
+            );
+        }
         say!(
             "{shown} ends at roster {number}, which is in force and changes nothing. No withdrawn \
              change can come into force now. Replace every copy of the file that has one."
