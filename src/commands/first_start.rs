@@ -18,7 +18,9 @@ pub struct Args {
 }
 
 pub fn run(Args { dir, again }: &Args) -> Result<()> {
-    let config = Folder(dir.clone()).load(&[])?;
+    let folder = Folder(dir.clone());
+    super::owner::check(&folder)?;
+    let config = folder.load(&[])?;
     if permit_first_start(&config.folder, &config.roster, *again)? {
         say!("{} is ready. Start the node before this machine next boots.", dir.display());
     } else {

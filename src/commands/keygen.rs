@@ -20,11 +20,12 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     let folder = Folder(args.dir.clone());
+    super::owner::check(&folder)?;
     create_member(&folder, (Ipv4Addr::LOCALHOST, args.api_port).into())?;
     say!("Send {} to whoever runs `stillframe roster`.", folder.public_key().display());
     say!("Save the roster that comes back as {}.", folder.roster().display());
     say!(
-        "Just before the node first starts, run: stillframe first-start --dir {}",
+        "Just before the node first starts, run as its user: stillframe first-start --dir {}",
         args.dir.display()
     );
     Ok(())

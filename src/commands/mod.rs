@@ -4,6 +4,7 @@ pub mod first_start;
 pub mod init;
 pub mod keygen;
 pub mod node;
+mod owner;
 pub mod roster;
 pub mod up;
 

@@ -59,5 +59,7 @@ fn serve(args: &Args) -> Result<()> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(std::os::unix::process::parent_id() == parent, "the parent process has ended");
     }
-    stillframe_node::run(Folder(args.dir.clone()).load(&args.set)?)
+    let folder = Folder(args.dir.clone());
+    super::owner::check_for_node(&folder)?;
+    stillframe_node::run(folder.load(&args.set)?)
 }

@@ -1,5 +1,6 @@
 //! A command syncs what it makes, and replaces no file but its own.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -217,4 +218,49 @@ fn changes_that_are_signed_with_copies_of_the_key_all_reach_the_file() {
         }
     });
     assert_eq!(read_roster(&cluster.dir.path().join("roster.toml")).unwrap().number(), 6);
+}
+
+#[test]
+fn a_command_that_cannot_write_leaves_no_file_and_can_be_repeated() {
+    let (cluster, nothing) = (Cluster::init(1), "trap '' XFSZ; ulimit -f 0; exec \"$0\" $1");
+    fs::write(cluster.dir.path().join("hosts.csv"), "192.0.2.1\n").unwrap();
+    fs::create_dir(cluster.dir.path().join("keys")).unwrap();
+    cluster.copy("node-0/public.key", "keys/192.0.2.1.key");
+    for args in [
+        "roster operator --new-key=new.key",
+        "roster --hosts=hosts.csv --keys=keys --out=keys/roster.toml",
+        "keygen --dir=site",
+        "init --nodes=2 --dir=fleet",
+    ] {
+        let before = files_under(cluster.dir.path());
+        let mut shell = Command::new("sh");
+        let output = shell.current_dir(&cluster.dir).args(["-c", nothing, PROGRAM, args]).output();
+        assert_says(String::from_utf8(output.unwrap().stderr).unwrap(), "File too large");
+        assert_eq!(files_under(cluster.dir.path()), before, "{args}");
+        cluster.operate(args).unwrap();
+    }
+}
+
+fn files_under(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let files = all_under(folder).into_iter().filter(|it| it.is_file());
+    files.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+#[test]
+fn root_writes_nothing_in_another_users_folder() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can give a folder away");
+    }
+    let cluster = Cluster::init(1);
+    cluster.operate("roster restart --empty").unwrap();
+    cluster.copy("roster.toml", "node-0/roster.toml");
+    fs::create_dir(cluster.dir.path().join("site")).unwrap();
+    succeed(Command::new("chown").current_dir(&cluster.dir).args(["-R", "1", "node-0", "site"]));
+    let before = files_under(cluster.dir.path());
+    for command in ["first-start", "roster begin", "node"] {
+        let refusal = cluster.operate(&format!("{command} --dir=node-0")).unwrap_err();
+        assert_says(refusal, "sudo -u '#1'");
+    }
+    assert_says(cluster.operate("keygen --dir=site").unwrap_err(), "sudo -u '#1'");
+    assert!(files_under(cluster.dir.path()) == before);
 }

@@ -214,7 +214,8 @@ fn check_not_half_of_a_pair(config: &Config, listed: &Listed) -> Result<()> {
     ensure!(
         roster.voters().len() != 2 || !is_awaited || listed.proof.is_some(),
         "a new site of a pair cannot start on empty data: put the log that `keygen` made in {}, \
-         and run `stillframe first-start`. If the site has run before, give it a member's roster.toml",
+         and run `stillframe first-start` as the node's user. If the site has run before, \
+         give it a member's roster.toml",
         data.display()
     );
     Ok(())

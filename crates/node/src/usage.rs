@@ -101,7 +101,8 @@ impl Usage {
                     "{data} holds a log that no node has used, but it was made {how}, so it counts \
                      as empty. If a volume belongs there, stop the node and mount it. Only if no \
                      node has ever run on this log or a copy of it, stop the node and run \
-                     `stillframe first-start --dir {dir}`"
+                     `stillframe first-start --dir {dir}` as its user (under systemd, after \
+                     `sudo -u stillframe`)"
                 );
                 return Ok(false);
             }

@@ -106,7 +106,9 @@ fn read(path: &Path, roster: &Roster) -> Result<Saved> {
 }
 
 pub fn begin(Begin { dir, view }: &Begin) -> Result<()> {
-    let config = Folder(dir.clone()).load(&[])?;
+    let folder = Folder(dir.clone());
+    crate::commands::owner::check(&folder)?;
+    let config = folder.load(&[])?;
     let saved = view.as_deref().map(|path| read(path, &config.roster)).transpose()?;
     let salvage = saved.map(|it| it.salvage).unwrap_or_default();
     let (dir, number, needed) = (dir.display(), config.roster.number(), config.roster.correct());
