@@ -12,4 +12,8 @@ The rest were loose words. A quorum of 600 is 400 and n−f is 401. The rules ne
 in the README, under its limits or its known issues, or on the page that one of them links. The rest are inherent: a stolen operator's key, an edited first roster, a liar that has not been caught,
 and marks of equivocation that reach one node before another.
 
+**Second reading.** Another model searched the later documents, doc comments and alert rules for both sides of each pair. Two still disagreed, and were mended: the audit's list promised that the later twin
+stops even where no peer meets both, and Python's `Refused` said that waiting never helps, though a fence above the node's round passes later. The changelog's words on files that differ and on old disks
+are broader than docs/roster.md, which holds. The alert on the margin counts caught liars as failed, so a fleet may outlast it.
+
 **Test.** None: no program checks prose.

@@ -18,7 +18,7 @@ class StillframeError(Exception):
 
 
 class Refused(StillframeError):
-    """The node turned the request down, and waiting alone does not help."""
+    """The node turned the request down. Mend the cause that `code` names before trying again."""
 
 
 class Unavailable(StillframeError):
