@@ -89,9 +89,11 @@ async fn a_node_halts_once_a_copy_of_it_has_signed() {
     let mut original = cluster.nodes[3].take().unwrap();
     original.signal(Signal::STOP);
     let (began, process) = (Instant::now(), start_copy(&cluster));
-    cluster.ready(COPY).await;
+    // It serves before it is ready, and that wait alone would take longer than the probation.
+    cluster.ready_to_listen(COPY).await;
     cluster.client(COPY).update("copy").await.unwrap();
     assert!(began.elapsed() >= Duration::from_secs(3), "it signed before it could be found out");
+    cluster.ready(COPY).await;
     drop(process);
 
     original.signal(Signal::CONT);

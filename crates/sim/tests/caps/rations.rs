@@ -175,7 +175,10 @@ fn a_fleet_that_has_just_started_never_seems_to_have_lost_its_quorum() {
         world.start_all();
         for _ in 0..1600 {
             world.run_for(ms(5)).unwrap();
-            for status in (0..members).flat_map(|pid| world.status(pid)).filter(|it| it.ready) {
+            for status in (0..members)
+                .flat_map(|pid| world.status(pid))
+                .filter(|it| it.ready || (it.settling && it.quorum_heard_ago.is_some()))
+            {
                 let (unheard, not_voting) = (&status.unheard, &status.not_voting);
                 let has_quorum =
                     members - unheard.len() - not_voting.len() >= world.roster.quorum();
