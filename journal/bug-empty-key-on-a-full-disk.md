@@ -10,3 +10,5 @@ A model tester ran `roster operator --new-key new.key` on a full disk. It left a
 **Tests.** `a_command_that_cannot_write_leaves_no_file_and_can_be_repeated`, `a_write_that_fails_leaves_the_old_file_and_no_other`.
 
 **Cost.** A command that is killed may leave a hidden temporary file, with the mode that the real one would have had.
+
+**A wrong first try.** Renaming over every existing report hid it from a caller that had made the file and held it open, as the tests of `bench` do. An empty file is now filled in place, and emptied again on failure.

@@ -9,7 +9,8 @@ use tempfile::NamedTempFile;
 
 pub enum Output {
     Aside(NamedTempFile, PathBuf),
-    /// A pipe, a device or a link, such as `/dev/stdout`, which must stay what it is.
+    /// A pipe, a device or a link, such as `/dev/stdout`, which must stay what it is. Or an empty
+    /// file, which the caller has made and may hold open.
     Direct(File),
 }
 
@@ -17,7 +18,7 @@ impl Output {
     /// Makes the file's folder too.
     pub fn create(path: &Path) -> Result<Self> {
         let open = || {
-            if path.symlink_metadata().is_ok_and(|it| !it.is_file()) {
+            if path.symlink_metadata().is_ok_and(|it| !it.is_file() || it.len() == 0) {
                 return File::create(path).map(Self::Direct);
             }
             let folder = std::path::absolute(path)?.with_file_name("");
@@ -31,7 +32,10 @@ impl Output {
 
     pub fn fill(self, write: impl FnOnce(&File) -> Result<()>) -> Result<()> {
         match self {
-            Self::Direct(file) => write(&file),
+            Self::Direct(file) => {
+                let before = file.metadata()?.len();
+                write(&file).inspect_err(|_| _ = file.set_len(before))
+            }
             Self::Aside(new, path) => {
                 write(new.as_file())?;
                 new.as_file().sync_all()?;
