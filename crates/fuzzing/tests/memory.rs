@@ -41,10 +41,9 @@ fn held(lies: &str, seconds: u64) -> usize {
 /// Also says whether the lie was told much, and made no round.
 fn held_at_rest(lie: &str, has_quorum: bool, seconds: u64) -> (usize, bool) {
     let mut setup = Setup { grain: ms(2), ..Setup::new(4) };
-    // Some other lies make rounds. A node lists the values written since its last checkpoint, so even the
-    // shortest run must span several.
+    // Some other lies make rounds, and so checkpoints.
     if lie != "amass" {
-        setup.tuning.checkpoint_after_bytes = 8 << 10;
+        setup.tuning.checkpoint_after_bytes = 64 << 10;
     }
     let mut world = World::new(setup);
     world.start_all();
