@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Nat;
-use crate::context::{Context, doubled};
+use crate::context::{Context, doubled, shuffle};
 use crate::members::Members;
 use crate::{NodeId, Time};
 
@@ -13,6 +13,8 @@ const GAP_MIN: Duration = Duration::from_millis(250);
 const GAP_MAX: Duration = Duration::from_secs(18);
 /// What a knock or its answer says holds for this long, which outlasts the loss of the next two.
 const HOLDS_FOR: Duration = Duration::from_secs(60);
+/// So many of the listed get a knock all the same, since liars may be the only ones to be asked.
+const DOUBTED: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Knocks {
@@ -84,7 +86,12 @@ impl Knocks {
         self.knock_at = cx.after(doubled(GAP_MIN, self.count, GAP_MAX));
         self.count = self.count.saturating_add(1);
         self.lister = cx.pick(&Vec::from_iter(self.public.keys().copied()));
-        let listed = std::mem::take(&mut self.listed);
+        let mut listed = std::mem::take(&mut self.listed);
+        if self.public.len() <= cx.roster.faults() {
+            let mut doubted = Vec::from_iter(cx.others().filter(|id| listed.contains(*id)));
+            shuffle(&mut doubted, &mut cx.rng);
+            doubted.into_iter().take(DOUBTED).for_each(|id| listed.remove(id));
+        }
         let is_worth = |id: &NodeId| self.public.contains_key(id) || !listed.contains(*id);
         let to = cx.others().filter(|id| is_worth(id) && Some(*id) != self.lister).collect();
         cx.send_all(to, Nat::Knock { lists: false });

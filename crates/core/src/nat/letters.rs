@@ -2,6 +2,8 @@
 //!
 //! A letter is for one **life** of its reader, which is one process, and has a number that this life
 //! takes once. The writer learns the life, and where its numbers must go on, from an [`Echo`].
+//!
+//! A relay can tell probes from letters, so an echo also says how the letters themselves fared.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,10 +11,13 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::NodeId;
 use crate::context::Context;
 use crate::crypto::{Digest, SecretKeys, encode};
 use crate::window::Window;
+use crate::{NodeId, Time};
+
+/// Of one writer's letters in one lane, the latest so many are timed.
+const TIMED_MAX: usize = 256;
 
 /// A random name of one process.
 pub type Life = u64;
@@ -20,6 +25,8 @@ pub type Life = u64;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Letter {
     pub writer: Life,
+    /// When it was sent, by the writer's clock.
+    pub at_micros: u64,
     pub is_bulk: bool,
     pub message: Bytes,
 }
@@ -53,18 +60,32 @@ pub struct Echo {
     pub highest: u64,
     /// How many of the probe's numbers it has not.
     pub missing: u16,
+    /// How much longer than the probe the slowest of the others took to come.
+    pub lag_micros: u32,
 }
 
 pub(super) struct Letters {
     pub life: Life,
     keys: SecretKeys,
     pair_keys: BTreeMap<NodeId, [u8; 32]>,
-    taken: BTreeMap<(NodeId, bool), Window>,
+    taken: BTreeMap<(NodeId, bool), Taken>,
+}
+
+#[derive(Default)]
+struct Taken {
+    window: Window,
+    /// By number, of the letters that the writer may still ask about.
+    transits: BTreeMap<u64, i64>,
+}
+
+/// How long something took to come, plus the difference between two clocks, which two transits share.
+fn transit(now: Time, sent_micros: u64) -> i64 {
+    (now.as_micros() as u64).wrapping_sub(sent_micros) as i64
 }
 
 impl Letter {
     pub(super) fn digest(&self) -> Digest {
-        Digest::of(&encode(&(self.writer, self.is_bulk, Digest::of(&self.message))))
+        Digest::of(&encode(&(self.writer, self.at_micros, self.is_bulk, Digest::of(&self.message))))
     }
 }
 
@@ -98,16 +119,32 @@ impl Letters {
 
     /// Takes a genuine letter, unless it was for another life or has come before. Says whether it
     /// is its writer's latest.
-    pub fn take(&mut self, from: NodeId, is_bulk: bool, place: (Life, u64)) -> Option<bool> {
-        let taken = self.taken.entry((from, is_bulk)).or_default();
-        (place.0 == self.life && taken.admit(place.1)).then(|| taken.highest() == place.1)
+    pub fn take(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        it: &Letter,
+        place: (Life, u64),
+    ) -> Option<bool> {
+        let Taken { window, transits } = self.taken.entry((from, it.is_bulk)).or_default();
+        (place.0 == self.life && window.admit(place.1)).then_some(())?;
+        transits.insert(place.1, transit(now, it.at_micros));
+        if transits.len() > TIMED_MAX {
+            transits.pop_first();
+        }
+        Some(window.highest() == place.1)
     }
 
-    pub fn echo(&mut self, from: NodeId, probe: Probe) -> Echo {
-        let taken = self.taken.entry((from, probe.is_bulk)).or_default();
+    pub fn echo(&mut self, now: Time, from: NodeId, probe: Probe) -> Echo {
+        let Taken { window, transits } = self.taken.entry((from, probe.is_bulk)).or_default();
         let numbers = probe.numbers.clone().rev().take(Window::SPAN as usize);
-        let missing = numbers.filter(|number| !taken.has(*number)).count() as u16;
-        Echo { probe, life: self.life, highest: taken.highest(), missing }
+        let missing = numbers.filter(|number| !window.has(*number)).count() as u16;
+        // The relay may drop this echo, so letters stay until the writer has stopped asking.
+        transits.retain(|number, _| *number >= probe.numbers.start);
+        let slowest = transits.range(..probe.numbers.end).map(|(_, it)| *it).max();
+        let lag = slowest.map_or(0, |it| it.saturating_sub(transit(now, probe.at_micros)));
+        let lag_micros = lag.clamp(0, u32::MAX.into()) as u32;
+        Echo { probe, life: self.life, highest: window.highest(), missing, lag_micros }
     }
 
     /// Only this node and `peer` can make it. Comparing it takes constant time.

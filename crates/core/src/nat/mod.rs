@@ -27,17 +27,13 @@ pub use self::letters::{Echo, Label, Letter, Probe};
 use self::test::Test;
 use self::tolls::Tolls;
 use self::ways::Ways;
-use crate::context::{Budget, Context};
+use crate::context::Context;
 use crate::crypto::SecretKeys;
 use crate::handover::Note;
 use crate::members::Members;
 use crate::message::Lane;
 use crate::{Message, NodeId, Output, Roster, Status, Time, Tuning};
 
-/// A member can draw one answer of a router's in this time, and save up this long. A relay pays for
-/// the probes that it brings, since it may be repeating them.
-const ANSWER_COSTS: Duration = Duration::from_micros(500);
-const ANSWERS_SAVED: Duration = Duration::from_secs(1);
 /// How long a relay is to drop a writer's letters after one that no correct writer sends.
 const HUSH_FOR_RUBBISH: Duration = Duration::from_secs(5);
 
@@ -142,7 +138,6 @@ pub struct Router {
     verdicts: (Members, Members),
     /// As last given in [`Errand::Indirect`].
     indirect: Members,
-    answers: BTreeMap<NodeId, Budget>,
     errands: VecDeque<Errand>,
 }
 
@@ -155,10 +150,10 @@ impl Router {
         tuning: Tuning,
         entropy: [u8; 32],
     ) -> Self {
-        let (test, knocks, ways, tolls, verdicts, indirect, answers, errands) = Default::default();
+        let (test, knocks, ways, tolls, verdicts, indirect, errands) = Default::default();
         let mut cx = Context::new(roster, me, tuning, entropy, Time::ZERO);
         let letters = Letters::new(&mut cx, keys);
-        Self { cx, test, knocks, ways, letters, tolls, verdicts, indirect, answers, errands }
+        Self { cx, test, knocks, ways, letters, tolls, verdicts, indirect, errands }
     }
 
     /// `roster` must list this member.
@@ -271,7 +266,7 @@ impl Router {
         let message = message.filter(|message| (message.lane() == Lane::Bulk) == it.is_bulk);
         match (message.map(Nat::of), label.place) {
             (Some(Err(message)), Some(place)) => {
-                if self.letters.take(from, it.is_bulk, place)? {
+                if self.letters.take(self.cx.now, from, it, place)? {
                     self.ways.note_life(from, it.writer);
                 }
                 return Some(message);
@@ -286,20 +281,17 @@ impl Router {
     /// Has `relay` drop what `writer` sends this node in `lane`, for `wait`.
     pub fn hush(&mut self, relay: NodeId, writer: NodeId, lane: Lane, wait: Duration) {
         let (is_bulk, millis) = (lane == Lane::Bulk, wait.as_millis().min(60_000) as u16);
-        if self.may_answer(relay) {
+        if self.tolls.may_answer(&self.cx, writer, relay) {
             self.cx.send(relay, Nat::Hush { member: writer, is_bulk, millis });
         }
     }
 
-    fn may_answer(&mut self, peer: NodeId) -> bool {
-        self.answers.entry(peer).or_default().try_spend(self.cx.now, ANSWER_COSTS, ANSWERS_SAVED)
-    }
-
     /// `via` is `from` itself for a probe that came directly.
     fn handle_probe(&mut self, from: NodeId, via: NodeId, probe: Probe) {
-        if probe.via == if via == from { self.cx.me } else { via } && self.may_answer(via) {
+        let is_by_its_way = probe.via == if via == from { self.cx.me } else { via };
+        if is_by_its_way && self.tolls.may_answer(&self.cx, from, via) {
             self.ways.note_heard((from, probe.is_bulk), via);
-            let echo = self.letters.echo(from, probe);
+            let echo = self.letters.echo(self.cx.now, from, probe);
             self.signal(from, via, Nat::Echo(echo));
         }
     }
@@ -327,10 +319,14 @@ impl Router {
         if via == to {
             return self.cx.send(to, nat);
         }
-        let (writer, is_bulk) = (self.letters.life, nat.lane() == Lane::Bulk);
-        let letter = Letter { writer, is_bulk, message: Message::from(nat).encode().into() };
+        let letter = self.letter(nat.lane() == Lane::Bulk, Message::from(nat).encode().into());
         let to = Vec::from_iter(self.letters.label(&self.cx, to, None, letter.digest()));
         self.cx.send(via, Nat::Forward { to, letter });
+    }
+
+    fn letter(&self, is_bulk: bool, message: Bytes) -> Letter {
+        let at_micros = self.cx.now.as_micros() as u64;
+        Letter { writer: self.letters.life, at_micros, is_bulk, message }
     }
 
     /// Takes out of `to` those whose way leads through a relay, and sends them `message` by it.
@@ -348,7 +344,7 @@ impl Router {
     }
 
     fn forward(&mut self, relay: NodeId, to: &[NodeId], is_bulk: bool, message: &Bytes) {
-        let letter = Letter { writer: self.letters.life, is_bulk, message: message.clone() };
+        let letter = self.letter(is_bulk, message.clone());
         let digest = letter.digest();
         let to = Vec::from_iter(to.iter().filter_map(|&to| {
             self.ways.note_used(&mut self.cx, (to, is_bulk));

@@ -23,7 +23,7 @@ const JUST_DIALLED: Duration = Duration::from_secs(1);
 const GAP_MIN: Duration = Duration::from_secs(4);
 const GAP_MAX: Duration = Duration::from_secs(3600);
 const GAP_IN_DOUBT: Duration = Duration::from_secs(15);
-/// A hidden node asks one peer to dial it this often, in case its port has been opened. A dial that
+/// A hidden node asks peers to dial it this often, in case its port has been opened. A dial that
 /// fails costs two packets.
 const SCOUT_GAP: Duration = Duration::from_secs(10);
 
@@ -81,16 +81,18 @@ impl Test {
         self.is_in_doubt |= !self.is_hidden;
     }
 
-    /// Asks one of the `public` members to dial, if it is time.
+    /// Asks one of the `public` members to dial, if it is time, and one of the rest, since liars may
+    /// be the only ones to call themselves public.
     pub fn scout(&mut self, cx: &mut Context, public: impl Iterator<Item = NodeId>) {
         if self.is_hidden && cx.is_due(self.scout_at) {
             self.scout_at = cx.after(SCOUT_GAP);
-            let mut scouts = Vec::from_iter(public.filter(|id| is_elsewhere(cx, *id)));
-            if scouts.is_empty() {
-                scouts.extend(cx.others().filter(|id| self.met.contains(*id)));
-            }
-            let scout = cx.pick(&scouts);
-            cx.send_all(Vec::from_iter(scout), Nat::Test);
+            let public = Members::from_iter(public);
+            let (public, rest): (Vec<_>, Vec<_>) =
+                cx.others().filter(|id| is_elsewhere(cx, *id)).partition(|id| public.contains(*id));
+            // More than f include a correct one.
+            let rest = if public.len() > cx.roster.faults() { Vec::new() } else { rest };
+            let scouts = [public, rest].iter().filter_map(|ids| cx.pick(ids)).collect();
+            cx.send_all(scouts, Nat::Test);
         }
     }
 

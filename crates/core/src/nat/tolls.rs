@@ -1,4 +1,4 @@
-//! Rations what this node forwards, so that no member can flood another through it.
+//! Rations what this node forwards and answers, so that no member can flood another through it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +17,11 @@ const SMALL_SHARE: u32 = 16;
 const CROWDED_SHARE: u32 = 16;
 /// The longest that a reader can have a writer's letters dropped by asking once.
 const HUSH_MAX: Duration = Duration::from_secs(60);
+/// A writer can draw one answer in this time by each way. A relay may be repeating what it brings, so
+/// once it has spent a rate of its own, its writers have the slower one, which no other can spend.
+const ANSWER_COSTS: Duration = Duration::from_millis(10);
+const CROWDED_ANSWER_COSTS: Duration = Duration::from_millis(200);
+const RELAYED_ANSWER_COSTS: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub(super) struct Tolls {
@@ -25,6 +30,9 @@ pub(super) struct Tolls {
     readers: BTreeMap<(NodeId, bool), Budget>,
     /// By writer, reader and lane. One that is paid up is as good as none, and is swept away.
     pairs: BTreeMap<(NodeId, NodeId, bool), Budget>,
+    /// By relay, and by writer and relay.
+    relays: BTreeMap<NodeId, Budget>,
+    answers: BTreeMap<(NodeId, NodeId), Budget>,
     swept_at: Duration,
 }
 
@@ -58,9 +66,23 @@ impl Tolls {
         pair.spend(cx.now, SAVED + wait.min(HUSH_MAX));
     }
 
+    /// Whether to answer what `from` has sent by way of `via`, which may be itself.
+    pub fn may_answer(&mut self, cx: &Context, from: NodeId, via: NodeId) -> bool {
+        self.sweep(cx);
+        let relay = self.relays.entry(via).or_default();
+        let is_crowded = from != via && relay.ready_at(SAVED) > cx.now;
+        let cost = if is_crowded { CROWDED_ANSWER_COSTS } else { ANSWER_COSTS };
+        let may = self.answers.entry((from, via)).or_default().try_spend(cx.now, cost, SAVED);
+        if may {
+            relay.try_spend(cx.now, RELAYED_ANSWER_COSTS, SAVED * 2);
+        }
+        may
+    }
+
     fn sweep(&mut self, cx: &Context) {
         if self.swept_at + SAVED <= cx.now {
             self.swept_at = cx.now;
+            self.answers.retain(|_, budget| budget.ready_at(Duration::ZERO) > cx.now);
             self.pairs.retain(|_, budget| budget.ready_at(Duration::ZERO) > cx.now);
         }
     }

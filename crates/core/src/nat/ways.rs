@@ -4,6 +4,7 @@
 //! cannot vouch, is probed. If no echo comes, or echoes show that letters go missing, it is **lost**:
 //! the direct way and one relay after another are probed, and the first to answer is taken. Only
 //! probes are added meanwhile, within budgets, so a search makes little work however many there are.
+//! A relay whose probes or letters are late is **raced** against the other ways.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,6 +28,10 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// gaps and patience grow by twice the median round trip of so recent a time, up to a limit.
 const LATENESS_LAPSES: Duration = Duration::from_secs(5);
 const LATENESS_MAX: Duration = Duration::from_secs(4);
+/// A relay's slowest trip counts for this long, so that a quick one does not end a race.
+const TRIP_LAPSES: Duration = Duration::from_secs(2);
+/// A race tries the direct way at its first step, and at one in so many.
+const DIRECT_EVERY: usize = 4;
 /// A later echo shows nothing about the present.
 const ECHO_TAKES_MAX: Duration = Duration::from_secs(8);
 /// The gap between the steps of a search is an eighth of its age, within these.
@@ -81,6 +86,12 @@ struct Way {
     quickest: Option<Duration>,
     /// For small messages: when its last echo came, and how long that took.
     latest: Option<(Time, Duration)>,
+    /// Its slowest recent round trip, had the slowest letter been the probe, and when that was learnt.
+    trip: Option<(Time, Duration)>,
+    /// The steps of the present race.
+    races: usize,
+    /// Relays that lost a race. Their probes may look well, so coming first does not bring them back.
+    outrun: Members,
     /// When to take the next step of a search, or to retry, and how many there have been.
     step_at: Time,
     steps: u32,
@@ -104,8 +115,21 @@ impl Way {
         matches!(self.state, State::Lost { .. })
     }
 
-    fn is_slow(&self) -> bool {
-        self.latest.is_some_and(|(_, took)| took > PATIENCE / 2)
+    fn is_slow(&self, is_bulk: bool) -> bool {
+        self.trip.is_some_and(|(_, trip)| trip > PATIENCE / 2 * (1 + u32::from(is_bulk)))
+    }
+
+    /// The relay for the next step of a race. Those that lost letters have a turn after the rest.
+    fn rival(&mut self, peer: NodeId, relays: &[NodeId]) -> Option<NodeId> {
+        let is_new =
+            |it: &NodeId| *it != peer && Some(*it) != self.relay && !self.spoilers.contains(*it);
+        let rivals = Vec::from_iter(relays.iter().copied().filter(is_new));
+        let rival = rivals.get(self.races % rivals.len().max(1)).copied();
+        self.races += 1;
+        if self.races > rivals.len() {
+            self.spoilers = Members::default();
+        }
+        rival
     }
 
     fn is_in_use(&self, now: Time) -> bool {
@@ -115,7 +139,7 @@ impl Way {
     fn set(&mut self, now: Time, relay: Option<NodeId>, state: State) {
         if std::mem::replace(&mut self.relay, relay) != relay {
             (self.unaccounted, self.losses) = (self.next, Budget::default());
-            self.latest = None;
+            (self.latest, self.trip, self.races) = (None, None, 0);
         }
         self.retried = None;
         let wait = if state == State::Proven { RETRY_GAP_MIN } else { Duration::ZERO };
@@ -240,12 +264,21 @@ impl Ways {
             return None;
         }
         way.quickest = Some(way.quickest.map_or(took, |quickest| quickest.min(took)));
-        let is_overtaking =
-            relay != way.relay && way.is_slow() && way.latest.is_some_and(|it| took * 2 < it.1);
-        if relay == way.relay && !is_bulk {
-            way.latest = Some((now, took));
-            if way.is_slow() && !way.is_lost() {
-                way.step_at = now;
+        let is_overtaking = relay != way.relay
+            && way.is_slow(is_bulk)
+            && way.trip.is_some_and(|it| took * 2 < it.1);
+        if relay == way.relay {
+            way.latest = (!is_bulk).then_some((now, took));
+            let trip = took + Duration::from_micros(echo.lag_micros.into());
+            if way.trip.is_none_or(|(at, slowest)| slowest <= trip || at + TRIP_LAPSES <= now) {
+                way.trip = Some((now, trip)).filter(|_| relay.is_some() || !is_bulk);
+            }
+            if !way.is_slow(is_bulk) {
+                way.races = 0;
+            } else if !way.is_lost() {
+                // A race that has found nothing so far suggests that all ways are slow.
+                let wait = self.lateness * u32::from(way.races >= DIRECT_EVERY);
+                way.step_at = way.step_at.min(now + wait);
             }
         }
         let is_same_life = way.life.replace(echo.life) == Some(echo.life);
@@ -267,7 +300,7 @@ impl Ways {
             }
         }
         let (left, was) = (way.relay, way.state);
-        let is_first = relay == way.retried;
+        let is_first = relay == way.retried && !way.outrun.contains(via);
         let is_wanted =
             way.is_lost() || relay == left || relay.is_none() || is_first || is_overtaking;
         let held = Some(std::mem::take(&mut way.held));
@@ -283,8 +316,11 @@ impl Ways {
         if (relay, State::Proven) != (left, was) {
             way.set(now, relay, State::Proven);
         }
+        way.outrun.remove(via);
+        way.outrun.extend(left.filter(|_| is_overtaking));
         let was_lost = matches!(was, State::Lost { .. });
-        if (was_lost || is_overtaking) && relay != left {
+        // Bulk is also slow when its writer's own link is full.
+        if (was_lost || (is_overtaking && !is_bulk)) && relay != left {
             left.into_iter().for_each(|left| self.strike(now, left));
         }
         if !is_bulk && (relay != left || was_lost) {
@@ -306,7 +342,11 @@ impl Ways {
         }
     }
 
+    /// The relay's other ways then retry their first choice, which may no longer be this one.
     fn strike(&mut self, now: Time, relay: NodeId) {
+        for way in self.ways.values_mut().filter(|way| way.relay == Some(relay) && !way.is_lost()) {
+            way.step_at = now;
+        }
         let at = self.forgiven_at.entry(relay).or_default();
         *at = (now.max(*at) + STRIKE_FOR).min(now + STRIKE_FOR * STRIKES_MAX);
     }
@@ -459,17 +499,15 @@ impl Ways {
             let State::Lost { since } = way.state else {
                 let first = first.filter(|first| Some(*first) != way.relay);
                 // A slow relay may be lying, and its lateness would earn it patience.
-                let is_rival = |it: &&NodeId| {
-                    **it != peer && Some(**it) != way.relay && !way.spoilers.contains(**it)
-                };
-                let rivals = relays.iter().filter(is_rival).filter(|_| way.is_slow());
-                let via =
-                    rivals.cycle().nth(way.steps as usize % relays.len().max(1)).copied().or(first);
-                if via.is_some() && !self.steps.try_spend(now, STEP_COSTS, SAVED) {
+                let is_slow = way.is_slow(id.1);
+                if (is_slow || first.is_some()) && !self.steps.try_spend(now, STEP_COSTS, SAVED) {
                     return;
                 }
-                probes.extend(via.map(|via| way.probe(now, life, id, via)));
-                way.retried = first.filter(|_| !way.is_slow());
+                let direct = (is_slow && way.races.is_multiple_of(DIRECT_EVERY)).then_some(peer);
+                let via = if is_slow { way.rival(peer, relays) } else { first };
+                probes
+                    .extend(direct.into_iter().chain(via).map(|via| way.probe(now, life, id, via)));
+                way.retried = first.filter(|_| !is_slow);
                 way.steps = way.steps.saturating_add(1);
                 way.step_at = now + doubled(RETRY_GAP_MIN, way.steps, RETRY_GAP_MAX);
                 continue;

@@ -112,6 +112,7 @@ fn a_relay_can_neither_alter_a_letter_nor_give_it_another_writer_or_reader() {
     for altered in [
         Letter { message: Message::Skipping.encode().into(), ..letter.clone() },
         Letter { is_bulk: true, ..letter.clone() },
+        Letter { at_micros: 1, ..letter.clone() },
         Letter { writer: 1, ..letter.clone() },
     ] {
         assert!(!it.takes(2, nat(0, label, &altered)));
@@ -197,7 +198,7 @@ fn a_member_that_uses_up_every_number_does_not_block_the_next_holder_of_its_slot
         let Nat::Forwarded { letter, .. } = it.withhold() else { unreachable!() };
         let at_micros = it.now.as_micros() as u64;
         let probe = Probe { life: letter.writer, at_micros, via: 2, is_bulk: false, numbers: 0..0 };
-        let echo = Echo { probe, life: 0, highest: u64::MAX, missing: 0 };
+        let echo = Echo { probe, life: 0, highest: u64::MAX, missing: 0, lag_micros: 0 };
         it.routers[0].handle_message(it.now, 2, Nat::Echo(echo));
         it.find_way(0);
         assert!((0..100).all(|_| !it.passes(0, &SMALL)));
@@ -219,4 +220,25 @@ fn letters_that_wait_for_the_first_echo_all_arrive() {
     (0..5).for_each(|_| it.write(0, &bulk));
     (0..4).for_each(|_| it.run(ms(50)));
     assert_eq!(it.taken, [0; 5]);
+}
+
+#[test]
+fn members_that_flood_a_third_with_probes_do_not_spend_the_answers_of_the_relays_other_writers() {
+    let mut it = Routers::new(40);
+    let probes = [3, 4, 5, 6, 7, 8, 9, 10, 0].map(|writer| {
+        assert!((0..1000).any(|_| it.passes(writer, &SMALL)));
+        let is_probe = |nat: &&Nat| matches!(nat, Nat::Forwarded { from, label, .. } if *from == writer && label.place.is_none());
+        it.relayed.iter().rfind(is_probe).unwrap().clone()
+    });
+    let (correct, floods) = probes.split_last().unwrap();
+    let mut answers = |now, probe: &Nat| {
+        it.routers[2].handle_message(now, 1, probe.clone());
+        std::iter::from_fn(|| it.routers[2].poll_errand()).count()
+    };
+    for turn in 0..20 {
+        let now = it.now + ms(400 * turn);
+        let drawn: usize = floods.iter().cycle().take(2400).map(|it| answers(now, it)).sum();
+        assert!(turn < 5 || drawn < 1000, "{drawn}");
+        assert_eq!(answers(now, correct), 1);
+    }
 }

@@ -14,12 +14,34 @@ use stillframe_sim::{Setup, World, ms};
 
 pub const NAT_FORGETS_AFTER: Duration = Duration::from_secs(30);
 
+/// What a member does in place of its duty. It also runs no site, and never dials when it has promised to.
+#[derive(Clone, Copy, Debug)]
+pub enum Lie {
+    /// Only that.
+    Promises,
+    /// Passes on one probe in two, so much later, and with it the letters that it asks about.
+    Sits(Duration),
+    /// Passes on probes at once, and letters so much later, or just before the probe that asks about them.
+    Delays(Duration),
+    /// Says that all the others are hidden.
+    Lists,
+}
+
+/// What a lying relay keeps of one writer's, for one reader and in one lane.
+#[derive(Default)]
+struct Kept {
+    probes: u32,
+    /// With when each is due, in the order in which they came.
+    messages: Vec<(Time, Message)>,
+}
+
 #[derive(Default)]
 struct Facts {
     /// The NAT of each member that has one. Members behind the same one can dial each other.
     nats: BTreeMap<NodeId, NodeId>,
     /// Those that each member counts as hidden.
     found: BTreeMap<usize, Members>,
+    lies: BTreeMap<NodeId, Lie>,
 }
 
 #[derive(Clone, Default)]
@@ -34,6 +56,14 @@ impl Net {
 
     pub fn hidden_at(&self, pid: usize) -> Members {
         self.0.lock().unwrap().found.get(&pid).cloned().unwrap_or_default()
+    }
+
+    pub fn lie(&self, member: NodeId, lie: Lie) {
+        self.0.lock().unwrap().lies.insert(member, lie);
+    }
+
+    fn lie_of(&self, member: NodeId) -> Option<Lie> {
+        self.0.lock().unwrap().lies.get(&member).copied()
     }
 
     fn can_dial(&self, from: NodeId, to: NodeId) -> bool {
@@ -51,10 +81,38 @@ struct Routed {
     net: Net,
     sent_at: BTreeMap<NodeId, Time>,
     met: Members,
+    kept: BTreeMap<(NodeId, NodeId, bool), Kept>,
     outputs: VecDeque<Output>,
 }
 
 impl Routed {
+    /// Sends what the router gives, unless this member lies about it.
+    fn pass(&mut self, now: Time, to: Vec<NodeId>, message: Message) {
+        let (lie, from, label, letter) = match (self.net.lie_of(self.me), Nat::within(&message)) {
+            (Some(Lie::Lists), Some(Nat::Open(Some(_)))) => {
+                let all = self.site.roster().voters().clone();
+                return self.send(now, to, Nat::Open(Some(all)).into());
+            }
+            (Some(lie), Some(Nat::Forwarded { from, label, letter })) => (lie, from, label, letter),
+            _ => return self.send(now, to, message),
+        };
+        let kept = self.kept.entry((*from, to[0], letter.is_bulk)).or_default();
+        let inner = Message::decode(&letter.message).unwrap();
+        let is_probe = matches!(Nat::within(&inner), Some(Nat::Probe(_)));
+        kept.probes += u32::from(is_probe);
+        let due = match lie {
+            Lie::Sits(_) if label.place.is_some() => Time::MAX,
+            Lie::Sits(_) if is_probe && kept.probes % 2 == 1 => return,
+            Lie::Sits(wait) if is_probe => now + wait,
+            Lie::Delays(wait) if label.place.is_some() => now + wait,
+            _ => now,
+        };
+        if is_probe {
+            kept.messages.iter_mut().for_each(|it| it.0 = it.0.min(due));
+        }
+        kept.messages.push((due, message));
+    }
+
     fn send(&mut self, now: Time, to: Vec<NodeId>, message: Message) {
         if Router::needs_way(&message) {
             to.iter().for_each(|id| self.router.handle_unvouched(now, *id, message.lane()));
@@ -79,7 +137,7 @@ impl Machine for Routed {
             Ok(nat) => nat,
             Err(message) => return self.site.handle_message(now, from, message),
         };
-        if nat == Nat::Testing && can_dial {
+        if nat == Nat::Testing && can_dial && self.net.lie_of(from).is_none() {
             self.router.handle_dialled(now, from);
         }
         if let Some((writer, message)) = self.router.handle_message(now, from, nat) {
@@ -116,19 +174,24 @@ impl Machine for Routed {
                 self.outputs.push_back(output);
                 continue;
             };
+            to.retain(|_| self.net.lie_of(self.me).is_none());
             self.router.route(now, &mut to, &message);
             self.send(now, to, message);
         }
         self.router.advance(now);
         while let Some(errand) = self.router.poll_errand() {
             match errand {
-                Errand::Send(to, message) => self.send(now, to, message),
+                Errand::Send(to, message) => self.pass(now, to, message),
                 Errand::Dial(..) | Errand::Indirect(_) => {}
                 Errand::Hidden(hidden) => {
                     self.net.0.lock().unwrap().found.insert(self.me.into(), hidden.clone());
                     self.site.handle_message(now, self.me, Nat::Hidden(hidden).into())
                 }
             }
+        }
+        for (&(_, to, _), kept) in &mut self.kept {
+            let due = kept.messages.extract_if(.., |it| it.0 <= now);
+            self.outputs.extend(due.map(|(_, message)| Output::Send { to: vec![to], message }));
         }
     }
 
@@ -137,7 +200,8 @@ impl Machine for Routed {
     }
 
     fn deadline(&self) -> Time {
-        self.site.deadline().min(self.router.deadline())
+        let kept = self.kept.values().flat_map(|kept| &kept.messages).map(|it| it.0);
+        kept.fold(self.site.deadline().min(self.router.deadline()), Time::min)
     }
 
     fn status(&self, now: Time) -> Status {
@@ -156,8 +220,8 @@ pub fn wire(setup: Setup, hidden: &Members) -> (World, Net) {
             let entropy = Digest::of(format!("{me} {}", starts.fetch_add(1, Relaxed)).as_bytes());
             let roster = site.roster().clone();
             let router = Router::new(roster, me, keys.clone(), tuning.clone(), entropy.0);
-            let (sent_at, met, outputs) = Default::default();
-            Routed { site, router, me, net: net.clone(), sent_at, met, outputs }
+            let (sent_at, met, kept, outputs) = Default::default();
+            Routed { site, router, me, net: net.clone(), sent_at, met, kept, outputs }
         };
         world.corrupt(me, Box::new(move |site| Box::new(wrap(site))));
     }
