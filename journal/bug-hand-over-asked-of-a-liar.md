@@ -11,4 +11,4 @@ The other picks by demerits were read: the fetcher already goes through all peer
 
 **Test.** `a_hand_over_is_asked_of_hidden_members_once_a_public_one_has_failed`, in `crates/sim/tests/nat/main.rs`. **Cost.** None.
 
-**What is left.** The wait doubles over all peers' timeouts, as a thin link needs. A liar that has not failed yet may thus be given up to a minute, if others have stretched it during an outage. This was only read.
+That fix [had a bug of its own](bug-hand-over-waits-outlast-an-outage.md), and was replaced.

@@ -1,4 +1,8 @@
 //! Fetches the values of a hand-over that this node did not vote for, and supplies them to others.
+//!
+//! A liar, a dead link and a thin one all look like silence. So no request is ever given up, and no wait
+//! is long: when an answer is late, one more peer is asked, for little, and from another slot on. A peer
+//! is asked again only once it has answered, or a receipt has shown that its answer was lost.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +22,10 @@ use crate::fetch::CHUNK_BYTES;
 use crate::lattice::{Certificate, Entry, Published, Seq, View};
 use crate::{NodeId, Roster, Time};
 
-const WAIT_MAX: Duration = Duration::from_secs(60);
+const WAIT_MAX: Duration = Duration::from_secs(1);
+const RECEIPT_GAP: Duration = Duration::from_millis(500);
+/// A chunk after a late answer is this many times halved. Each timely one undoes two of those.
+const HALVINGS_MAX: u32 = 4;
 
 /// A valid hand-over, and the roster that it leads to.
 #[derive(Clone)]
@@ -29,10 +36,12 @@ struct Offer {
 
 /// One request for one chunk.
 struct Request {
-    peer: NodeId,
+    number: u64,
     offer: Offer,
     seqs: Vec<Seq>,
-    until: Time,
+    /// What an answer must bring if it leaves any value lacking.
+    bytes_due: usize,
+    is_lost: bool,
 }
 
 #[derive(Default)]
@@ -42,18 +51,32 @@ pub(super) struct Fetch {
     /// The views of valid hand-overs, and values that are in them. They outlive whoever supplied them.
     views: BTreeMap<Digest, View>,
     values: BTreeMap<(NodeId, Digest, Seq), Arc<Held>>,
-    request: Option<Request>,
+    /// The last to each peer, until it is answered.
+    requests: BTreeMap<NodeId, Request>,
+    requests_made: u64,
+    /// The peer that was asked last, until it answers or is late.
+    awaited: Option<NodeId>,
     ask_at: Time,
-    timeouts: u32,
-    /// How many requests each peer has failed. Demerits alone could keep a liar ahead of the rest for good.
-    failures: BTreeMap<NodeId, u32>,
+    want_receipts_at: Time,
+    halvings: u32,
+    has_any_failed: bool,
 }
 
 impl Fetch {
-    /// The peers with an offer that have failed least often.
-    fn candidates(&self) -> impl Iterator<Item = NodeId> + '_ {
-        let least = self.offers.keys().map(|peer| self.failures.get(peer)).min();
-        self.offers.keys().copied().filter(move |peer| Some(self.failures.get(peer)) == least)
+    /// Whether an answer from `peer` may be on its way.
+    fn is_open(&self, peer: NodeId) -> bool {
+        self.requests.get(&peer).is_some_and(|request| !request.is_lost)
+    }
+
+    fn open(&self) -> Vec<NodeId> {
+        self.requests.keys().copied().filter(|peer| self.is_open(*peer)).collect()
+    }
+
+    /// Any answer of `peer`'s to a request up to `number` would have come before this.
+    pub fn on_receipt(&mut self, peer: NodeId, number: u64) {
+        if let Some(request) = self.requests.get_mut(&peer) {
+            request.is_lost |= request.number <= number;
+        }
     }
 
     /// Whether `certificate` has been checked as a hand-over to `roster`.
@@ -80,35 +103,30 @@ impl Site {
         if let Some((Offer { roster, certificate }, contents)) = held {
             return self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
         }
-        let base = &mut self.node.base;
-        if let Some(late) = self.fetch.request.take_if(|request| base.cx.is_due(request.until)) {
-            base.peers.strike(late.peer, base.cx.now);
-            self.fetch.timeouts += 1;
-            *self.fetch.failures.entry(late.peer).or_default() += 1;
-        }
-        // A peer that has long been the only one may have made the wait a minute.
-        if self
-            .fetch
-            .request
-            .as_ref()
-            .is_some_and(|it| self.fetch.candidates().all(|id| id != it.peer))
-        {
-            self.fetch.request = None;
-        }
-        if self.fetch.request.is_none() && base.cx.is_due(self.fetch.ask_at) {
+        if self.node.base.cx.is_due(self.fetch.ask_at) {
+            if let Some(late) = self.fetch.awaited.take() {
+                self.blame(late);
+                self.fetch.halvings = HALVINGS_MAX;
+            }
             self.ask_for_chunk();
+        }
+        if self.node.base.cx.is_due(self.fetch.want_receipts_at) {
+            self.fetch.want_receipts_at = self.node.base.cx.after(RECEIPT_GAP);
+            self.send(self.fetch.open(), Note::WantReceipt(self.fetch.requests_made));
         }
     }
 
     /// Each chunk's peer is picked afresh, so one that dawdles has only its share of them.
     fn ask_for_chunk(&mut self) {
-        let (base, candidates) = (&mut self.node.base, Vec::from_iter(self.fetch.candidates()));
-        // Or every public liar would have its wait before any hidden member was asked.
-        let peer = match self.fetch.timeouts {
-            0 => base.pick_peer(candidates.into_iter()),
-            _ => base.cx.pick(&candidates),
+        let (base, fetch) = (&mut self.node.base, &self.fetch);
+        let idle = fetch.offers.keys().copied().filter(|peer| !fetch.is_open(*peer));
+        // Demerits could keep a public liar ahead of the hidden members for good.
+        let peer = match fetch.has_any_failed {
+            false => base.pick_peer(idle),
+            true => base.cx.pick(&Vec::from_iter(idle)),
         };
         let Some(peer) = peer else { return };
+        let open = fetch.open().len();
         let offer = self.fetch.offers[&peer].clone();
         let view = offer.certificate.ballot.view;
         let known = self.fetch.views.get(&view);
@@ -117,8 +135,28 @@ impl Site {
         seqs.resize(offer.roster.previous().map_or(0, |roster| roster.slots()), 0);
         let lacking = known.and_then(|view| self.gather(view).err()).unwrap_or_default();
         lacking.iter().for_each(|entry| seqs[usize::from(entry.slot)] = 0);
-        self.send(vec![peer], Note::WantValues { view, seqs: seqs.clone() });
-        self.fetch.request = Some(Request { peer, offer, seqs, until: self.fetch_deadline() });
+        let bytes = CHUNK_BYTES >> self.fetch.halvings;
+        // Until the view is known, a request cannot name all that is lacking.
+        let bytes_due = if known.is_some() { bytes } else { 0 };
+        let cx = &mut self.node.base.cx;
+        // So that answers which are on their way together seldom bring the same.
+        let first = match open {
+            0 => 0,
+            _ if lacking.is_empty() => cx.below(seqs.len()) as NodeId,
+            _ => lacking[cx.below(lacking.len())].slot,
+        };
+        if open == 0 {
+            self.fetch.want_receipts_at = cx.after(RECEIPT_GAP);
+        }
+        let want = Note::WantValues { view, seqs: seqs.clone(), first, bytes: bytes as u32 };
+        self.send(vec![peer], want);
+        self.fetch.requests_made += 1;
+        let number = self.fetch.requests_made;
+        let request = Request { number, offer, seqs, bytes_due, is_lost: false };
+        self.fetch.requests.insert(peer, request);
+        let wait = self.node.base.pace.step() * 2 + self.node.base.cx.time_for(CHUNK_BYTES) * 2;
+        self.fetch.ask_at = self.node.base.cx.after(doubled(wait, open as u32 / 2, WAIT_MAX));
+        self.fetch.awaited = Some(peer);
     }
 
     fn gather(&self, view: &View) -> Result<Arc<Contents>, Vec<Entry>> {
@@ -128,16 +166,14 @@ impl Site {
         })
     }
 
-    fn fetch_deadline(&mut self) -> Time {
-        let wait = self.node.base.pace.step() * 2 + self.node.base.cx.time_for(CHUNK_BYTES) * 2;
-        self.node.base.cx.after(doubled(wait, self.fetch.timeouts / 2, WAIT_MAX))
-    }
-
     pub(super) fn on_values(&mut self, from: NodeId, view: View, slots: Vec<(NodeId, Bytes)>) {
-        let Some(request) = self.fetch.request.take_if(|it| it.peer == from) else { return };
-        let Request { offer: Offer { roster, certificate }, mut seqs, .. } = request;
-        // No sooner than a peer allows.
-        self.fetch.ask_at = self.node.base.cx.now + NOTE_GAP;
+        let Some(request) = self.fetch.requests.remove(&from) else { return };
+        let Request { offer: Offer { roster, certificate }, mut seqs, bytes_due, .. } = request;
+        if self.fetch.awaited.take_if(|peer| *peer == from).is_some() {
+            // No sooner than a peer allows.
+            self.fetch.ask_at = self.node.base.cx.now + NOTE_GAP;
+            self.fetch.halvings = self.fetch.halvings.saturating_sub(2);
+        }
         if view.hash() != certificate.ballot.view {
             return self.drop_offer(from);
         }
@@ -155,20 +191,36 @@ impl Site {
         if let Ok(contents) = self.gather(&view) {
             return self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
         }
-        // Until the view was known, a request could not name all that is lacking.
-        let was_known = self.fetch.views.insert(certificate.ballot.view, view).is_some();
-        if was_known && bytes < CHUNK_BYTES {
+        self.fetch.views.insert(certificate.ballot.view, view);
+        if bytes < bytes_due {
             self.drop_offer(from);
         }
     }
 
     fn drop_offer(&mut self, peer: NodeId) {
         self.fetch.offers.remove(&peer);
-        *self.fetch.failures.entry(peer).or_default() += 1;
+        self.blame(peer);
+    }
+
+    fn blame(&mut self, peer: NodeId) {
+        self.fetch.has_any_failed = true;
         self.node.base.peers.strike(peer, self.node.base.cx.now);
     }
 
-    pub(super) fn on_want_values(&mut self, from: NodeId, view: Digest, seqs: &[Seq]) {
+    pub(super) fn on_want_receipt(&mut self, from: NodeId, number: u64) {
+        if self.allows(from, Favour::Receipt) {
+            self.send(vec![from], Note::Receipt(number));
+        }
+    }
+
+    pub(super) fn on_want_values(
+        &mut self,
+        from: NodeId,
+        view: Digest,
+        seqs: &[Seq],
+        first: NodeId,
+        bytes_wanted: u32,
+    ) {
         let held = self.hand_over().filter(|whole| whole.certificate.ballot.view == view);
         let Some(Whole { contents, .. }) = held.filter(|_| self.allows(from, Favour::Supply))
         else {
@@ -176,11 +228,11 @@ impl Site {
             return self.tell(from, self.roster().number().saturating_sub(1));
         };
         let (mut slots, mut bytes) = (Vec::new(), 0);
-        for ((slot, held), (version, value)) in
-            (0..).zip(seqs).zip(contents.view().0.iter().zip(contents.values()))
-        {
+        let all = (0..).zip(seqs).zip(contents.view().0.iter().zip(contents.values()));
+        let (before, after): (Vec<_>, Vec<_>) = all.partition(|((slot, _), _)| *slot < first);
+        for ((slot, held), (version, value)) in after.into_iter().chain(before) {
             let has_value = version.seq > 0 && version.digest != Digest::VOID;
-            if has_value && version.seq != *held && bytes < CHUNK_BYTES {
+            if has_value && version.seq != *held && bytes < CHUNK_BYTES.min(bytes_wanted as usize) {
                 bytes += value.len() + ENTRY_OVERHEAD_BYTES;
                 slots.push((slot, value.clone()));
             }

@@ -29,6 +29,7 @@ pub(super) enum Favour {
     CheckProof,
     CheckChanges,
     Supply,
+    Receipt,
 }
 
 #[derive(Default)]
@@ -99,7 +100,10 @@ impl Site {
             Note::Nat(Nat::Hidden(hidden)) if is_own => self.node.base.set_hidden(hidden),
             Note::Nat(_) | Note::Shown(..) => {}
             Note::Behind(theirs) => self.tell(from, theirs),
-            Note::WantValues { view, seqs } => self.on_want_values(from, view, &seqs),
+            Note::WantValues { view, seqs, first, bytes } => {
+                self.on_want_values(from, view, &seqs, first, bytes)
+            }
+            Note::WantReceipt(number) => self.on_want_receipt(from, number),
             _ if is_retired => {}
             Note::Next(next) if is_own => self.on_submitted(next),
             Note::Next(next) => self.on_bid(from, Bid::first(next)),
@@ -114,6 +118,7 @@ impl Site {
                 self.on_in_force(from, &changes, proof, Some(&hand_over))
             }
             Note::Values { view, slots } => self.on_values(from, view, slots),
+            Note::Receipt(number) => self.fetch.on_receipt(from, number),
             Note::Changes(changes) => self.on_changes(from, &changes),
         }
     }

@@ -28,10 +28,13 @@ pub enum Note {
         changes: Vec<SignedChange>,
         proof: Certificate,
     },
-    /// Asks for the slots in which the hand-over of this view differs from `seqs`.
+    /// Asks for the slots in which the hand-over of this view differs from `seqs`: from `first` on
+    /// and round again, until they make `bytes`.
     WantValues {
         view: Digest,
         seqs: Vec<Seq>,
+        first: NodeId,
+        bytes: u32,
     },
     /// The hand-over's view, and the values of the first of those slots, as many as fit.
     Values {
@@ -65,6 +68,10 @@ pub enum Note {
     Closed(Digest),
     /// The recipient has said that it holds a bid, and the sender has none (H11).
     WantBid,
+    /// Follows the sender's requests for values, up to the one with this number, in their lane.
+    WantReceipt(u64),
+    /// Follows the answers to those in their lane, and so shows that they are no longer on their way.
+    Receipt(u64),
 }
 
 impl Note {
@@ -79,6 +86,7 @@ impl Note {
     pub(crate) fn lane(&self) -> Lane {
         match self {
             Self::WantValues { .. } | Self::Values { .. } | Self::Changes(_) => Lane::Bulk,
+            Self::WantReceipt(_) | Self::Receipt(_) => Lane::Bulk,
             Self::Nat(nat) => nat.lane(),
             _ => Lane::Control,
         }

@@ -5,6 +5,7 @@
 
 mod churn;
 mod climb;
+mod hand_overs;
 mod judge;
 mod outages;
 mod pins;

@@ -1,0 +1,110 @@
+//! A member that missed a change of the roster fetches the hand-over, and the next roster needs its vote.
+
+use std::time::Duration;
+
+use stillframe_core::handover::Note;
+use stillframe_core::{Message, NodeId};
+use stillframe_sim::load::ValueKind;
+use stillframe_sim::{Setup, Verdict, World, ms};
+
+const LATE: NodeId = 0;
+const VALUE_BYTES: usize = 60_000;
+
+fn note(message: &Message) -> Option<&Note> {
+    match message {
+        Message::Handover(note) => Some(note),
+        _ => None,
+    }
+}
+
+fn is_offer(message: &Message) -> bool {
+    matches!(note(message), Some(Note::InForce { .. }))
+}
+
+fn has_crossed(world: &World) -> bool {
+    world.processes[usize::from(LATE)].roster.number() == 1
+}
+
+/// Besides, the next roster makes no certificate, so only the hand-over can bring the late member across.
+fn lose(world: &mut World, is_lost: impl Fn(NodeId, NodeId, &Message) -> bool + 'static) {
+    world.filter(move |parcel, to| {
+        let is_later = matches!(parcel.message, Message::Under(..));
+        let is_lost = is_later || is_lost(parcel.from, to, &parcel.message);
+        if is_lost { Verdict::Drop } else { Verdict::Pass }
+    });
+}
+
+/// All the others have saved a large value and changed the roster. Returns their offer too.
+fn left_behind(members: usize) -> (World, Message) {
+    let mut world = World::new(Setup::new(members));
+    world.clients.loads.iter_mut().for_each(|it| it.values = ValueKind::Random(VALUE_BYTES));
+    world.start_all();
+    world.run_for(ms(1000)).unwrap();
+    lose(&mut world, |from, to, _| from == LATE || to == LATE);
+    let updates = Vec::from_iter((1..members).map(|pid| world.update(pid)));
+    let are_saved = |it: &World| updates.iter().all(|update| it.clients.answer(*update).is_some());
+    assert!(world.run_until(ms(10_000), are_saved).unwrap());
+    let next = world.sign(&world.roster, &[]).unwrap();
+    world.submit(1, &next);
+    let have_crossed = |it: &World| it.processes[1..].iter().all(|it| it.roster.number() == 1);
+    assert!(world.run_until(ms(10_000), have_crossed).unwrap());
+    world.transport.log = Some(Vec::new());
+    lose(&mut world, |_, to, _| to == LATE);
+    world.send(LATE.into(), &[1], Note::Behind(0).into());
+    world.run_for(ms(100)).unwrap();
+    let sent = world.transport.log.replace(Vec::new()).unwrap();
+    (world, sent.iter().find(|it| is_offer(&it.message)).unwrap().message.clone())
+}
+
+/// The correct members' offers come before an outage, and those of the first `liars` after it.
+fn wait_after_outage(members: usize, liars: NodeId, outage: Duration) -> Duration {
+    let (mut world, offer) = left_behind(members);
+    lose(&mut world, move |from, to, message| {
+        from == LATE || (to == LATE && (from <= liars || !is_offer(message)))
+    });
+    (usize::from(liars) + 1..members).for_each(|pid| world.send(pid, &[LATE], offer.clone()));
+    world.run_for(ms(100)).unwrap();
+    lose(&mut world, |from, to, _| from == LATE || to == LATE);
+    world.run_for(outage).unwrap();
+    let mut sent = world.transport.log.iter().flatten();
+    let has_asked = sent.any(|it| matches!(note(&it.message), Some(Note::WantValues { .. })));
+    assert!(has_asked && !has_crossed(&world));
+
+    lose(&mut world, move |from, to, message| to == LATE && from <= liars && !is_offer(message));
+    (1..=liars).for_each(|liar| world.send(liar.into(), &[LATE], offer.clone()));
+    let healed_at = world.now();
+    world.run_until(ms(600_000), has_crossed).unwrap();
+    world.now() - healed_at
+}
+
+#[test]
+fn an_outage_leaves_no_long_wait_for_a_hand_over() {
+    for seconds in [20, 60, 130] {
+        let wait = wait_after_outage(4, 0, Duration::from_secs(seconds));
+        assert!(wait < ms(2000), "{wait:?} after {seconds} s");
+    }
+}
+
+#[test]
+fn liars_that_first_offer_a_hand_over_after_an_outage_hardly_hold_it_up() {
+    for (members, liars) in [(4, 1), (13, 4)] {
+        let wait = wait_after_outage(members, liars, ms(20_000));
+        assert!(wait < ms(4000), "{wait:?} among {members}");
+    }
+}
+
+#[test]
+fn a_hand_over_crosses_a_thin_link_and_little_of_it_twice() {
+    for (members, bits_per_second) in [(4, 64_000), (25, 256_000), (25, 2_000_000)] {
+        let (mut world, offer) = left_behind(members);
+        world.set_link_rate(LATE.into(), Some(bits_per_second));
+        lose(&mut world, |_, _, _| false);
+        (1..members).for_each(|pid| world.send(pid, &[LATE], offer.clone()));
+        let began = world.now();
+        world.run_until(ms(600_000), has_crossed).unwrap();
+        let bits = ((members - 1) * VALUE_BYTES * 8) as f64;
+        let (took, least) = (world.now() - began, bits / bits_per_second as f64);
+        println!("{members} members, {bits_per_second} bit/s: {took:?}, and at least {least} s");
+        assert!((least..least * 3.0).contains(&took.as_secs_f64()), "{took:?} for {least} s");
+    }
+}
