@@ -58,3 +58,11 @@ fn largest_values_on_full_links_finish() {
         assert!(longest_wait(&format!("{load} --drain 180s --seed {seed}")).is_finite(), "{seed}");
     }
 }
+
+/// If each liar can have the cut sent again to every voter, the cutter's link fills and updates take half a minute.
+#[test]
+fn liars_that_ask_for_a_cut_again_fill_no_link() {
+    let load = "--updates 1 --scans 1 --value-bytes 200 --drain 40s";
+    let longest = longest_wait(&format!("-n 40 --link-mbit 2 --lie nag {load}"));
+    assert!(longest < 1.5, "an operation took {longest} s");
+}

@@ -16,12 +16,17 @@ use crate::{Message, NodeId, Time};
 
 /// The gap between a round's reminders doubles after this many, so that lateness makes little work.
 const REMINDERS_PER_DOUBLING: u32 = 4;
+/// Several collectors may miss a voter together, so it is sent a cut again this often before that is paced.
+const REPEATS_AT_ONCE: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Reminders {
     /// Each cutter's last cut.
     cuts: BTreeMap<NodeId, Cut>,
     own: Option<Proposal>,
+    /// How often each voter has been sent that again, and when it was made.
+    repeats: BTreeMap<NodeId, u32>,
+    cut_at: Time,
     /// How many it has sent in this round, and when the last.
     round: Round,
     count: u32,
@@ -32,15 +37,28 @@ impl Reminders {
     pub fn note_cut(&mut self, base: &Base, from: NodeId, proposal: &Proposal) {
         self.cuts.insert(from, proposal.cut);
         if from == base.cx.me {
+            if self.own.as_ref().is_none_or(|own| own.cut != proposal.cut) {
+                (self.repeats, self.cut_at) = (BTreeMap::new(), base.cx.now);
+            }
             self.own = Some(proposal.clone());
         }
     }
 
     /// Only a cutter's own word gives a cut its turn, so the collector cannot pass it on itself.
-    pub fn handle_unvouched(&self, base: &mut Base, from: NodeId, cut: Cut, voters: &Members) {
+    /// Anyone may name every voter, so each voter's repeats are paced, whoever asks.
+    pub fn handle_unvouched(&mut self, base: &mut Base, from: NodeId, cut: Cut, voters: &Members) {
         let Some(own) = self.own.as_ref().filter(|own| own.cut == cut) else { return };
         if cut.round == base.round() && base.allows(from, Chore::Repeat) {
-            let to = base.cx.others().filter(|id| voters.contains(*id)).collect();
+            // Half, since a collector's lull may be shorter than this node's.
+            let gap = lull(base) / 2;
+            let mut to = Vec::new();
+            for id in base.cx.others().filter(|id| voters.contains(*id)) {
+                let count = self.repeats.entry(id).or_default();
+                if base.cx.now >= self.cut_at + gap * (*count + 1).saturating_sub(REPEATS_AT_ONCE) {
+                    *count += 1;
+                    to.push(id);
+                }
+            }
             base.cx.send_all(to, Message::Cut(Box::new(own.clone())));
         }
     }
@@ -53,12 +71,7 @@ impl Reminders {
         let Some(tally) = collector.foremost(base).filter(|_| !base.cx.grid.is_flat()) else {
             return;
         };
-        let pace = &base.pace;
-        // While many are to spare, those that it lacks are more likely late than lost.
-        let lull = match base.peers.absent.len() * 3 > base.cx.roster.faults() {
-            true => pace.trips.far.max(pace.needed_trip) + pace.linger() + pace.sync.usual(),
-            false => pace.patience(),
-        } + pace.queueing;
+        let lull = lull(base) + base.pace.queueing;
         let lull = doubled(lull, self.count / REMINDERS_PER_DOUBLING, Duration::MAX);
         if !base.cx.is_due(tally.grew_at.max(self.sent_at) + lull) {
             return;
@@ -73,5 +86,15 @@ impl Reminders {
             let cutters = self.cuts.iter().filter(|(_, it)| **it == cut).map(|(id, _)| *id);
             base.cx.send_all(cutters.collect(), Message::Unvouched { cut, voters });
         }
+    }
+}
+
+/// How long a sum may go without a share before the first reminder, on links with no queue.
+fn lull(base: &Base) -> Duration {
+    let pace = &base.pace;
+    // While many are to spare, those that it lacks are more likely late than lost.
+    match base.peers.absent.len() * 3 > base.cx.roster.faults() {
+        true => pace.trips.far.max(pace.needed_trip) + pace.linger() + pace.sync.usual(),
+        false => pace.patience(),
     }
 }

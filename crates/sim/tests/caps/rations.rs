@@ -1,5 +1,7 @@
 //! One member asks for the same work a thousand times a second, or gives a word that nobody can check.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +49,36 @@ fn probes_are_rationed() {
     flood(&mut fleet, copies(probe));
     let answers = replies(&fleet, |it| matches!(it, Message::Lacking { .. }));
     assert!((1..400).contains(&answers), "{answers} answers");
+}
+
+/// A cut that is sent again is a message to each voter, and a share from each, however many have asked.
+#[test]
+fn many_liars_have_a_cut_sent_again_hardly_more_often_than_one() {
+    let copies_sent = |liars: usize| {
+        let mut fleet = Fleet::new(40);
+        let order = fleet.order(fleet.round());
+        let (cutter, voter, liars) = (order[0], order[1], &order[40 - liars..]);
+        let cuts = Rc::new(RefCell::new(Vec::new()));
+        let seen = cuts.clone();
+        fleet.lose(move |parcel, to| {
+            let Message::Cut(proposal) = &parcel.message else { return false };
+            seen.borrow_mut()
+                .extend((parcel.from == cutter && to == voter).then_some(proposal.cut));
+            true
+        });
+        fleet.update(cutter.into());
+        assert!(fleet.run_until(ms(1000), |_| !cuts.borrow().is_empty()).unwrap());
+        fleet.take_over(liars);
+        for _ in 0..100 {
+            let (cut, voters) = (*cuts.borrow().last().unwrap(), fleet.roster.voters().clone());
+            let plaint = Message::Unvouched { cut, voters };
+            liars.iter().for_each(|liar| fleet.send((*liar).into(), &[cutter], plaint.clone()));
+            fleet.wait(ms(10));
+        }
+        cuts.take().len()
+    };
+    let [none, one, all] = [0, 1, 13].map(copies_sent);
+    assert!(none < one && all <= one * 2 && all < 20, "{none}, {one} and {all} copies in a second");
 }
 
 #[test]
