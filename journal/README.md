@@ -63,6 +63,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [armed-upgrade-switches-early](bug-armed-upgrade-switches-early.md) | An armed upgrade switched early once the clock was set right |
 | [blackout-fixes-untested](bug-blackout-fixes-untested.md) | The fixes for a blackout of 600 had no test |
 | [calls-wait-at-retired-node](bug-calls-wait-at-retired-node.md) | Calls in flight at a node that was retired waited out their whole timeout |
+| [captured-fleet](bug-captured-fleet.md) | One liar made public sites take themselves for hidden, and itself for their only relay |
 | [chance-failures-in-ci](bug-chance-failures-in-ci.md) | Five checks failed by chance |
 | [changing-wrong-answers](bug-changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [closed-output-aborts](bug-closed-output-aborts.md) | Commands aborted on a closed output, some after they had changed files |
@@ -82,6 +83,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [earlier-twin-stops](bug-earlier-twin-stops.md) | Of two processes with one key that started almost together, the earlier could stop |
 | [early-signal-kills-node](bug-early-signal-kills-node.md) | A reload just after the start killed the node |
 | [empty-file-is-staged](bug-empty-file-is-staged.md) | An empty file was staged as the next release |
+| [empty-key-on-a-full-disk](bug-empty-key-on-a-full-disk.md) | A full disk left an empty key file |
 | [equal-values-keep-fleet-down](bug-equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
 | [evidence-of-a-later-roster](bug-evidence-of-a-later-roster.md) | A proof could hold evidence that its own roster cannot check |
 | [failed-fence-shuts-out](bug-failed-fence-shuts-out.md) | A fenced update that timed out shut its writer out of a quiet fleet |
@@ -101,6 +103,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [goaway-fails-unsent-requests](bug-goaway-fails-unsent-requests.md) | The Rust client failed requests that a closing connection had turned away |
 | [half-a-cluster](bug-half-a-cluster.md) | An interrupted `init` or `up` left half a cluster that blocked the next |
 | [hand-over-asked-of-a-liar](bug-hand-over-asked-of-a-liar.md) | A late node asked only a liar for the hand-over, and the fleet stayed down |
+| [hand-over-waits-outlast-an-outage](bug-hand-over-waits-outlast-an-outage.md) | After an outage, a late node sat out long waits for the hand-over, and one liar could have several |
 | [hidden-site-ignores-file](bug-hidden-site-ignores-file.md) | A hidden site never dialled the addresses in a file with no certificate |
 | [hub-tests-weakened](bug-hub-tests-weakened.md) | Two tests of hubs faulted only a fixed third of them |
 | [hung-disk-not-shown](bug-hung-disk-not-shown.md) | A hung disk stayed in the margin |
@@ -128,6 +131,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [moved-site-takes-wrong-port](bug-moved-site-takes-wrong-port.md) | A site that moved between shared hosts could not listen, or took a neighbour's port |
 | [narrow-tunnel](bug-narrow-tunnel.md) | Behind a tunnel that lost packets of 1,280 bytes, a site was ready and every operation failed |
 | [new-key-frees-sold-power](bug-new-key-frees-sold-power.md) | A liar's new key freed power that its site had sold |
+| [new-key-lacks-token-files](bug-new-key-lacks-token-files.md) | The steps for a new key left out the token and TLS files |
 | [no-alert-in-blackout](bug-no-alert-in-blackout.md) | No critical alert fired when every node was down |
 | [no-alert-without-targets](bug-no-alert-without-targets.md) | No alert fired once service discovery had dropped every node |
 | [old-disks-from-before-a-change](bug-old-disks-from-before-a-change.md) | Over f disks from before a change keep the fleet down until a restart |
@@ -152,6 +156,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [page-search-opens-wrong-site](bug-page-search-opens-wrong-site.md) | The page's search opened the wrong site |
 | [page-stays-green](bug-page-stays-green.md) | The page stayed green after its node went silent |
 | [parallel-changes-lose-one](bug-parallel-changes-lose-one.md) | Of two changes signed at once, one was lost |
+| [pause-passes-for-a-queue](bug-pause-passes-for-a-queue.md) | After a pause, small updates timed out at owners that had written large ones |
 | [pause-taken-for-full-link](bug-pause-taken-for-full-link.md) | A pause was taken for a full link, and never forgotten |
 | [polls-starve-rounds](bug-polls-starve-rounds.md) | On full processors, polls took all the time and no round ended |
 | [proofs-forgotten-at-a-change](bug-proofs-forgotten-at-a-change.md) | A proven liar wrote again after each change of roster |
@@ -172,6 +177,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [restored-data-erased](bug-restored-data-erased.md) | A node erased restored data as it started |
 | [retired-site-frees-sold-power](bug-retired-site-frees-sold-power.md) | Retiring a dead site freed power that it had sold |
 | [rivals-leapfrog](bug-rivals-leapfrog.md) | A liar that held two signed rivals put the choice off for ever |
+| [root-locks-the-node-out](bug-root-locks-the-node-out.md) | A command run as root locked the node out of its log |
 | [salvage-empty-after-change](bug-salvage-empty-after-change.md) | After a change of roster, survivors had nothing to salvage |
 | [salvage-ignores-unknown-keys](bug-salvage-ignores-unknown-keys.md) | The salvage route ignored unknown query keys |
 | [salvage-omits-vouched-shard](bug-salvage-omits-vouched-shard.md) | A salvage left out a shard that its node had vouched with |
@@ -182,6 +188,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [shown-before-saved](bug-shown-before-saved.md) | A liar's mark and a roster's proof were shown before they were saved |
 | [since-keeps-mark](bug-since-keeps-mark.md) | A scan with `since` kept a liar's mark that had been cleared |
 | [site-passes-for-ready-to-upgrade](bug-site-passes-for-ready-to-upgrade.md) | `upgrade` called a site staged or armed that would not have come through the switch |
+| [sitting-relay](bug-sitting-relay.md) | A lying relay passed probes and sat on the real messages, and was never left |
 | [slow-clock-lowers-claim](bug-slow-clock-lowers-claim.md) | A clock in 1970 lowered a claim |
 | [slow-first-try](bug-slow-first-try.md) | On a slow link, each dial of a name with two addresses gave up the good one |
 | [slow-quorum-stalls](bug-slow-quorum-stalls.md) | A quorum that needed its slow members missed the timeout on a quarter of the seeds |
@@ -209,11 +216,13 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [verify-passes-salvage-text](bug-verify-passes-salvage-text.md) | `verify` passed a file with any text in `proof.beyond` |
 | [verify-unsigned-text](bug-verify-unsigned-text.md) | `verify` accepted a forged answer after a true one, and unknown keys |
 | [votes-bind-only-a-number](bug-votes-bind-only-a-number.md) | A certificate of one roster was valid under any other with its number |
+| [vouches-slow-after-outage](bug-vouches-slow-after-outage.md) | After a long outage, a liar's cuts had slowed every cutter's vouches |
 | [watch-at-retired-node-never-ends](bug-watch-at-retired-node-never-ends.md) | A watch at a retired node showed an old view for ever |
 | [watch-begins-below-scan](bug-watch-begins-below-scan.md) | A watch began below a scan that the same node had answered |
 | [watch-goes-back-after-blackout](bug-watch-goes-back-after-blackout.md) | After a blackout a watch showed older values than before |
 | [watch-hangs](bug-watch-hangs.md) | `stillframe watch` hung for ever when its node went silent |
 | [watch-misses-retirement](bug-watch-misses-retirement.md) | A watch missed a retirement |
+| [withdraw-hides-a-change-in-force](bug-withdraw-hides-a-change-in-force.md) | `withdraw` did not say that one of two changes was in force |
 | [withdrawn-change-comes-into-force](bug-withdrawn-change-comes-into-force.md) | `withdraw` succeeded, and the change came into force |
 | [withdrawn-restart-strands-site](bug-withdrawn-restart-strands-site.md) | A site that began a withdrawn restart never came back |
 | [withheld-certificates](bug-withheld-certificates.md) | A scanner from which its whole region keeps certificates is slower by over half |

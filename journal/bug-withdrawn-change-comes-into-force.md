@@ -20,3 +20,5 @@ the key's medium was read-only, so it now removes no note: one that follows a wi
 which hung every signing command (`withdraw_only_reads_the_key_and_does_that_once`).
 
 **Not done.** A new message by which a quorum forswears one change. That would be a second agreement beside H5, with its own records and proof.
+
+**Tried again.** The first script no longer reaches its case, since `submit` now refuses the change that it used. A model tester raced `withdraw` against `submit` 84 times instead. It succeeded 78 times, and the change never came into force. In the other 6 the change won, and `withdraw` failed.

@@ -37,6 +37,8 @@ pub(crate) struct Pace {
     /// When the current round began here.
     pub round_at: Time,
     aged_at: Time,
+    /// When this node last woke from a pause.
+    woke_at: Time,
     patience_min: Duration,
     troubled_until: Time,
 }
@@ -54,6 +56,7 @@ impl Pace {
             queued_until: Time::ZERO,
             round_at: cx.now,
             aged_at: cx.now,
+            woke_at: Time::ZERO,
             patience_min: cx.tuning.patience_min,
             troubled_until: Time::ZERO,
         }
@@ -61,12 +64,19 @@ impl Pace {
 
     /// Call this [`LOOK_EVERY`] after the last time, or as soon after as the processor allows.
     pub fn age(&mut self, now: Time) {
+        if self.was_paused_since(now, now) {
+            self.woke_at = now;
+        }
         let due_at = std::mem::replace(&mut self.aged_at, now) + LOOK_EVERY;
         self.lateness.note_timer(now.saturating_sub(due_at));
         let harmless = self.harmless();
         for samples in [&mut self.sync, &mut self.to_seal, &mut self.to_certify] {
             samples.age(now, harmless);
         }
+    }
+
+    pub fn was_paused_since(&self, since: Time, now: Time) -> bool {
+        self.woke_at > since || now > self.aged_at + LOOK_EVERY * 3
     }
 
     /// What a measurement may count for once it has lapsed. Pings never stop, so they do not lapse.

@@ -73,7 +73,9 @@ impl Gauge {
     pub fn sound(&mut self, base: &mut Base, are_links_full: bool) {
         let is_large = self.value_bytes > LARGE_BYTES_MIN && base.kernel.uncovered() > 0;
         let is_needed = is_large || are_links_full || !base.pace.queueing.is_zero();
-        if base.cx.grid.is_flat() || !self.has_bulk() || !is_needed {
+        // A queue fades only as tracers return, so they go on after the values have turned small.
+        let is_measured = self.has_bulk() || !base.pace.queueing.is_zero();
+        if base.cx.grid.is_flat() || !is_measured || !is_needed {
             return;
         }
         if let Some(tracer) = &self.open {
@@ -112,14 +114,23 @@ impl Gauge {
 
     /// An owner that goes on writing traces its next entry after two such delays, and has it back after a third.
     pub fn age(&mut self, base: &mut Base) {
+        self.forget_if_paused(base);
         if base.cx.now > self.measured_at + LAPSE_AFTER + base.pace.queueing * 3 {
             (base.pace.queueing, self.samples) = Default::default();
+        }
+    }
+
+    /// A pause between a pilot and its tracer would pass for a queue.
+    fn forget_if_paused(&mut self, base: &mut Base) {
+        if self.open.take_if(|it| base.pace.was_paused_since(it.sent_at, base.cx.now)).is_some() {
+            base.pace.queued_until = Time::ZERO;
         }
     }
 
     /// Liars can stretch it only to what a quorum takes without them.
     pub fn handle_echo(&mut self, base: &mut Base, from: NodeId, number: u64) {
         let now = base.cx.now;
+        self.forget_if_paused(base);
         if let Some(tracer) = self.open.as_mut().filter(|it| it.number == !number) {
             tracer.pilots.insert(from);
             tracer.piloted_at =
