@@ -71,6 +71,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [copy-stops-original](bug-copy-stops-original.md) | A stray copy of a node stopped the original, or was not stopped |
 | [crowd-resets-writer](bug-crowd-resets-writer.md) | A crowd that did not read had a healthy writer's connections reset |
 | [current-file-serves-earlier-roster](bug-current-file-serves-earlier-roster.md) | A restored site with the current file served an earlier roster |
+| [cut-repeated-for-every-liar](bug-cut-repeated-for-every-liar.md) | Liars could have a cut sent again to every voter, until no round ended |
 | [cutter-loses-own-vouch](bug-cutter-loses-own-vouch.md) | After an outage, no cut was sealed because each cutter had lost its own vouch |
 | [damaged-log-gives-no-salvage](bug-damaged-log-gives-no-salvage.md) | A backup of a running site gave no salvage |
 | [dead-connection-kept](bug-dead-connection-kept.md) | A Rust client went on using a connection that had gone silent |
