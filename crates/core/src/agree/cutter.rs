@@ -29,6 +29,8 @@ const REPEATS_MIN: u32 = 64;
 pub(crate) struct Cutter {
     round: Round,
     rank: u32,
+    /// A better rank, and since when it has had it, if some before it have been missed during the round.
+    moved_up: Option<(u32, Time)>,
     /// When it last acted in this round, and how often it has.
     acted_at: Option<Time>,
     acts: u32,
@@ -53,6 +55,28 @@ pub(crate) struct RoundState<'a> {
     pub pleas: &'a Pleas,
     /// Someone needs this round to end, even with nothing new.
     pub is_wanted: bool,
+}
+
+/// What a stand-in's wait begins with.
+#[derive(Clone, Copy)]
+enum After {
+    Wave,
+    /// That of a cutter with this rank.
+    Cut(u32),
+    Vote,
+}
+
+impl After {
+    /// How many have their turn before the member at `rank`.
+    fn ahead(self, rank: u32) -> u32 {
+        match self {
+            Self::Wave => rank,
+            Self::Cut(cutter) if rank > cutter => rank - cutter,
+            // Those that it has overtaken must not all step in at once.
+            Self::Cut(_) => rank + 2,
+            Self::Vote => rank.max(1),
+        }
+    }
 }
 
 fn is_stuck(base: &Base, cuts: &Cuts) -> bool {
@@ -100,7 +124,7 @@ impl Cutter {
         if std::mem::replace(&mut self.round, round) != round {
             self.rank = if base.cx.tuning.leaderless { 0 } else { base.rank(round, base.cx.me) };
             (self.acted_at, self.acts, self.probe, self.stands_in) = Default::default();
-            self.objections = 0;
+            (self.objections, self.moved_up) = (0, None);
             self.own.take_if(|(proposal, _)| !proposal.cut.is_live_in(round));
             self.advocate.begin_round(base, &stock.pool);
         }
@@ -123,24 +147,26 @@ impl Cutter {
         {
             base.pace.note_trouble(base.cx.now);
         }
-        let due_at = match (voter.first_vote_at, self.awaited_cut(base, stock, cuts)) {
-            (Some(at), _) => at + wait_of(self.rank.max(1), step),
-            // Those that it has overtaken must not all step in at once.
-            (None, Some(Foremost { admitted_at, rank, .. })) => {
-                let ahead = if self.rank > rank { self.rank - rank } else { self.rank + 2 };
-                admitted_at + wait_of(ahead, step)
-            }
-            (None, None) => {
-                if self.rank == 0 && base.pace.is_troubled(base.cx.now) {
-                    self.check_ahead(base, stock);
+        let (since, step_taken, after) =
+            match (voter.first_vote_at, self.awaited_cut(base, stock, cuts)) {
+                (Some(at), _) => (at, step, After::Vote),
+                (None, Some(Foremost { admitted_at, rank, .. })) => {
+                    (admitted_at, step, After::Cut(rank))
                 }
-                let is_wanted = is_wanted || voter.is_waiting(base);
-                let Some(at) = ripening.here_at(base, stock, is_wanted, self.rank == 0) else {
-                    return false;
-                };
-                at + wait_of(self.rank, base.pace.cut_step())
-            }
-        };
+                (None, None) => {
+                    if self.rank == 0 && base.pace.is_troubled(base.cx.now) {
+                        self.check_ahead(base, stock);
+                    }
+                    let is_wanted = is_wanted || voter.is_waiting(base);
+                    let Some(at) = ripening.here_at(base, stock, is_wanted, self.rank == 0) else {
+                        return false;
+                    };
+                    (at, base.pace.cut_step(), After::Wave)
+                }
+            };
+        self.move_up(base);
+        let turn = |(rank, at): (u32, Time)| since.max(at) + wait_of(after.ahead(rank), step_taken);
+        let due_at = self.moved_up.map_or(Time::MAX, turn).min(turn((self.rank, since)));
         let cycle = stagger(base.cx.roster.voters().len() as u32 + 1, step);
         if self.probe.is_some()
             || !base.cx.is_due(due_at.max(self.acted_at.map_or(Time::ZERO, |at| at + cycle)))
@@ -160,6 +186,17 @@ impl Cutter {
         let is_under_way = voter.is_waiting(base) || cuts.first.is_some();
         self.stands_in |= is_under_way;
         is_under_way
+    }
+
+    /// Public members all come before hidden ones, so those that die together are a long run of the order.
+    /// Once they are missed, the turns are counted afresh without them. No turn comes later for that.
+    fn move_up(&mut self, base: &mut Base) {
+        if !base.hidden().is_empty() && !base.peers.absent.is_empty() {
+            let rank = base.rank(self.round, base.cx.me);
+            if rank < self.moved_up.map_or(self.rank, |(rank, _)| rank) {
+                self.moved_up = Some((rank, base.cx.now));
+            }
+        }
     }
 
     /// Whether to repeat its cut. The slowest voter of a quorum needs time for one that all the others have

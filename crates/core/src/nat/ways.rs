@@ -53,6 +53,8 @@ const LOSS_COSTS: Duration = Duration::from_secs(5);
 /// A relay that a way had to leave comes later for this long, and for longer if more did.
 const STRIKE_FOR: Duration = Duration::from_secs(60);
 const STRIKES_MAX: u32 = 4;
+/// So many relays are checked at a time while one in use is silent.
+const CHECKED_AHEAD: usize = 16;
 /// Of the messages that wait for a way's first echo. The bytes are those besides the oldest.
 const HELD_MAX: usize = 16;
 const HELD_BYTES_MAX: usize = 64 << 10;
@@ -356,6 +358,26 @@ impl Ways {
         self.ways.get(&(peer, false)).is_some_and(Way::is_lost)
     }
 
+    /// Whether `peer`'s direct way is half way to being lost.
+    fn is_silent(&self, now: Time, peer: NodeId) -> bool {
+        let since = self.ways.get(&(peer, false)).and_then(|way| way.awaited_since);
+        since.is_some_and(|since| since + PATIENCE / 2 + self.lateness <= now)
+    }
+
+    /// Relays may die together. So while one in use is silent, those that would follow it are checked too.
+    fn look_ahead(&mut self, now: Time, relays: &[NodeId]) {
+        let used = Members::from_iter(
+            self.ways.values().filter(|way| way.is_in_use(now)).flat_map(|way| way.relay),
+        );
+        if used.iter().any(|relay| self.is_silent(now, relay)) {
+            let next = relays.iter().filter(|id| !self.hidden.contains(**id));
+            for &id in next.take(CHECKED_AHEAD) {
+                let way = self.ways.entry((id, false)).or_default();
+                way.is_unchecked |= !way.is_lost();
+            }
+        }
+    }
+
     /// Those that may be able to relay, the likeliest and then the nearest first.
     fn relays(&self, cx: &Context) -> Vec<NodeId> {
         let is_out = |way: &Way| way.relay.is_some() || (way.is_lost() && way.is_in_use(cx.now));
@@ -365,7 +387,14 @@ impl Ways {
         relays.sort_by_cached_key(|&id| {
             let owed = self.forgiven_at.get(&id).map_or(Time::ZERO, |at| at.saturating_sub(cx.now));
             let strikes = owed.as_secs().div_ceil(STRIKE_FOR.as_secs());
-            (self.is_lost(id), self.hidden.contains(id), strikes, cx.grid.row_of(id) != cx.row())
+            let is_elsewhere = cx.grid.row_of(id) != cx.row();
+            (
+                self.is_lost(id),
+                self.hidden.contains(id),
+                self.is_silent(cx.now, id),
+                strikes,
+                is_elsewhere,
+            )
         });
         relays
     }
@@ -385,6 +414,7 @@ impl Ways {
         self.lateness = self.lateness(now);
         let cut_off = self.notice_losses(now);
         let relays = self.relays(cx);
+        self.look_ahead(now, &relays);
         self.leave(now, &cut_off, &relays);
         self.guess(now, &relays);
         self.check(now, life, &mut probes);

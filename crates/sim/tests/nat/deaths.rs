@@ -1,0 +1,60 @@
+//! All public sites but one die at once, under load.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use stillframe_core::nat::Nat;
+use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::network::Geography;
+use stillframe_sim::{Setup, Verdict, World, ms};
+
+use crate::model::fleet;
+
+/// Forty sites on round trips of 40 ms, of which the first 14 are public.
+fn loaded(seed: u64) -> World {
+    let geography = Geography { regions: 3, round_trip_near: ms(40), round_trip_far: ms(40) };
+    let setup = Setup { seed, geography, measuring: true, ..Setup::new(40) };
+    let (mut world, _) = fleet(setup, &(14..40).collect());
+    let values = ValueKind::Random(2048);
+    let load = Load { updates_per_second: 2.0, scans_per_second: 2.0, values, impatience: 0.0 };
+    world.clients.loads.fill(load);
+    (0..40).for_each(|pid| world.begin_load(pid));
+    world.run_for(ms(3000 + seed * 137)).unwrap();
+    world
+}
+
+#[test]
+fn operations_under_way_meet_the_timeout() {
+    for seed in 0..4 {
+        let mut world = loaded(seed);
+        (0..13).for_each(|pid| world.crash(pid));
+        world.run_for(ms(7000)).unwrap();
+        let live = world.clients.operations.iter().filter(|it| it.pid >= 13);
+        let waits = live.map(|it| it.answer.as_ref().map_or(world.now(), |it| it.at) - it.start);
+        let longest = waits.max().unwrap();
+        assert!(longest < ms(5000), "seed {seed}: {longest:?}");
+    }
+}
+
+#[test]
+fn most_hidden_sites_turn_from_their_dead_relay_straight_to_the_live_one() {
+    let mut world = loaded(0);
+    let pairs = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = pairs.clone();
+    world.filter(move |parcel, relay| {
+        let nat = Nat::within(&parcel.message);
+        if matches!(nat, Some(Nat::Forward { to, .. }) if to[0].1.place.is_some()) {
+            seen.borrow_mut().insert((parcel.from, relay));
+        }
+        Verdict::Pass
+    });
+    world.run_for(ms(1000)).unwrap();
+    let before = pairs.take();
+    (0..13).for_each(|pid| world.crash(pid));
+    world.run_for(ms(4000)).unwrap();
+    let after = pairs.take();
+    assert!((14..40).all(|id| after.contains(&(id, 13))));
+    let in_vain = after.difference(&before).filter(|(_, relay)| *relay < 13).count();
+    assert!(in_vain < 13, "26 sites turned to {in_vain} further dead relays");
+}
