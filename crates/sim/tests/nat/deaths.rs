@@ -37,24 +37,22 @@ fn operations_under_way_meet_the_timeout() {
     }
 }
 
+/// One relay takes up to 1.6 s to miss. Finding the live one must not take as long again.
 #[test]
-fn most_hidden_sites_turn_from_their_dead_relay_straight_to_the_live_one() {
+fn hidden_sites_turn_to_the_live_relay_as_soon_as_they_miss_their_own() {
     let mut world = loaded(0);
-    let pairs = Rc::new(RefCell::new(BTreeSet::new()));
-    let seen = pairs.clone();
+    (0..13).for_each(|pid| world.crash(pid));
+    let died_at = world.now();
+    let writers = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = writers.clone();
     world.filter(move |parcel, relay| {
-        let nat = Nat::within(&parcel.message);
+        let nat = Nat::within(&parcel.message).filter(|_| relay == 13);
         if matches!(nat, Some(Nat::Forward { to, .. }) if to[0].1.place.is_some()) {
-            seen.borrow_mut().insert((parcel.from, relay));
+            seen.borrow_mut().insert(parcel.from);
         }
         Verdict::Pass
     });
-    world.run_for(ms(1000)).unwrap();
-    let before = pairs.take();
-    (0..13).for_each(|pid| world.crash(pid));
-    world.run_for(ms(4000)).unwrap();
-    let after = pairs.take();
-    assert!((14..40).all(|id| after.contains(&(id, 13))));
-    let in_vain = after.difference(&before).filter(|(_, relay)| *relay < 13).count();
-    assert!(in_vain < 13, "26 sites turned to {in_vain} further dead relays");
+    world.run_until(ms(5000), |_| writers.borrow().len() == 26).unwrap();
+    let took = world.now() - died_at;
+    assert!(took < ms(2400), "{took:?}");
 }
