@@ -163,6 +163,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [proofs-forgotten-at-a-change](bug-proofs-forgotten-at-a-change.md) | A proven liar wrote again after each change of roster |
 | [proven-liar-keeps-writing](bug-proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [proxy-without-http2](bug-proxy-without-http2.md) | Behind a default nginx the commands gave the wrong advice and the wrong status |
+| [public-sites-die-together](bug-public-sites-die-together.md) | Public sites that died together were waited for one by one |
 | [readiness-outlasts-quorum](bug-readiness-outlasts-quorum.md) | Readiness outlasted a lost quorum by 10 s |
 | [ready-before-disk-is-sound](bug-ready-before-disk-is-sound.md) | A node said that it was ready while its disk was still empty |
 | [ready-while-timing-out](bug-ready-while-timing-out.md) | A node said that it served while every operation there timed out |

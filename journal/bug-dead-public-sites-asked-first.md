@@ -16,4 +16,4 @@
 failed, and the cause was not traced. Updates that began as the sites died took 5 s in the one run that timed them.
 
 **Still open.** A model tester reran the script on the fix. In four timed runs, nearly every update under way at the kill failed, and service returned after 6 or 7 s. In one run of six, 19 of 297 later updates failed too.
-Another tester saw the same among seven sites, with two of three public ones dead and 8% loss: in 1 episode of 21, against 7 of 21 in 0.2.0. Neither traced the cause. `dead_public_sites_stall_updates` shows it in some runs.
+Another tester saw the same among seven sites, with two of three public ones dead and 8% loss: in 1 episode of 21, against 7 of 21 in 0.2.0. [Two more causes](bug-public-sites-die-together.md) have since been removed. `dead_public_sites_stall_updates` shows what is left in some runs.
