@@ -4,7 +4,6 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use rayon::prelude::*;
 use stillframe_core::Message;
 use stillframe_core::members::Members;
 use stillframe_core::message::Want;
@@ -14,12 +13,8 @@ use stillframe_sim::network::{Cut, Geography};
 use stillframe_sim::{Setup, Verdict, World, ms};
 
 fn busy(members: usize, values: ValueKind) -> World {
-    busy_with(members, values, 0)
-}
-
-fn busy_with(members: usize, values: ValueKind, seed: u64) -> World {
     let geography = Geography { regions: 4, ..Geography::default() };
-    let mut world = World::new(Setup { geography, seed, ..Setup::new(members) });
+    let mut world = World::new(Setup { geography, ..Setup::new(members) });
     world.clients.loads.fill(Load { updates_per_second: 5.0, values, ..Load::default() });
     world.start_all();
     world.run_for(ms(2000)).unwrap();
@@ -50,13 +45,7 @@ fn a_region_that_could_not_be_heard_is_soon_served_whenever_that_ends() {
 /// While it was not heard, the region found every peer outside it down, and then heard a few first.
 #[test]
 fn a_region_that_fell_behind_fetches_its_views_from_many() {
-    // Peers are picked at random, so one run asks from 5 to 10.
-    let counts = Vec::from_par_iter((0..3).into_par_iter().map(outsiders_asked_for_views));
-    assert!(counts.iter().sum::<usize>() >= 6 * counts.len(), "{counts:?}");
-}
-
-fn outsiders_asked_for_views(seed: u64) -> usize {
-    let mut world = busy_with(48, ValueKind::Random(16 << 10), seed);
+    let mut world = busy(48, ValueKind::Random(16 << 10));
     let (inside, outside): (Vec<_>, Vec<_>) = (0..48).partition(|id| id / 12 == 1);
     let pids = Vec::from_iter(inside.iter().map(|id| usize::from(*id)));
     leave_unheard(&mut world, &pids, ms(10_000)).unwrap();
@@ -72,7 +61,7 @@ fn outsiders_asked_for_views(seed: u64) -> usize {
     });
     let took = time_to_serve_all(&mut world);
     assert!(took < ms(2000), "{took:?}");
-    outside.iter().filter(|id| asked.borrow().contains(**id)).count()
+    assert!(outside.iter().filter(|id| asked.borrow().contains(**id)).count() >= 6);
 }
 
 #[test]

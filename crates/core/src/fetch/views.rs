@@ -180,8 +180,19 @@ impl Views {
             let want = Want::View { above: held, keep: is_slow || self.has_failed };
             self.is_striped = is_slow && base.peers.slow.contains(base.cx.me);
             self.goal = self.goal.or(Some(self.best(base).height()));
-            fetcher.want(base, NEWEST, Route::Near(&self.holders), want);
+            let suppliers = self.suppliers(base);
+            fetcher.want(base, NEWEST, Route::Near(&suppliers), want);
         }
+    }
+
+    /// Who has a higher snapshot. A few collectors show each certificate to all, and a region that has fallen
+    /// behind would swamp them. Its signers have at least the round before, and are many.
+    fn suppliers(&self, base: &Base) -> Members {
+        let mut suppliers = self.holders.clone();
+        if self.lag(base) > 1 && !base.cx.grid.is_flat() {
+            suppliers.extend(self.best(base).votes.signers.iter());
+        }
+        suppliers
     }
 
     fn fetch_values(
