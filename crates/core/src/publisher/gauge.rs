@@ -25,7 +25,7 @@ const TRACED_EVERY: Duration = Duration::from_secs(5);
 /// Among many: the least value whose owner sends tracers, and to how many neighbours.
 const SOUNDED_FROM_BYTES: usize = 4000;
 const SOUNDED_MAX: usize = 6;
-/// A queue that they have met is forgotten in this many times its length.
+/// A queue that they have met is forgotten in this many times its length, while they go on meeting shorter ones.
 const SOUNDING_FADES_IN: u32 = 4;
 
 struct Tracer {
@@ -45,6 +45,8 @@ pub(crate) struct Gauge {
     open: Option<Tracer>,
     trace_at: Time,
     measured_at: Time,
+    /// When a tracer last met a queue, however short.
+    met_at: Time,
     samples: Samples<3>,
     /// Of the last entry.
     value_bytes: usize,
@@ -85,6 +87,7 @@ impl Gauge {
             // A queue that is too long drops it.
             if tracer.piloted_at.is_some() && are_links_full {
                 (base.pace.queueing, self.measured_at) = (tracer.longest, base.cx.now);
+                self.met_at = base.cx.now;
             }
             return self.open = None;
         }
@@ -145,10 +148,17 @@ impl Gauge {
             let sample = now.saturating_sub(due_at).min(tracer.longest);
             self.samples.add(sample);
             let passed = now - std::mem::replace(&mut self.measured_at, now);
-            // One quick entry must not bring back the flood.
-            let fading = (base.pace.queueing * 7 / 8).saturating_sub(Duration::from_millis(1));
+            if !sample.is_zero() {
+                self.met_at = now;
+            }
+            // One quick entry must not bring back the flood. But if it met no queue at all, the links have
+            // probably cleared, and the next must not miss its timeout for them.
+            let kept = if sample.is_zero() { 4 } else { 7 };
+            let fading = (base.pace.queueing * kept / 8).saturating_sub(Duration::from_millis(1));
             base.pace.queueing = match base.cx.grid.is_flat() {
                 true => self.samples.usual().max(fading),
+                // Links that are full hold up some tracer in every wave, so these have cleared.
+                false if now > self.met_at + LAPSE_AFTER => Duration::ZERO,
                 // Most tracers meet only the end of a wave's queue.
                 false => sample.max(base.pace.queueing.saturating_sub(passed / SOUNDING_FADES_IN)),
             };
