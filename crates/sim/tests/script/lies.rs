@@ -10,13 +10,13 @@ use stillframe_core::lattice::{
 };
 use stillframe_core::message::{Proposal, Pushed, Subject};
 use stillframe_core::{Message, NodeId};
-use stillframe_sim::ms;
 use stillframe_sim::process::Pid;
 
 use super::puppet::{Plot, Puppet};
 use super::{Mode, Script, has_signed, ids};
 
-const VOUCHES_AWAITED: usize = 12;
+/// No voter is spent before it has vouched for this many cuts of a round.
+const VOUCHES_MIN: usize = 16;
 
 impl Script {
     /// Makes liars of running members. They supply everyone, until the script says otherwise.
@@ -123,15 +123,22 @@ impl Script {
         self.seal_cut(liar, vouchers, self.cut_of(entries))
     }
 
-    /// The seal of the `number`th cut that liars have proposed in this round. Voters would be spent before
-    /// they had vouched for many, so the script signs for the later ones, whatever they do.
+    /// The seal of the `number`th cut that liars have proposed in this round. Each voter must vouch, or else
+    /// answer that it is spent, once it may be. The script then signs for it, so the hoard is as large as ever.
     #[track_caller]
     pub fn hoarded_seal(&mut self, vouchers: &[Pid], cut: Cut, number: usize) -> Seal {
-        if number < VOUCHES_AWAITED {
-            self.sum(vouchers, Subject::Cut(cut));
-        } else {
-            self.wait(ms(200));
-        }
+        let before = self.transport.log.get_or_insert_default().len();
+        self.until(&format!("{vouchers:?} answer cut {number}"), |world| {
+            let sent = || world.transport.log.iter().flat_map(|log| &log[before..]);
+            let is_spent = |pid: Pid| {
+                let mut own = sent().filter(|parcel| usize::from(parcel.from) == pid);
+                own.any(|parcel| matches!(parcel.message, Message::Spent(of) if of == cut.round))
+            };
+            vouchers.iter().all(|pid| {
+                has_signed(world, &[*pid], Subject::Cut(cut))
+                    || (number >= VOUCHES_MIN && is_spent(*pid))
+            })
+        });
         self.forged_seal(&[vouchers, &self.liars].concat(), cut)
     }
 
