@@ -17,6 +17,8 @@ use crate::{Message, NodeId, Time};
 /// A delay that a link of this rate would not explain is a stall, which a slower pace does not mend.
 const BYTES_PER_SECOND_MIN: f64 = 25_000.0;
 const QUEUEING_MAX: Duration = Duration::from_secs(4);
+/// Entries that are spaced by a shorter queue are well within the default timeout.
+const QUEUEING_HARMLESS: Duration = Duration::from_secs(1);
 /// A busy machine can take this long.
 const SLACK: Duration = Duration::from_millis(30);
 /// A flood is easier to prevent than to end, so this many bytes are traced now and then in any case.
@@ -153,7 +155,8 @@ impl Gauge {
             }
             // One quick entry must not bring back the flood. But if it met no queue at all, the links have
             // probably cleared, and the next must not miss its timeout for them.
-            let kept = if sample.is_zero() { 4 } else { 7 };
+            let kept =
+                if sample.is_zero() && base.pace.queueing > QUEUEING_HARMLESS { 4 } else { 7 };
             let fading = (base.pace.queueing * kept / 8).saturating_sub(Duration::from_millis(1));
             base.pace.queueing = match base.cx.grid.is_flat() {
                 true => self.samples.usual().max(fading),
