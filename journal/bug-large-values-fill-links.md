@@ -22,7 +22,7 @@ Repeats are four queues apart, and an owner that is behind on full links makes n
 
 So the test's minute holds for its seed, and not for all. The choice among the last three rows rests on these four seeds.
 
-**Cost.** Up to 100 small messages a second for such an owner. After the links clear, a queue of 4 s takes 16 s to be forgotten, and the next entry can wait twice its length.
+**Cost.** Up to 100 small messages a second for such an owner. After the links cleared, a queue of 4 s took 16 s to be forgotten, which [was a stall](bug-queue-outlasts-full-links.md).
 Liars that are all six neighbours can hold an owner to that pace.
 
 **Failed attempts.** Holding back signing, repeats and requests while late bundles still brought new entries did not end the stall, nor did one entry in flight with repeats spaced by their bytes.

@@ -51,4 +51,4 @@ The cause was not found. There are two suspects: fewer pings keep slow pongs for
 A change that removed both held three times too. It was not kept, since `largest_values_on_full_links_finish` then missed its minute.
 
 **A test that changed.** `a_region_that_fell_behind_fetches_its_views_from_many` wanted six peers to be asked, and its seed now gives five. They are picked at random: seeds 0 to 7 gave 5 to 9 before, and give 5 to 10 now.
-It takes the mean of three seeds against the same limit. A second model judged that weaker, and saw no regression. It still fails if a node always picks the first of its best peers.
+For a while it took the mean of three seeds, which was weaker. It has its one seed again, and [the cause is fixed](bug-views-asked-of-collectors.md).

@@ -1,0 +1,27 @@
+# Updates stalled for seconds after full links had cleared
+
+**Found by** a model, with the simulator's seed 540485. Among 14 members with 64 KiB values, an update took 6.7 s although a quorum had had free links for 5 s.
+The least caps of that seed are not needed: with the usual ones, 14 members whose links had carried 1 Mbit/s stalled in each of 12 seeds, for up to 7.7 s.
+
+**Cause.** The [measure of a link's queue](bug-large-values-fill-links.md) keeps its peaks, and faded by a quarter of a second each second, whatever the tracers found. A queue of 4 s so stretched every wait for 16 s.
+Voters waited twice its length before they fetched what a cut lacked, and owners as long between entries. Among up to 12, it faded by an eighth with each entry, and entries were twice its length apart. Seven members took 5.2 s.
+
+**Fix.** Among many, the queue is forgotten once no tracer has met any for 4 s, the time in which other measurements lapse. Among few, an entry that meets none halves a queue of over a second.
+
+**Tests.** The three in `crates/sim/tests/cleared_links.rs` fail without it.
+
+**Attempts.** The figures are simulated, in seconds. The first column is the longest wait from 5 s after the links clear, among 14, 16 and 25 members. The second is the longest update of
+`largest_values_on_full_links_finish`, over 12 seeds.
+
+| Among many | After clearing | On full links |
+|---|---|---|
+| Before | 9.1 | 29 to 56 |
+| The queue fades four times as fast while tracers meet none | 1.9 | 19 to 139 |
+| It is forgotten when they have met none for 2 s | 0.9 | 30 to 106 |
+| For 3 s | 1.9 | 29 to 74 |
+| For 4 s (**kept**) | 2.9 | 29 to 58 |
+
+Among few, halving a queue of any length was dropped. Telemetry on 0.5 Mbit/s has many entries that meet none, and the longest update among seven rose from 3.6 to 5.5 s to 3.9 to 8.6 s, over six seeds.
+With the bound of a second, those runs and three other loads on full links gave the same figures as before.
+
+**Cost.** None was measured. A link that is full again after 4 s of quiet is measured afresh. The fix was not run on real processes.
