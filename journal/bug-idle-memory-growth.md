@@ -38,7 +38,7 @@ A spent voter says so to any other cut's cutter, with a new message. A cutter th
 **Tests.** `crates/sim/tests/stalls/outages.rs` counts the vouches after one minute and after ten, and then heals the fleet.
 
 Two older tests had a voter vouch for 21 and 100 cuts in one round, which is the very thing that this fix forbids: `an_owner_that_offers_forbidden_seqs_delays_no_one_else` and `a_liar_climbs_through_the_seqs_of_an_idle_slot`.
-Their hoards and limits are unchanged, since the script signs for a spent voter. At first it awaited only 12 vouches and then no answer at all. It now awaits all 16 that a voter must give, and for each later cut a vouch or the word that the voter is spent.
+Their hoards and limits are unchanged, since the script signs for a spent voter. At first it awaited only 12 vouches and then no answer at all. For every cut it now awaits a vouch or the word that the voter is spent, and checks that such a voter has given its 16 vouches, correct cutters' included.
 
 **Cost.** The round that an outage held open may end empty, and the updates then take one round more. If the outage falls in a liar's own run, each liar can still add one value for each doubling of its length.
 

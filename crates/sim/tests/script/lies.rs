@@ -1,5 +1,6 @@
 //! What a script says for its liars: cuts, seals and certificates that only they have.
 
+use std::collections::BTreeSet;
 use std::sync::MutexGuard;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use stillframe_core::{Message, NodeId};
 use stillframe_sim::process::Pid;
 
 use super::puppet::{Plot, Puppet};
-use super::{Mode, Script, has_signed, ids};
+use super::{Mode, Script, has_signed, ids, vouches_of};
 
 /// No voter is spent before it has vouched for this many cuts of a round.
 const VOUCHES_MIN: usize = 16;
@@ -123,22 +124,25 @@ impl Script {
         self.seal_cut(liar, vouchers, self.cut_of(entries))
     }
 
-    /// The seal of the `number`th cut that liars have proposed in this round. Each voter must vouch, or else
+    /// The seal of one of many cuts that liars have proposed in this round. Each voter must vouch, or else
     /// answer that it is spent, once it may be. The script then signs for it, so the hoard is as large as ever.
     #[track_caller]
-    pub fn hoarded_seal(&mut self, vouchers: &[Pid], cut: Cut, number: usize) -> Seal {
+    pub fn hoarded_seal(&mut self, vouchers: &[Pid], cut: Cut) -> Seal {
+        let subject = Subject::Cut(cut);
         let before = self.transport.log.get_or_insert_default().len();
-        self.until(&format!("{vouchers:?} answer cut {number}"), |world| {
+        self.until(&format!("{vouchers:?} answer {cut:?}"), |world| {
             let sent = || world.transport.log.iter().flat_map(|log| &log[before..]);
             let is_spent = |pid: Pid| {
                 let mut own = sent().filter(|parcel| usize::from(parcel.from) == pid);
                 own.any(|parcel| matches!(parcel.message, Message::Spent(of) if of == cut.round))
             };
-            vouchers.iter().all(|pid| {
-                has_signed(world, &[*pid], Subject::Cut(cut))
-                    || (number >= VOUCHES_MIN && is_spent(*pid))
-            })
+            vouchers.iter().all(|pid| has_signed(world, &[*pid], subject) || is_spent(*pid))
         });
+        for &pid in vouchers.iter().filter(|pid| !has_signed(self, &[**pid], subject)) {
+            let given = vouches_of(self, pid).filter(|it| it.round == cut.round);
+            let given = BTreeSet::from_iter(given).len();
+            assert!(given >= VOUCHES_MIN, "{pid} is spent after {given} vouches");
+        }
         self.forged_seal(&[vouchers, &self.liars].concat(), cut)
     }
 

@@ -33,7 +33,7 @@ fn climbed(age: u64) -> Duration {
     let mut hoard = VecDeque::new();
     for seq in seqs.by_ref().take(100) {
         let cut = cut(&mut script, seq);
-        hoard.push_back(script.hoarded_seal(vouchers, cut, hoard.len()));
+        hoard.push_back(script.hoarded_seal(vouchers, cut));
     }
     let (mut open, mut shown) = (None::<Cut>, 0);
     let took = heal_and_time(&mut script, &correct, ms(5), |script, tick| {

@@ -84,10 +84,10 @@ fn an_owner_that_offers_forbidden_seqs_delays_no_one_else() {
     script.urge(x, script.round() + 100);
     script.take_over(z);
     let (top, floor) = (script.seq(), script.round() + 5);
-    for (number, seq) in (top - 40..=top).step_by(2).enumerate() {
+    for seq in (top - 40..=top).step_by(2) {
         let cut = script.cut_of(&[script.entry(z, seq, "high")]);
         script.propose(z, &[x], cut);
-        script.hoarded_seal(&[x], cut, number);
+        script.hoarded_seal(&[x], cut);
     }
     script.hoard();
     script.unblock();
