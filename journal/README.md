@@ -164,6 +164,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [proven-liar-keeps-writing](bug-proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [proxy-without-http2](bug-proxy-without-http2.md) | Behind a default nginx the commands gave the wrong advice and the wrong status |
 | [public-sites-die-together](bug-public-sites-die-together.md) | Public sites that died together were waited for one by one |
+| [queue-outlasts-full-links](bug-queue-outlasts-full-links.md) | Updates stalled for seconds after full links had cleared |
 | [readiness-outlasts-quorum](bug-readiness-outlasts-quorum.md) | Readiness outlasted a lost quorum by 10 s |
 | [ready-before-disk-is-sound](bug-ready-before-disk-is-sound.md) | A node said that it was ready while its disk was still empty |
 | [ready-while-timing-out](bug-ready-while-timing-out.md) | A node said that it served while every operation there timed out |
@@ -217,6 +218,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [useless-vouches-crowd-out](bug-useless-vouches-crowd-out.md) | Useless vouches crowded out the one that a round needed |
 | [verify-passes-salvage-text](bug-verify-passes-salvage-text.md) | `verify` passed a file with any text in `proof.beyond` |
 | [verify-unsigned-text](bug-verify-unsigned-text.md) | `verify` accepted a forged answer after a true one, and unknown keys |
+| [views-asked-of-collectors](bug-views-asked-of-collectors.md) | A region that had fallen behind asked a few collectors for all its views |
 | [votes-bind-only-a-number](bug-votes-bind-only-a-number.md) | A certificate of one roster was valid under any other with its number |
 | [vouches-slow-after-outage](bug-vouches-slow-after-outage.md) | After a long outage, a liar's cuts had slowed every cutter's vouches |
 | [watch-at-retired-node-never-ends](bug-watch-at-retired-node-never-ends.md) | A watch at a retired node showed an old view for ever |
