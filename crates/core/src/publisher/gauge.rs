@@ -9,6 +9,7 @@ use rand_chacha::rand_core::Rng;
 
 use crate::base::Base;
 use crate::context::shuffle;
+use crate::crypto::hash_of;
 use crate::members::Members;
 use crate::samples::{LAPSE_AFTER, Samples};
 use crate::spread::LARGE_BYTES_MIN;
@@ -40,6 +41,11 @@ struct Tracer {
     pilots: Members,
     /// When a quorum's pilots were back.
     piloted_at: Option<Time>,
+}
+
+/// It must not give away the tracer's number, or a liar could return a tracer that still queues.
+fn pilot_of(tracer: u64) -> u64 {
+    u64::from_le_bytes(*hash_of("pilot", &tracer).0.first_chunk().expect("a digest is longer"))
 }
 
 #[derive(Default)]
@@ -112,7 +118,7 @@ impl Gauge {
         let (pilots, piloted_at) = (returned.clone(), None);
         self.open = Some(Tracer { number, sent_at, longest, needed, returned, pilots, piloted_at });
         self.trace_at = sent_at + TRACED_EVERY;
-        base.cx.send_all(to.clone(), Message::Pilot(!number));
+        base.cx.send_all(to.clone(), Message::Pilot(pilot_of(number)));
         base.cx.send_all(to, Message::Tracer(number));
         sent_at + longest
     }
@@ -136,7 +142,7 @@ impl Gauge {
     pub fn handle_echo(&mut self, base: &mut Base, from: NodeId, number: u64) {
         let now = base.cx.now;
         self.forget_if_paused(base);
-        if let Some(tracer) = self.open.as_mut().filter(|it| it.number == !number) {
+        if let Some(tracer) = self.open.as_mut().filter(|it| pilot_of(it.number) == number) {
             tracer.pilots.insert(from);
             tracer.piloted_at =
                 tracer.piloted_at.or((tracer.pilots.len() >= tracer.needed).then_some(now));
