@@ -108,3 +108,18 @@ fn a_hand_over_crosses_a_thin_link_and_little_of_it_twice() {
         assert!((least..least * 3.0).contains(&took.as_secs_f64()), "{took:?} for {least} s");
     }
 }
+
+/// Only three correct members offer it.
+#[test]
+#[should_panic(expected = "the fetch took")]
+fn known_issue_each_liar_that_withholds_a_hand_over_costs_a_second() {
+    let (liars, offerers) = (13, 16);
+    let (mut world, offer) = left_behind(40);
+    lose(&mut world, move |from, to, message| {
+        to == LATE && (from > offerers || (from <= liars && !is_offer(message)))
+    });
+    (1..=offerers).for_each(|id| world.send(id.into(), &[LATE], offer.clone()));
+    let began = world.now();
+    assert!(world.run_until(ms(60_000), has_crossed).unwrap());
+    assert!(world.now() - began <= ms(5000), "the fetch took {:?}", world.now() - began);
+}
