@@ -159,6 +159,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [parallel-changes-lose-one](bug-parallel-changes-lose-one.md) | Of two changes signed at once, one was lost |
 | [pause-passes-for-a-queue](bug-pause-passes-for-a-queue.md) | After a pause, small updates timed out at owners that had written large ones |
 | [pause-taken-for-full-link](bug-pause-taken-for-full-link.md) | A pause was taken for a full link, and never forgotten |
+| [pilot-reveals-tracer](bug-pilot-reveals-tracer.md) | A pilot gave away its tracer's number |
 | [polls-starve-rounds](bug-polls-starve-rounds.md) | On full processors, polls took all the time and no round ended |
 | [proofs-forgotten-at-a-change](bug-proofs-forgotten-at-a-change.md) | A proven liar wrote again after each change of roster |
 | [proven-liar-keeps-writing](bug-proven-liar-keeps-writing.md) | A proven liar went on writing |
