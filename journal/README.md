@@ -180,6 +180,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [restarted-node-never-musters](bug-restarted-node-never-musters.md) | A restarted node never mustered |
 | [restored-data-erased](bug-restored-data-erased.md) | A node erased restored data as it started |
 | [retired-site-frees-sold-power](bug-retired-site-frees-sold-power.md) | Retiring a dead site freed power that it had sold |
+| [rivals-and-a-liars-term](bug-rivals-and-a-liars-term.md) | On far links, a liar's term put a contested choice off for half a minute |
 | [rivals-leapfrog](bug-rivals-leapfrog.md) | A liar that held two signed rivals put the choice off for ever |
 | [root-locks-the-node-out](bug-root-locks-the-node-out.md) | A command run as root locked the node out of its log |
 | [salvage-empty-after-change](bug-salvage-empty-after-change.md) | After a change of roster, survivors had nothing to salvage |

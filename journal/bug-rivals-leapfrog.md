@@ -16,6 +16,4 @@ A term is of fixed length, so it must outlast a campaign's few round trips and i
 
 **Ways not taken.** Having members wait before they change sides. On paper, a liar that times its bids keeps them split. A first version of the test let the liar read pledges that were sent to others, which no liar can.
 
-**Still open on far links.** A term is counted in rounds, so a liar's lasts 64 of them. With round trips of 100 ms a change took 32 s, and `submit` times out meanwhile. It takes two signed rivals and a liar. The fleet serves, and the change comes into force by itself.
-`known_issue_a_liars_term_outlasts_the_timeout_on_far_links`, in `duels.rs`, is expected to fail. No fix was run. Rounds are the only clock that members share, and a term that is short enough there is too short for a campaign on a near network.
-Terms that grow with the level do not help, since a liar can climb before anyone has changed sides, nor does skipping absent holders, since it can answer polls.
+**Since then.** A term was too long on far links, and [turns have replaced terms](bug-rivals-and-a-liars-term.md).

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::choice::{Bid, Decision, Pledge};
+use super::turns::is_high;
 use super::{Note, Site};
 use crate::context::doubled;
 use crate::crypto::{Digest, MultiSignature, Rank, Statement};
@@ -85,13 +86,9 @@ impl Site {
 
     pub(super) fn advance_campaign(&mut self) {
         let Some(best) = self.choosing.best else { return };
-        let holds_term = self.term_holder() == Some(self.node.base.cx.me);
-        if !std::mem::replace(&mut self.choosing.holds_term, holds_term) && holds_term {
-            (self.choosing.campaign, self.choosing.ask_at) = (None, Some(self.node.base.cx.now));
-        }
         // A higher bid for the same change is no reason to begin again, or liars could keep making them.
         if self.choosing.campaign.take_if(|it| it.rank.successor != best.successor).is_some()
-            && (self.choosing.is_submitter || holds_term)
+            && self.choosing.is_submitter
         {
             self.choosing.ask_at = Some(self.node.base.cx.now);
         }
@@ -146,8 +143,8 @@ impl Site {
         let Some(mut campaign) = campaign else { return };
         let voters = self.roster().voters().iter();
         let missing: Vec<_> = voters.filter(|id| !campaign.answered.contains(*id)).collect();
-        // A change can be large, so at first the rows are trusted to have passed it on.
-        if std::mem::replace(&mut campaign.has_asked, true) {
+        // A change can be large, so at first the rows are trusted to have passed it on, unless liars are at work.
+        if std::mem::replace(&mut campaign.has_asked, true) || is_high(campaign.rank) {
             self.send(missing.clone(), Note::Bid(campaign.bid.clone()));
         }
         if missing.contains(&self.node.base.cx.me) {
@@ -169,7 +166,7 @@ impl Site {
 
     fn next_ask_at(&mut self) -> Time {
         let mut wait = self.pledge_wait();
-        if !self.choosing.is_submitter && !self.choosing.holds_term {
+        if !self.choosing.is_submitter {
             let turn = self.node.base.cx.below(self.roster().voters().len());
             wait = wait * 2 + STAND_IN_GAP * 2 * turn as u32;
         }

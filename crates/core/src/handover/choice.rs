@@ -11,16 +11,12 @@ use stillframe_kernel::Kernel;
 
 use super::campaign::Campaign;
 use super::news::Favour;
+use super::turns::Turns;
 use super::{Note, Site};
-use crate::crypto::{Digest, MultiSignature, Rank, Statement, hash_of};
-use crate::lattice::{Certificate, Round};
+use crate::crypto::{Digest, MultiSignature, Rank, Statement};
+use crate::lattice::Certificate;
 use crate::roster::SignedChange;
 use crate::{NodeId, Roster, Time};
-
-/// Correct members settle on one of two rivals below this level, unless they are very unlucky.
-const CONTESTED_FROM_LEVEL: u32 = 4;
-/// Time for a campaign to climb past the bid that liars may have hidden for each rival.
-const TERM_ROUNDS: Round = 64;
 
 /// A change that stands to be chosen.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -86,8 +82,8 @@ pub(super) struct Choosing {
     /// Whether the operator gave this process a change.
     pub is_submitter: bool,
     pub campaign: Option<Campaign>,
-    /// Whether the present term is this node's.
-    pub holds_term: bool,
+    /// Those for the best bid, once they have begun.
+    turns: Option<Turns>,
     /// When to ask for pledges next.
     pub ask_at: Option<Time>,
 }
@@ -141,6 +137,7 @@ impl Site {
         }
         (header.choice.best, self.is_header_new) = (Some(bid), true);
         choosing.pledges.clear();
+        choosing.turns = None;
         self.node.base.kernel.grow_wary();
         choosing.saved_in = self.node.base.kernel.save_state();
     }
@@ -203,23 +200,27 @@ impl Site {
         self.close_for(next, Some(decision));
     }
 
-    /// Once bids have climbed far, members take terms in which one alone campaigns. Liars can then collect
-    /// no backing for a bid that would end a correct member's campaign.
-    pub(super) fn term_holder(&self) -> Option<NodeId> {
-        let (kernel, voters) = (&self.node.base.kernel, self.roster().voters());
-        let is_high = self.choosing.best.is_some_and(|best| best.level >= CONTESTED_FROM_LEVEL);
-        (is_high && kernel.closed_for().is_none()).then_some(())?;
-        let drawn = hash_of("term", &(self.roster().digest(), kernel.round() / TERM_ROUNDS));
-        voters.iter().nth(u32::from_le_bytes(*drawn.0.first_chunk()?) as usize % voters.len())
+    /// Whether this member has held a rival whose next level would outrank `rank`. Liars may be hiding that.
+    fn is_contested(&self, rank: Rank) -> bool {
+        self.header.choice.outbid >= rank.below()
     }
 
-    /// The only member that gets this one's pledges, once it has had to change sides.
-    fn sole_campaigner(&self) -> Option<NodeId> {
-        self.header.choice.outbid.and_then(|_| self.term_holder())
+    fn advance_turns(&mut self) {
+        let Some(best) = self.choosing.best else { return };
+        let (turns, cx) = (&mut self.choosing.turns, &mut self.node.base.cx);
+        *turns = turns.take().or_else(|| Turns::new(best, cx));
+        let Some(member) = turns.as_mut().and_then(|turns| turns.advance(cx)) else { return };
+        if member == cx.me {
+            self.choosing.ask_at = Some(cx.now);
+        } else if self.is_contested(best)
+            && let Some(bid) = self.header.choice.best.clone()
+        {
+            // Liars may have shown it only to members whose turns come late.
+            self.send(vec![member], Note::Bid(bid));
+        }
     }
 
     pub(super) fn advance_choice(&mut self) {
-        self.node.needs_rounds = self.sole_campaigner().is_some();
         if !self.may_choose() {
             return;
         }
@@ -227,6 +228,7 @@ impl Site {
         if let (None, Some(next)) = (self.choosing.best, &self.header.next) {
             self.on_bid(self.node.base.cx.me, Bid::first(next.clone()));
         }
+        self.advance_turns();
         // Its own pledge may be all that a campaign needs, and then no message would wake it.
         self.advance_campaign();
         if self.send_pledges() {
@@ -253,8 +255,10 @@ impl Site {
         let is_ripe = |rank: &Rank| rank.level == 0 || self.node.base.kernel.may_commit();
         let is_met =
             |rank: &Rank| rank.successor == best.successor && *rank <= saved && is_ripe(rank);
-        let sole = self.sole_campaigner();
-        let is_due = |peer: &_, rank: &mut _| sole.is_none_or(|it| it == *peer) && is_met(rank);
+        // Backing below the best bid makes no bid that is new.
+        let turns = self.choosing.turns.as_ref().filter(|_| self.is_contested(best));
+        let must_wait = |peer, rank| rank == best && turns.is_some_and(|it| !it.serves(peer));
+        let is_due = |peer: &_, rank: &mut _| is_met(rank) && !must_wait(*peer, *rank);
         let met: Vec<_> = self.choosing.asked.extract_if(.., is_due).collect();
         let me = self.node.base.cx.me;
         for &(peer, rank) in &met {
@@ -272,11 +276,11 @@ impl Site {
     }
 
     fn pledge(&mut self, rank: Rank) -> Pledge {
-        let (kernel, outbid) = (&self.node.base.kernel, self.header.choice.outbid);
+        let (kernel, is_contested) = (&self.node.base.kernel, self.is_contested(rank));
         let make = || Pledge {
             rank,
             backing: kernel.back(rank),
-            commitment: (outbid < rank.below()).then(|| kernel.commit(rank)).flatten(),
+            commitment: (!is_contested).then(|| kernel.commit(rank)).flatten(),
         };
         self.choosing.pledges.entry(rank.level).or_insert_with(make).clone()
     }

@@ -18,6 +18,7 @@ mod note;
 mod restart;
 mod site;
 mod tidings;
+mod turns;
 
 pub use crate::crypto::Rank;
 pub use choice::{Bid, Decision, Pledge};

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use stillframe_core::crypto::Statement;
 use stillframe_core::handover::{Bid, Note, Pledge};
@@ -14,65 +15,102 @@ use stillframe_sim::{Setup, Verdict, ms};
 
 use crate::script::{Mode, Script, cluster, ids};
 
-/// It shows each rival in turn, and keeps the backing for a bid that will outrank the other.
-#[test]
-fn it_cannot_put_the_choice_off_for_ever() {
-    let (mut script, [b, x, y, z]) = cluster();
-    script.watch.dishonest.insert(b as NodeId);
-    // The correct members' notes take up to 50 ms, and the liar's no time.
+/// The liars show each rival in turn to `shown`, and keep the backing for a bid that will outrank the other.
+/// Notes between correct members are held up until both bids have reached `lead`, and then for as much as
+/// `lag`. Returns how long the change took from then on.
+fn leapfrog(
+    script: &mut Script,
+    (liars, shown): (&[Pid], &[Pid]),
+    moved: [NodeId; 2],
+    lead: u32,
+    lag: Duration,
+) -> Duration {
+    script.watch.dishonest.extend(ids(liars));
     let pledges = Rc::new(RefCell::new(BTreeMap::<(Pid, u32), Pledge>::new()));
     let slow = |script: &mut Script, verdict| {
-        let pledges = pledges.clone();
+        let (pledges, liars) = (pledges.clone(), liars.to_vec());
         script.filter(move |parcel, to| match &parcel.message {
-            Message::Handover(note) if usize::from(to) == b => {
+            Message::Handover(note) if liars.contains(&to.into()) => {
                 if let Note::Pledge(it) = &**note {
                     pledges.borrow_mut().insert((parcel.from.into(), it.rank.level), it.clone());
                 }
                 Verdict::Drop
             }
-            Message::Handover(_) if usize::from(parcel.from) != b => verdict,
+            Message::Handover(_) if !liars.contains(&parcel.from.into()) => verdict,
             _ => Verdict::Pass,
         });
         script.release();
     };
-    let rivals = [0, 1].map(|id| script.sign(&script.roster, &[Step::Move(id)]).unwrap());
+    let rivals = moved.map(|id| script.sign(&script.roster, &[Step::Move(id)]).unwrap());
     let mut bids = rivals.each_ref().map(|it| Bid::first(it.changes()[0].clone()));
-    let (correct, start) = ([x, y, z], script.now());
-    let mut release_at = start;
-    script.submit(x, &rivals[0]);
+    let (start, needed) = (script.now(), script.roster.quorum() - liars.len());
+    let (mut release_at, mut led_at) = (start, start);
+    let mut unsubmitted = Some(&rivals[0]);
     while script.roster_in_force() == 0 {
-        if script.now() >= release_at {
-            [Verdict::Pass, Verdict::Hold].into_iter().for_each(|it| slow(&mut script, it));
-            release_at = script.now() + ms(30);
+        if bids.iter().any(|bid| bid.level < lead) {
+            slow(script, Verdict::Hold);
+            led_at = script.now();
+        } else if script.now() >= release_at {
+            unsubmitted.take().inspect(|it| script.submit(shown[0], it));
+            [Verdict::Pass, Verdict::Hold].into_iter().for_each(|it| slow(script, it));
+            release_at = script.now() + lag;
         }
         bids.sort_by_key(Bid::rank);
         let (rank, bid) = (bids[0].rank(), &mut bids[0]);
         assert!(script.now() < start + ms(15_000), "the bids have reached level {}", rank.level);
-        script.send(b, &ids(&correct), Note::Bid(bid.clone()).into());
-        script.send(b, &ids(&correct), Note::WantPledge(rank).into());
+        script.send(liars[0], &ids(shown), Note::Bid(bid.clone()).into());
+        for liar in liars {
+            script.send(*liar, &ids(shown), Note::WantPledge(rank).into());
+        }
         let shares = || {
             let pledges = pledges.borrow();
-            let backing = |pid| Some(pledges.get(&(pid, rank.level))?).filter(|it| it.rank == rank);
-            Vec::from_iter(correct.into_iter().flat_map(backing).map(|it| it.backing.clone()))
+            let backing =
+                |pid: &Pid| Some(pledges.get(&(*pid, rank.level))?).filter(|it| it.rank == rank);
+            Vec::from_iter(shown.iter().flat_map(backing).map(|it| it.backing.clone()))
         };
-        if script.run_until(ms(20), |_| shares().len() >= 2).unwrap() {
-            let own =
-                script.keys[b].share(b as NodeId, Statement::Back(rank).topic(&script.roster));
-            bid.backing = script.roster.add_up(shares().iter().chain([&own]));
+        if script.run_until(ms(20), |_| shares().len() >= needed).unwrap() {
+            let topic = Statement::Back(rank).topic(&script.roster);
+            let own = liars.iter().map(|liar| script.keys[*liar].share(*liar as NodeId, topic));
+            bid.backing = script.roster.add_up(Vec::from_iter(own.chain(shares())).iter());
             bid.level += 1;
         }
     }
     assert!(bids.iter().all(|bid| bid.level >= 4), "the liar led for a while");
-    script.finish(&correct);
+    script.now() - led_at
 }
 
-/// It has each member change sides at a high level, and falls silent. One of the four liars holds the term.
+/// The correct members' notes take up to 50 ms, and the liar's no time.
 #[test]
-#[should_panic(expected = "the change took")]
-fn known_issue_a_liars_term_outlasts_the_timeout_on_far_links() {
+fn it_cannot_put_the_choice_off_for_ever() {
+    let (mut script, [b, x, y, z]) = cluster();
+    leapfrog(&mut script, (&[b], &[x, y, z]), [0, 1], 0, ms(30));
+    script.finish(&[x, y, z]);
+}
+
+/// They lead up to the level where turns begin, and show each bid only to as many members as they need.
+#[test]
+fn liars_that_leapfrog_do_not_outlast_the_timeout_on_far_links() {
+    for (members, first_liar) in [4, 13].into_iter().flat_map(|n| (0..4).map(move |at| (n, at))) {
+        for moved in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
+            let mut script = far(members);
+            let all = Vec::from_iter((0..members).map(|at| (first_liar + at) % members));
+            let cast = all[..script.roster.quorum()].split_at(script.roster.faults());
+            let took = leapfrog(&mut script, cast, moved, 4, ms(20));
+            assert!(took <= ms(5000), "{took:?} with {cast:?} and {moved:?}");
+        }
+    }
+}
+
+fn far(members: usize) -> Script {
+    let geography = Geography { round_trip_near: ms(100), ..Geography::default() };
+    Script::settled(Setup { geography, ..Setup::new(members) })
+}
+
+/// It has each member change sides at a high level, and falls silent.
+#[test]
+fn a_silent_liar_does_not_outlast_the_timeout_on_far_links() {
     for liar in 0..4 {
-        let geography = Geography { round_trip_near: ms(100), ..Geography::default() };
-        let mut script = Script::settled(Setup { geography, ..Setup::new(4) });
+        let mut script = far(4);
         let correct = Vec::from_iter((0..4).filter(|pid| *pid != liar));
         let rivals = [0, 1].map(|id| script.sign(&script.roster, &[Step::Move(id)]).unwrap());
         let [mut high, low] = rivals.each_ref().map(|it| Bid::first(it.changes()[0].clone()));
