@@ -3,7 +3,7 @@
 //! The move may have been submitted since the file was copied, so the site may be on either host.
 //! Hosts count their ports from the same number, so each of its two ports may be a neighbour's on the other.
 
-use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 
 use crate::Address;
 
@@ -19,6 +19,12 @@ pub(crate) fn is_this_machine(host: &str) -> bool {
     UdpSocket::bind((host, 0)).is_ok()
 }
 
+/// Whether listening at `wide` takes all that comes to `narrow`, so that only one can be bound.
+fn covers(wide: SocketAddr, narrow: SocketAddr) -> bool {
+    let takes_its_kind = wide.ip().is_unspecified() && (wide.is_ipv6() || narrow.is_ipv4());
+    wide == narrow || (takes_its_kind && wide.port() == narrow.port())
+}
+
 /// Returns where to listen, and where else. Port 0 means that neither port is safe yet.
 pub(crate) fn choose(
     [own, later]: [&Address; 2],
@@ -26,7 +32,7 @@ pub(crate) fn choose(
     is_here: impl Fn(&str) -> bool,
 ) -> (SocketAddr, Option<LaterListen>) {
     let (old, new) = (own.listen(), later.listen());
-    if old == new {
+    if covers(old, new) {
         return (old, None);
     }
     let is_at = |one: &Address| own.host != later.host && is_here(&one.host);
@@ -35,11 +41,11 @@ pub(crate) fn choose(
     let must_wait = is_taken_on(own, later.port);
     let spare = LaterListen { address: new, must_wait };
     match (is_at_old, is_at_new) {
+        (false, _) | (_, true) if covers(new, old) => (new, None),
         (false, true) if is_taken_on(later, own.port) => (new, None),
         // The old host may be this machine's router.
         (false, true) => (old, Some(LaterListen { address: new, must_wait: false })),
         (true, false) => (old, Some(spare).filter(|_| !must_wait)),
-        _ if new == (Ipv6Addr::UNSPECIFIED, own.port).into() => (new, None),
         _ if !is_taken_on(later, own.port) => (old, Some(spare)),
         _ if !must_wait => (new, None),
         _ => (SocketAddr::new(new.ip(), 0), Some(spare)),
@@ -89,8 +95,21 @@ mod tests {
     }
 
     #[test]
-    fn a_site_that_moves_to_ipv6_listens_for_both_kinds() {
-        let [own, later] = ["192.0.2.1:1", "[2001:db8::1]:1"].map(|it| it.parse().unwrap());
-        assert_eq!(choose([&own, &later], |_| false, |_| true), (later.listen(), None));
+    fn a_site_that_keeps_its_port_listens_for_both_kinds_of_address() {
+        let widening = [
+            ["192.0.2.1:1", "[2001:db8::1]:1"],
+            ["192.0.2.1:1", "site.example:1"],
+            ["127.0.0.1:1", "192.0.2.1:1"],
+        ];
+        for moved in widening {
+            let [narrow, wide]: [Address; 2] = moved.map(|it| it.parse().unwrap());
+            for here in [&[][..], &[&wide.host], &[&narrow.host, &wide.host]] {
+                let is_here = |host: &str| here.iter().any(|it| *it == host);
+                for both in [[&narrow, &wide], [&wide, &narrow]] {
+                    let chosen = choose(both, |_| false, is_here);
+                    assert_eq!(chosen, (wide.listen(), None), "{both:?} at {here:?}");
+                }
+            }
+        }
     }
 }
