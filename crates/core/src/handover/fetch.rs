@@ -3,8 +3,9 @@
 //! A liar, a dead link and a thin one all look like silence. So no request is ever given up, and no wait
 //! is long: when an answer is late, one more peer is asked, for little, and from another slot on. A peer
 //! is asked again only once it has answered, or a receipt has shown that its answer was lost.
+//! Receipts are small, so all peers can be asked for one at once, and those that give none come last.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +57,11 @@ pub(super) struct Fetch {
     requests_made: u64,
     /// The peer that was asked last, until it answers or is late.
     awaited: Option<NodeId>,
+    /// The awaited peer is asked for the next chunk too, if it answers by then.
+    prompt_until: Time,
+    prompt: Option<NodeId>,
+    /// Those that have given an answer or a receipt since they were last asked for a chunk.
+    in_reach: BTreeSet<NodeId>,
     ask_at: Time,
     want_receipts_at: Time,
     halvings: u32,
@@ -68,14 +74,32 @@ impl Fetch {
         self.requests.get(&peer).is_some_and(|request| !request.is_lost)
     }
 
-    fn open(&self) -> Vec<NodeId> {
-        self.requests.keys().copied().filter(|peer| self.is_open(*peer)).collect()
+    fn open(&self) -> usize {
+        self.requests.values().filter(|request| !request.is_lost).count()
+    }
+
+    /// The peers that are worth asking most, among those with no open request.
+    fn candidates(&self) -> Vec<NodeId> {
+        let rank = |peer: &NodeId| (self.prompt == Some(*peer), self.in_reach.contains(peer));
+        let idle = self.offers.keys().copied().filter(|peer| !self.is_open(*peer));
+        let best = idle.clone().map(|peer| rank(&peer)).max();
+        idle.filter(|peer| Some(rank(peer)) == best).collect()
+    }
+
+    fn to_ask_for_receipts(&self) -> Vec<NodeId> {
+        let is_in_doubt = |peer: &NodeId| {
+            self.is_open(*peer) || (self.has_any_failed && !self.in_reach.contains(peer))
+        };
+        self.offers.keys().copied().filter(is_in_doubt).collect()
     }
 
     /// Any answer of `peer`'s to a request up to `number` would have come before this.
     pub fn on_receipt(&mut self, peer: NodeId, number: u64) {
         if let Some(request) = self.requests.get_mut(&peer) {
             request.is_lost |= request.number <= number;
+        }
+        if !self.is_open(peer) {
+            self.in_reach.insert(peer);
         }
     }
 
@@ -112,21 +136,21 @@ impl Site {
         }
         if self.node.base.cx.is_due(self.fetch.want_receipts_at) {
             self.fetch.want_receipts_at = self.node.base.cx.after(RECEIPT_GAP);
-            self.send(self.fetch.open(), Note::WantReceipt(self.fetch.requests_made));
+            let want = Note::WantReceipt(self.fetch.requests_made);
+            self.send(self.fetch.to_ask_for_receipts(), want);
         }
     }
 
-    /// Each chunk's peer is picked afresh, so one that dawdles has only its share of them.
+    /// Each chunk's peer is picked afresh unless the last was prompt, so one that dawdles has only its share of them.
     fn ask_for_chunk(&mut self) {
         let (base, fetch) = (&mut self.node.base, &self.fetch);
-        let idle = fetch.offers.keys().copied().filter(|peer| !fetch.is_open(*peer));
         // Demerits could keep a public liar ahead of the hidden members for good.
         let peer = match fetch.has_any_failed {
-            false => base.pick_peer(idle),
-            true => base.cx.pick(&Vec::from_iter(idle)),
+            false => base.pick_peer(fetch.offers.keys().copied().filter(|it| !fetch.is_open(*it))),
+            true => base.cx.pick(&fetch.candidates()),
         };
         let Some(peer) = peer else { return };
-        let open = fetch.open().len();
+        let open = fetch.open();
         let offer = self.fetch.offers[&peer].clone();
         let view = offer.certificate.ballot.view;
         let known = self.fetch.views.get(&view);
@@ -145,7 +169,7 @@ impl Site {
             _ if lacking.is_empty() => cx.below(seqs.len()) as NodeId,
             _ => lacking[cx.below(lacking.len())].slot,
         };
-        if open == 0 {
+        if open == 0 && !self.fetch.has_any_failed {
             self.fetch.want_receipts_at = cx.after(RECEIPT_GAP);
         }
         let want = Note::WantValues { view, seqs: seqs.clone(), first, bytes: bytes as u32 };
@@ -157,6 +181,8 @@ impl Site {
         let wait = self.node.base.pace.step() * 2 + self.node.base.cx.time_for(CHUNK_BYTES) * 2;
         self.fetch.ask_at = self.node.base.cx.after(doubled(wait, open as u32 / 2, WAIT_MAX));
         self.fetch.awaited = Some(peer);
+        (self.fetch.prompt, self.fetch.prompt_until) = (None, self.node.base.cx.now + wait);
+        self.fetch.in_reach.remove(&peer);
     }
 
     fn gather(&self, view: &View) -> Result<Arc<Contents>, Vec<Entry>> {
@@ -169,7 +195,9 @@ impl Site {
     pub(super) fn on_values(&mut self, from: NodeId, view: View, slots: Vec<(NodeId, Bytes)>) {
         let Some(request) = self.fetch.requests.remove(&from) else { return };
         let Request { offer: Offer { roster, certificate }, mut seqs, bytes_due, .. } = request;
+        self.fetch.in_reach.insert(from);
         if self.fetch.awaited.take_if(|peer| *peer == from).is_some() {
+            self.fetch.prompt = (self.node.base.cx.now <= self.fetch.prompt_until).then_some(from);
             // No sooner than a peer allows.
             self.fetch.ask_at = self.node.base.cx.now + NOTE_GAP;
             self.fetch.halvings = self.fetch.halvings.saturating_sub(2);
@@ -199,6 +227,7 @@ impl Site {
 
     fn drop_offer(&mut self, peer: NodeId) {
         self.fetch.offers.remove(&peer);
+        self.fetch.prompt.take_if(|prompt| *prompt == peer);
         self.blame(peer);
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stillframe_core::handover::Note;
+use stillframe_core::lattice::View;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::load::ValueKind;
 use stillframe_sim::{Setup, Verdict, World, ms};
@@ -109,17 +110,52 @@ fn a_hand_over_crosses_a_thin_link_and_little_of_it_twice() {
     }
 }
 
-/// Only three correct members offer it.
-#[test]
-#[should_panic(expected = "the fetch took")]
-fn known_issue_each_liar_that_withholds_a_hand_over_costs_a_second() {
-    let (liars, offerers) = (13, 16);
-    let (mut world, offer) = left_behind(40);
+/// The first f members offer the hand-over and withhold it, and only `correct` others offer it.
+/// Unless they `are_silent`, the liars give receipts, but none for a request.
+fn wait_among_withholders(members: usize, correct: NodeId, are_silent: bool) -> Duration {
+    let liars = (members as NodeId - 1) / 3;
+    let offerers = liars + correct;
+    let (mut world, offer) = left_behind(members);
     lose(&mut world, move |from, to, message| {
-        to == LATE && (from > offerers || (from <= liars && !is_offer(message)))
+        let is_feint = !are_silent && matches!(note(message), Some(Note::Receipt(0)));
+        to == LATE && (from > offerers || (from <= liars && !is_offer(message) && !is_feint))
     });
     (1..=offerers).for_each(|id| world.send(id.into(), &[LATE], offer.clone()));
+    (1..=liars).for_each(|id| world.send(id.into(), &[LATE], Note::Receipt(0).into()));
     let began = world.now();
     assert!(world.run_until(ms(60_000), has_crossed).unwrap());
-    assert!(world.now() - began <= ms(5000), "the fetch took {:?}", world.now() - began);
+    world.now() - began
+}
+
+#[test]
+fn silent_liars_that_offer_a_hand_over_hardly_hold_it_up() {
+    for (members, correct) in [(40, 3), (40, 1), (100, 3)] {
+        let wait = wait_among_withholders(members, correct, true);
+        assert!(wait <= ms(5000), "the fetch took {wait:?} among {members}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the fetch took")]
+fn known_issue_each_liar_that_gives_a_receipt_and_withholds_a_hand_over_costs_a_second() {
+    for (members, correct) in [(40, 3), (40, 1), (100, 3), (100, 1)] {
+        let wait = wait_among_withholders(members, correct, false);
+        assert!(wait <= ms(5000), "the fetch took {wait:?} among {members}");
+    }
+}
+
+#[test]
+fn a_liar_that_answers_at_once_with_nothing_and_offers_again_is_not_stayed_with() {
+    let (mut world, offer) = left_behind(4);
+    let nothing = Message::from(Note::Values { view: View(Vec::new()), slots: Vec::new() });
+    lose(&mut world, |from, to, _| from == LATE && to == 1);
+    for turn in 0..80 {
+        world.send(1, &[LATE], nothing.clone());
+        world.send(1, &[LATE], offer.clone());
+        if turn == 4 {
+            world.send(2, &[LATE], offer.clone());
+        }
+        world.run_for(ms(25)).unwrap();
+    }
+    assert!(has_crossed(&world));
 }
