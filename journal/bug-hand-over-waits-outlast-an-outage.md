@@ -17,9 +17,7 @@ A receipt with no answer before it shows that the peer is in reach and the answe
 **Cost.** Two new notes, and two more fields in `WantValues`. A thin link carries some values twice: among 25 members with 60 KB values, the fetch took 75 s at 256 kbit/s, where 45 s is the least, and 7.5 s at 2 Mbit/s, where 5.8 s is.
 A link that cannot carry a view and 48 KiB in a second gathers open requests, up to one for each peer.
 
-**What is left.** Picks are random, and each liar that is picked costs up to a second. If many liars have offered and only a few correct members have, several come first.
-In the simulator, with f silent liars and one, three or all correct members offering, the fetch took 4.4, 4.4 and 1.5 s among 25, 10.4, 8.4 and 1.0 s among 40, and 30.5, 29.6 and 4.6 s among 100 (one run each).
-`known_issue_each_liar_that_withholds_a_hand_over_costs_a_second` is expected to fail. No fix was run. Asking more peers at each wait would shorten it, and would fill a thin link with copies.
+**What is left.** Each liar that is picked costs up to a second. [A later fix](bug-silent-liars-hold-up-a-hand-over.md) puts silent ones last.
 
 A node that restarts during the fetch begins it again, since the values are only in memory. Among 25 at 2 Mbit/s, restarted after 0.3 to 5 s, it crossed by itself 8 to 11 s later.
 
