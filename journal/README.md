@@ -191,6 +191,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [seed-that-did-not-end](bug-seed-that-did-not-end.md) | Seed 20772 seemed not to end |
 | [send-queues-pass-memory-limit](bug-send-queues-pass-memory-limit.md) | Displays whose network failed took a node to 460 MiB |
 | [shown-before-saved](bug-shown-before-saved.md) | A liar's mark and a roster's proof were shown before they were saved |
+| [silent-liars-hold-up-a-hand-over](bug-silent-liars-hold-up-a-hand-over.md) | Each liar that offered a hand-over and stayed silent cost a late node a second |
 | [since-keeps-mark](bug-since-keeps-mark.md) | A scan with `since` kept a liar's mark that had been cleared |
 | [site-passes-for-ready-to-upgrade](bug-site-passes-for-ready-to-upgrade.md) | `upgrade` called a site staged or armed that would not have come through the switch |
 | [sitting-relay](bug-sitting-relay.md) | A lying relay passed probes and sat on the real messages, and was never left |
