@@ -42,7 +42,7 @@ The histories of the full and light loads pass. With a node's share at 14 thousa
 | The same after the blackout | 47, 45, 47 | 78, 102, 67 |
 | The longest operation of the 45,000 that follow | 8.2, 8.5, 7.6 | 8.5, 12.2, 11.1 |
 
-None of those operations failed, and every history passes across the blackout. Six seconds of the difference are [the wait after a start](bug-forgotten-vote.md). The rest was not traced, and may be the waits above, which grow on full processors.
+None of those operations failed, and every history passes across the blackout. Six seconds of the difference are [the wait after a start](bug-forgotten-vote.md). The rest was not traced. Being ready asks for more than it did, and the waits above grow on full processors.
 
 On a busy machine it was not seen to end. In a second run of the table before, a node got about 12 thousandths, at a load average of up to 1,300. The first start took two minutes, and one node was still not ready after 150 s.
 After the blackout, 100 s passed with no round, and then the run's time was up. Messages stayed under 350 a second, and the members that each node had not heard fell from 540 to 150, much as at the first start.

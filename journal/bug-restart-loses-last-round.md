@@ -11,6 +11,9 @@ If no one file has the whole join, `roster restart` adds the rest to the file th
 
 **Tests.** `the_last_vote_is_salvaged_from_each_survivor`, `a_salvage_with_any_bit_changed_is_refused_or_gives_no_other_entry` and `a_restart_keeps_the_last_update_before_a_blackout_from_shards_at_two_sites`.
 
+A later model tester saw a scan go back in a random series of an operator's steps, at a restart that 0.2.0 ran before its upgrade. With nothing but disasters among five sites under load,
+0.2.0 lost an update in four runs of four, and 0.3.0 in none of four.
+
 **Cost.** `roster restart` may rewrite one of its inputs, as JSON, with nothing removed. `begin` takes a pairing for each seal.
 
 **Dropped.** Writing each certificate a little later costs a write, and still loses a round under load. Giving `begin` several files would break scripts that copy the one that is named.
