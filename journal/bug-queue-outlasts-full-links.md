@@ -24,4 +24,8 @@ Voters waited twice its length before they fetched what a cut lacked, and owners
 Among few, halving a queue of any length was dropped. Telemetry on 0.5 Mbit/s has many entries that meet none, and the longest update among seven rose from 3.6 to 5.5 s to 3.9 to 8.6 s, over six seeds.
 With the bound of a second, those runs and three other loads on full links gave the same figures as before.
 
+**A second cause,** from a model tester's lead with 13 real nodes 300 ms apart, where 15 of 26 small updates failed after large ones had filled the links. A tracer was given up after the longest queue that its owner's last value explains.
+For 100 bytes that is 48 ms, so on far links none came back in time, and the queue stood for 16 s. A tracer now has at least the time that it needs with no queue.
+`no_small_update_stalls_on_far_links_that_large_ones_had_filled` fails without that, with an update of 11 s.
+
 **Cost.** None was measured. A link that is full again after 4 s of quiet is measured afresh. The fix was not run on real processes.

@@ -6,20 +6,30 @@ use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::{Setup, World, ms};
 
 /// Each seed clears the links at another point of a wave.
+fn fill_and_clear(setup: Setup, bits_per_second: u64, full_for_ms: u64) -> World {
+    let (pids, seed, values) = (0..setup.members, setup.seed, ValueKind::Random(64 << 10));
+    let mut world = World::new(setup);
+    world.clients.loads.fill(Load { updates_per_second: 3.0, values, ..Load::default() });
+    world.start_all();
+    world.run_for(ms(1000)).unwrap();
+    pids.clone().for_each(|pid| world.set_link_rate(pid, Some(bits_per_second)));
+    world.run_for(ms(full_for_ms + seed * 1100)).unwrap();
+    pids.for_each(|pid| world.set_link_rate(pid, None));
+    world
+}
+
+fn assert_in_time(world: &mut World) {
+    let (pids, seed) = (Vec::from_iter(0..world.setup.members), world.setup.seed);
+    let since = world.now() + TIMEOUT;
+    world.run_for(TIMEOUT * 2).unwrap();
+    world.serve(&pids).unwrap();
+    world.check_timeouts(&pids, since).unwrap_or_else(|stall| panic!("seed {seed}: {stall}"));
+}
+
 fn assert_no_stall(members: usize, bits_per_second: u64, full_for_ms: u64) {
     (0..12).into_par_iter().for_each(|seed| {
-        let mut world = World::new(Setup { seed, ..Setup::new(members) });
-        let (pids, values) = (Vec::from_iter(0..members), ValueKind::Random(64 << 10));
-        world.clients.loads.fill(Load { updates_per_second: 3.0, values, ..Load::default() });
-        world.start_all();
-        world.run_for(ms(1000)).unwrap();
-        pids.iter().for_each(|pid| world.set_link_rate(*pid, Some(bits_per_second)));
-        world.run_for(ms(full_for_ms + seed * 1100)).unwrap();
-        pids.iter().for_each(|pid| world.set_link_rate(*pid, None));
-        let since = world.now() + TIMEOUT;
-        world.run_for(TIMEOUT * 2).unwrap();
-        world.serve(&pids).unwrap();
-        world.check_timeouts(&pids, since).unwrap_or_else(|stall| panic!("seed {seed}: {stall}"));
+        let setup = Setup { seed, ..Setup::new(members) };
+        assert_in_time(&mut fill_and_clear(setup, bits_per_second, full_for_ms));
     });
 }
 
@@ -36,4 +46,15 @@ fn no_update_stalls_among_many() {
 #[test]
 fn no_update_stalls_in_a_bare_quorum_whose_links_had_kept_changing() {
     Plan::new(540_485, Some(14)).run(None).unwrap_or_else(|stall| panic!("{stall}"));
+}
+
+#[test]
+fn no_small_update_stalls_on_far_links_that_large_ones_had_filled() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let mut setup = Setup { seed, ..Setup::new(13) };
+        setup.geography.round_trip_near = ms(300);
+        let mut world = fill_and_clear(setup, 1_000_000, 15_000);
+        world.clients.loads.iter_mut().for_each(|load| load.values = ValueKind::Random(100));
+        assert_in_time(&mut world);
+    });
 }

@@ -43,6 +43,13 @@ struct Tracer {
     piloted_at: Option<Time>,
 }
 
+impl Tracer {
+    /// When it is back if it meets no queue.
+    fn due_at(&self, base: &Base) -> Time {
+        self.sent_at + base.pace.trips.far * 2 + SLACK
+    }
+}
+
 /// It must not give away the tracer's number, or a liar could return a tracer that still queues.
 fn pilot_of(tracer: u64) -> u64 {
     u64::from_le_bytes(*hash_of("pilot", &tracer).0.first_chunk().expect("a digest is longer"))
@@ -89,7 +96,8 @@ impl Gauge {
             return;
         }
         if let Some(tracer) = &self.open {
-            if base.cx.now < tracer.sent_at + tracer.longest {
+            // A small value explains less than the way there and back takes.
+            if base.cx.now < tracer.due_at(base).max(tracer.sent_at + tracer.longest) {
                 return;
             }
             // A queue that is too long drops it.
@@ -151,8 +159,7 @@ impl Gauge {
         let Some(tracer) = self.open.as_mut().filter(|it| it.number == number) else { return };
         tracer.returned.insert(from);
         if tracer.returned.len() >= tracer.needed {
-            let due_at = tracer.sent_at + base.pace.trips.far * 2 + SLACK;
-            let due_at = due_at.max(tracer.piloted_at.unwrap_or(now));
+            let due_at = tracer.due_at(base).max(tracer.piloted_at.unwrap_or(now));
             let sample = now.saturating_sub(due_at).min(tracer.longest);
             self.samples.add(sample);
             let passed = now - std::mem::replace(&mut self.measured_at, now);
