@@ -28,4 +28,7 @@ With the bound of a second, those runs and three other loads on full links gave 
 For 100 bytes that is 48 ms, so on far links none came back in time, and the queue stood for 16 s. A tracer now has at least the time that it needs with no queue.
 `no_small_update_stalls_on_far_links_that_large_ones_had_filled` fails without that, with an update of 11 s.
 
+**What is left.** With round trips of 600 ms among 13, or 300 among 25, updates still take up to 7.2 and 6.0 s in the first seconds, in six and two seeds of eight. With links that were never full, none stalls.
+Among 25 it is over 2 s later, and among 13 not after 5. The cause was not traced, and no fix was tried. `known_issue_very_far_links_stay_slow_after_they_clear` shows it.
+
 **Cost.** None was measured. A link that is full again after 4 s of quiet is measured afresh. The fix was not run on real processes.

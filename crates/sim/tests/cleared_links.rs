@@ -48,13 +48,23 @@ fn no_update_stalls_in_a_bare_quorum_whose_links_had_kept_changing() {
     Plan::new(540_485, Some(14)).run(None).unwrap_or_else(|stall| panic!("{stall}"));
 }
 
-#[test]
-fn no_small_update_stalls_on_far_links_that_large_ones_had_filled() {
+fn assert_no_stall_once_values_are_small(round_trip_ms: u64) {
     (0..12).into_par_iter().for_each(|seed| {
         let mut setup = Setup { seed, ..Setup::new(13) };
-        setup.geography.round_trip_near = ms(300);
+        setup.geography.round_trip_near = ms(round_trip_ms);
         let mut world = fill_and_clear(setup, 1_000_000, 15_000);
         world.clients.loads.iter_mut().for_each(|load| load.values = ValueKind::Random(100));
         assert_in_time(&mut world);
     });
+}
+
+#[test]
+fn no_small_update_stalls_on_far_links_that_large_ones_had_filled() {
+    assert_no_stall_once_values_are_small(300);
+}
+
+#[test]
+#[should_panic(expected = "stall at")]
+fn known_issue_very_far_links_stay_slow_after_they_clear() {
+    assert_no_stall_once_values_are_small(600);
 }
