@@ -5,21 +5,22 @@ use stillframe_sim::chaos::{Plan, TIMEOUT};
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::{Setup, World, ms};
 
-/// Each seed clears the links at another point of a wave.
-fn fill_and_clear(setup: Setup, bits_per_second: u64, full_for_ms: u64) -> World {
-    let (pids, seed, values) = (0..setup.members, setup.seed, ValueKind::Random(64 << 10));
+/// Each seed clears the links at another point of a wave. The first `down` members are killed before they fill.
+fn fill_and_clear(setup: Setup, down: usize, bits_per_second: u64, full_for_ms: u64) -> World {
+    let (pids, seed, values) = (down..setup.members, setup.seed, ValueKind::Random(64 << 10));
     let mut world = World::new(setup);
     world.clients.loads.fill(Load { updates_per_second: 3.0, values, ..Load::default() });
     world.start_all();
     world.run_for(ms(1000)).unwrap();
+    (0..down).for_each(|pid| world.crash(pid));
     pids.clone().for_each(|pid| world.set_link_rate(pid, Some(bits_per_second)));
     world.run_for(ms(full_for_ms + seed * 1100)).unwrap();
     pids.for_each(|pid| world.set_link_rate(pid, None));
     world
 }
 
-fn assert_in_time(world: &mut World) {
-    let (pids, seed) = (Vec::from_iter(0..world.setup.members), world.setup.seed);
+fn assert_in_time(world: &mut World, down: usize) {
+    let (pids, seed) = (Vec::from_iter(down..world.setup.members), world.setup.seed);
     let since = world.now() + TIMEOUT;
     world.run_for(TIMEOUT * 2).unwrap();
     world.serve(&pids).unwrap();
@@ -29,7 +30,7 @@ fn assert_in_time(world: &mut World) {
 fn assert_no_stall(members: usize, bits_per_second: u64, full_for_ms: u64) {
     (0..12).into_par_iter().for_each(|seed| {
         let setup = Setup { seed, ..Setup::new(members) };
-        assert_in_time(&mut fill_and_clear(setup, bits_per_second, full_for_ms));
+        assert_in_time(&mut fill_and_clear(setup, 0, bits_per_second, full_for_ms), 0);
     });
 }
 
@@ -52,9 +53,9 @@ fn assert_no_stall_once_values_are_small(round_trip_ms: u64) {
     (0..12).into_par_iter().for_each(|seed| {
         let mut setup = Setup { seed, ..Setup::new(13) };
         setup.geography.round_trip_near = ms(round_trip_ms);
-        let mut world = fill_and_clear(setup, 1_000_000, 15_000);
+        let mut world = fill_and_clear(setup, 0, 1_000_000, 15_000);
         world.clients.loads.iter_mut().for_each(|load| load.values = ValueKind::Random(100));
-        assert_in_time(&mut world);
+        assert_in_time(&mut world, 0);
     });
 }
 
@@ -67,4 +68,14 @@ fn no_small_update_stalls_on_far_links_that_large_ones_had_filled() {
 #[should_panic(expected = "stall at")]
 fn known_issue_very_far_links_stay_slow_after_they_clear() {
     assert_no_stall_once_values_are_small(600);
+}
+
+#[test]
+#[should_panic(expected = "stall at")]
+fn known_issue_a_bare_quorum_stays_slow_after_its_links_clear() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let mut setup = Setup { seed, ..Setup::new(13) };
+        setup.geography.round_trip_near = ms(200);
+        assert_in_time(&mut fill_and_clear(setup, 4, 500_000, 22_000), 4);
+    });
 }
