@@ -32,7 +32,7 @@ For 100 bytes that is 48 ms, so on far links none came back in time, and the que
 Among 25 it is over 2 s later, and among 13 not after 5. The cause was not traced, and no fix was tried. `known_issue_very_far_links_stay_slow_after_they_clear` shows it.
 
 A model tester found the like on real nodes with f sites down, among 13 to 25. The first update succeeded 6.4 to 16.8 s after the links cleared (16.0 s in the one run before the fix), partly behind TCP's own backlog.
-The simulator shows it in 4 of 12 seeds, with updates of up to 8.1 s (`known_issue_a_bare_quorum_stays_slow_after_its_links_clear`). In the worst, the queue was forgotten after 5 s, and cuts and shares then went round for 6 s more with no seal.
-A bare quorum needs all its voters on one cut, and the long round had made each vouch ever more slowly. With that pacing switched off, two seeds still stall, for 5.3 s. The pacing keeps liars from making seals faster than a quorum can vote, so it stays.
+The simulator shows it in 4 of 12 seeds, with updates of up to 7.3 s (`known_issue_a_bare_quorum_stays_slow_after_its_links_clear`). A like case with four others down had 8.1 s. There the queue was forgotten after 5 s, and cuts and shares then went round for 6 s more with no seal.
+A bare quorum needs all its voters on one cut, and the long round had made each vouch ever more slowly. With that pacing switched off, two of its four seeds still stall, for 5.3 s. The pacing keeps liars from making seals faster than a quorum can vote, so it stays.
 
 **Cost.** None was measured. A link that is full again after 4 s of quiet is measured afresh.
