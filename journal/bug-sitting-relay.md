@@ -19,7 +19,7 @@ The race had holes of its own:
 - Each way found out alone. When one leaves a relay, the others that use it retry their first choice at once.
 
 **The same kind.** A reader had one budget of answers for each relay, so a few liars that probed through a correct relay made it look dead to all. Each writer now has its own by each way (`nat/tolls.rs`).
-The verdicts on who is hidden are in [a file of their own](bug-captured-fleet.md). A `Hush`, a `Knock` and a `Call` concern only their sender. A lying reader can earn a correct relay strikes, which only change the order.
+The verdicts on who is hidden are in [a file of their own](bug-captured-fleet.md). A `Hush`, a `Knock` and a `Call` concern only their sender. A lying reader can earn a correct relay strikes, which change the order. That was [a bug of its own](bug-framed-relay.md).
 
 **Tests.** `relays_that_pass_probes_and_sit_on_letters_are_left` in `crates/sim/tests/nat/lies.rs` has four lies at 4, 7 and 13 members, with f lying relays and one correct one.
 `members_that_flood_a_third_with_probes_…` in `letters.rs` has the budget.

@@ -13,6 +13,8 @@ A model tester listed these, most from reading alone.
 | Evidence that fails `verify` | Real in the server's tests, and [fixed](bug-evidence-of-a-later-roster.md) |
 | A collector's `announced` is not pruned while the fleet is idle | It grows only with seals, which are now [bounded](bug-idle-memory-growth.md) there |
 | An unsaved proof is kept too long | Real, and [fixed](bug-unsaved-proof-replaces-later.md) |
+| A lying reader earns the correct relay strikes | Real, and [fixed](bug-framed-relay.md) |
+| The credit for repeats of a cut grows while the cut stands, so liars could save it through an outage | So it reads in `agree/reminders.rs`, and was not run. Each asker is still held to its budget for `Chore::Repeat`, and a new cut ends the credit |
 
 `crates/sim/tests/sealsmith.rs` passed 20,000 seeds: 16,000 with four members, 3,000 after a change of the roster, and 1,000 with 13. CI's sample has 34 and 401.
 It then passed 16,000 in which the roster changes while the liar acts: 14,000 with four members and 2,000 with 13. The liar makes the hand-overs, and speaks under both rosters.

@@ -92,7 +92,8 @@ struct Way {
     trip: Option<(Time, Duration)>,
     /// The steps of the present race.
     races: usize,
-    /// Relays that lost a race. Their probes may look well, so coming first does not bring them back.
+    /// Relays that it left as slow or lost. Their probes may look well, and any reader can earn the
+    /// others strikes, so coming first does not bring them back.
     outrun: Members,
     /// When to take the next step of a search, or to retry, and how many there have been.
     step_at: Time,
@@ -318,9 +319,9 @@ impl Ways {
         if (relay, State::Proven) != (left, was) {
             way.set(now, relay, State::Proven);
         }
-        way.outrun.remove(via);
-        way.outrun.extend(left.filter(|_| is_overtaking));
         let was_lost = matches!(was, State::Lost { .. });
+        way.outrun.extend(left.filter(|_| is_overtaking || was_lost));
+        way.outrun.remove(via);
         // Bulk is also slow when its writer's own link is full.
         if (was_lost || (is_overtaking && !is_bulk)) && relay != left {
             left.into_iter().for_each(|left| self.strike(now, left));

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stillframe_core::members::Members;
+use stillframe_sim::network::Geography;
 use stillframe_sim::{Setup, Verdict, World, ms};
 
 use crate::model::{Lie, Net, fleet, serves};
@@ -42,6 +43,29 @@ fn relays_that_pass_probes_and_sit_on_letters_are_left() {
             assert!(times[19] < ms(5000) && times[10] < ms(1500), "{count}, {lie:?}: {times:?}");
         }
     }
+}
+
+/// Of sixty rounds of operations at four sites, how many take over a second, and the longest time.
+fn rounds_with_a_lure(round_trip: u64, seed: u64, framed: Option<u16>) -> (usize, Duration) {
+    let geography = Geography { round_trip_near: ms(round_trip), ..Geography::default() };
+    let (mut world, net) = fleet(Setup { geography, seed, ..Setup::new(4) }, &(2..4).collect());
+    net.lie(0, Lie::Lures(framed));
+    let times = Vec::from_iter((0..3).flat_map(|_| times(&mut world, 1..4)));
+    (times.iter().filter(|it| **it > ms(1000)).count(), times.into_iter().max().unwrap())
+}
+
+#[test]
+fn a_reader_that_speaks_ill_of_the_correct_relay_does_not_win_back_the_ways_that_left_it() {
+    let mut all = Vec::new();
+    for round_trip in [1, 5, 20, 28, 60] {
+        for seed in 0..2 {
+            let [plain, framed] =
+                [None, Some(1)].map(|it| rounds_with_a_lure(round_trip, seed, it));
+            println!("{round_trip} ms, seed {seed}: {plain:?}, and with forged echoes {framed:?}");
+            all.push(framed);
+        }
+    }
+    assert!(all.iter().all(|&(slow, longest)| slow <= 6 && longest < ms(5000)), "{all:?}");
 }
 
 /// Each takes about a second to find out, and the next may win the race in turn.

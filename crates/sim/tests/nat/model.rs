@@ -8,9 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use stillframe_core::crypto::Digest;
 use stillframe_core::members::Members;
-use stillframe_core::nat::{Errand, Nat, Router};
+use stillframe_core::nat::{Echo, Errand, Nat, Router};
 use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Site, Status, Time};
 use stillframe_sim::{Setup, World, ms};
+
+use crate::framer::Framer;
 
 pub const NAT_FORGETS_AFTER: Duration = Duration::from_secs(30);
 
@@ -25,6 +27,8 @@ pub enum Lie {
     Delays(Duration),
     /// Says that all the others are hidden.
     Lists,
+    /// Passes on only the probes of ways that do not use it, and their echoes. As a reader it speaks ill of that relay, if any.
+    Lures(Option<NodeId>),
 }
 
 /// What a lying relay keeps of one writer's, for one reader and in one lane.
@@ -82,6 +86,7 @@ struct Routed {
     sent_at: BTreeMap<NodeId, Time>,
     met: Members,
     kept: BTreeMap<(NodeId, NodeId, bool), Kept>,
+    framer: Framer,
     outputs: VecDeque<Output>,
 }
 
@@ -100,7 +105,12 @@ impl Routed {
         let inner = Message::decode(&letter.message).unwrap();
         let is_probe = matches!(Nat::within(&inner), Some(Nat::Probe(_)));
         kept.probes += u32::from(is_probe);
+        let is_idle = matches!(Nat::within(&inner), Some(Nat::Probe(probe) | Nat::Echo(Echo { probe, .. })) if probe.numbers.end == 0);
+        if matches!(lie, Lie::Lures(Some(_))) {
+            self.framer.note_letter(now, *from, letter);
+        }
         let due = match lie {
+            Lie::Lures(_) if !is_idle => return,
             Lie::Sits(_) if label.place.is_some() => Time::MAX,
             Lie::Sits(_) if is_probe && kept.probes % 2 == 1 => return,
             Lie::Sits(wait) if is_probe => now + wait,
@@ -189,6 +199,11 @@ impl Machine for Routed {
                 }
             }
         }
+        if let Some(Lie::Lures(Some(relay))) = self.net.lie_of(self.me) {
+            for (to, message) in self.framer.advance(now, &self.site, relay) {
+                self.send(now, vec![to], message);
+            }
+        }
         for (&(_, to, _), kept) in &mut self.kept {
             let due = kept.messages.extract_if(.., |it| it.0 <= now);
             self.outputs.extend(due.map(|(_, message)| Output::Send { to: vec![to], message }));
@@ -201,7 +216,8 @@ impl Machine for Routed {
 
     fn deadline(&self) -> Time {
         let kept = self.kept.values().flat_map(|kept| &kept.messages).map(|it| it.0);
-        kept.fold(self.site.deadline().min(self.router.deadline()), Time::min)
+        kept.chain(self.framer.step_at)
+            .fold(self.site.deadline().min(self.router.deadline()), Time::min)
     }
 
     fn status(&self, now: Time) -> Status {
@@ -221,7 +237,8 @@ pub fn wire(setup: Setup, hidden: &Members) -> (World, Net) {
             let roster = site.roster().clone();
             let router = Router::new(roster, me, keys.clone(), tuning.clone(), entropy.0);
             let (sent_at, met, kept, outputs) = Default::default();
-            Routed { site, router, me, net: net.clone(), sent_at, met, kept, outputs }
+            let framer = Framer::new(me, keys.clone());
+            Routed { site, router, me, net: net.clone(), sent_at, met, kept, framer, outputs }
         };
         world.corrupt(me, Box::new(move |site| Box::new(wrap(site))));
     }
