@@ -101,6 +101,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [forgotten-hand-over](bug-forgotten-hand-over.md) | A forgotten vote to hand over let a later liar begin the next roster on an old view |
 | [forgotten-vote](bug-forgotten-vote.md) | A vote that a restored disk forgot stayed good for ever, and lost an acknowledged update |
 | [forwarding](bug-forwarding.md) | A relay could repeat or drop a hidden member's messages, and any member could flood a third through one |
+| [framed-relay](bug-framed-relay.md) | A liar spoke ill of the correct relay, and won back the ways that had left it |
 | [goaway-fails-unsent-requests](bug-goaway-fails-unsent-requests.md) | The Rust client failed requests that a closing connection had turned away |
 | [half-a-cluster](bug-half-a-cluster.md) | An interrupted `init` or `up` left half a cluster that blocked the next |
 | [hand-over-asked-of-a-liar](bug-hand-over-asked-of-a-liar.md) | A late node asked only a liar for the hand-over, and the fleet stayed down |
