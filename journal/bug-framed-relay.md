@@ -16,4 +16,4 @@ The liar must also send `Open`, or it counts as hidden and comes last.
 **Cost.** A way does not go back to a relay that has recovered while its present one works. It still goes back to the direct way.
 
 **Left.** Strikes still order the relays for all ways. So a lying reader can draw a way once to each lying relay that it has not yet left, which costs about a second each time, and can have the liars tried first in a search.
-The test has one liar among four. The fix was not run on real nodes.
+The test has one liar among four. On real nodes the tester's case ran once with the fix, and none of 729 operations failed. That shows little, since most runs passed before.
