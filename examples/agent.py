@@ -55,6 +55,7 @@ class Agent:
         self._asked: Claim | None = None
         self._selling = asyncio.Lock()
         self._writer: int | None = None
+        self._is_doubted = False
         self._is_fenced = False
         """The node has given the slot to another writer, who may or may not go on to use it."""
         self._reopening = asyncio.Lock()
@@ -117,6 +118,7 @@ class Agent:
                 _, view = await self._write(self.node.update_then_scan, since=held)
             finally:
                 self._asked = None
+            await self._note_keys(view)
             shown = self.fleet.report(view.slots[self.slot])
             if not (shown and shown.claim == claim and self.fleet.fits(self.slot, claim, view)):
                 return False
@@ -136,8 +138,8 @@ class Agent:
         # A thief or a wrong clock dated this claim, which would stop the site until that date. Or
         # the clocks are wrong now, so it goes on counting around that date.
         if self.sold.period > horizon:
-            self._shelve()
-            self.sold = Claim(horizon, SITE_KW)
+            self._claim_all()
+        self._doubt_own_claim()
         for slot in self.fleet.view.slots:
             state = self.fleet.state(slot)
             if self._states.get(slot.slot, "silent") != state:
@@ -147,7 +149,22 @@ class Agent:
     async def note_liars(self) -> stillframe.Status:
         status = await self.node.status()
         self.fleet.equivocators = status.equivocators
+        self.fleet.note_keys(status.rekeyed, self.fleet.view)
         return status
+
+    async def _note_keys(self, view: stillframe.View) -> None:
+        """A status from after `view` has every key that was replaced before it."""
+        self.fleet.note_keys((await self.node.status()).rekeyed, view)
+
+    def _doubt_own_claim(self) -> None:
+        """The claim that this agent inherited may have been a thief's."""
+        was_doubted, self._is_doubted = self._is_doubted, self.slot in self.fleet.caught
+        if self._is_doubted and not was_doubted:
+            self._claim_all()
+
+    def _claim_all(self) -> None:
+        self._shelve()
+        self.sold = Claim(self._horizon(), SITE_KW)
 
     async def attempt(self, call: Callable[[], Awaitable[object]]) -> bool:
         """Whether `call` got its answer. An outage is logged once for each kind in `tally`."""
@@ -165,14 +182,14 @@ class Agent:
     async def _inherit(self) -> int:
         """Takes on what the slot says of this site. Returns its seq."""
         await self.scan()
+        await self._note_keys(self.fleet.view)
         own = self.fleet.view.slots[self.slot]
         # The earlier agent may have sold all that it claimed, or anything if that is lost.
         report = self.fleet.report(own)
         self.sold = report.claim if report else Claim(self._horizon(), SITE_KW)
         self._shelved = report.shelved if report else ()
         if self.slot in self.fleet.doubted(self.fleet.view):
-            self._shelve()
-            self.sold = Claim(self._horizon(), SITE_KW)
+            self._claim_all()
         if report:
             caught = report.caught.intersection(range(len(self.fleet.view.slots)))
             self.fleet.caught |= dict.fromkeys(caught, math.inf)

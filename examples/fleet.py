@@ -26,6 +26,9 @@ SILENT_SECONDS = 2.0
 
 State = Literal["live", "silent", "invalid", "lying", "retired"]
 
+SlotNumber = Annotated[int, msgspec.Meta(ge=0, le=65535)]
+"""Larger numbers can be chosen to hash alike, which makes a set of them slow."""
+
 
 class Claim(msgspec.Struct, frozen=True):
     """This site has sold at most `kw` for `period`, and nothing for later ones."""
@@ -58,8 +61,8 @@ class Report(Claim, frozen=True):
     """How many slots the site has seen retired, and the last period that any can have sold."""
     waited_out: int | None = None
     """The last restart after a disaster whose lost sales the site knows to be over."""
-    caught: frozenset[int] = frozenset()
-    """The slots that it has seen lying, while a sale that they hid can still be open."""
+    caught: frozenset[SlotNumber] = frozenset()
+    """The slots that it has seen lying or lose their key, while a hidden sale can still be open."""
 
     def kw_in(self, period: int) -> int:
         return max([self.claim.kw_in(period), *(c.kw_if_dated_right(period) for c in self.shelved)])
@@ -84,6 +87,7 @@ class Fleet:
         self.waited_out: int | None = None
         self.caught: dict[int, float] = {}
         """For each slot that was seen lying, when its mark was first seen gone."""
+        self._new_keys: set[stillframe.NewKey] = set()
 
     def observe(self, view: stillframe.View, began: float) -> None:
         """Takes the scan that followed the last one, and began at that `time.monotonic()`."""
@@ -117,6 +121,13 @@ class Fleet:
         for slot in self.view.slots:
             if self._is_lying(slot) and slot.slot not in self.view.retired:
                 self.caught[slot.slot] = math.inf
+
+    def note_keys(self, keys: tuple[stillframe.NewKey, ...], view: stillframe.View) -> None:
+        """A key is replaced because it may be stolen, so its claim is doubted with no witness."""
+        for key in set(keys) - self._new_keys:
+            if key.slot < len(view.slots) and 0 < view.slots[key.slot].seq < key.from_seq:
+                self._new_keys.add(key)
+                self.caught[key.slot] = time.monotonic()
 
     def doubted(self, view: stillframe.View) -> set[int]:
         """The slots whose claim may be a thief's, as this site has seen or f+1 sites say."""
@@ -153,9 +164,10 @@ class Fleet:
 
     def fits(self, site: int, claim: Claim, view: stillframe.View) -> bool:
         """Whether the line has room for `claim`. A silent site may have sold all that it claims."""
-        if view.restarted not in (None, self.waited_out):
-            return False
         doubted = self.doubted(view)
+        if view.restarted not in (None, self.waited_out) or site in doubted:
+            return False
+        doubted.update(view.retired)
         others = (slot for slot in view.slots if slot.slot != site)
         taken = sum(self._taken(slot, claim.period, slot.slot in doubted) for slot in others)
         return claim.kw <= SITE_KW and taken + claim.kw <= LINE_KW

@@ -13,6 +13,8 @@ which believe f+1 reports. The robbed site's new agent claims its full rating, w
 **A bug of this fix,** found by a second model tester. An agent inherited a thief's list of 12,760 slots, which made its own report too large, so it exited at every start. It now takes only slots that exist
 (`test_a_thiefs_list_of_liars_does_not_stop_the_sites_next_agent`).
 
+A third found [two ways round it](bug-thiefs-claim-outlives-its-mark.md).
+
 **Cost.** Up to 600 kW stay unsold for three periods after a liar's key is replaced, and for longer if f+1 agents stop meanwhile. Each bid reads the reports twice.
 
 **Limit.** Until a thief is caught, nothing tells its claim from the owner's.

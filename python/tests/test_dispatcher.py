@@ -291,7 +291,7 @@ async def test_a_thiefs_claim_is_not_believed_once_its_mark_is_gone(
     restarted = await opened(sites[0], period_seconds=LONG)
     await assert_room(restarted, PERIOD, LINE_KW - SITE_KW)
     restarted.period_seconds = 1e-9
-    await assert_room(restarted, PERIOD + 1, SITE_KW)
+    await assert_room(restarted, PERIOD + (PERIODS_AHEAD_MAX if is_retired else 0) + 1, SITE_KW)
 
 
 async def test_a_thiefs_list_of_liars_does_not_stop_the_sites_next_agent(sites: Sites) -> None:
@@ -309,6 +309,39 @@ async def test_sites_that_never_saw_a_mark_take_it_from_more_than_f_others(sites
         assert fleet.fits(2, Claim(PERIOD, room), fleet.view)
         assert not fleet.fits(2, Claim(PERIOD, room + 1), fleet.view)
     assert not await sells(await opened(sites[3]), PERIOD, 1)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+async def test_a_replaced_keys_claim_is_doubted_with_no_witness(
+    cluster: Cluster, sites: Sites, is_running: bool
+) -> None:
+    await sites[3].update(msgspec.json.encode(Claim(0, 0)))
+    paused = await opened(sites[0], period_seconds=LONG) if is_running else None
+    await asyncio.to_thread(cluster.rekey, 3)
+    other = paused or await opened(sites[0], period_seconds=LONG)
+    await assert_room(other, PERIOD, LINE_KW - SITE_KW)
+    other.period_seconds = 1e-9
+    await assert_room(other, PERIOD + 1, SITE_KW)
+    assert not await sells(await opened(sites[3], period_seconds=LONG), PERIOD + 2, 1)
+
+
+async def test_an_agent_that_inherited_a_thiefs_claim_sells_nothing_once_that_is_caught(
+    sites: Sites,
+) -> None:
+    await sites[3].update(msgspec.json.encode(Claim(0, 0)))
+    robbed = await opened(sites[3], period_seconds=LONG)
+    await see_it_lie(robbed, 3)
+    assert not await sells(robbed, PERIOD, 1)
+    await assert_room(await opened(sites[0]), PERIOD, LINE_KW - SITE_KW)
+    robbed.period_seconds = 1e-9
+    await assert_room(robbed, PERIOD + 3, SITE_KW)
+
+
+async def test_a_report_that_names_no_slots_as_liars_is_invalid(sites: Sites) -> None:
+    # Python hashes these alike, so a set of thousands is slow to build.
+    alike = [step * (2**61 - 1) for step in range(1, 100)]
+    await sites[3].update(msgspec.json.encode({"period": 0, "kw": 0, "caught": alike}))
+    assert state(await opened(sites[0]), 3) == "invalid"
 
 
 async def test_a_dead_sites_value_is_old_but_its_claim_counts(sites: Sites) -> None:
@@ -348,21 +381,17 @@ def retire(node: AsyncClient, slot: int) -> None:
 
 
 @pytest.mark.parametrize(
-    ("left", "counts"),
-    [
-        (Claim(PERIOD, 500), [500, 0, 0, 0]),
-        (Claim(PERIOD + 1, 100), [600, 100, 0, 0]),
-        (Claim(10**15, 1), [600, 600, 600, 0]),
-        ("nonsense", [600, 600, 600, 0]),
-    ],
+    "left",
+    [Claim(0, 0), Claim(PERIOD, 500), Claim(PERIOD + 1, 100), Claim(10**15, 1), "nonsense"],
 )
 async def test_a_retired_site_counts_in_every_period_that_it_can_have_sold(
-    sites: Sites, left: object, counts: list[int]
+    sites: Sites, left: object
 ) -> None:
+    """Whatever it left may be a thief's."""
     await sites[3].update(msgspec.json.encode(left))
     retire(sites[0], 3)
     agent = await opened(sites[0])
-    for period, kw in enumerate(counts, PERIOD):
+    for period, kw in enumerate([600, 600, 600, 0], PERIOD):
         agent.clock = lambda now=period: now  # type: ignore[misc]
         await agent.scan()
         fleet, room = agent.fleet, min(SITE_KW, LINE_KW - kw)

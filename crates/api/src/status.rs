@@ -1,6 +1,6 @@
 //! A node's state in plain words.
 
-use stillframe_client::wire::OtherVersion;
+use stillframe_client::wire::{NewKey, OtherVersion};
 use stillframe_client::{Standing as Stage, Status as Report};
 use stillframe_core::io::Standing;
 use stillframe_core::message::WIRE_VERSION;
@@ -37,6 +37,9 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         roster: roster.number(),
         members,
         retired: roster.retired_by(roster.number()),
+        rekeyed: (roster.rekeyed().into_iter())
+            .map(|(slot, from_seq)| NewKey { slot, from_seq })
+            .collect(),
         faults: roster.faults(),
         quorum,
         margin: nat::margin(status, roster, &findings.hidden),

@@ -140,6 +140,14 @@ pub struct OtherVersion {
     pub wire_version: u16,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct NewKey {
+    pub slot: u16,
+    /// A value at a lower seq was signed by an earlier key.
+    pub from_seq: u64,
+}
+
 /// One node's own account of the cluster. Nothing here is agreed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
@@ -166,6 +174,9 @@ pub struct Status {
     pub members: usize,
     /// Slots whose sites have left the roster.
     pub retired: Vec<u16>,
+    /// Slots whose keys have been replaced.
+    #[serde(default)]
+    pub rekeyed: Vec<NewKey>,
     /// How many faulty members the cluster tolerates.
     pub faults: usize,
     pub quorum: usize,

@@ -9,13 +9,14 @@ with stillframe.Client("http://127.0.0.1:7400") as node:
 from ._async_client import VALUE_BYTES_MAX, AsyncClient
 from ._client import Client
 from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
-from ._types import Ack, Proof, Slot, Status, View
+from ._types import Ack, NewKey, Proof, Slot, Status, View
 
 __all__ = [
     "VALUE_BYTES_MAX",
     "Ack",
     "AsyncClient",
     "Client",
+    "NewKey",
     "OutcomeUnknown",
     "Proof",
     "Refused",

@@ -52,6 +52,14 @@ class View(msgspec.Struct, frozen=True, omit_defaults=True):
         return msgspec.json.encode(self)
 
 
+class NewKey(msgspec.Struct, frozen=True):
+    """A slot whose key has been replaced."""
+
+    slot: int
+    from_seq: int
+    """A value at a lower seq was signed by an earlier key."""
+
+
 class Status(msgspec.Struct, frozen=True):
     """How a node is doing."""
 
@@ -66,6 +74,7 @@ class Status(msgspec.Struct, frozen=True):
     """How many more nodes may fail while a quorum is left that was not caught lying."""
     unheard: tuple[int, ...]
     equivocators: tuple[int, ...]
+    rekeyed: tuple[NewKey, ...] = ()
 
 
 class Answer(View, frozen=True):

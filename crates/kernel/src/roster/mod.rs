@@ -271,6 +271,21 @@ impl Roster {
         Members::from_iter(retired).iter().collect()
     }
 
+    /// The members whose keys came after the first roster, in place of others. Each has the first round
+    /// of the roster that brought its key, so any lower seq in its slot is an earlier key's.
+    pub fn rekeyed(&self) -> Vec<(NodeId, Round)> {
+        let edits = self.changes().iter().flat_map(|it| &it.change.edits);
+        let replaced = Members::from_iter(edits.filter_map(|edit| match edit {
+            Edit::Replace(slot, _) => Some(*slot),
+            _ => None,
+        }));
+        let since = |slot| {
+            let number = self.arrival_of(self.keys(slot)?)?;
+            (number > self.first().number).then_some((slot, Round::from(number) << ROUND_BITS))
+        };
+        replaced.iter().filter_map(since).collect()
+    }
+
     /// The number of the last roster up to `number` that a restart began (H8).
     pub fn restarted_by(&self, number: u32) -> Option<u32> {
         let changes = self.changes().iter().take(number as usize).map(|it| &it.change);
