@@ -145,6 +145,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [one-fetch-for-all-seals](bug-one-fetch-for-all-seals.md) | One liar stopped the fleet for good, since all seals of a batch shared one fetch |
 | [one-path](bug-one-path.md) | A message had one path, chosen by a guess, and a wrong guess stalled the fleet |
 | [one-proof-masks-another](bug-one-proof-masks-another.md) | One kind of proof kept a node from getting the other |
+| [one-report-slows-every-agent](bug-one-report-slows-every-agent.md) | One liar's report slowed every agent |
 | [one-site-moves-alerts](bug-one-site-moves-alerts.md) | One site could raise or silence every fleet-wide alert |
 | [opening-taken-for-step](bug-opening-taken-for-step.md) | A second program's opening was taken for the first's late step, and dropped behind a 200 |
 | [operator-key-lost](bug-operator-key-lost.md) | The documented steps, or one file name, lost the operator's key for good |
@@ -210,6 +211,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [submit-leaves-no-quorum](bug-submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
 | [takeover-starves](bug-takeover-starves.md) | A new agent 60 ms from its node never took over from a running one |
 | [takeover-undoes-sale](bug-takeover-undoes-sale.md) | An agent that took over from a running one erased its last sale |
+| [thiefs-claim-outlives-its-mark](bug-thiefs-claim-outlives-its-mark.md) | A thief's claim was believed when too few agents had seen its mark |
 | [thin-line-carries-twice](bug-thin-line-carries-twice.md) | A full line was taken for a lossy one, and carried every small message twice |
 | [thin-link-finishes-nothing](bug-thin-link-finishes-nothing.md) | A site on a very thin link finishes nothing |
 | [to-json-drops-evidence](bug-to-json-drops-evidence.md) | Python's `to_json()` dropped the evidence against a liar |
