@@ -23,6 +23,7 @@ use crate::Handle;
 use crate::failure::Failure;
 use crate::fence::{Fence, Fences};
 use crate::handle::{Pending, Saved, Stopped};
+use crate::line::Turn;
 use crate::stamp::{Stamp, Stamps, Verdict};
 use crate::ticket::{Position, Ticket, Tickets};
 
@@ -109,16 +110,25 @@ impl Gate {
         snapshot.view.seq(self.handle.slot())
     }
 
-    /// The checks that may have to wait for other nodes.
-    pub async fn admit(&self, rank: Rank) -> Result<Admitted<'_>, Failure> {
+    /// Where an update stands. No wait may come between its arrival and this.
+    pub fn date(&self, rank: Rank, turn: &Turn) -> Result<Position, Failure> {
+        match rank.ticket {
+            Some(ticket) => self.tickets.check(ticket),
+            None => Ok(turn.date(&self.tickets)),
+        }
+    }
+
+    /// The checks that may have to wait for other nodes. A step that waits for an opening gives up
+    /// its `turn`.
+    pub async fn admit(
+        &self,
+        rank: Rank,
+        position: Position,
+        turn: &mut Option<Turn>,
+    ) -> Result<Admitted<'_>, Failure> {
         if rank.keeps && !rank.stamp.is_some_and(Stamp::opens) {
             return Err(fenced("only an opening, a stamp with step 0, can `keep` a value".into()));
         }
-        // An update with no ticket counts as begun now, before any wait.
-        let position = match rank.ticket {
-            Some(ticket) => self.tickets.check(ticket)?,
-            None => self.tickets.next(),
-        };
         if let Some(fence) = rank.fence
             && fence < self.handle.own_round().await?
         {
@@ -131,6 +141,9 @@ impl Gate {
             let ended = self.gap_ended.notified();
             let gap_until = self.queued.lock().await.gap_until;
             if let Some(end) = gap_until.filter(|end| Instant::now() < *end) {
+                // Through a proxy, the opening may be behind it. Its position and its stamp keep it
+                // from undoing whatever passes it.
+                *turn = None;
                 timeout_at(end, ended).await.ok();
             }
         }

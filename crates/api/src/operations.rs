@@ -231,20 +231,28 @@ async fn save(
 ) -> Result<(Ack, Arc<Snapshot>), Failure> {
     let start = Instant::now();
     let deadline = start + limit;
-    let (value, turn) = timeout_at(deadline, upload.receive()).await.map_err(|_| {
-        let message =
-            format!("the value, or an earlier one on this connection, did not arrive in {limit:?}");
-        Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
-    })??;
-    let Ok(admitted) = timeout_at(deadline, app.gate.admit(rank)).await else {
-        drop(turn);
+    let arrival = async {
+        let (value, turn, charge) = upload.read().await?;
+        let position = app.gate.date(rank, &turn)?;
+        turn.wait().await;
+        Ok::<_, Failure>((value, position, Some(turn), charge))
+    };
+    let (value, position, mut turn, charge) =
+        timeout_at(deadline, arrival).await.map_err(|_| {
+            let message = format!(
+                "the value, or an earlier one on this connection, did not arrive in {limit:?}"
+            );
+            Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
+        })??;
+    let Ok(admitted) = timeout_at(deadline, app.gate.admit(rank, position, &mut turn)).await else {
+        drop((turn, charge));
         return Err(late(app, format!("The update was not saved in {limit:?}.")).await);
     };
     let passed = timeout_at(deadline, admitted?.pass(value)).await.map_err(|_| {
         let message = format!("the node's queue stayed full for {limit:?}");
         Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
     })??;
-    drop(turn);
+    drop((turn, charge));
 
     // From here on the update may take effect, so every failure is a 504.
     let saved = timeout_at(deadline, passed.answer()).await;

@@ -105,8 +105,15 @@ impl<S: Sync> FromRequest<S> for Upload {
 }
 
 impl Upload {
-    /// The value, once the connection's earlier updates have gone. Later ones wait for the turn.
-    pub async fn receive(self) -> Result<(Bytes, (Turn, Option<Charge>)), Failure> {
+    /// The value, once the connection's earlier updates have gone.
+    pub async fn receive(self) -> Result<Bytes, Failure> {
+        let (value, turn, _charge) = self.read().await?;
+        turn.wait().await;
+        Ok(value)
+    }
+
+    /// The value, as soon as it has arrived. The connection's later updates wait for the turn.
+    pub async fn read(self) -> Result<(Bytes, Turn, Option<Charge>), Failure> {
         let Self { mut body, account, turn, held } = self;
         let mut value = Vec::new();
         let mut charge = None;
@@ -128,8 +135,7 @@ impl Upload {
             value.extend_from_slice(&part);
             charge = Some(account.charge_bytes(value.capacity()));
         }
-        turn.wait().await;
-        Ok((value.into_boxed_slice().into(), (turn, charge)))
+        Ok((value.into_boxed_slice().into(), turn, charge))
     }
 }
 

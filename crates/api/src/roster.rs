@@ -58,7 +58,7 @@ pub(crate) async fn submit(
     upload: Upload,
 ) -> Result<Json<Status>, Failure> {
     let deadline = Instant::now() + query.timeout_ms.0;
-    let (body, _) = timeout_at(deadline, upload.receive()).await.map_err(|_| {
+    let body = timeout_at(deadline, upload.receive()).await.map_err(|_| {
         Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", "the change did not arrive")
     })??;
     let signed: SignedChange = borsh::from_slice(&body)

@@ -7,8 +7,10 @@ use bytes::Bytes;
 use stillframe_api::Command;
 use stillframe_client::{Ack, Client, Error};
 use stillframe_core::Snapshot;
+use tokio::io::AsyncWriteExt;
 
 use crate::fixture::{Served, ask, healthy, send};
+use crate::http2::{body, deliver, head};
 use crate::snapshots::{after, refilled};
 use crate::tickets::ticket;
 
@@ -275,6 +277,51 @@ async fn an_update_with_no_ticket_is_as_old_as_its_arrival_though_it_has_waited(
     node.inbox.scanned(scan, nth(&node, 10));
     let (answer, queued) = drive(&mut node, &mut 10, older).await;
     assert_eq!((&answer.unwrap().1["superseded"], queued), (&true.into(), vec!["newer".into()]));
+}
+
+#[tokio::test]
+async fn an_update_that_waits_behind_another_on_its_connection_is_as_old_as_its_arrival() {
+    let mut node = in_round_nine().await;
+    let client = node.client.clone();
+    let frames = [head(1, "?stamp=10.1"), body(1, b"first"), head(3, ""), body(3, b"second")];
+    let _connection = deliver(node.address, &frames).await;
+    let scan = node.next_scan().await;
+    save(&mut node, client, "newer", "newer").await;
+    node.inbox.scanned(scan, nth(&node, 10));
+    for _ in 0..2 {
+        assert_eq!(node.next_update().await.1, "newer");
+    }
+}
+
+#[tokio::test]
+async fn a_slow_body_neither_passes_the_next_on_its_connection_nor_makes_it_newer() {
+    for is_overtaken in [false, true] {
+        let mut node = in_round_nine().await;
+        let client = node.client.clone();
+        let frames = [head(1, ""), head(3, ""), body(3, b"second")];
+        let mut connection = deliver(node.address, &frames).await;
+        if is_overtaken {
+            save(&mut node, client, "newer", "newer").await;
+        }
+        connection.write_all(&body(1, b"first")).await.unwrap();
+        for expected in if is_overtaken { ["newer"; 2] } else { ["first", "second"] } {
+            assert_eq!(node.next_update().await.1, expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn steps_that_wait_in_the_gap_let_an_opening_pass_on_their_own_connection() {
+    let mut node = in_round_nine().await;
+    let (client, address) = (node.client.clone(), node.address);
+    let late = format!("PUT /v1/slot?stamp=9.0&ticket={}", ticket(&node).await);
+    save(&mut node, client.stamped(8, 1), "sale", "sale").await;
+    let opening = format!("?stamp=9.0&ticket={}", ticket(&node).await);
+    let step = format!("?stamp=8.2&ticket={}", ticket(&node).await);
+    assert_eq!(drive(&mut node, &mut 10, ask(address, &late, b"late")).await.0.0, 409);
+    let frames = [head(1, &step), body(1, b"step"), head(3, &opening), body(3, b"opening")];
+    let _connection = deliver(address, &frames).await;
+    assert_eq!(node.next_update().await.1, "opening");
 }
 
 #[tokio::test]

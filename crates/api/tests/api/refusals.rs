@@ -3,6 +3,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::fixture::{Served, ask, send};
+use crate::http2;
 use crate::snapshots::random;
 
 #[tokio::test]
@@ -48,14 +49,10 @@ async fn an_oversized_value_gets_413_however_it_is_sent() {
 
 /// The HTTP/2 frames of a `PUT /v1/slot` that states no length.
 fn http2_update(stream: u8, value: &[u8], reset_code: Option<u8>) -> Vec<u8> {
-    let frame = |kind, flags, body: &[u8]| {
-        [&[0, 0, body.len() as u8, kind, flags, 0, 0, 0, stream], body].concat()
-    };
-    let (data, headers, reset, end_stream, end_headers) = (0, 1, 3, 1, 4);
-    let head = frame(headers, end_headers, b"\x02\x03PUT\x86\x04\x08/v1/slot\x01\x09localhost");
+    let head = http2::head(stream, "");
     match reset_code {
-        Some(code) => [head, frame(data, 0, value), frame(reset, 0, &[0, 0, 0, code])].concat(),
-        None => [head, frame(data, end_stream, value)].concat(),
+        Some(code) => [head, http2::cut_short(stream, value, code)].concat(),
+        None => [head, http2::body(stream, value)].concat(),
     }
 }
 
@@ -72,7 +69,7 @@ async fn a_value_that_is_cut_short_is_never_taken_for_a_whole_one() {
     }
     let (no_error, cancel) = (0, 8);
     let frames = [
-        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec(),
+        http2::PREFACE.to_vec(),
         http2_update(1, b"half", Some(no_error)),
         http2_update(3, b"half", Some(cancel)),
         http2_update(5, b"whole", None),
