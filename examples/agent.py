@@ -116,9 +116,10 @@ class Agent:
             self._asked = claim
             try:
                 _, view = await self._write(self.node.update_then_scan, since=held)
+                await self._note_keys(view)
             finally:
+                # Nothing is awaited from here to the sale, or telemetry would withdraw the claim.
                 self._asked = None
-            await self._note_keys(view)
             shown = self.fleet.report(view.slots[self.slot])
             if not (shown and shown.claim == claim and self.fleet.fits(self.slot, claim, view)):
                 return False

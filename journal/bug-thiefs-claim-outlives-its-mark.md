@@ -13,6 +13,9 @@ The status is read after the scan that an agent inherits from, and after the one
 
 **Tests.** `test_a_replaced_keys_claim_is_doubted_with_no_witness` and `test_an_agent_that_inherited_a_thiefs_claim_sells_nothing_once_that_is_caught` fail without the fix. Two tests of retired sites had expected a low claim to be believed, and now expect 600 kW.
 
+**A bug of this fix.** Its first version read the status after it had let go of the claim, so telemetry could withdraw one that was then sold. The fault tests sold 1,333 kW with no fault at all.
+The claim now stands until the sale is decided (`test_telemetry_keeps_a_claim_until_its_sale_is_decided`).
+
 **Cost.** Every new key and every retirement, also of an honest site, keeps 600 kW from sale for about three periods. A bid reads the node's status once.
 
 **Not used.** Believing a single report would let one liar stop all sales. Putting the node's key in each report would have every agent of 0.2.0 doubted.

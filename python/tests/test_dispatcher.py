@@ -337,6 +337,20 @@ async def test_an_agent_that_inherited_a_thiefs_claim_sells_nothing_once_that_is
     await assert_room(robbed, PERIOD + 3, SITE_KW)
 
 
+async def test_telemetry_keeps_a_claim_until_its_sale_is_decided(sites: Sites) -> None:
+    seller, rival = await opened(sites[0]), await opened(sites[1])
+    sales = []
+
+    async def after_telemetry(request: Request) -> Any:
+        await seller.publish()
+        sales.append(await sells(rival, PERIOD, SITE_KW))
+        return await request()
+
+    intercept(sites[0], "status", after_telemetry)
+    sales.append(await sells(seller, PERIOD, SITE_KW))
+    assert sales == [False, True]
+
+
 async def test_a_report_that_names_no_slots_as_liars_is_invalid(sites: Sites) -> None:
     # Python hashes these alike, so a set of thousands is slow to build.
     alike = [step * (2**61 - 1) for step in range(1, 100)]
