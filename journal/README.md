@@ -115,6 +115,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [interrupted-keygen](bug-interrupted-keygen.md) | A `keygen` that was cut short left a folder that the next one refused |
 | [kept-log-overwritten](bug-kept-log-overwritten.md) | A second `begin` overwrote the only copy of the old log |
 | [large-alignment-stops-node](bug-large-alignment-stops-node.md) | A file system that wants over 4 KiB of alignment stopped the node |
+| [large-owner-misses-rounds](bug-large-owner-misses-rounds.md) | An owner of large values missed many rounds, and that is still open |
 | [large-salvage-is-reset](bug-large-salvage-is-reset.md) | A large salvage broke off on every try |
 | [large-salvage-times-out](bug-large-salvage-times-out.md) | A large salvage missed the timeout of 5 s |
 | [large-value-waits-for-turn](bug-large-value-waits-for-turn.md) | A large value waited past the timeout for its turn, on idle links |
