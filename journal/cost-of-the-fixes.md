@@ -14,5 +14,17 @@ ee2b787 adds dated views, advocates, caps on seals, and the fixes for lossy line
 | Its processor, cores | 0.210, 0.208, 0.208 | 0.202, 0.205, 0.205 | 0.206, 0.206, 0.207 | 0.204, 0.203, 0.204 | 0.212, 0.210, 0.211 | 0.209, 0.211, 0.208 |
 | The load generator, cores | 0.45, 0.42, 0.43 | 0.59, 0.61, 0.60 | 0.44, 0.44, 0.44 | 0.62, 0.62, 0.62 | 0.44, 0.43, 0.45 | 0.63, 0.63, 0.62 |
 
+bee6977 has the product code of 0.3.0. The host took processor time away in the first run of 0.2.0.
+
+| | 0.2.0 | bee6977 |
+|---|---|---|
+| Scan p50 | 10.5, 6.0, 6.4 | 6.1, 6.1, 6.1 |
+| Scan p99 | 32.3, 20.8, 21.2 | 21.9, 20.8, 19.9 |
+| Acknowledgment p50 | 109.7, 86.6, 88.7 | 97.0, 96.5, 94.4 |
+| Acknowledgment p99 | 171.1, 124.5, 126.7 | 140.7, 138.2, 134.6 |
+| The median node's writes, KB/s | 250, 306, 301 | 346, 348, 354 |
+| Its processor, cores | 0.201, 0.209, 0.213 | 0.207, 0.210, 0.209 |
+| The load generator, cores | 0.51, 0.44, 0.47 | 0.64, 0.65, 0.64 |
+
 No operation failed, and every history passes. The runs do not split the cost by fix. The writes most likely come from [a block for each write](bug-write-covers-synced-bytes.md) and
-[the synced receipt](bug-lost-sector-passes-for-torn.md), and the generator's work from [tickets](bug-late-update-undoes-newer.md). At that rate a node writes 31 GB a day.
+[the synced receipt](bug-lost-sector-passes-for-torn.md), and the generator's work from [tickets](bug-late-update-undoes-newer.md). At that rate a node writes 30 GB a day. [A blackout of 600](bug-lateness-makes-work.md) on one machine takes longer to end than it did.
