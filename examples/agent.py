@@ -15,7 +15,8 @@ from typing import TypeVar
 import msgspec
 
 import stillframe
-from fleet import PERIODS_AHEAD_MAX, SHELVED_MAX, SITE_KW, Claim, Fleet, Report, State
+from fleet import PERIODS_AHEAD_MAX, SITE_KW, Claim, Fleet, Report, State
+from shelf import Shelf
 
 UPDATES_A_SECOND = 20
 SCANS_A_SECOND = 5
@@ -51,11 +52,12 @@ class Agent:
         self.tally: Counter[str] = Counter()
         """Calls that have ended, by kind and outcome."""
         self.sold = Claim(period=0, kw=0)
-        self._shelved: tuple[Claim, ...] = ()
+        self._shelf = Shelf()
         self._asked: Claim | None = None
         self._selling = asyncio.Lock()
         self._writer: int | None = None
         self._is_doubted = False
+        self._key_from_seq = 0
         self._is_fenced = False
         """The node has given the slot to another writer, who may or may not go on to use it."""
         self._reopening = asyncio.Lock()
@@ -64,7 +66,8 @@ class Agent:
 
     async def open(self) -> None:
         """Takes over the slot, and shuts out every request that an earlier agent left behind."""
-        self.slot = (await self.note_liars()).slot
+        status = await self.node.status()
+        self.slot, self.fleet.equivocators = status.slot, status.equivocators
         while True:
             seq = await self._inherit()
             self._opened_at, self._restarted = self.fleet.view.round, self.fleet.view.restarted
@@ -104,19 +107,21 @@ class Agent:
         if kw <= 0:
             raise ValueError(f"a sale is above 0 kW, not {kw}")
         async with self._selling:
-            so_far = Report(self.sold.period, self.sold.kw, shelved=self._shelved).kw_in(period)
+            so_far = self._report(self.sold).kw_in(period)
             claim, held = Claim(period, so_far + kw), self.fleet.view
             # This first look only spares the others a hopeless claim. The second one decides.
             if period > self._horizon() or not self.fleet.fits(self.slot, claim, held):
                 return False
             # If the new date turns out to be wrong, the old claim must not go with it.
             if period > self.sold.period and self.sold.kw:
-                self._shelve()
+                self._shelf.add(self.sold, self.period_seconds)
             # Telemetry carries the claim from now on, so it may supersede this update.
             self._asked = claim
             try:
                 _, view = await self._write(self.node.update_then_scan, since=held)
                 await self._note_keys(view)
+                if self._asked is None:
+                    return False  # `_claim_all` has withdrawn it.
             finally:
                 # Nothing is awaited from here to the sale, or telemetry would withdraw the claim.
                 self._asked = None
@@ -133,12 +138,13 @@ class Agent:
     async def scan(self) -> None:
         began = time.monotonic()
         self.fleet.observe(await self.node.scan(since=self.fleet.view), began)
-        self.fleet.note_retired(horizon := self._horizon())
+        self._shelf.expire(self.period_seconds)
+        self.fleet.note_retired(self.period_seconds)
         self.fleet.note_restart(self.period_seconds)
         self.fleet.note_lies(self.period_seconds)
         # A thief or a wrong clock dated this claim, which would stop the site until that date. Or
         # the clocks are wrong now, so it goes on counting around that date.
-        if self.sold.period > horizon:
+        if self.sold.period > self._horizon():
             self._claim_all()
         self._doubt_own_claim()
         for slot in self.fleet.view.slots:
@@ -148,14 +154,19 @@ class Agent:
                 self._states[slot.slot] = state
 
     async def note_liars(self) -> stillframe.Status:
-        status = await self.node.status()
+        status = await self._note_keys(self.fleet.view)
         self.fleet.equivocators = status.equivocators
-        self.fleet.note_keys(status.rekeyed, self.fleet.view)
         return status
 
-    async def _note_keys(self, view: stillframe.View) -> None:
+    async def _note_keys(self, view: stillframe.View) -> stillframe.Status:
         """A status from after `view` has every key that was replaced before it."""
-        self.fleet.note_keys((await self.node.status()).rekeyed, view)
+        status = await self.node.status()
+        self.fleet.note_keys(status.rekeyed, view)
+        # The key can change just before any write, so each report says which one it allows for.
+        self._doubt_own_claim()
+        own = (key.from_seq for key in status.rekeyed if key.slot == self.slot)
+        self._key_from_seq = max([self._key_from_seq, *own])
+        return status
 
     def _doubt_own_claim(self) -> None:
         """The claim that this agent inherited may have been a thief's."""
@@ -164,8 +175,9 @@ class Agent:
             self._claim_all()
 
     def _claim_all(self) -> None:
-        self._shelve()
-        self.sold = Claim(self._horizon(), SITE_KW)
+        self._shelf.add(self.sold, self.period_seconds)
+        # A bid that is under way would hide this claim behind its own.
+        self.sold, self._asked = Claim(self._horizon(), SITE_KW), None
 
     async def attempt(self, call: Callable[[], Awaitable[object]]) -> bool:
         """Whether `call` got its answer. An outage is logged once for each kind in `tally`."""
@@ -188,15 +200,14 @@ class Agent:
         # The earlier agent may have sold all that it claimed, or anything if that is lost.
         report = self.fleet.report(own)
         self.sold = report.claim if report else Claim(self._horizon(), SITE_KW)
-        self._shelved = report.shelved if report else ()
+        self._shelf = Shelf(report)
         if self.slot in self.fleet.doubted(self.fleet.view):
             self._claim_all()
         if report:
             caught = report.caught.intersection(range(len(self.fleet.view.slots)))
             self.fleet.caught |= dict.fromkeys(caught, math.inf)
-        # It may also have seen every retirement, which tells how long ago they were.
-        if report and report.retired[0] == len(self.fleet.view.retired):
-            self.fleet.note_retired(report.retired[1])
+        if report and report.retired_waited_out == len(self.fleet.view.retired):
+            self.fleet.retired_waited_out.update(self.fleet.view.retired)
         if report and report.waited_out == self.fleet.view.restarted:
             self.fleet.waited_out = report.waited_out
         return own.seq
@@ -246,6 +257,7 @@ class Agent:
     async def _check_not_replaced(self) -> int:
         """Refuses if the slot holds a successor's value. Returns its seq."""
         view = await self.node.scan(since=self.fleet.view)
+        await self._note_keys(view)
         # A restart of the fleet can set the slot back, below this agent's writer.
         if view.restarted != self._restarted:
             self._restarted, self._is_fenced = view.restarted, False
@@ -266,17 +278,24 @@ class Agent:
     async def _own_slot(self) -> stillframe.Slot:
         return (await self.node.scan(since=self.fleet.view)).slots[self.slot]
 
-    def _shelve(self) -> None:
-        others = (claim for claim in self._shelved if claim != self.sold)
-        self._shelved = (*others, self.sold)[-SHELVED_MAX:]
+    def _report(self, claim: Claim) -> Report:
+        return Report(
+            claim.period,
+            claim.kw,
+            time=self.clock(),
+            shelved=self._shelf.claims,
+            opened_at=self._opened_at,
+            retired_waited_out=len(self.fleet.retired_waited_out),
+            waited_out=self.fleet.waited_out,
+            caught=frozenset(self.fleet.caught),
+            overflow=self._shelf.overflow,
+            key_from_seq=self._key_from_seq,
+        )
 
     def _value(self) -> bytes:
-        claim = self._asked or self.sold
+        report = self._report(self._asked or self.sold)
         telemetry = msgspec.Raw(msgspec.json.encode(self.telemetry()))
-        notes = self._shelved, self._opened_at, self.fleet.retired(), self.fleet.waited_out
-        caught = frozenset(self.fleet.caught)
-        report = Report(claim.period, claim.kw, self.clock(), telemetry, *notes, caught)
-        return msgspec.json.encode(report)
+        return msgspec.json.encode(msgspec.structs.replace(report, telemetry=telemetry))
 
     def _horizon(self) -> int:
         """The last period that can have been sold. A site may boot with its clock years behind."""

@@ -19,7 +19,7 @@ PERIODS_AHEAD_MAX = 2
 """The grid takes bids for this period and the next, and a clock may be a period slow."""
 
 SHELVED_MAX = 4
-"""The most earlier claims that a site keeps, in case a later one is misdated."""
+"""The most earlier claims that a site lists one by one, in case a later one is misdated."""
 
 SILENT_SECONDS = 2.0
 """A value that has not changed for this long no longer describes its site."""
@@ -28,6 +28,11 @@ State = Literal["live", "silent", "invalid", "lying", "retired"]
 
 SlotNumber = Annotated[int, msgspec.Meta(ge=0, le=65535)]
 """Larger numbers can be chosen to hash alike, which makes a set of them slow."""
+
+
+def are_sales_over(made_by: float, period_seconds: float) -> bool:
+    """Whether all that was sold by that `time.monotonic()` is delivered. This needs no date."""
+    return time.monotonic() - made_by > (PERIODS_AHEAD_MAX + 1) * period_seconds
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -48,6 +53,19 @@ class Claim(msgspec.Struct, frozen=True):
         return Claim(period, self.kw_in(period) + kw)
 
 
+class Span(Claim, frozen=True):
+    """A claim that also stands for the site's full rating in each earlier period from `first`."""
+
+    first: int
+
+    def kw_if_dated_right(self, period: int) -> int:
+        return self.kw_in(period) if self.first <= period else 0
+
+    def join(self, other: "Span") -> "Span":
+        period, kw = max((self.period, self.kw), (other.period, other.kw))
+        return Span(period, kw, min(self.first, other.first))
+
+
 class Report(Claim, frozen=True):
     """A slot's value: the claim, the site's clock, and telemetry as JSON that is not yet parsed."""
 
@@ -57,15 +75,20 @@ class Report(Claim, frozen=True):
     """Earlier claims, oldest first. Any of its clocks may have been wrong."""
     opened_at: int = 0
     """The round in which its agent opened. Unlike a slot's seq, that never goes back."""
-    retired: tuple[int, int] = (0, 0)
-    """How many slots the site has seen retired, and the last period that any can have sold."""
+    retired_waited_out: int = 0
+    """How many retired slots there are whose sales the site knows to be over."""
     waited_out: int | None = None
     """The last restart after a disaster whose lost sales the site knows to be over."""
     caught: frozenset[SlotNumber] = frozenset()
     """The slots that it has seen lying or lose their key, while a hidden sale can still be open."""
+    overflow: Span | None = None
+    """Covers the claims that `shelved` had no room for, until their sales are over."""
+    key_from_seq: int | None = None
+    """The `from_seq` of the slot's newest key that the agent knew of, or 0 for the first key."""
 
     def kw_in(self, period: int) -> int:
-        return max([self.claim.kw_in(period), *(c.kw_if_dated_right(period) for c in self.shelved)])
+        earlier = filter(None, (*self.shelved, self.overflow))
+        return max([self.claim.kw_in(period), *(c.kw_if_dated_right(period) for c in earlier)])
 
     @property
     def claim(self) -> Claim:
@@ -81,7 +104,9 @@ class Fleet:
         """From the node's status."""
         self._began = -math.inf
         self._changed: dict[int, float] = {}
-        self._sold_until: dict[int, int] = {}
+        self._retired_at: dict[int, float] = {}
+        """When this process first saw each slot retired."""
+        self.retired_waited_out: set[int] = set()
         self._restart: tuple[int | None, float] = None, 0.0
         """The last restart after a disaster, and when this process first saw it."""
         self.waited_out: int | None = None
@@ -98,10 +123,11 @@ class Fleet:
                 self._changed[new.slot] = self._began
         self.view, self._began = view, began
 
-    def note_retired(self, horizon: int) -> None:
-        """No site that the view lists as retired can have sold a period after `horizon`."""
+    def note_retired(self, period_seconds: float) -> None:
+        """A retired slot may hold a thief's claim. It counts in full until its sales are over."""
         for slot in self.view.retired:
-            self._sold_until[slot] = min(horizon, self._sold_until.get(slot, horizon))
+            if are_sales_over(self._retired_at.setdefault(slot, time.monotonic()), period_seconds):
+                self.retired_waited_out.add(slot)
 
     def note_restart(self, period_seconds: float) -> None:
         """A restart may have lost any site's sales, so none sells until their periods are over.
@@ -110,14 +136,16 @@ class Fleet:
         """
         if self._restart[0] != self.view.restarted:
             self._restart = self.view.restarted, time.monotonic()
-        if time.monotonic() - self._restart[1] > (PERIODS_AHEAD_MAX + 1) * period_seconds:
+        if are_sales_over(self._restart[1], period_seconds):
             self.waited_out = self.view.restarted
 
     def note_lies(self, period_seconds: float) -> None:
         """A new key or a retirement clears a slot's mark, but leaves the thief's claim in it."""
-        now, earlier = time.monotonic(), self.caught
-        over = now - (PERIODS_AHEAD_MAX + 1) * period_seconds
-        self.caught = {slot: min(gone, now) for slot, gone in earlier.items() if gone > over}
+        self.caught = {
+            slot: min(gone, time.monotonic())
+            for slot, gone in self.caught.items()
+            if not are_sales_over(gone, period_seconds)
+        }
         for slot in self.view.slots:
             if self._is_lying(slot) and slot.slot not in self.view.retired:
                 self.caught[slot.slot] = math.inf
@@ -125,20 +153,18 @@ class Fleet:
     def note_keys(self, keys: tuple[stillframe.NewKey, ...], view: stillframe.View) -> None:
         """A key is replaced because it may be stolen, so its claim is doubted with no witness."""
         for key in set(keys) - self._new_keys:
-            if key.slot < len(view.slots) and 0 < view.slots[key.slot].seq < key.from_seq:
+            if key.slot < len(view.slots) and self._predates(view.slots[key.slot], key):
                 self._new_keys.add(key)
                 self.caught[key.slot] = time.monotonic()
 
     def doubted(self, view: stillframe.View) -> set[int]:
-        """The slots whose claim may be a thief's, as this site has seen or f+1 sites say."""
+        """The slots whose claim may be a thief's, as this site, their own or f+1 sites say."""
         reports = self._member_reports(view)
-        named = Counter(slot for report in reports if report for slot in report.caught)
+        lists = {slot: report.caught for slot, report in reports.items() if report}
+        named = Counter(slot for caught in lists.values() for slot in caught)
         faults = (len(reports) - 1) // 3
-        return {slot for slot, sites in named.items() if sites > faults} | self.caught.keys()
-
-    def retired(self) -> tuple[int, int]:
-        """For `Report.retired`."""
-        return len(self._sold_until), max(self._sold_until.values(), default=0)
+        said = {slot for slot in named if named[slot] > faults or slot in lists.get(slot, ())}
+        return said | self.caught.keys()
 
     def report(self, slot: stillframe.Slot) -> Report | None:
         """`None` if the slot cannot be believed. A compromised site can write anything."""
@@ -168,7 +194,9 @@ class Fleet:
         if view.restarted not in (None, self.waited_out) or site in doubted:
             return False
         doubted.update(view.retired)
-        others = (slot for slot in view.slots if slot.slot != site)
+        # A retired site's last value stays for good, so it must not count for good.
+        gone = self.retired_waited_out.intersection(view.retired)
+        others = (slot for slot in view.slots if slot.slot != site and slot.slot not in gone)
         taken = sum(self._taken(slot, claim.period, slot.slot in doubted) for slot in others)
         return claim.kw <= SITE_KW and taken + claim.kw <= LINE_KW
 
@@ -178,19 +206,24 @@ class Fleet:
         Liars cannot move it past every honest clock, and f silent sites and a slow clock cannot
         hold it back.
         """
-        times = [report.time if report else 0.0 for report in self._member_reports(self.view)]
+        reports = self._member_reports(self.view).values()
+        times = [report.time if report else 0.0 for report in reports]
         return sorted(times, reverse=True)[(len(times) - 1) // 3]
 
-    def _member_reports(self, view: stillframe.View) -> list[Report | None]:
-        return [self.report(slot) for slot in view.slots if slot.slot not in view.retired]
+    def _member_reports(self, view: stillframe.View) -> dict[int, Report | None]:
+        members = (slot for slot in view.slots if slot.slot not in view.retired)
+        return {slot.slot: self.report(slot) for slot in members}
+
+    def _predates(self, slot: stillframe.Slot, key: stillframe.NewKey) -> bool:
+        """Whether an earlier key signed the claim, or an agent that knew no better passed it on."""
+        if slot.seq < key.from_seq:
+            return slot.seq > 0
+        known = report.key_from_seq if (report := self.report(slot)) else None
+        return known is not None and known < key.from_seq
 
     def _taken(self, slot: stillframe.Slot, period: int, is_doubted: bool) -> int:
         report = self.report(slot)
-        if period <= self._sold_until.get(slot.slot, period):
-            return report.kw_in(period) if report and not is_doubted else SITE_KW
-        # A retired site's last value stays for good, so it must not be the worst case for good.
-        claims = (report.claim, *report.shelved) if report else ()
-        return max((claim.kw_if_dated_right(period) for claim in claims), default=0)
+        return report.kw_in(period) if report and not is_doubted else SITE_KW
 
     def _is_lying(self, slot: stillframe.Slot) -> bool:
         return slot.void or slot.equivocated or slot.slot in self.equivocators

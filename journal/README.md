@@ -135,6 +135,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [narrow-tunnel](bug-narrow-tunnel.md) | Behind a tunnel that lost packets of 1,280 bytes, a site was ready and every operation failed |
 | [new-key-frees-sold-power](bug-new-key-frees-sold-power.md) | A liar's new key freed power that its site had sold |
 | [new-key-lacks-token-files](bug-new-key-lacks-token-files.md) | The steps for a new key left out the token and TLS files |
+| [new-key-signs-thiefs-claim](bug-new-key-signs-thiefs-claim.md) | An agent signed a thief's claim with the new key |
 | [no-alert-in-blackout](bug-no-alert-in-blackout.md) | No critical alert fired when every node was down |
 | [no-alert-without-targets](bug-no-alert-without-targets.md) | No alert fired once service discovery had dropped every node |
 | [old-disks-from-before-a-change](bug-old-disks-from-before-a-change.md) | Over f disks from before a change keep the fleet down until a restart |
@@ -186,6 +187,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [rivals-and-a-liars-term](bug-rivals-and-a-liars-term.md) | On far links, a liar's term put a contested choice off for half a minute |
 | [rivals-leapfrog](bug-rivals-leapfrog.md) | A liar that held two signed rivals put the choice off for ever |
 | [root-locks-the-node-out](bug-root-locks-the-node-out.md) | A command run as root locked the node out of its log |
+| [sale-falls-off-the-shelf](bug-sale-falls-off-the-shelf.md) | Other sites' clocks pushed a sale out of a report |
 | [salvage-empty-after-change](bug-salvage-empty-after-change.md) | After a change of roster, survivors had nothing to salvage |
 | [salvage-ignores-unknown-keys](bug-salvage-ignores-unknown-keys.md) | The salvage route ignored unknown query keys |
 | [salvage-omits-vouched-shard](bug-salvage-omits-vouched-shard.md) | A salvage left out a shard that its node had vouched with |

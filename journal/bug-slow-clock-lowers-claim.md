@@ -22,3 +22,4 @@ One shelved claim is too few: a second boot in 1970 shelves a claim that the fir
 
 **Two bugs of the first fix,** from a second model tester. It kept the four claims with the latest dates, so four from a fast clock crowded out a true one. It now keeps the four that were shelved last. And a sale
 was lost if a fast clock replaced its claim before the boot in 1970. Shelving only at a step of over two periods failed too, since a third tester took small steps. A claim is now shelved at every step (`test_a_sale_outlasts_clocks_that_were_fast_and_then_slow`).
+Four were still [too few](bug-sale-falls-off-the-shelf.md).

@@ -11,7 +11,16 @@ import msgspec
 import pytest
 from agent import Agent
 from dispatcher import NaiveAgent
-from fleet import LINE_KW, PERIODS_AHEAD_MAX, SHELVED_MAX, SILENT_SECONDS, SITE_KW, Claim, Report
+from fleet import (
+    LINE_KW,
+    PERIODS_AHEAD_MAX,
+    SHELVED_MAX,
+    SILENT_SECONDS,
+    SITE_KW,
+    Claim,
+    Report,
+    Span,
+)
 from harness import PATIENCE, Cluster
 from test_order import restart
 
@@ -39,6 +48,16 @@ async def sites(cluster: Cluster) -> AsyncIterator[Sites]:
     async with AsyncExitStack() as stack:
         clients = (AsyncClient(url, timeout=PATIENCE) for url in cluster.urls)
         yield [await stack.enter_async_context(client) for client in clients]
+
+
+@pytest.fixture
+def stopwatch(monkeypatch: pytest.MonkeyPatch) -> SimpleNamespace:
+    """The agents' elapsed time, which stands still until the test adds to its `seconds`."""
+    watch = SimpleNamespace(seconds=0.0)
+    watch.monotonic = lambda: watch.seconds
+    for module in "fleet", "shelf":
+        monkeypatch.setattr(f"{module}.time", watch)
+    return watch
 
 
 async def opened(
@@ -325,6 +344,55 @@ async def test_a_replaced_keys_claim_is_doubted_with_no_witness(
     assert not await sells(await opened(sites[3], period_seconds=LONG), PERIOD + 2, 1)
 
 
+@pytest.mark.parametrize("bids", [False, True])
+async def test_an_agent_that_runs_through_a_new_key_claims_all_before_it_writes(
+    cluster: Cluster, sites: Sites, bids: bool
+) -> None:
+    await sites[3].update(msgspec.json.encode(Claim(0, 0)))
+    robbed = await opened(sites[3], period_seconds=LONG)
+    await asyncio.to_thread(cluster.rekey, 3)
+
+    async def bid() -> None:
+        assert not await robbed.reserve(PERIOD, 1)
+
+    while not await robbed.attempt(bid if bids else robbed.publish):
+        pass
+    other = await opened(sites[0], period_seconds=LONG)
+    report = other.fleet.report(other.fleet.view.slots[3])
+    assert report
+    assert report.kw_in(PERIOD) == SITE_KW
+    await assert_room(other, PERIOD, LINE_KW - SITE_KW)
+
+
+async def test_a_thiefs_claim_is_doubted_although_a_paused_agent_signed_it_with_the_new_key(
+    cluster: Cluster, sites: Sites
+) -> None:
+    await sites[3].update(msgspec.json.encode({"period": 0, "kw": 0, "key_from_seq": 2**63}))
+
+    async def paused(request: Request) -> Any:
+        await asyncio.to_thread(cluster.rekey, 3)
+        return await request()
+
+    async with AsyncClient(cluster.urls[3], timeout=PATIENCE) as node:
+        intercept(node, "update", paused)
+        robbed = await opened(node, period_seconds=LONG)
+        await assert_room(await opened(sites[0], period_seconds=LONG), PERIOD, LINE_KW - SITE_KW)
+        assert not await sells(robbed, PERIOD, 1)
+        # Once the doubt is over, the report gives no new agent a reason for it.
+        robbed.period_seconds = 1e-9
+        await robbed.scan()
+        await robbed.publish()
+        assert await sells(robbed, PERIOD + 3, 1)
+    await assert_room(await opened(sites[1], now=PERIOD + 3), PERIOD + 3, SITE_KW)
+
+
+async def test_a_new_key_in_1970_frees_nothing(cluster: Cluster, sites: Sites) -> None:
+    await sites[3].update(msgspec.json.encode(Claim(0, 0)))
+    await asyncio.to_thread(cluster.rekey, 3)
+    await opened(sites[3], now=0, period_seconds=LONG)
+    await assert_room(await opened(sites[0], now=NOW), NOW, LINE_KW - SITE_KW)
+
+
 async def test_an_agent_that_inherited_a_thiefs_claim_sells_nothing_once_that_is_caught(
     sites: Sites,
 ) -> None:
@@ -399,7 +467,7 @@ def retire(node: AsyncClient, slot: int) -> None:
     [Claim(0, 0), Claim(PERIOD, 500), Claim(PERIOD + 1, 100), Claim(10**15, 1), "nonsense"],
 )
 async def test_a_retired_site_counts_in_every_period_that_it_can_have_sold(
-    sites: Sites, left: object
+    sites: Sites, stopwatch: SimpleNamespace, left: object
 ) -> None:
     """Whatever it left may be a thief's."""
     await sites[3].update(msgspec.json.encode(left))
@@ -412,8 +480,10 @@ async def test_a_retired_site_counts_in_every_period_that_it_can_have_sold(
         assert fleet.state(fleet.view.slots[3]) == "retired"
         assert not fleet.fits(0, Claim(period, room + 1), fleet.view)
         await assert_room(agent, period, room)
+        stopwatch.seconds += 1.001
 
 
+@pytest.mark.usefixtures("stopwatch")
 async def test_a_retired_site_counts_although_every_clock_was_wrong(sites: Sites) -> None:
     await sites[3].update(msgspec.json.encode(Claim(NOW + 1, 1)))
     retire(sites[0], 3)
@@ -422,12 +492,94 @@ async def test_a_retired_site_counts_although_every_clock_was_wrong(sites: Sites
     await assert_room(agent, NOW, LINE_KW - SITE_KW)
 
 
-async def test_a_restarted_agent_knows_how_long_ago_a_liar_was_retired(sites: Sites) -> None:
+@pytest.mark.parametrize("dates", [(NOW, 0), (0,)])
+async def test_no_date_frees_what_a_retired_liar_may_have_sold(
+    sites: Sites, dates: tuple[int, ...]
+) -> None:
+    await sites[3].update(msgspec.json.encode(Claim(0, 0)))
+    retire(sites[0], 3)
+    for now in dates:
+        agent = await opened(sites[0], now=now, period_seconds=LONG)
+        await agent.scan()
+    agent.clock = lambda: NOW * LONG
+    await assert_room(agent, NOW, LINE_KW - SITE_KW)
+
+
+async def test_a_restarted_agent_knows_how_long_ago_a_liar_was_retired(
+    sites: Sites, stopwatch: SimpleNamespace
+) -> None:
     await sites[3].update("nonsense")
     retire(sites[0], 3)
-    await opened(sites[0])
-    for period, room in (PERIOD + PERIODS_AHEAD_MAX, 400), (PERIOD + PERIODS_AHEAD_MAX + 1, 600):
-        await assert_room(await opened(sites[0], now=period), period, room)
+    agent = await opened(sites[0])
+    # The first agent stops just before its wait is over, and the second just after.
+    for periods, room in (PERIODS_AHEAD_MAX + 0.999, 400), (PERIODS_AHEAD_MAX + 1.001, 600):
+        stopwatch.seconds += periods
+        await agent.scan()
+        await agent.publish()
+        period = PERIOD + int(stopwatch.seconds)
+        agent = await opened(sites[0], now=period)
+        await assert_room(agent, period, room)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("left", [None, Claim(10**15, 0), "nonsense"])
+async def test_a_sale_outlasts_a_fleets_time_that_falls_again_and_again(
+    sites: Sites, stopwatch: SimpleNamespace, restarts: bool, left: object
+) -> None:
+    assert await sells(await opened(sites[0], now=NOW), NOW, 600)
+    if left:
+        # Only the claim that stands in for a thief's now covers the sale.
+        await sites[0].update(msgspec.json.encode(left))
+        assert not await sells(await opened(sites[0], now=NOW), NOW, 1)
+    other = await opened(sites[2], now=NOW)
+    for fall in range(3 * SHELVED_MAX):
+        await sites[3].update(msgspec.json.encode(Report(0, 0, time=NOW - 9 * fall)))
+        if restarts or not fall:
+            agent = await opened(sites[0], now=0)
+        await agent.scan()
+        await agent.publish()
+    agent.clock = lambda: NOW
+    assert not await sells(agent, NOW, 1)
+    await assert_room(other, NOW, 400)
+    stopwatch.seconds, agent.clock = PERIODS_AHEAD_MAX + 1.001, lambda: NOW + stopwatch.seconds
+    await assert_room(agent, NOW + PERIODS_AHEAD_MAX + 1, SITE_KW)
+
+
+@pytest.mark.usefixtures("stopwatch")
+async def test_a_sale_outlasts_any_number_of_misdated_ones(sites: Sites) -> None:
+    assert await sells(await opened(sites[0], now=NOW), NOW, 600)
+    for wrong in range(NOW + 9, NOW + 99, 9):
+        assert await sells(await opened(sites[0], now=wrong), wrong, 1)
+    assert not await sells(await opened(sites[0], now=0), 0, 1)
+    await assert_room(await opened(sites[1], now=NOW), NOW, 400)
+
+
+async def test_a_thiefs_shelf_stops_a_site_for_three_periods_only(
+    sites: Sites, stopwatch: SimpleNamespace
+) -> None:
+    shelved = tuple(Claim(10**9 * step, 1) for step in range(SHELVED_MAX))
+    left = Report(0, 0, shelved=shelved, overflow=Span(10**15, 1, first=0))
+    await sites[0].update(msgspec.json.encode(left))
+    agent = await opened(sites[0])
+    agent.clock = lambda: PERIOD + stopwatch.seconds
+    for passed in range(3 * SHELVED_MAX):
+        assert await sells(agent, PERIOD + passed, SITE_KW) == (passed > PERIODS_AHEAD_MAX)
+        stopwatch.seconds += 1.001
+
+
+async def test_a_bid_that_a_falling_clock_withdrew_is_no_sale(sites: Sites) -> None:
+    seller = await opened(sites[0], now=NOW)
+    assert await sells(seller, NOW, 100)
+
+    async def after_a_fall(request: Request) -> Any:
+        seller.clock = lambda: 0
+        await seller.scan()
+        await seller.publish()
+        assert await sells(await opened(sites[1], now=NOW), NOW, SITE_KW)
+        return await request()
+
+    intercept(sites[0], "status", after_a_fall)
+    assert not await seller.reserve(NOW, 500)
 
 
 @pytest.mark.parametrize("sold_first", [False, True])
