@@ -65,6 +65,14 @@ async fn scans_are_timed_on_threads_that_stand_ahead_of_the_rest() {
         let name = format!("stillframe_scan_{stage}_seconds_count");
         until(&name, async || cluster.metric(0, &name).await >= 1.0).await;
     }
+    for stage in ["sign", "seal", "certificate", "view"] {
+        let name = format!("stillframe_round_{stage}_seconds_count");
+        let is_timed = async || {
+            cluster.update(0, "timed").await;
+            cluster.metric(0, &name).await >= 1.0
+        };
+        until(&name, is_timed).await;
+    }
 
     let threads = fs::read_dir(format!("/proc/{}/task", cluster.process(0).child.id())).unwrap();
     let stats =

@@ -32,6 +32,9 @@ pub(crate) struct Timings {
     pub errors: Vec<(Node, String)>,
     /// For each machine, the cores that the load itself used.
     pub generator_cores: Vec<f64>,
+    /// A file has any number of these, one after another, behind the rest.
+    #[serde(skip)]
+    pub stages: Vec<StageReading>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,9 +73,32 @@ pub(crate) struct Reading {
     pub disk_bytes_used: f64,
 }
 
+/// What one node had counted by one time of the stages of its rounds and scans.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StageReading {
+    pub node: Node,
+    pub due: Time,
+    pub histograms: Vec<Histogram>,
+    pub entries_due: u64,
+    pub entries_left_out: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Histogram {
+    pub name: String,
+    /// The sum of all that it has counted.
+    pub seconds: f64,
+    /// Rising bounds in seconds, each with how many took no longer.
+    pub buckets: Vec<(f64, u64)>,
+}
+
 impl Recording {
     pub fn write(&self, out: impl Write) -> Result<()> {
-        let timings = zstd::encode_all(&postcard::to_stdvec(&self.timings)?[..], 0)?;
+        let mut timings = postcard::to_stdvec(&self.timings)?;
+        for reading in &self.timings.stages {
+            timings = postcard::to_extend(reading, timings)?;
+        }
+        let timings = zstd::encode_all(&timings[..], 0)?;
         let mut out = BufWriter::new(out);
         out.write_all(HEADER)?;
         postcard::to_io(&timings[..], &mut out)?;
@@ -87,7 +113,13 @@ impl Recording {
         let damaged = "it is cut short or damaged";
         let (timings, history): (&[u8], _) = postcard::take_from_bytes(bytes).context(damaged)?;
         let timings = zstd::decode_all(timings).context(damaged)?;
-        let timings = postcard::from_bytes(&timings).context(damaged)?;
+        let (mut timings, mut rest): (Timings, _) =
+            postcard::take_from_bytes(&timings).context(damaged)?;
+        while !rest.is_empty() {
+            let (reading, after) = postcard::take_from_bytes(rest).context(damaged)?;
+            timings.stages.push(reading);
+            rest = after;
+        }
         Ok(Self { timings, history: History::read(history)? })
     }
 
@@ -100,6 +132,7 @@ impl Recording {
         ours.nodes.extend(theirs.nodes);
         ours.samples.extend(theirs.samples);
         ours.readings.extend(theirs.readings);
+        ours.stages.extend(theirs.stages);
         ours.errors.extend(theirs.errors);
         ours.generator_cores.extend(theirs.generator_cores);
         Ok(())

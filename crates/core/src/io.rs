@@ -9,6 +9,7 @@ pub use stillframe_kernel::{Halt, RequestId, Standing, Write};
 use crate::handover::Tidings;
 use crate::lattice::{Equivocation, Round, Seq};
 use crate::members::Members;
+use crate::stages::RoundStages;
 use crate::{Message, NodeId, Roster, Salvage, Snapshot};
 
 /// Time since any fixed moment, on a clock that never steps. No answer depends on it.
@@ -81,6 +82,8 @@ pub enum Output {
         /// may see it. If that comes to hold only later, the view is given again.
         has_caught_up: bool,
     },
+    /// A round has ended, and this is where its time went.
+    Timed(RoundStages),
     /// R11 has ended. The node holds a view of this round, which is above all that it showed before it started.
     Rejoined(Round),
     /// The outputs that follow belong to this roster. If it does not list the node's key, the node

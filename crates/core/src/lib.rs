@@ -35,6 +35,7 @@ mod read;
 mod restart;
 mod samples;
 mod spread;
+pub mod stages;
 pub mod window;
 
 pub use base::Order;

@@ -214,6 +214,7 @@ impl<P: Machine> Driver<P> {
                 Output::Scanned { request, snapshot, stages } => {
                     self.requests.scanned(now, request, snapshot, stages)
                 }
+                Output::Timed(stages) => self.requests.note_round(&stages),
                 Output::Wake => self.to_reads.wake(),
                 Output::Advanced { snapshot, has_caught_up: true } => {
                     self.requests.inbox.advanced(snapshot)

@@ -11,6 +11,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use rustix::time::{ClockId, clock_gettime};
 use stillframe_core::message::WIRE_VERSION;
+use stillframe_core::stages::Stage;
 use stillframe_core::{Roster, Status};
 
 fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
@@ -112,6 +113,9 @@ pub struct RequestMetrics {
     pub poll_seconds: Histogram,
     pub view_seconds: Histogram,
     pub hand_over_seconds: Histogram,
+    pub round_seconds: [Histogram; Stage::ALL.len()],
+    pub entries_due: Counter,
+    pub entries_left_out: Counter,
     pub abandoned: Counter,
 }
 
@@ -122,16 +126,21 @@ impl RequestMetrics {
         let mut stage = |name: &str, help: &str| {
             // From a quarter of a millisecond to a second, in half steps.
             let histogram = Histogram::new(exponential_buckets(0.00025, SQRT_2, 25));
-            r.register(format!("scan_{name}_seconds"), help, histogram.clone());
+            r.register(format!("{name}_seconds"), help, histogram.clone());
             histogram
         };
         Self {
             update_seconds,
             scan_seconds,
-            queued_seconds: stage("queued", "A scan's wait until its poll is sent"),
-            poll_seconds: stage("poll", "A scan's wait for a quorum's answers"),
-            view_seconds: stage("view", "A scan's wait for a view as high as the answers"),
-            hand_over_seconds: stage("hand_over", "A scan's wait for the clients' thread"),
+            queued_seconds: stage("scan_queued", "A scan's wait until its poll is sent"),
+            poll_seconds: stage("scan_poll", "A scan's wait for a quorum's answers"),
+            view_seconds: stage("scan_view", "A scan's wait for a view as high as the answers"),
+            hand_over_seconds: stage("scan_hand_over", "A scan's wait for the clients' thread"),
+            round_seconds: Stage::ALL.map(|(_, name, end)| {
+                stage(&format!("round_{name}"), &format!("The stage of a round until {end}"))
+            }),
+            entries_due: add(r, "entries_due", "Rounds for which the node had an update"),
+            entries_left_out: add(r, "entries_left_out", "Those that ended without it"),
             abandoned: add(r, "requests_abandoned", "Updates and scans given up by their client"),
         }
     }

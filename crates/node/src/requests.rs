@@ -7,6 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use stillframe_api::{Command, Inbox};
 use stillframe_core::io::ScanStages;
+use stillframe_core::stages::RoundStages;
 use stillframe_core::{RequestId, Snapshot, Time};
 
 use crate::metrics::RequestMetrics;
@@ -55,6 +56,14 @@ impl Requests {
         if let Some(seconds) = self.seconds(now, request) {
             self.metrics.update_seconds.observe(seconds);
         }
+    }
+
+    pub fn note_round(&self, stages: &RoundStages) {
+        for (stage, took) in &stages.took {
+            self.metrics.round_seconds[*stage as usize].observe(took.as_secs_f64());
+        }
+        self.metrics.entries_due.inc_by(stages.made_it.is_some().into());
+        self.metrics.entries_left_out.inc_by((stages.made_it == Some(false)).into());
     }
 
     pub fn scanned(

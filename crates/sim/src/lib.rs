@@ -9,6 +9,7 @@ pub mod chaos;
 pub mod clients;
 mod clock;
 pub mod disk;
+mod effort;
 mod faults;
 mod host;
 pub mod load;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stillframe_core::crypto::Digest;
+use stillframe_core::io::ScanStages;
 use stillframe_core::members::Members;
+use stillframe_core::stages::RoundStages;
 use stillframe_core::{NodeId, RequestId, Snapshot, Time};
 
 use crate::clients::Operation;
@@ -29,6 +31,9 @@ pub(crate) struct Meter {
     pub live: Members,
     /// For each scan, how long ago the oldest value that it shows was handed in.
     pub ages: Vec<Duration>,
+    /// The stages of each round and scan at those slots' members.
+    pub rounds: Vec<RoundStages>,
+    pub scans: Vec<ScanStages>,
     /// The request that wrote that value, by view and by the number of live slots.
     oldest: BTreeMap<(Digest, usize), Option<RequestId>>,
 }
@@ -41,6 +46,8 @@ impl Meter {
             disks,
             live: Members::default(),
             ages: Vec::new(),
+            rounds: Vec::new(),
+            scans: Vec::new(),
             oldest: BTreeMap::new(),
         }
     }

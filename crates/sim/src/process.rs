@@ -12,6 +12,7 @@ use stillframe_core::{Machine, Message, NodeId, Output, Reader, RequestId, Roste
 
 use crate::clock::Clock;
 use crate::disk::Disk;
+use crate::effort::Effort;
 use crate::network::Pipe;
 use crate::wire;
 
@@ -84,6 +85,8 @@ pub struct Process {
     pub(crate) wake_at: Option<Time>,
     /// Turns in a row with no input and a deadline that had passed already.
     pub(crate) spins: u32,
+    /// The processor time of its turns, while that is measured.
+    pub(crate) effort: Option<Effort>,
 }
 
 impl Process {
@@ -113,6 +116,7 @@ impl Process {
             due: false,
             wake_at: None,
             spins: 0,
+            effort: None,
         }
     }
 
@@ -139,8 +143,13 @@ impl Process {
     /// Feeds the node its inbox and fills its outbox.
     pub(crate) fn turn(&mut self, now: Time) {
         let was_idle = self.inbox.is_empty();
-        self.handle_inbox(now);
-        self.advance(now);
+        if let Some(mut effort) = self.effort.take() {
+            self.take_timed_turn(now, &mut effort);
+            self.effort = Some(effort);
+        } else {
+            self.handle_inbox(now);
+            self.advance(now);
+        }
         let is_due = self.machine.as_ref().is_some_and(|it| it.deadline() <= self.clock.read(now));
         self.spins = if was_idle && is_due { self.spins + 1 } else { 0 };
     }

@@ -318,6 +318,7 @@ impl World {
         self.processes[pid].due = false;
         for output in std::mem::take(&mut self.processes[pid].outbox) {
             match &mut self.processes[pid].outputs_left {
+                _ if matches!(output, Output::Timed(_)) => {}
                 Some(0) => self.crash(pid),
                 Some(left) => *left -= 1,
                 None => {}
@@ -360,7 +361,13 @@ impl World {
             Output::Updated { request, seq, superseded, snapshot } => {
                 self.answer(pid, request, Some((seq, superseded)), &snapshot);
             }
-            Output::Scanned { request, snapshot, .. } => self.answer(pid, request, None, &snapshot),
+            Output::Scanned { request, snapshot, stages } => {
+                self.meter.scans.extend(self.meter.live.contains(id).then_some(stages));
+                self.answer(pid, request, None, &snapshot)
+            }
+            Output::Timed(stages) => {
+                self.meter.rounds.extend(self.meter.live.contains(id).then_some(stages))
+            }
             Output::Advanced { snapshot, has_caught_up } => {
                 let seqs = fmt::from_fn(|f| {
                     f.debug_list().entries(snapshot.view.0.iter().map(|slot| slot.seq)).finish()

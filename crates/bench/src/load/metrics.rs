@@ -5,7 +5,7 @@ use stillframe_client::Client;
 use stillframe_history::{Node, Time};
 
 use super::Run;
-use crate::recording::Reading;
+use crate::recording::{Histogram, Reading, StageReading};
 
 const GAP_MIN: Time = 5_000_000;
 const GAPS_MAX: Time = 120;
@@ -13,7 +13,10 @@ const GAPS_MAX: Time = 120;
 const SPREAD: Time = 500_000;
 
 /// Readings from the start of the measured time to its end.
-pub(super) async fn read_all(run: &Run, clients: &[(Node, Client)]) -> Vec<Reading> {
+pub(super) async fn read_all(
+    run: &Run,
+    clients: &[(Node, Client)],
+) -> Vec<(Reading, StageReading)> {
     let measured = run.workload.measured(run.start);
     let length = measured.end - measured.start;
     let gaps = (length / GAP_MIN).clamp(1, GAPS_MAX);
@@ -28,7 +31,8 @@ pub(super) async fn read_all(run: &Run, clients: &[(Node, Client)]) -> Vec<Readi
             if let Ok(text) = client.metrics().await {
                 let due = due.min(run.record(|recording| recording.timings.end) - 1).max(run.start);
                 let (due, at) = (due - run.start, run.clock.now().saturating_sub(run.start));
-                readings.push(Reading { node, due, at, ..parse(&text) });
+                let stages = StageReading { node, due, ..parse_stages(&text) };
+                readings.push((Reading { node, due, at, ..parse(&text) }, stages));
             }
             if stopped {
                 break;
@@ -66,6 +70,34 @@ fn parse(text: &str) -> Reading {
         };
         *field += number.parse().unwrap_or(0.0);
     }
+    reading
+}
+
+/// Takes every histogram that is named `stillframe_round_*_seconds` or `stillframe_scan_*_seconds`.
+fn parse_stages(text: &str) -> StageReading {
+    let mut reading = StageReading::default();
+    let mut take = |line: &str| {
+        let (series, number) = line.strip_prefix("stillframe_")?.rsplit_once(' ')?;
+        match series {
+            "entries_due_total" => reading.entries_due = number.parse().ok()?,
+            "entries_left_out_total" => reading.entries_left_out = number.parse().ok()?,
+            _ => {}
+        }
+        let (name, part) = (series.split_once("_seconds_"))
+            .filter(|(name, _)| name.starts_with("round_") || name.starts_with("scan_"))?;
+        if reading.histograms.last().is_none_or(|last| last.name != name) {
+            reading.histograms.push(Histogram { name: name.into(), ..Histogram::default() });
+        }
+        let histogram = reading.histograms.last_mut()?;
+        match part {
+            "sum" => histogram.seconds = number.parse().ok()?,
+            _ => histogram
+                .buckets
+                .push((part.split('"').nth(1)?.parse().ok()?, number.parse().ok()?)),
+        }
+        Some(())
+    };
+    text.lines().for_each(|line| _ = take(line));
     reading
 }
 

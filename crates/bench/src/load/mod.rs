@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use url::Url;
 
 use crate::args::{BenchArgs, Drive};
-use crate::recording::{Recording, Timings};
+use crate::recording::{Reading, Recording, StageReading, Timings};
 use crate::value::Namer;
 use crate::workload::{Workload, micros};
 use clock::Clock;
@@ -74,7 +74,7 @@ pub(crate) fn run(args: &BenchArgs) -> Result<Recording> {
 
     let run = Arc::into_inner(run).expect("the load threads have ended");
     let mut recording = run.recording.into_inner().expect("no thread panics while it records");
-    recording.timings.readings = readings;
+    (recording.timings.readings, recording.timings.stages) = readings.into_iter().unzip();
     recording.timings.generator_cores = vec![cores];
     Ok(recording)
 }
@@ -175,6 +175,7 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
         nodes,
         samples: Vec::new(),
         readings: Vec::new(),
+        stages: Vec::new(),
         errors: Vec::new(),
         generator_cores: Vec::new(),
     };
@@ -187,7 +188,7 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
 async fn watch(
     run: &Run,
     clients: &[(Node, Client)],
-) -> Result<(Vec<crate::recording::Reading>, f64)> {
+) -> Result<(Vec<(Reading, StageReading)>, f64)> {
     let mut terminate = signal(SignalKind::terminate())?;
     let interrupt = async {
         tokio::select! {

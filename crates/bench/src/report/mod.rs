@@ -1,6 +1,7 @@
 //! A run's figures and its verdict. The structures here are the JSON report.
 
 mod age;
+mod stages;
 mod text;
 mod timeline;
 mod usage;
@@ -17,6 +18,7 @@ pub(crate) use waits::Waits;
 use crate::args::ReportArgs;
 use crate::recording::{Operation, Recording, Sample, Timings};
 use crate::workload::Workload;
+use stages::Stages;
 use timeline::{Stall, Timeline};
 use usage::Usage;
 use waits::Pooled;
@@ -56,6 +58,7 @@ pub(crate) struct Figures {
     pub update_then_scan: Option<Pooled>,
     pub oldest_slot_age: Option<Pooled>,
     pub usage: Option<Usage>,
+    pub stages: Option<Stages>,
 }
 
 #[derive(Debug, Serialize)]
@@ -146,6 +149,8 @@ impl<'a> Measured<'a> {
         let succeeded = samples().filter(|sample| sample.wait.is_some()).count();
         let readings = (self.timings.readings.iter())
             .filter(|reading| nodes.contains(&reading.node) && self.window.contains(&reading.due));
+        let stages = (self.timings.stages.iter())
+            .filter(|reading| nodes.contains(&reading.node) && self.window.contains(&reading.due));
         Figures {
             sites: nodes.len(),
             scan: waits(Operation::Scan),
@@ -153,6 +158,7 @@ impl<'a> Measured<'a> {
             update_then_scan: waits(Operation::UpdateThenScan),
             oldest_slot_age: Pooled::of(self.ages.iter().copied().filter(|a| nodes.contains(&a.0))),
             usage: Usage::of(readings, succeeded as f64 / self.seconds() / nodes.len() as f64),
+            stages: Stages::of(stages),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
+use super::stages::{Stage, Stages};
 use super::usage::{Spread, Usage};
 use super::waits::{Pooled, Waits};
 use super::{Figures, Report};
@@ -41,6 +42,9 @@ impl Display for Report {
 
 impl Display for Figures {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        if let Some(stages) = &self.stages {
+            writeln!(f, "{stages}")?;
+        }
         if let Some(usage) = &self.usage {
             writeln!(f, "{usage}")?;
         }
@@ -61,6 +65,16 @@ impl Display for Figures {
             writeln!(f, "{:>8} (node {worst_node})", worst.p99_ms)?;
         }
         Ok(())
+    }
+}
+
+impl Display for Stages {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        writeln!(f, "stage in a node, ms    count    mean     p50     p99")?;
+        for Stage { name, count, mean_ms, p50_ms, p99_ms } in &self.times {
+            writeln!(f, "  {name:<17}{count:>9}{mean_ms:>8}{p50_ms:>8}{p99_ms:>8}")?;
+        }
+        writeln!(f, "entries that missed their round: {:.1}%", self.entries_left_out * 100.0)
     }
 }
 

@@ -21,6 +21,7 @@ use crate::lattice::{Cut, LIVE_ROUNDS, Places, Round};
 use crate::members::Members;
 use crate::message::Proposal;
 use crate::spread::Evidence;
+use crate::stages::Stage;
 use crate::{Message, NodeId, Time};
 
 /// The values of this many cuts are gathered at a time.
@@ -369,6 +370,7 @@ impl Cuts {
             if rank == 0 && self.first.is_none() {
                 self.timed = Some((offer.proposal.cut, offer.arrived_at));
             }
+            base.stopwatch.end(Stage::Cut, offer.arrived_at);
             stock.wave.note_cut(
                 offer.arrived_at,
                 Duration::from_micros(offer.proposal.wave_in_micros.into()),
@@ -405,6 +407,7 @@ impl Cuts {
             return;
         }
         self.first.iter_mut().for_each(|first| first.is_filled |= first.cut == cut);
+        (cut.round == self.round).then(|| base.stopwatch.end(Stage::Values, base.cx.now));
         let is_repeated = self.vouched.cuts().any(|vouched| *vouched == cut);
         // An advocate's one cut comes first, so liars cannot use up the room for it.
         let is_stocked = !is_first

@@ -20,6 +20,7 @@ use crate::NodeId;
 use crate::context::Context;
 use crate::lattice::Round;
 use crate::members::Members;
+use crate::stages::Stopwatch;
 
 /// What an entry takes on the wire besides its value.
 pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 86;
@@ -32,6 +33,7 @@ pub(crate) struct Base {
     pub kernel: Kernel,
     pub pace: Pace,
     pub peers: Peers,
+    pub stopwatch: Stopwatch,
     /// Those that can only dial out. Waves wait for them, but they carry nothing for others.
     hidden: Members,
     rations: Rations,
@@ -40,9 +42,9 @@ pub(crate) struct Base {
 
 impl Base {
     pub fn new(cx: Context, kernel: Kernel) -> Self {
-        let (pace, peers) = (Pace::new(&cx), Peers::new(&cx));
+        let (pace, peers, stopwatch) = (Pace::new(&cx), Peers::new(&cx), Stopwatch::new(cx.now));
         let (hidden, rations, orders) = Default::default();
-        Self { cx, kernel, pace, peers, hidden, rations, orders }
+        Self { cx, kernel, pace, peers, stopwatch, hidden, rations, orders }
     }
 
     pub fn round(&self) -> Round {

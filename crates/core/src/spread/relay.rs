@@ -13,6 +13,7 @@ use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::lattice::{Round, Seq, seq_of};
 use crate::members::Members;
 use crate::message::Pushed;
+use crate::stages::Stage;
 use crate::{Message, NodeId, Time};
 
 /// A subscription that is not the default, or the end of one that is, lasts this long.
@@ -80,6 +81,9 @@ impl Relay {
         let pushed =
             if again { whole(&held) } else { pool.packer.pack(&held, base.kernel.snapshot()) };
         base.cx.send_all(self.listeners(base), Message::Bundle(vec![pushed.clone()]));
+        if pushed.seq == seq_of(base.round()) {
+            base.stopwatch.end(Stage::Sign, base.cx.now);
+        }
         pool.insert(base, held.clone(), None);
         self.pending.insert(base.cx.me, (pushed, held));
     }
@@ -169,6 +173,9 @@ impl Relay {
         entries: Vec<(Pushed, Arc<Held>)>,
     ) {
         (self.pending_since, self.sent_at) = (None, base.cx.now);
+        if entries.iter().any(|(pushed, _)| pushed.seq == seq_of(base.round())) {
+            base.stopwatch.end(Stage::Relay, base.cx.now);
+        }
         Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng);
         let (to, round) = (self.subscribers(base), base.round());
         self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });

@@ -15,9 +15,10 @@ use stillframe_core::{NodeId, Time, Tuning};
 use stillframe_liars::{Kind, Liar, Plot};
 
 pub use self::options::Options;
-use self::report::{costs, latencies, longest_silence, processors};
+use self::report::{costs, efforts, latencies, longest_silence, processors, stages};
 use self::timeline::{Sample, timeline};
 use crate::clients::Operation;
+use crate::effort::{Effort, with_real_keys};
 use crate::host::Hardware;
 use crate::load::{Load, ValueKind};
 use crate::meter::Meter;
@@ -48,6 +49,7 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
 
     world.meter = Meter::new(options.n);
     world.meter.live = live.iter().map(|pid| world.processes[*pid].id).collect();
+    world.processes.iter_mut().for_each(|it| it.effort = options.real_work.then(Effort::new));
     let (first, span) = (world.clients.operations.len(), world.now()..world.now() + options.span);
     let mut samples = vec![Sample::take(&world, &live)];
     let mut killed = Vec::new();
@@ -59,6 +61,7 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     options.run_to(span.end, &mut world, &live, &mut samples)?;
     let (meter, last) = (world.meter.clone(), world.clients.operations.len());
     live.retain(|pid| !killed.contains(pid));
+    let spent = Vec::from_iter(live.iter().flat_map(|pid| world.processes[*pid].effort.take()));
     let is_live = |op: &&Operation| live.binary_search(&op.pid).is_ok();
     world.run_until(options.drain, |world| {
         let oldest = world.clients.pending().find(|(_, op)| is_live(op));
@@ -86,12 +89,16 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     let _ = write!(
         report,
         "{:.1} rounds a second, {:.1} messages an operation\n\
-         at most {no_scan} ms with no scan anywhere, and {no_update} with no update\n\n{}\n\n{}\n",
+         at most {no_scan} ms with no scan anywhere, and {no_update} with no update\n\n{}\n\n{}\n\n{}\n",
         end.round.saturating_sub(start.round) as f64 / seconds,
         messages as f64 / (last - first) as f64,
         latencies(&operations, &meter.ages, options.n),
+        stages(&meter),
         costs(&meter, &live, seconds),
     );
+    if options.real_work {
+        let _ = write!(report, "\n{}\n", efforts(&spent, end.round.saturating_sub(start.round)));
+    }
     if options.work > 0.0 {
         let usage = Vec::from_iter(live.iter().map(|pid| (start.usage[*pid], end.usage[*pid])));
         let _ = write!(report, "\n{}\n", processors(&usage, seconds));
@@ -120,6 +127,11 @@ impl Options {
             measuring: true,
             seed: self.seed,
         });
+        if self.real_work {
+            let (roster, keys) = with_real_keys(&world.roster);
+            (world.roster, world.keys) = (roster.with_commons().into(), keys);
+            world.processes.iter_mut().for_each(|process| process.listed = world.roster.clone());
+        }
         world.processes.iter_mut().for_each(|process| process.disk.forgetful = !self.blackout);
         world.network.noise.jitter = self.jitter;
         world.network.noise.packet_loss = self.loss / 100.0;
@@ -204,7 +216,7 @@ impl Options {
         groups: &mut Vec<Group>,
     ) -> Result<Cast, Violation> {
         world.run_for(self.settle)?;
-        world.clients.loads.fill(self.load(self.surge));
+        world.clients.loads = self.loads(self.surge);
         live.iter().for_each(|pid| world.begin_load(*pid));
         if self.slow_link_mbit.is_some() {
             self.set_link(world, 1, self.slow_link_mbit);
@@ -213,7 +225,7 @@ impl Options {
         let cast = self.corrupt(world, honest_for);
         live.retain(|pid| !world.watch.dishonest.contains(world.processes[*pid].id));
         world.run_for(self.warm_up)?;
-        world.clients.loads.fill(self.load(1.0));
+        world.clients.loads = self.loads(1.0);
         if self.blackout {
             live.iter().for_each(|pid| world.crash(*pid));
             world.reboot_hosts();
@@ -252,9 +264,11 @@ impl Options {
         (0..self.n).filter(move |pid| self.region_of(*pid) == region)
     }
 
-    fn load(&self, factor: f64) -> Load {
-        Load {
-            updates_per_second: self.updates * factor,
+    fn loads(&self, factor: f64) -> Vec<Load> {
+        let busy = self.busy.of(self.n);
+        let is_busy = |pid: usize| (pid + 1) * busy / self.n > pid * busy / self.n;
+        let load = |pid| Load {
+            updates_per_second: self.updates * factor / if is_busy(pid) { 1.0 } else { 20.0 },
             scans_per_second: self.scans * factor,
             values: if self.telemetry {
                 ValueKind::Telemetry
@@ -262,7 +276,8 @@ impl Options {
                 ValueKind::Random(self.value_bytes)
             },
             impatience: 0.0,
-        }
+        };
+        (0..self.n).map(load).collect()
     }
 
     fn corrupt(&self, world: &mut World, honest_for: Duration) -> Cast {

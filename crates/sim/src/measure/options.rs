@@ -125,6 +125,9 @@ pub struct Options {
     /// Charge for work. The middling machine takes this many times as long as an idle server
     #[arg(long, default_value_t = 0.0, value_name = "FACTOR")]
     pub(super) work: f64,
+    /// Use real signatures, and report the processor time that each node's core takes here for a round
+    #[arg(long, conflicts_with_all = ["work", "fleet", "mixed_fleet"])]
+    pub(super) real_work: bool,
     /// With --work: machines are this much faster until every member votes. The model charges each
     /// message of a start in full, where real ones go in batches
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
@@ -162,6 +165,10 @@ pub struct Options {
     /// The size of each random value
     #[arg(long, default_value_t = 2048)]
     pub(super) value_bytes: usize,
+    /// Members, evenly spaced, that get the full rate of updates: a number, or a share such as 10%.
+    /// The rest get a twentieth of it
+    #[arg(long, default_value = "100%")]
+    pub(super) busy: Portion,
     /// Write slowly changing JSON instead of random bytes
     #[arg(long)]
     pub(super) telemetry: bool,

@@ -1,11 +1,14 @@
 //! The tables that `measure` prints.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use comfy_table::{CellAlignment, Table, presets};
 use stillframe_core::Time;
+use stillframe_core::stages::Stage;
 
 use crate::clients::Operation;
+use crate::effort::Effort;
 use crate::host::{Role, Usage};
 use crate::meter::{Meter, Traffic};
 
@@ -59,6 +62,47 @@ pub(super) fn latencies(operations: &[&Operation], ages: &[Duration], members: u
         add(name, by_node);
     }
     add("oldest slot's age", vec![ages.iter().map(Duration::as_secs_f64).collect()]);
+    table
+}
+
+/// The stages that a node's metrics have, under the same names.
+pub(super) fn stages(Meter { rounds, scans, .. }: &Meter) -> String {
+    let mut table = table(&["stage in a node, ms", "count", "mean", "p50", "p99"]);
+    let mut add = |name: &str, times: &mut dyn Iterator<Item = Duration>| {
+        let mut all = Vec::from_iter(times.map(|time| time.as_secs_f64() * 1e3));
+        let mean = all.iter().sum::<f64>() / all.len() as f64;
+        let figures = [mean, quantile(&mut all, 0.5), quantile(&mut all, 0.99)];
+        let figures = figures.map(|figure| format!("{figure:.1}"));
+        if !all.is_empty() {
+            table.add_row([name.into(), all.len().to_string()].into_iter().chain(figures));
+        }
+    };
+    add("scan_queued", &mut scans.iter().map(|scan| scan.queued));
+    add("scan_poll", &mut scans.iter().map(|scan| scan.polling));
+    add("scan_view", &mut scans.iter().map(|scan| scan.awaiting_view));
+    for (stage, name, _) in Stage::ALL {
+        let all = rounds.iter().flat_map(|round| &round.took);
+        add(&format!("round_{name}"), &mut all.filter(|it| it.0 == stage).map(|it| it.1));
+    }
+    let due = rounds.iter().filter(|round| round.made_it.is_some()).count().max(1);
+    let left_out = rounds.iter().filter(|round| round.made_it == Some(false)).count();
+    let percent = left_out as f64 * 100.0 / due as f64;
+    format!("{table}\nentries that missed their round: {percent:.1}%")
+}
+
+pub(super) fn efforts(nodes: &[Effort], rounds: u64) -> Table {
+    let mut table = table(&["processor, ms a round, for", "mean node", "median", "busiest"]);
+    let mut add = |name: &str, time: &dyn Fn(&Effort) -> Duration| {
+        let each = nodes.iter().map(|node| time(node).as_secs_f64() * 1e3 / rounds as f64);
+        let mut each = Vec::from_iter(each);
+        let mean = each.iter().sum::<f64>() / each.len() as f64;
+        let figures = [mean, quantile(&mut each, 0.5), quantile(&mut each, 1.0)];
+        table.add_row([name.into()].into_iter().chain(figures.map(|it| format!("{it:.2}"))));
+    };
+    for cause in BTreeSet::from_iter(nodes.iter().flat_map(|node| node.keys())) {
+        add(cause, &|node| node.get(cause).copied().unwrap_or_default());
+    }
+    add("everything", &|node| node.values().sum());
     table
 }
 
