@@ -1,14 +1,15 @@
 //! Times a scan's way from the driver to a client that has every value, without the protocol.
 //!
-//! `cargo bench -p stillframe-api` prints a table. With `-- SLOTS PORT` it serves such scans
-//! instead, so that other clients can be timed.
+//! `cargo bench -p stillframe-api` prints a table. With `-- SLOTS PORT [BYTES]` it serves such scans
+//! instead, so that other clients can be timed. With `-- URL CALL BYTES COUNT` it prints how many
+//! seconds each of the Rust client's calls took there. `scripts/bench/interfaces` uses both.
 
 #[path = "../tests/api/snapshots.rs"]
 mod snapshots;
 
 use std::cell::RefCell;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -18,14 +19,17 @@ use snapshots::{after, random, refilled, roster};
 use stillframe_api::{Command, Settings, channel, serve};
 use stillframe_client::{Client, Format};
 use stillframe_core::Snapshot;
+use stillframe_core::lattice::Version;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SCANS: usize = 1000;
 const VALUE_BYTES: usize = 2048;
-/// Scans cycle through this many views, so that none is in the cache.
+/// Scans cycle through this many sets of values, so that none is in the cache.
 const VIEWS: usize = 48;
+/// Or through fewer, once they take this much memory.
+const VIEWS_BYTES_MAX: usize = 128 << 20;
 
 /// A scan is timed from the end of this wait, which stands for the protocol's.
 const QUORUM_WAIT: Duration = Duration::from_millis(2);
@@ -39,30 +43,46 @@ fn cpu() -> Duration {
 
 /// Serves views in which one slot in `one_in` changes from each scan to the next.
 #[tokio::main(flavor = "current_thread")]
-async fn node(listener: std::net::TcpListener, slots: usize, one_in: usize, quorum_wait: Duration) {
+async fn node(listener: TcpListener, slots: usize, bytes: usize, one_in: usize, wait: Duration) {
     let roster = roster(slots);
-    let mut views = vec![refilled(&Snapshot::genesis(&roster), VALUE_BYTES)];
-    for last in 0..VIEWS - 1 {
-        let writes = (0..slots).step_by(one_in).map(|slot| (slot, random(VALUE_BYTES)));
-        views.push(after(&views[last], writes));
-    }
-    let mut views = views.into_iter().cycle();
+    let genesis = Snapshot::genesis(&roster);
+    let count = VIEWS.min(VIEWS_BYTES_MAX.div_ceil(slots * bytes.max(1)));
+    let sets = Vec::from_iter((0..count).map(|_| refilled(&genesis, bytes)));
+    let mut sets = sets.iter().cycle();
+    // Rounds must rise, or clients refuse them. The values' digests are reused, since they are slow.
+    let mut following = |last: &Snapshot| {
+        let (mut next, set) = (last.clone(), sets.next().unwrap());
+        for slot in (0..slots).step_by(one_in) {
+            next.view.0[slot] = Version { seq: last.round() + 1, ..set.view.0[slot] };
+            next.values[slot] = set.values[slot].clone();
+        }
+        after(&next, [])
+    };
     let (handle, mut inbox) = channel(0, roster, String::new);
     listener.set_nonblocking(true).unwrap();
     tokio::spawn(serve(listener.try_into().unwrap(), handle, Settings::default()));
-    let mut view = views.next().unwrap();
+    let mut view = refilled(&genesis, bytes);
+    inbox.advanced(view.clone());
     while let Some(command) = inbox.recv().await {
         SERVER_CPU_NS.store(cpu().as_nanos() as u64, Ordering::Relaxed);
-        match (command, std::mem::replace(&mut view, views.next().unwrap())) {
-            (Command::Scan { request }, view) => {
-                tokio::time::sleep(quorum_wait).await;
+        match command {
+            Command::Scan { request } => {
+                view = following(&view);
+                inbox.advanced(view.clone());
+                // A sleep of no time lasts until the timer's next millisecond.
+                if !wait.is_zero() {
+                    tokio::time::sleep(wait).await;
+                }
                 *ANSWERED.lock().unwrap() = Some(Instant::now());
-                inbox.scanned(request, view);
+                inbox.scanned(request, view.clone());
             }
-            (Command::Update { request, .. }, view) => inbox.updated(request, 1, false, view),
+            Command::Update { request, .. } => {
+                view = following(&view);
+                inbox.updated(request, 1, false, view.clone());
+                inbox.advanced(view.clone());
+            }
             _ => {}
         }
-        inbox.advanced(view.clone());
     }
 }
 
@@ -100,10 +120,10 @@ fn scan_plainly(stream: &mut BufReader<TcpStream>, format: Format) -> Vec<u8> {
 async fn compare() {
     println!("{:<48}  median     p99  node CPU  client CPU", "microseconds a call");
     for (slots, one_in) in [(16, 1), (600, 1), (600, 10)] {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         let cbor = Client::new(&address.to_string()).unwrap();
-        std::thread::spawn(move || node(listener, slots, one_in, QUORUM_WAIT));
+        std::thread::spawn(move || node(listener, slots, VALUE_BYTES, one_in, QUORUM_WAIT));
         let (json, scanner) = (cbor.clone().with_format(Format::Json), cbor.scanner());
         let name = |call| format!("{slots} slots, 1 in {one_in} changed: {call}");
         if one_in == 1 {
@@ -123,15 +143,37 @@ async fn compare() {
     }
 }
 
+/// A watch is timed from the start of an update until its view has come.
+#[tokio::main(flavor = "current_thread")]
+async fn print_waits(url: &str, call: &str, bytes: usize, count: usize) {
+    let client = Client::new(url).unwrap();
+    let mut watch = None;
+    if call == "watch" {
+        watch.insert(client.watch(Duration::ZERO).await.unwrap()).next().await.unwrap();
+    }
+    for _ in 0..count {
+        let (value, start) = (random(bytes), Instant::now());
+        match (call, &mut watch) {
+            ("update", _) => drop(client.update(value).await.unwrap()),
+            ("scan", _) => drop(client.scan().await.unwrap()),
+            ("update-then-scan", _) => drop(client.update_then_scan(value).await.unwrap()),
+            (_, Some(views)) => drop(tokio::try_join!(client.update(""), views.next()).unwrap()),
+            _ => panic!("there is no call {call}"),
+        }
+        println!("{}", start.elapsed().as_secs_f64());
+    }
+}
+
 fn main() {
-    match std::env::args().filter_map(|word| word.parse().ok()).collect::<Vec<u16>>()[..] {
-        [slots, port] => {
-            node(
-                std::net::TcpListener::bind(("127.0.0.1", port)).unwrap(),
-                slots.into(),
-                1,
-                Duration::ZERO,
-            );
+    let words = Vec::from_iter(std::env::args().skip(1).filter(|word| !word.starts_with("--")));
+    let number = |word: &String| word.parse::<usize>().unwrap();
+    match &words[..] {
+        [url, call, bytes, count] => print_waits(url, call, number(bytes), number(count)),
+        [slots, port, bytes @ ..] => {
+            let listener = TcpListener::bind(format!("127.0.0.1:{port}")).unwrap();
+            println!("http://{}", listener.local_addr().unwrap());
+            let bytes = bytes.first().map_or(VALUE_BYTES, number);
+            node(listener, number(slots), bytes, 1, Duration::ZERO);
         }
         _ => compare(),
     }

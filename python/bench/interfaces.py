@@ -1,0 +1,233 @@
+"""Times each call through each interface. scripts/bench/interfaces builds and runs this.
+
+The server is the node's own, with no protocol behind it, so only the interface's share is left.
+Every slot has a new value in every view. The table has median milliseconds. `raw CBOR` is the least
+that a client can do: it takes no ticket, reads into a buffer that it keeps, and decodes nothing.
+curl and the commands write to a pipe, and the time that their processes take to start and end is
+subtracted. A watch is timed from the start of an empty update until its view has come.
+"""
+
+import argparse
+import asyncio
+import os
+import socket
+import statistics
+import subprocess
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from functools import partial
+from typing import IO
+
+import cbor2
+from yarl import URL
+
+import stillframe
+
+ROUTES = {
+    "update": ("PUT", "/v1/slot"),
+    "scan": ("GET", "/v1/scan"),
+    "update-then-scan": ("POST", "/v1/update-then-scan"),
+    "watch": ("GET", "/v1/watch"),
+}
+WARM_UP_CALLS = 3
+SLOT_HEAD_BYTES_MAX = 40
+SCRATCH = memoryview(bytearray(64 << 20))
+
+
+@dataclass
+class Case:
+    program: str
+    server: str
+    url: str
+    call: str
+    slots: int
+    value: bytes
+    count: int
+
+    def time(self, call: Callable[[], object]) -> float:
+        return median([seconds(call) for _ in range(self.count)])
+
+    def time_watch(self, take_view: Callable[[], object]) -> float:
+        def change_and_take() -> None:
+            writer.call("update")
+            take_view()
+
+        take_view()
+        with closing(Bare(self.url)) as writer:
+            return self.time(change_and_take)
+
+    def time_process(self, words: list[str], idle: list[str]) -> float:
+        """With the arguments `idle`, the program only starts and ends."""
+        if self.call == "watch":
+            with running(words) as output:
+                return self.time_watch(lambda: skip_line(output))
+        value = b"" if self.call == "scan" else self.value
+        call, start = partial(run, words, value), partial(run, [words[0], *idle], b"")
+        return median([seconds(call) - seconds(start) for _ in range(self.count)])
+
+
+class Bare:
+    """One HTTP/1.1 connection."""
+
+    def __init__(self, url: str) -> None:
+        with socket.create_connection((URL(url).host, URL(url).port or 80)) as connection:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            self._file = connection.makefile("rwb")
+
+    def close(self) -> None:
+        self._file.close()
+
+    def call(self, call: str, value: bytes = b"") -> None:
+        head = "{} {} HTTP/1.1\r\nAccept: application/cbor\r\nContent-Length: {}\r\n\r\n"
+        self._file.write(head.format(*ROUTES[call], len(value)).encode() + value)
+        self._file.flush()
+        if b" 200 " not in (status := self._file.readline()):
+            raise RuntimeError(f"{call} got {status!r}")
+        for line in list(iter(self._file.readline, b"\r\n")):
+            if line.startswith(b"content-length:"):
+                self._file.readinto(SCRATCH[: int(line.split()[1])])
+
+    def skip_view(self, slots: int, value_bytes: int) -> None:
+        """Reads a watch up to the chunk that ends with the last slot. No chunk splits a slot."""
+        last, read = cbor2.dumps("slot") + cbor2.dumps(slots - 1) + cbor2.dumps("seq"), 0
+        while True:
+            length = int(self._file.readline(), 16)
+            read += self._file.readinto(SCRATCH[read : read + length])
+            self._file.readline()
+            if last in bytes(SCRATCH[: read - value_bytes][-SLOT_HEAD_BYTES_MAX:]):
+                return
+
+
+def seconds(call: Callable[[], object]) -> float:
+    start = time.perf_counter()
+    call()
+    return time.perf_counter() - start
+
+
+def median(waits: list[float]) -> float:
+    return statistics.median(waits[WARM_UP_CALLS:])
+
+
+@contextmanager
+def running(words: list[str]) -> Iterator[IO[bytes]]:
+    """The output of a process that does not end by itself."""
+    with subprocess.Popen(words, bufsize=0, stdout=subprocess.PIPE) as process:
+        assert process.stdout
+        try:
+            yield process.stdout
+        finally:
+            process.kill()
+
+
+def run(words: list[str], value: bytes) -> None:
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdin
+        assert process.stdout
+        with process.stdin:
+            process.stdin.write(value)
+        while os.readv(process.stdout.fileno(), [SCRATCH]):
+            pass
+    if process.returncode:
+        raise subprocess.CalledProcessError(process.returncode, words)
+
+
+def skip_line(output: IO[bytes]) -> None:
+    while length := os.readv(output.fileno(), [SCRATCH]):
+        if SCRATCH[length - 1] == ord("\n"):
+            return
+    raise EOFError("a command printed no answer")
+
+
+def raw_cbor(case: Case) -> float:
+    with closing(Bare(case.url)) as node:
+        if case.call == "watch":
+            node.call("watch")
+            return case.time_watch(lambda: node.skip_view(case.slots, len(case.value)))
+        return case.time(lambda: node.call(case.call, b"" if case.call == "scan" else case.value))
+
+
+def curl(case: Case) -> float:
+    method, path = ROUTES[case.call]
+    more = {"scan": [], "watch": ["--no-buffer"]}.get(case.call, ["--data-binary", "@-"])
+    words = ["curl", "-sSf", "--noproxy", "*", "-X", method, *more, case.url + path]
+    return case.time_process(words, idle=["-s", "file:///dev/null"])
+
+
+def commands(case: Case) -> float:
+    words = ["update", "--scan"] if case.call == "update-then-scan" else [case.call]
+    return case.time_process(
+        [case.program, *words, "--json", "--node", case.url], idle=["--version"]
+    )
+
+
+def rust(case: Case) -> float:
+    words = [case.server, case.url, case.call, str(len(case.value)), str(case.count)]
+    return median([float(line) for line in subprocess.check_output(words).split()])
+
+
+def python(case: Case) -> float:
+    with stillframe.Client(case.url) as node:
+        if case.call == "watch":
+            return case.time_watch(node.watch().__next__)
+        update = node.update if case.call == "update" else node.update_then_scan
+        return case.time(node.scan if case.call == "scan" else partial(update, case.value))
+
+
+async def python_asyncio(case: Case) -> float:
+    async with stillframe.AsyncClient(case.url) as node:
+        views, writer, waits = node.watch(), Bare(case.url), []
+
+        async def watch() -> None:
+            writer.call("update")
+            await anext(views)
+
+        calls: dict[str, Callable[[], Awaitable[object]]] = {
+            "update": lambda: node.update(case.value),
+            "scan": node.scan,
+            "update-then-scan": lambda: node.update_then_scan(case.value),
+            "watch": watch,
+        }
+        with closing(writer):
+            for _ in range(case.count):
+                start = time.perf_counter()
+                await calls[case.call]()
+                waits.append(time.perf_counter() - start)
+        return median(waits)
+
+
+INTERFACES: dict[str, Callable[[Case], float]] = {
+    "raw CBOR": raw_cbor,
+    "curl": curl,
+    "commands": commands,
+    "Rust": rust,
+    "Python": python,
+    "asyncio": lambda case: asyncio.run(python_asyncio(case)),
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", help="the stillframe program")
+    parser.add_argument("server", help="the program of crates/api/benches/clients.rs")
+    parser.add_argument("--slots", type=int, nargs="+", default=[4, 100, 600])
+    parser.add_argument("--bytes", type=int, nargs="+", default=[100, 2048, 65536])
+    parser.add_argument("--calls", choices=ROUTES, nargs="+", default=list(ROUTES))
+    parser.add_argument("--count", type=int, default=25, help="calls for each figure")
+    flags = parser.parse_args()
+    print(f"{'':16} slots  bytes", *(f"{name:>8}" for name in INTERFACES))
+    for slots in flags.slots:
+        for size in flags.bytes:
+            with running([flags.server, str(slots), "0", str(size)]) as output:
+                url, count = output.readline().decode().strip(), flags.count + WARM_UP_CALLS
+                for call in flags.calls:
+                    case = Case(
+                        flags.program, flags.server, url, call, slots, os.urandom(size), count
+                    )
+                    waits = [f"{1e3 * measure(case):8.2f}" for measure in INTERFACES.values()]
+                    print(f"{call:16} {slots:5} {size:6}", *waits, flush=True)
+
+
+if __name__ == "__main__":
+    main()
