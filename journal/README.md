@@ -188,6 +188,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [rivals-leapfrog](bug-rivals-leapfrog.md) | A liar that held two signed rivals put the choice off for ever |
 | [root-locks-the-node-out](bug-root-locks-the-node-out.md) | A command run as root locked the node out of its log |
 | [sale-falls-off-the-shelf](bug-sale-falls-off-the-shelf.md) | Other sites' clocks pushed a sale out of a report |
+| [salvage-drops-certified-values](bug-salvage-drops-certified-values.md) | A restart dropped values that surviving disks held |
 | [salvage-empty-after-change](bug-salvage-empty-after-change.md) | After a change of roster, survivors had nothing to salvage |
 | [salvage-ignores-unknown-keys](bug-salvage-ignores-unknown-keys.md) | The salvage route ignored unknown query keys |
 | [salvage-omits-vouched-shard](bug-salvage-omits-vouched-shard.md) | A salvage left out a shard that its node had vouched with |

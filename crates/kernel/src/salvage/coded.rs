@@ -1,6 +1,6 @@
 //! The part of a salvage that rests on shards, which several members' salvages may decode together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -69,17 +69,21 @@ impl Salvage {
                 .inspect(|root| _ = shards.entry(*root).or_default().insert(shard.index, shard));
         }
         let (mut view, mut rosters) = (all.contents(roster).view().clone(), BTreeMap::new());
+        let mut joined = BTreeSet::new();
         for stored in &coded.seals {
             let Some(Coding { round, root }) = stored.seal.warrant.coding() else { continue };
             let places = stored.places.list(roster.slots()).unwrap_or_default();
-            let is_newer = places.iter().any(|(slot, seq)| *seq > view.seq(*slot));
-            let Some(shards) = shards.get(&root).filter(|_| is_newer) else { continue };
+            // At an equal seq, another batch may have a rival value (R5).
+            let may_raise = !joined.contains(&stored.seal.warrant.batch())
+                && places.iter().any(|(slot, seq)| *seq >= view.seq(*slot));
+            let Some(shards) = shards.get(&root).filter(|_| may_raise) else { continue };
             let number = number_at(round);
             let Some(its) = rosters.entry(number).or_insert_with(|| roster.earlier(number)) else {
                 continue;
             };
             if let Some(sealed) = decode(its, stored, shards) {
                 sealed.filled().items().iter().for_each(|held| _ = view.join(held.entry()));
+                joined.insert(sealed.warrant().batch());
                 all.add_seal(its, sealed);
             }
         }

@@ -49,13 +49,9 @@ fn is_certified(snapshot: &Snapshot) -> bool {
     !snapshot.certificate.votes.signers.is_empty()
 }
 
-fn is_hand_over(sealed: &Sealed) -> bool {
-    matches!(sealed.warrant(), Warrant::HandOver { .. })
-}
-
 /// Only with all its values does a hand-over stand in for the seals of the roster that made it.
 fn is_whole_hand_over(sealed: &Sealed) -> bool {
-    is_hand_over(sealed) && sealed.filled().is_whole()
+    matches!(sealed.warrant(), Warrant::HandOver { .. }) && sealed.filled().is_whole()
 }
 
 impl Salvage {
@@ -89,7 +85,7 @@ impl Salvage {
         handed_over.chain(self.certified().map(|it| number_at(it.round()))).max().unwrap_or(0)
     }
 
-    /// Only the highest certified view, and what may add an acknowledged update to it.
+    /// Only the highest certified view, and what may add to it a value that a client has seen.
     pub fn needed(&self) -> Self {
         let (certified, in_force) = (self.certified(), self.in_force());
         let round = certified.map_or(0, |it| it.round());
@@ -101,20 +97,20 @@ impl Salvage {
         views.dedup();
         views.extend(certified.cloned());
 
-        let is_current = |(number, sealed): &&(u32, Sealed)| match is_hand_over(sealed) {
-            true => *number >= in_force && *number > number_at(round),
-            false => *number >= in_force && !sealed.warrant().is_dead_in(round + 1),
+        // A hand-over is never dead, since its roster may join a second one at any time (H3).
+        let is_current = |(number, sealed): &&(u32, Sealed)| {
+            *number >= in_force && !sealed.warrant().is_dead_in(round + 1)
         };
         let mut seals = Vec::from_iter(self.seals.iter().filter(is_current).cloned());
         seals.sort_by_key(|(number, it)| Reverse((*number, it.warrant().cut().copied())));
         let mut joined = View::empty(self.slots());
         views.iter().flat_map(|it| it.view.entries()).for_each(|entry| _ = joined.join(&entry));
-        // One hand-over stays even if it adds nothing, for it shows that its roster has ended.
-        let mut has_hand_over = false;
+        // One hand-over stays even if it adds nothing, unless a view shows that its roster has ended.
+        let mut is_end_shown = number_at(round) == in_force;
         seals.retain(|(_, sealed)| {
             let raised = sealed.filled().items().iter().filter(|it| joined.join(it.entry()));
             let is_first =
-                is_whole_hand_over(sealed) && !std::mem::replace(&mut has_hand_over, true);
+                is_whole_hand_over(sealed) && !std::mem::replace(&mut is_end_shown, true);
             raised.count() > 0 || is_first
         });
         let coded = Coded::after(self.coded.iter().map(Arc::as_ref), round, in_force);

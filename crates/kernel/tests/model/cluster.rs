@@ -70,6 +70,8 @@ pub struct Bounds {
     pub settles: bool,
     /// The same after a blackout.
     pub settles_after_blackout: bool,
+    /// In every state, a restart from the members' salvages must keep all that is certified (R16).
+    pub salvages: bool,
 }
 
 impl Budget {
@@ -116,10 +118,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(bounds: Bounds) -> Result<(Self, State), Violation> {
-        let mut table = Table::new(
-            bounds.budget.has_restarts() || bounds.settles_after_blackout,
-            bounds.chooses,
-        );
+        let mut table = Table::new(&bounds);
         let quorum = world::roster(0).quorum() as u32 - 1;
         let genesis = [0, 1].map(|number| {
             let Snapshot { certificate, view, .. } = Snapshot::genesis(world::roster(number));

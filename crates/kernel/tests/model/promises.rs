@@ -1,5 +1,6 @@
 //! What must hold in every state.
 
+use stillframe_kernel::Salvage;
 use stillframe_kernel::lattice::{Round, View};
 
 use crate::cluster::{Cluster, State};
@@ -19,6 +20,9 @@ impl Cluster {
         ensure((0..state.members.len()).all(is_sound), "P1: a good disk was taken for damaged")?;
         // A member with a lost disk is the one fault, so the liar may not fall silent then.
         let top = *certificates.last().unwrap();
+        if self.bounds.salvages && state.lost.is_none() {
+            self.check_salvages(state, self.view(top))?;
+        }
         if self.bounds.settles && state.lost.is_none() {
             self.check_progress(state.clone(), top)?;
         }
@@ -84,6 +88,20 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// R16: each correct voter of a certificate can give all its values, running or from its disk.
+    /// Values that rest on shards take the disks together.
+    fn check_salvages(&self, state: &State, top: &View) -> Result<(), Violation> {
+        let salvages = (0..state.members.len()).flat_map(|who| &self.known(state, who).salvages);
+        if self.bounds.is_coded {
+            let (mut all, roster) = (Salvage::default(), world::roster(1));
+            salvages.for_each(|[_, from_disk]| all.extend(&from_disk.all));
+            let is_whole = covers(all.decoded(roster).contents(roster).view(), top);
+            return ensure(is_whole, "R16: a restart from all disks loses a certified value");
+        }
+        let whole = salvages.filter(|both| both.iter().all(|it| covers(&it.view, top)));
+        ensure(whole.count() >= 2, "R16: a restart from one of its voters loses a certified value")
     }
 
     fn check_progress(&mut self, mut state: State, top: BallotId) -> Result<(), Violation> {

@@ -34,7 +34,7 @@ impl Member {
     }
 
     /// As the operator reads it from a file.
-    fn saved(&self) -> Salvage {
+    pub fn saved(&self) -> Salvage {
         let held = self.kernel.salvage().needed();
         let snapshot = held.newest().unwrap_or(self.kernel.snapshot());
         let beyond = held.encode_beyond(snapshot);
@@ -118,6 +118,19 @@ fn shards_outlast_their_roster_and_are_decoded_from_several_salvages() {
 }
 
 #[test]
+fn two_values_for_one_seq_are_both_decoded() {
+    let rivals = [entry(LIAR, 14, 1), entry(LIAR, 14, 2)];
+    let mut all = Salvage::default();
+    for slot in [OWNER, 1] {
+        let mut member = Member::voting(slot, 4);
+        member.certify(rivals[0], true);
+        member.vote_for(rivals[1], true);
+        all.extend(&member.restarted().saved());
+    }
+    assert_gives(&all.decoded(world::roster(1)), 4, &rivals);
+}
+
+#[test]
 fn a_voucher_that_never_voted_gives_its_shard() {
     let written = entry(LIAR, 14, 1);
     let [mut voter, mut voucher] = [1, 2].map(|slot| Member::voting(slot, 4));
@@ -146,6 +159,25 @@ fn a_hand_over_is_salvaged_with_the_last_certified_view() {
         assert_gives(&saved, 5, &entries);
         assert_eq!(saved.in_force(), 1);
     }
+}
+
+#[test]
+fn a_second_hand_over_is_salvaged_until_a_view_covers_it() {
+    let (roster, entries) = (world::roster(1), [entry(OWNER, 14, 1), entry(LIAR, 14, 2)]);
+    let (first, second, round) = (view_of(&entries[..1]), view_of(&entries), roster.first_round());
+    let ending = |view| ballot_for(5, view, Some(roster.digest()));
+    let mut member = Member::voting(1, 4);
+    member.enter(&Entrance::HandOver(world::hand_over(ending(&first), &first).unwrap()));
+    member.adopt(ballot_for(round + 1, &first, None).under(roster), &first);
+    assert!(member.kernel.join(world::sealed_hand_over(ending(&second), &second).unwrap()));
+    let ballot = member.kernel.vote().unwrap();
+    for saved in [member.saved(), member.restarted().saved()] {
+        assert_gives(&saved, round + 1, &entries);
+    }
+
+    let saved = member.saved();
+    member.adopt(ballot, &second);
+    assert!(saved.beyond(member.kernel.snapshot()).is_empty());
 }
 
 #[test]

@@ -219,6 +219,24 @@ fn a_roster_begins_with_a_new_site() {
 }
 
 #[test]
+fn salvages_keep_what_is_certified_across_a_change() {
+    let bounds = Bounds { salvages: true, ..plain(1, ONE_CUT) };
+    search(two_rosters(bounds, 2), &[TwoHandOvers, Inheritance]);
+}
+
+#[test]
+fn salvages_keep_what_is_certified_on_walks() {
+    for is_coded in [false, true] {
+        let bounds =
+            Bounds { batches: ANY_BATCH, is_coded, salvages: true, ..plain(3, EVERYTHING) };
+        let within = Bounds { rounds: [12, 0], cut_rounds: [10, 0], ..bounds };
+        walk(within, 0..100, &[OwnersEntry, Renewal, Rejoin]);
+        let across = two_rosters(Bounds { cut_rounds: [3, 4], ..bounds }, 5);
+        walk(across, 0..200, &[TwoHandOvers, Inheritance, Rejoin]);
+    }
+}
+
+#[test]
 fn a_roster_begins_during_a_slow_scan() {
     search(two_rosters(plain(1, Budget { slow_scans: 1, ..ONE_CUT }), 1), &[Inheritance]);
 }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use stillframe_kernel::crypto::{Digest, hash_of};
 use stillframe_kernel::lattice::{Ballot, Cut, Entry, Height, Round, View};
-use stillframe_kernel::{Entrance, Filled, Freshness, NodeId, Sealed, Subject};
+use stillframe_kernel::{Entrance, Filled, Freshness, NodeId, Salvage, Sealed, Subject};
 
+use crate::cluster::Bounds;
 use crate::member::{Disk, Member, Violation};
 use crate::world::{self, FORGED, LIAR, OWNER};
 
@@ -101,6 +102,21 @@ pub struct Known {
     pub last_vote: Option<BallotId>,
     pub joined: View,
     pub seals: Vec<SealId>,
+    /// What it gives for a restart while it runs, and after a crash, if the search checks that.
+    pub salvages: Option<[Salvaged; 2]>,
+}
+
+pub struct Salvaged {
+    pub all: Salvage,
+    /// What a restart from this salvage alone begins with.
+    pub view: View,
+}
+
+impl Salvaged {
+    fn from(member: &Member) -> Self {
+        let all = member.saved();
+        Self { view: all.contents(world::roster(1)).view().clone(), all }
+    }
 }
 
 /// Two correct members' answers to a poll.
@@ -109,6 +125,7 @@ pub type Answers = [(NodeId, Height); 2];
 pub struct Table {
     has_disks: bool,
     chooses: bool,
+    salvages: bool,
     pub members: Numbered<Known>,
     pub ballots: Numbered<(Ballot, View)>,
     pub cuts: Numbered<(Cut, Arc<Filled>)>,
@@ -121,10 +138,11 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn new(has_disks: bool, chooses: bool) -> Self {
+    pub fn new(bounds: &Bounds) -> Self {
         Self {
-            has_disks,
-            chooses,
+            has_disks: bounds.budget.has_restarts() || bounds.settles_after_blackout,
+            chooses: bounds.chooses,
+            salvages: bounds.salvages,
             members: Numbered::new(),
             ballots: Numbered::new(),
             cuts: Numbered::new(),
@@ -139,7 +157,10 @@ impl Table {
 
     pub fn member(&mut self, member: Member) -> MemberId {
         let (kernel, print) = (&member.kernel, member.fingerprint(self.has_disks));
-        let print = (print, self.chooses.then(|| kernel.ending_fingerprint()));
+        let salvage = || [&member, &member.restart_on(member.disk.clone())].map(Salvaged::from);
+        let salvages = self.salvages.then(salvage);
+        let salvaged = Vec::from_iter(salvages.iter().flatten().map(|it| it.view.hash()));
+        let print = (print, self.chooses.then(|| kernel.ending_fingerprint()), salvaged);
         let (key, likeness) = (hash_of("", &(member.slot, &print)), FxBuildHasher.hash_one(&print));
         let is_anonymous = kernel.inquiry().is_none() || !member.has_heard;
         let snapshot = self.ballot(kernel.snapshot().certificate.ballot, &kernel.snapshot().view);
@@ -159,6 +180,7 @@ impl Table {
             last_vote,
             joined,
             seals,
+            salvages,
         })
     }
 
