@@ -271,19 +271,25 @@ impl Roster {
         Members::from_iter(retired).iter().collect()
     }
 
-    /// The members whose keys came after the first roster, in place of others. Each has the first round
+    /// The members whose keys came in place of others. Each has the first round
     /// of the roster that brought its key, so any lower seq in its slot is an earlier key's.
     pub fn rekeyed(&self) -> Vec<(NodeId, Round)> {
-        let edits = self.changes().iter().flat_map(|it| &it.change.edits);
-        let replaced = Members::from_iter(edits.filter_map(|edit| match edit {
-            Edit::Replace(slot, _) => Some(*slot),
-            _ => None,
-        }));
-        let since = |slot| {
-            let number = self.arrival_of(self.keys(slot)?)?;
-            (number > self.first().number).then_some((slot, Round::from(number) << ROUND_BITS))
-        };
-        replaced.iter().filter_map(since).collect()
+        let mut keys = Vec::from_iter(self.first().members.iter().map(|member| &member.keys));
+        let mut since = BTreeMap::new();
+        for SignedChange { change, .. } in self.changes() {
+            for edit in &change.edits {
+                match edit {
+                    Edit::Add(member) => keys.push(&member.keys),
+                    // A move replaces a member too, and keeps its keys.
+                    Edit::Replace(slot, member) if *keys[usize::from(*slot)] != member.keys => {
+                        keys[usize::from(*slot)] = &member.keys;
+                        since.insert(*slot, Round::from(change.number) << ROUND_BITS);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        since.into_iter().filter(|(slot, _)| self.keys(*slot).is_some()).collect()
     }
 
     /// The number of the last roster up to `number` that a restart began (H8).

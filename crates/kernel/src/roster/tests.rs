@@ -62,3 +62,26 @@ fn a_restarts_view_is_valid_under_its_own_roster_only_and_puts_none_in_force() {
     certificate.ballot.weight += 1;
     assert!(!certificate.is_valid(&second));
 }
+
+#[test]
+fn only_a_slot_whose_key_was_replaced_is_rekeyed() {
+    let member = |id, generation, region: &str| Member {
+        keys: SecretKeys::stand_in(id, generation).public(),
+        address: format!("member-{id}:1"),
+        region: region.into(),
+    };
+    let mut roster = Roster::stand_in(5, 1).0;
+    let mut rekeyed_after = |edit| {
+        let change = roster.propose(vec![edit]).sign(&SecretKeys::from_seed(&[0; 32]));
+        roster = roster.follow(&[change]).unwrap();
+        Vec::from_iter(roster.rekeyed().into_iter().map(|(slot, since)| (slot, number_at(since))))
+    };
+    assert_eq!(rekeyed_after(Edit::Add(member(5, 1, "east"))), []);
+    assert_eq!(rekeyed_after(Edit::Replace(5, member(5, 1, "west"))), []);
+    assert_eq!(rekeyed_after(Edit::Replace(1, member(1, 0, "west"))), []);
+    assert_eq!(rekeyed_after(Edit::Replace(5, member(5, 4, "west"))), [(5, 4)]);
+    assert_eq!(rekeyed_after(Edit::Replace(5, member(5, 4, "east"))), [(5, 4)]);
+    assert_eq!(rekeyed_after(Edit::Replace(1, member(1, 6, "west"))), [(1, 6), (5, 4)]);
+    assert_eq!(rekeyed_after(Edit::Replace(1, member(1, 7, "west"))), [(1, 7), (5, 4)]);
+    assert_eq!(rekeyed_after(Edit::Retire(5)), [(1, 7)]);
+}
