@@ -213,6 +213,7 @@ class Changes(Faults):
             shutil.rmtree(self.fleet.site(node) / (part or "data"))
             if part:
                 shutil.copytree(copy / part, self.fleet.site(node) / part)
+                self.fleet.trust_copy(node)
         self.fleet.start(nodes)
         await self.unserved(nodes, 1.5)
         self.fleet.start(self.rng.sample(self.all, len(self.all)))

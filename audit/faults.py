@@ -138,6 +138,7 @@ class Faults:
             shutil.rmtree(data := self.fleet.site(node) / "data")
             if restore:
                 data.with_name("backup").rename(data)
+                self.fleet.trust_copy(node)
 
     async def halts(self, node: int, status: int, cause: str) -> None:
         """The process must end by itself, and say why."""

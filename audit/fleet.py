@@ -170,6 +170,10 @@ class Fleet:
     def run(self, *arguments: object) -> None:
         subprocess.run([self.program, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
 
+    def trust_copy(self, node: int) -> None:
+        """Lets a stopped node vote from restored data, as it would from an image of its disk."""
+        self.run("trust-copy", "--dir", self.site(node))
+
     def set_up_sites(self) -> None:
         """Follows "Set up a fleet" in docs/operations.md: only public keys travel."""
         keys, hosts = self.folder / "keys", self.folder / "hosts.csv"

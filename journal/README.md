@@ -80,7 +80,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [disaster-frees-sold-power](bug-disaster-frees-sold-power.md) | Agents sold a period's power again after a restart from a saved view |
 | [documents-disagree](bug-documents-disagree.md) | The documents contradicted each other in 24 places |
 | [dotted-placeholder](bug-dotted-placeholder.md) | `t.b.d.` and `0.0.0.0` in a host list became members in silence |
-| [earlier-roster-serves](bug-earlier-roster-serves.md) | A whole quorum of an earlier roster serves it, and no node can tell |
+| [earlier-roster-serves](bug-earlier-roster-serves.md) | Restored backups served an earlier roster, and images of disks still can |
 | [earlier-twin-stops](bug-earlier-twin-stops.md) | Of two processes with one key that started almost together, the earlier could stop |
 | [early-signal-kills-node](bug-early-signal-kills-node.md) | A reload just after the start killed the node |
 | [empty-file-is-staged](bug-empty-file-is-staged.md) | An empty file was staged as the next release |

@@ -58,5 +58,16 @@ Nothing removes that file, so the users need not be the same. `up` permits nothi
 
 **Not used.** Believing a log of 0.2.0 whose date is of this boot: 0.2.0 may have run on a copy since. Naming `/dev/shm` by its device: the numbers are used again.
 
-**What cannot be told.** A copy from after a first start, and a whole machine that is rolled back with its memory. The log that `roster begin` of 0.2.0 made, which is byte for byte what a node writes as its own checkpoint.
-Each is an old disk like any backup: up to f do no harm, and [more are beyond any node's knowledge](bug-earlier-roster-serves.md). `known_issue_a_restart_that_an_earlier_release_began_is_believed_twice` shows the last.
+**What cannot be told.** A whole machine that is rolled back with its memory. It is an old disk like any image: up to f do no harm, and [more are beyond any node's knowledge](bug-earlier-roster-serves.md).
+
+## The log that `roster begin` of 0.2.0 made
+
+**A wrong guess.** This entry said that no node can tell that log, since its one record is byte for byte a node's own checkpoint. The test agreed, but it had made the log with today's store.
+The real one has format 3 in its header, which no later release writes.
+
+**Fix.** A log of format 3 that begins a restart, and holds no vote or view above the restart's own, gets the record that today's `begin` writes, with no permit. So it counts as empty until `first-start`.
+The write that converts the log adds that record, or a second start would believe it.
+
+**Tests.** `a_restart_that_an_earlier_release_began_takes_the_operators_word` and `a_restart_in_which_an_earlier_release_has_voted_needs_no_word`, on logs that a build of d7c570a made.
+
+**Cost.** One command, only where over f sites were upgraded between `begin` and their first vote. A log that 0.3.0 has converted already can no longer be told.

@@ -15,7 +15,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use stillframe_cli::note;
 use stillframe_core::message::WIRE_VERSION;
 
-use crate::commands::{first_start, init, keygen, node, roster, up};
+use crate::commands::{first_start, init, keygen, node, roster, trust_copy, up};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -42,6 +42,13 @@ enum Command {
     Roster(Box<roster::Args>),
     /// Declare that a folder, made on another machine or before a reboot, has never been started
     FirstStart(first_start::Args),
+    /// Let a stopped node vote from data that was copied, moved or restored
+    ///
+    /// A node on a copy catches up by itself from a quorum of the others. Use this only if there can
+    /// be none, and only if no node has run with this key since the copy was made. An older copy counts
+    /// among the f faulty members, and more than f of those can lose acknowledged updates. Never put
+    /// this in a script that starts the node.
+    TrustCopy(trust_copy::Args),
     /// Run one node in the foreground
     Node(node::Args),
     #[command(flatten)]
@@ -61,6 +68,7 @@ fn main() -> ExitCode {
         Command::Keygen(args) => keygen::run(&args),
         Command::Roster(args) => block_on(roster::run(*args)),
         Command::FirstStart(args) => first_start::run(&args),
+        Command::TrustCopy(args) => trust_copy::run(&args),
         Command::Node(args) => return node::run(&args),
         Command::Client(command) => block_on(stillframe_cli::run(command)),
         Command::Bench(args) => stillframe_bench::bench(*args),

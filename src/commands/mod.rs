@@ -6,6 +6,7 @@ pub mod keygen;
 pub mod node;
 mod owner;
 pub mod roster;
+pub mod trust_copy;
 pub mod up;
 
 use std::collections::BTreeMap;

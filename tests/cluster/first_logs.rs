@@ -10,6 +10,7 @@ use stillframe_node::store::{Locked, Log};
 
 use crate::common::{Cluster, PROGRAM, Process, stillframe, succeed, until};
 use crate::disks::start_faulty;
+use crate::formats::restore;
 use crate::rosters::assert_says;
 
 impl Cluster {
@@ -106,7 +107,7 @@ async fn a_first_start_that_is_cut_short_can_be_repeated() {
 
 impl Cluster {
     /// Starts node 0 in namespaces of its own, after the shell commands `mounts`.
-    fn start_after(&mut self, mounts: &str) {
+    pub fn start_after(&mut self, mounts: &str) {
         self.run_after(mounts, "node --dir node-0");
     }
 
@@ -118,7 +119,7 @@ impl Cluster {
     }
 
     /// The commands that make it seem that the machine has booted again.
-    fn reboot(&self, boot: &str) -> String {
+    pub fn reboot(&self, boot: &str) -> String {
         fs::write(self.dir.path().join(boot), boot).unwrap();
         format!(
             "mount --bind {boot} /proc/sys/kernel/random/boot_id && mount -t tmpfs none /dev/shm"
@@ -136,7 +137,7 @@ impl Cluster {
         self.kill(0);
     }
 
-    async fn use_key_after(&mut self, mounts: &str) {
+    pub async fn use_key_after(&mut self, mounts: &str) {
         self.start_after(mounts);
         self.ready(0).await;
         self.update(0, "saved").await;
@@ -277,19 +278,49 @@ async fn first_start_ties_a_new_key_to_no_cluster() {
     cluster.start_all().await;
 }
 
-/// That log is what a node may write as its own checkpoint. See `journal/bug-first-log-believed-twice.md`.
 #[tokio::test]
-#[should_panic(expected = "an update is lost")]
-async fn known_issue_a_restart_that_an_earlier_release_began_is_believed_twice() {
-    let mut cluster = Cluster::init(1);
-    cluster.operate("roster restart --empty").unwrap();
-    cluster.copy("roster.toml", "node-0/roster.toml");
-    cluster.operate("roster begin --dir=node-0").unwrap();
-    let log = recover(&fs::read(cluster.log_file(0)).unwrap()).unwrap();
-    let data = Locked::take(&cluster.folder(0).join("data")).unwrap();
-    Log::create(data, log.header.identity, &[&log.records[0]]).unwrap();
+async fn a_copy_of_a_log_whose_node_waited_for_its_peers_counts_as_empty() {
+    let mut cluster = Cluster::init(2);
+    cluster.start(0);
+    cluster.ready_to_listen(0).await;
+    cluster.kill(0);
     cluster.copy_folder();
-    cluster.use_key_after(VOLUME).await;
-    cluster.start_all().await;
-    assert!(cluster.scan(0).await == ["saved"], "an update is lost");
+    cluster.start_after(VOLUME);
+    cluster.assert_it_counts_as_empty("by copying").await;
+}
+
+impl Cluster {
+    /// [`Cluster::reboot`], for a fixture whose signed roster cannot be given this test's ports.
+    fn reboot_on_own_port(&self, boot: &str) -> String {
+        let port = self.ports.peer(0);
+        format!("{} && export STILLFRAME_SET=peers.listen=127.0.0.1:{port}", self.reboot(boot))
+    }
+}
+
+/// Release 0.2.0 made the fixture: one site saved "salvaged", was restarted from its own salvage,
+/// and ran `roster begin`.
+#[tokio::test]
+async fn a_restart_that_an_earlier_release_began_takes_the_operators_word() {
+    let mut cluster = restore("disk-3-begun");
+    cluster.copy_folder();
+    let (boot, permit) = (cluster.reboot_on_own_port("first"), "\"$0\" first-start --dir node-0");
+    cluster.use_key_after(&format!("{boot} && {VOLUME} && {permit}")).await;
+
+    // The volume fails to mount. The first start converts the log, and the second must still know it.
+    for boot in ["second", "third"] {
+        cluster.start_after(&cluster.reboot_on_own_port(boot));
+        cluster.assert_it_counts_as_empty("by an earlier release").await;
+    }
+    cluster.start_after(&format!("{} && {permit}", cluster.reboot_on_own_port("fourth")));
+    cluster.ready(0).await;
+    assert_eq!(cluster.scan(0).await, ["salvaged"]);
+}
+
+/// The same site, once a node of release 0.2.0 had gone on to save "later".
+#[tokio::test]
+async fn a_restart_in_which_an_earlier_release_has_voted_needs_no_word() {
+    let mut cluster = restore("disk-3-restarted");
+    cluster.start_after(&cluster.reboot_on_own_port("first"));
+    cluster.ready(0).await;
+    assert_eq!(cluster.scan(0).await, ["later"]);
 }

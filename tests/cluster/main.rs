@@ -4,6 +4,7 @@
 mod common;
 
 mod commands;
+mod copies;
 mod datagrams;
 mod disasters;
 mod disks;

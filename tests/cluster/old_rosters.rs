@@ -33,19 +33,21 @@ impl Cluster {
         self.start_all().await;
     }
 
-    /// Leaves the node nothing that is newer than its old log, except for `roster`.
+    /// Leaves the node nothing that is newer than its old log, except for `roster`. The operator's
+    /// word lets it vote from that log, as it would from a disk image.
     fn restore(&mut self, node: usize, roster: &str) {
         self.kill(node);
         self.copy(&format!("log-{node}"), &format!("node-{node}/data/log"));
         self.copy(roster, &format!("node-{node}/roster.toml"));
         fs::remove_file(self.folder(node).join("roster.proof")).ok();
+        self.trust_copy(node);
     }
 
-    fn blackout(&mut self) {
+    pub fn blackout(&mut self) {
         (0..self.nodes.len()).for_each(|node| self.kill(node));
     }
 
-    async fn assert_serves_nothing(&self, node: usize) {
+    pub async fn assert_serves_nothing(&self, node: usize) {
         self.ready_to_listen(node).await;
         let client = self.client(node).with_timeout(REVIVAL);
         let (scan, update) = tokio::join!(client.scan(), client.update("lost"));
@@ -127,6 +129,7 @@ async fn a_folder_remembers_that_a_roster_has_ended() {
     }
     cluster.blackout();
     (0..3).for_each(|node| cluster.copy(&format!("log-{node}"), &format!("node-{node}/data/log")));
+    (0..3).for_each(|node| cluster.trust_copy(node));
     (0..3).for_each(|node| cluster.start(node));
     cluster.assert_serves_nothing(1).await;
     cluster.reaches(1, 1).await;

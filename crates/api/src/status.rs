@@ -60,12 +60,12 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         updates: None,
         certificate: None,
     };
-    (report.summary, report.warnings) = (summary(&report), warnings(&report));
+    (report.summary, report.warnings) = (summary(&report, status.is_copy), warnings(&report));
     report.warnings.extend(findings.volatile.clone());
     report
 }
 
-fn summary(report: &Report) -> String {
+fn summary(report: &Report, is_copy: bool) -> String {
     let Report { slot, members, quorum, margin, .. } = report;
     match report.standing {
         _ if report.disk_hangs => {
@@ -75,6 +75,10 @@ fn summary(report: &Report) -> String {
             "Node {slot} started with an empty or damaged disk, so it needs a quorum of other \
              nodes ({quorum} of {}) before it can serve.",
             members - 1
+        ),
+        Stage::CatchingUp if is_copy => format!(
+            "Node {slot} started on a copy of its data, which may be old, so it needs a quorum of \
+             other nodes before it can serve. If there can be none, see `stillframe trust-copy --help`."
         ),
         Stage::CatchingUp => format!(
             "Node {slot} is catching up after a start, which takes a quorum ({quorum} of \

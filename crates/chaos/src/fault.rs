@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use rustix::process::Signal;
 use stillframe_core::NodeId;
+use stillframe_node::provision::trust_copy;
 
 use crate::cluster::Cluster;
 use crate::throttle::Throttle;
@@ -120,6 +121,8 @@ impl Nemesis {
                 cluster.kill(&victims)?;
                 fs::remove_dir_all(&data)?;
                 fs::rename(old, data)?;
+                // The node may then vote from it, as it would from an image of its disk.
+                trust_copy(&cluster.folder(victims[0]).load(&[])?)?;
             }
         }
         if matches!(fault, Fault::PauseLead | Fault::PauseF) {

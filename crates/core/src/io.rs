@@ -114,6 +114,8 @@ pub struct Status {
     pub standing: Standing,
     /// It votes, but counts among the f for a few seconds more (R17).
     pub settling: bool,
+    /// Its log is a copy, so it votes only once it has caught up from a quorum of others (R12).
+    pub is_copy: bool,
     /// The round of the newest whole certified view.
     pub round: Round,
     /// That view, which need not be fresh.

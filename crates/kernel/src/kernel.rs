@@ -107,7 +107,7 @@ impl Kernel {
             recovery: Recovery::new(stored.sound, stored.rebuild, stored.best, nonce),
             ending: Ending::default(),
             kept: stored.kept,
-            log: Log::new(checkpoint_after_bytes, me),
+            log: Log::new(checkpoint_after_bytes, me, stored.is_copy),
             effects: VecDeque::new(),
             roster,
             me,
@@ -137,7 +137,10 @@ impl Kernel {
         self.retire();
         self.give_up_store();
         // A sound disk would have been under `roster` already, had the member ever voted there.
-        let stored = Stored { kept: self.salvage(), ..Stored::genesis(&roster, self.is_sound()) };
+        // A copy need not have been, unless this process has seen an earlier roster answer.
+        let is_copy = self.is_copy() && self.floor().is_none();
+        let stored =
+            Stored { kept: self.salvage(), is_copy, ..Stored::genesis(&roster, self.is_sound()) };
         let (keys, after_bytes) = (self.keys.clone(), self.log.checkpoint_after_bytes);
         let mut next = Self::resume(roster, self.me, keys, stored, after_bytes, nonce);
         next.owner = self.owner.take_updates();

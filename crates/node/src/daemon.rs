@@ -34,7 +34,7 @@ use crate::roster_file::RosterFile;
 use crate::store::format::Identity;
 use crate::store::{Found, Locked, Log, Store};
 use crate::transport::Transport;
-use crate::usage::Usage;
+use crate::usage::{Usage, mark_if_unused};
 use crate::volatile;
 
 /// After a blackout, every member may dial one node at once.
@@ -85,7 +85,8 @@ fn serve<P: Machine>(
     let api_listener = listen(config.api.listen, "clients")?;
     let listing = config.roster.listing();
     let member = listing.members[usize::from(config.me)].keys.signing;
-    let (mut log, mut found) = Log::open(folder, Identity { cluster: listing.cluster, member })?;
+    let identity = Identity { cluster: listing.cluster, member };
+    let (mut log, mut found) = Log::open_with(folder, identity, mark_if_unused)?;
     let usage = Usage::of(&config.folder, &config.keys);
     let has_written = match &mut found {
         Found::Records(records) => usage.vet(&mut log, records)?,

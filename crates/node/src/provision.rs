@@ -17,11 +17,12 @@ use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{RestartError, restart_record};
 use stillframe_core::roster::{Listing, Member, most_faults};
 use stillframe_core::{Node, Roster, Salvage};
+use stillframe_kernel::Kernel;
 
 use crate::staging::{Stage, TABLE_FILE, paths};
 use crate::store::format::Identity;
 use crate::store::{Held, Locked, Log};
-use crate::usage::{Unused, Usage, unused_under};
+use crate::usage::{Unused, Usage, mark_if_unused, unused_under};
 
 /// Makes a folder with new keys, for a member of a cluster that may have no roster yet. It keeps
 /// any settings that are there.
@@ -62,7 +63,10 @@ pub fn permit_first_start(folder: &Folder, roster: &Roster, again: bool) -> Resu
     let data = Locked::take(&folder.data())?;
     // A log of `keygen`'s stays fit for any cluster.
     let (identity, records) = match data.read(identity)? {
-        Held::Whole(found) if !found.records.is_empty() => (found.header.identity, found.records),
+        Held::Whole(mut found) if !found.records.is_empty() => {
+            mark_if_unused(&mut found);
+            (found.header.identity, found.records)
+        }
         _ => bail!(
             "{shown} was not changed, for its data/ lacks the log that `keygen`, `init` or `roster \
              begin` made: put that there. Without it, a node catches up from a fleet that serves"
@@ -82,12 +86,29 @@ pub fn permit_first_start(folder: &Folder, roster: &Roster, again: bool) -> Resu
     Log::create(data, identity, &unused.with(&usage.permit())).map(|_| true)
 }
 
+/// R12: takes the operator's word that a stopped node may vote from its log, though that may be a
+/// copy. The word does not pass to copies of this log. False if no node has written a whole log there.
+pub fn trust_copy(config: &Config) -> Result<bool> {
+    let (identity, data) = (identity_of(config), Locked::take(&config.folder.data())?);
+    let Held::Whole(mut found) = data.read(identity)? else { return Ok(false) };
+    mark_if_unused(&mut found);
+    if found.records.is_empty() || Unused::of(&found.records).is_some() {
+        return Ok(false);
+    }
+    found.records.push(Kernel::trusted_record());
+    let records = Vec::from_iter(found.records.iter().map(Vec::as_slice));
+    Log::create(data, identity, &records).map(|_| true)
+}
+
+fn identity_of(config: &Config) -> Identity {
+    Identity { cluster: config.roster.listing().cluster, member: config.keys.public().signing }
+}
+
 /// H8: replaces a stopped node's data with the view that its roster restarts from. False if the
 /// node has been under that roster already, and keeps its data.
 pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
     let (folder, roster) = (&config.folder, &config.roster);
-    let member = config.keys.public().signing;
-    let identity = Identity { cluster: roster.listing().cluster, member };
+    let identity = identity_of(config);
     let data = Locked::take(&folder.data())?;
     let mut held = data.read(identity)?;
     let records = match &mut held {
@@ -103,7 +124,7 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
                 Held::Damaged(..) => _ = data.set_aside()?,
                 Held::Nothing => {}
             }
-            let records = [&record[..], &unused_under(roster), &usage.permit()];
+            let records = [&record[..], &unused_under(roster.digest()), &usage.permit()];
             return Log::create(data, identity, &records).map(|_| true);
         }
         Err(RestartError::Begun) => return Ok(false),

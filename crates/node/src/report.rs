@@ -13,6 +13,9 @@ const GAP: Duration = Duration::from_secs(1);
 /// A commit that has taken this long stops the signs of life that systemd gets.
 const DISK_HUNG: Duration = Duration::from_secs(30);
 
+const COPY: &str = "its data is a copy, so it needs a quorum of other nodes to catch up: if there \
+                    can be none, see `stillframe trust-copy --help`";
+
 pub struct Reporter {
     metrics: StatusMetrics,
     notifier: Notifier,
@@ -63,6 +66,7 @@ impl Reporter {
             Standing::Blank => {
                 ("its data is empty or old, so it needs a quorum of other nodes to catch up", true)
             }
+            Standing::CatchingUp if status.is_copy => (COPY, true),
             Standing::CatchingUp | Standing::Mustered => ("catching up", false),
             Standing::Voting if status.settling => ("catching up", false),
             Standing::Voting if status.quorum_heard_ago.is_none() => ("asking for a quorum", false),

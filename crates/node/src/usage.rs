@@ -16,10 +16,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Access, access};
 use stillframe_config::{Folder, replace_text};
-use stillframe_core::crypto::{SecretKeys, hash_of};
+use stillframe_core::crypto::{Digest, SecretKeys, hash_of};
+use stillframe_core::handover::unused_restart;
 use stillframe_core::{Node, Roster};
+use stillframe_kernel::Kernel;
 
 use crate::store::Log;
+use crate::store::format::{GAPLESS_VERSION, Recovered};
 
 /// Has a line for each key and roster under which a node has begun to write.
 const FILE: &str = "secret.used";
@@ -42,10 +45,18 @@ pub struct Usage {
     keys: SecretKeys,
 }
 
-/// The record of a log that says that its key has signed nothing under the restart `roster`.
-/// The core never sees it.
-pub fn unused_under(roster: &Roster) -> Vec<u8> {
-    [&Node::first_record()[..], &roster.digest().0].concat()
+/// The record of a log that says that its key has signed nothing under the restart with that
+/// digest. The core never sees it.
+pub fn unused_under(roster: Digest) -> Vec<u8> {
+    [&Node::first_record()[..], &roster.0].concat()
+}
+
+/// Adds that record to a log that `roster begin` of release 0.2.0 may have made, which wrote none.
+/// Only its format tells such a log from a checkpoint of a later release's node.
+pub fn mark_if_unused(found: &mut Recovered) {
+    if found.version == GAPLESS_VERSION {
+        found.records.extend(unused_restart(found.records.clone()).map(unused_under));
+    }
 }
 
 fn permit_of_this_boot() -> Vec<u8> {
@@ -84,7 +95,11 @@ impl Usage {
     /// Leaves in `records`, which are those of `log`, what the core may believe. Returns whether a
     /// node wrote them.
     pub fn vet(&self, log: &mut Log, records: &mut Vec<Vec<u8>>) -> Result<bool> {
-        let Some(mut unused) = Unused::of(records) else { return Ok(!records.is_empty()) };
+        let Some(mut unused) = Unused::of(records) else {
+            let has_written = !records.is_empty();
+            records.extend((has_written && log.was_copy()).then(Kernel::copied_record));
+            return Ok(has_written);
+        };
         let (dir, data) = (self.folder.0.display(), self.folder.data());
         let data = data.display();
         records.clear();
@@ -95,7 +110,7 @@ impl Usage {
             );
             return Ok(false);
         }
-        if unused.permit.as_deref() != Some(PERMIT) {
+        if unused.permit.as_deref() != Some(PERMIT) || log.was_copy() {
             if let Some(how) = self.doubt(&unused) {
                 tracing::error!(
                     "{data} holds a log that no node has used, but it was made {how}, so it counts \
@@ -125,6 +140,9 @@ impl Usage {
     fn doubt(&self, unused: &Unused) -> Option<&'static str> {
         match &unused.permit {
             None => Some("by an earlier release"),
+            Some(permit) if permit == PERMIT => {
+                Some("by copying one that a node had been started on")
+            }
             Some(permit) if *permit != permit_of_this_boot() => {
                 Some("on another machine or before this one's boot")
             }

@@ -20,6 +20,7 @@ def case():
     fleet.blackout()
     for site in restored:
         site.restore("/data")
+        must(fleet.program, "trust-copy", "--dir", site.dir)
     for site in fleet.sites:
         site.start()
     serves = fleet.sites[3].serves()

@@ -85,6 +85,7 @@ pub fn healthy() -> Status {
     Status {
         standing: Standing::Voting,
         settling: false,
+        is_copy: false,
         round: 7,
         snapshot: Snapshot::genesis(&roster(1)).into(),
         salvage: Default::default(),

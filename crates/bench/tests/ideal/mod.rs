@@ -84,6 +84,7 @@ fn healthy(round: u64) -> Status {
     Status {
         standing: Standing::Voting,
         settling: false,
+        is_copy: false,
         round,
         snapshot: Snapshot::genesis(&Roster::stand_in(1, 1).0).into(),
         salvage: Default::default(),

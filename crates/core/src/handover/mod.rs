@@ -24,6 +24,6 @@ pub use crate::crypto::Rank;
 pub use choice::{Bid, Decision, Pledge};
 pub use listed::{Fate, Listed};
 pub use note::{Enclosed, Note};
-pub use restart::{RestartError, restart_edit, restart_record};
+pub use restart::{RestartError, restart_edit, restart_record, unused_restart};
 pub use site::Site;
 pub use tidings::{Progress, Tidings};

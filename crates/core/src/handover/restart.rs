@@ -4,6 +4,7 @@ use stillframe_kernel::Kernel;
 
 use super::Note;
 use super::header::Header;
+use crate::crypto::Digest;
 use crate::lattice::Certificate;
 use crate::roster::Edit;
 use crate::{Roster, Salvage};
@@ -50,4 +51,14 @@ pub fn restart_record(
         Kernel::restart_record(listed, &from.contents(listed)).ok_or(RestartError::OtherView)?;
     Header { proof: Some(restart), ..Header::under(listed) }.put_before(&mut record);
     Ok(record)
+}
+
+/// The digest of the restart that `records` begin, if they hold no vote or view above its own.
+pub fn unused_restart(mut records: Vec<Vec<u8>>) -> Option<Digest> {
+    let Header { changes, proof, .. } = Header::take_from(&mut records)?;
+    // Any other roster is entered on a quorum's signatures.
+    let begun_at = proof.filter(|it| it.votes.signers.is_empty())?.height();
+    let mut stated = records.iter().filter_map(|record| Kernel::stated_in(record));
+    let is_unused = stated.all(|(voted, snapshot)| voted.max(snapshot) <= begun_at);
+    changes.last().filter(|_| is_unused).map(|last| last.change.digest())
 }

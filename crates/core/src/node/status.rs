@@ -151,6 +151,7 @@ impl Node {
         Status {
             standing,
             settling,
+            is_copy: self.base.kernel.is_copy(),
             round: self.base.kernel.snapshot().round(),
             snapshot: self.base.kernel.snapshot().clone(),
             salvage: self.base.kernel.salvage(),

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::record::{self, CodedBatch, StoredSeal};
+use super::record::{self, CodedBatch, StoredSeal, Trust};
 use crate::crypto::{Digest, MultiSignature};
 use crate::lattice::{Ballot, Certificate, Coding, Entry, Height, Places, Seal, Seq, Warrant};
 use crate::members::Members;
@@ -53,7 +53,7 @@ impl State {
         let (coded, lock) = (coded.collect::<Option<_>>()?, lock.collect());
         Some(record::State {
             values,
-            sound,
+            trust: if sound { Trust::Sound } else { Trust::Blank },
             voted,
             snapshot,
             entries,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::record::{Record, State};
+use super::record::{Record, State, Trust};
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Coding, Entry, Height, View};
 use crate::rebuild::{Progress, Rebuild};
@@ -16,6 +16,7 @@ use crate::{NodeId, Roster, Salvage, Shard, Snapshot};
 /// A member's state as its store gives it.
 pub(crate) struct Stored {
     pub sound: bool,
+    pub is_copy: bool,
     pub voted: Height,
     /// The highest certificate.
     pub best: Option<Certificate>,
@@ -32,6 +33,7 @@ impl Stored {
     pub fn genesis(roster: &Roster, sound: bool) -> Self {
         Self {
             sound,
+            is_copy: false,
             voted: Height::default(),
             best: None,
             snapshot: Snapshot::genesis(roster),
@@ -48,7 +50,6 @@ pub(crate) fn recover(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Sto
     read(roster, me, records).unwrap_or_else(|| Stored::genesis(roster, false))
 }
 
-#[cfg(feature = "lies")]
 impl crate::Kernel {
     /// The heights of the last vote and of the snapshot in a record, if it has them.
     pub fn stated_in(record: &[u8]) -> Option<(Height, Height)> {
@@ -64,7 +65,7 @@ impl crate::Kernel {
 
 fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
     let (mut states, mut values, mut shards, mut best) = (Vec::new(), Vec::new(), Vec::new(), None);
-    let mut kept = Packed::default();
+    let (mut kept, mut is_copy) = (Packed::default(), None);
     for (at, record) in records.iter().enumerate() {
         match (at, borsh::from_slice(record).ok()?) {
             (0, Record::Born) if records.len() == 1 => {
@@ -90,6 +91,9 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
                 states.push(state.upgrade()?);
             }
             (1.., Record::Format2Values(more)) => values.extend(more),
+            // No state follows these, since a start's first write is a checkpoint.
+            (1.., Record::Copied) => is_copy = Some(true),
+            (1.., Record::Trusted) => is_copy = Some(false),
             _ => return None,
         }
     }
@@ -113,11 +117,13 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
     let seals = Vec::from_iter(seals.cloned());
     whole.extend(&Coded { seals: seals.clone(), shards: shards.clone() }.into());
     let progress = Progress { salvage: whole, coded: seals };
-    let State { sound, voted, snapshot: target, lock, closed_for, .. } = states.pop()?;
+    let State { trust, voted, snapshot: target, lock, closed_for, .. } = states.pop()?;
+    let (sound, is_copy) = (trust != Trust::Blank, is_copy.unwrap_or(trust == Trust::Copy));
     let best = best.or(Some(target.clone()));
     let mut rebuild = Rebuild::new(roster, target, view, coded, lock, find)?;
     rebuild.progress = progress;
-    Some(Stored { sound, voted, best, snapshot, shards, rebuild: Some(rebuild), closed_for, kept })
+    let rebuild = Some(rebuild);
+    Some(Stored { sound, is_copy, voted, best, snapshot, shards, rebuild, closed_for, kept })
 }
 
 /// R16: the last snapshot in `states` that needs no shards, and the seals from there on that need none.

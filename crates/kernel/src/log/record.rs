@@ -28,13 +28,27 @@ pub(super) enum Record {
     State(Box<State>),
     /// A checkpoint, with what the member holds beyond its snapshot (R16). The state has those values too.
     CheckpointAndKept(Box<State>, Vec<(Coding, Shard)>, Packed),
+    /// The records before this one were found to be a copy, which may be old (R12).
+    Copied,
+    /// The operator has said that the member may vote from the records before this one.
+    Trusted,
+}
+
+/// What a member may do on the strength of its store (R12). The order is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Trust {
+    /// Nothing, until it has caught up from a quorum.
+    Blank,
+    Sound,
+    /// It tells others of its lock, but does not muster.
+    Copy,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct State {
     /// Values that this state names, and no earlier record has.
     pub values: Vec<Bytes>,
-    pub sound: bool,
+    pub trust: Trust,
     pub voted: Height,
     /// The snapshot is the join of `entries` and `coded`, over this state and all earlier ones.
     pub snapshot: Certificate,
@@ -93,6 +107,17 @@ pub(crate) fn first_record() -> Vec<u8> {
 }
 
 impl Kernel {
+    /// The record to put after a store's own, if the store is a copy. The member then does not
+    /// muster, in this life or a later one, until it has caught up from a quorum.
+    pub fn copied_record() -> Vec<u8> {
+        encode(&Record::Copied)
+    }
+
+    /// The record that lets a member muster from a copy, on the operator's word.
+    pub fn trusted_record() -> Vec<u8> {
+        encode(&Record::Trusted)
+    }
+
     /// H8: the checkpoint of a member that has signed nothing under `roster`, a restart. It is as if
     /// it had voted for the operator's view, so no scan takes the empty one for fresh. `None` unless
     /// `contents` are that view.
@@ -101,8 +126,9 @@ impl Kernel {
             Certificate::restart(roster).filter(|it| it.ballot.view == contents.hash())?;
         let (values, entries) = (contents.values().to_vec(), contents.view().entries().collect());
         let (voted, coded, lock) = (snapshot.height(), Vec::new(), Vec::new());
+        let trust = Trust::Sound;
         let state =
-            State { values, sound: true, voted, snapshot, entries, coded, lock, closed_for: None };
+            State { values, trust, voted, snapshot, entries, coded, lock, closed_for: None };
         Some(encode(&Record::Checkpoint(Box::new(state), Vec::new())))
     }
 }

@@ -4,11 +4,11 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 
-use super::record::{CodedBatch, Record, State, StoredSeal};
+use super::record::{CodedBatch, Record, State, StoredSeal, Trust};
 use crate::acceptor::Acceptor;
 use crate::crypto::{Digest, encode};
 use crate::lattice::{Coding, Entry, Height, Round, Seq};
-use crate::{Effect, Kernel, NodeId, Sealed, Shard, Share, Snapshot, Subject};
+use crate::{Effect, Kernel, NodeId, Sealed, Shard, Share, Snapshot, Standing, Subject};
 
 /// With this many writes unsynced, the member signs nothing new until the disk catches up.
 const UNSYNCED_MAX: usize = 4;
@@ -42,6 +42,7 @@ pub(crate) struct Log {
     /// It differs from member to member, so that a quorum never rewrites its stores at once.
     sixty_fourths_more: u64,
     written: u64,
+    began_as_copy: bool,
     /// The store belongs to the kernel of a later roster.
     is_given_up: bool,
     /// The number of each write that is not known to be synced, and the last vote then.
@@ -58,9 +59,9 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn new(checkpoint_after_bytes: u64, me: NodeId) -> Self {
+    pub fn new(checkpoint_after_bytes: u64, me: NodeId, began_as_copy: bool) -> Self {
         let sixty_fourths_more = u64::from(me) * 37 % 64;
-        Self { checkpoint_after_bytes, sixty_fourths_more, ..Self::default() }
+        Self { checkpoint_after_bytes, sixty_fourths_more, began_as_copy, ..Self::default() }
     }
 
     pub fn is_backlogged(&self) -> bool {
@@ -146,6 +147,11 @@ impl Log {
 }
 
 impl Kernel {
+    /// R12: whether the store is a copy that has not caught up, so that the member may not muster.
+    pub fn is_copy(&self) -> bool {
+        self.log.began_as_copy && self.standing() == Standing::CatchingUp
+    }
+
     pub fn is_synced(&self, write: u64) -> bool {
         self.log.unsynced.front().is_none_or(|(first, _)| *first > write)
     }
@@ -198,7 +204,12 @@ impl Kernel {
     /// If the kernel is rebuilding.
     pub fn save_state(&mut self) -> u64 {
         assert!(!self.is_rebuilding(), "the store holds more of the lock than memory does");
-        let (sound, is_checkpoint) = (self.is_sound(), self.log.is_checkpoint_due());
+        let trust = match self.is_sound() {
+            true if self.is_copy() => Trust::Copy,
+            true => Trust::Sound,
+            false => Trust::Blank,
+        };
+        let is_checkpoint = self.log.is_checkpoint_due();
         let (log, Acceptor { snapshot, voted, lock, closed_for, .. }) =
             (&mut self.log, &self.acceptor);
         if is_checkpoint {
@@ -216,7 +227,7 @@ impl Kernel {
         });
         let (voted, snapshot, closed_for) = (*voted, snapshot.certificate.clone(), *closed_for);
         let state =
-            Box::new(State { values, sound, voted, snapshot, entries, coded, lock, closed_for });
+            Box::new(State { values, trust, voted, snapshot, entries, coded, lock, closed_for });
         let record = match kept {
             Some(kept) => Record::CheckpointAndKept(state, self.shards.all(), kept),
             None if is_checkpoint => Record::Checkpoint(state, self.shards.all()),

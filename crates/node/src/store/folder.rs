@@ -10,7 +10,8 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use stillframe_config::keys::random;
 
-use super::format::{Header, Identity, Recovered, Unreadable, recover_beside, remains};
+use super::anchor::Anchor;
+use super::format::{Header, Identity, Recovered, Unreadable, VERSION, recover_beside, remains};
 use super::receipt::Receipt;
 use super::tail::Tail;
 
@@ -100,18 +101,35 @@ impl Locked {
         }
     }
 
-    /// Makes a log of `records` and puts it in the old one's place, atomically.
-    pub(super) fn replace(&self, identity: Identity, records: &[&[u8]]) -> io::Result<Tail> {
+    /// Whether `found` was written elsewhere, or has been replaced since. A released format cannot say.
+    pub(super) fn is_copy(&self, found: &Recovered) -> bool {
+        found.version == VERSION
+            && !found.anchor.is_some_and(|anchor| anchor.is_in(&self.path, &found.header))
+    }
+
+    /// Makes a log of `records` and puts it in the old one's place, atomically. A copy gets no
+    /// anchor, and so stays one.
+    pub(super) fn replace(
+        &self,
+        identity: Identity,
+        records: &[&[u8]],
+        is_copy: bool,
+    ) -> io::Result<Tail> {
+        let header = Header { identity, salt: random() };
+        let anchor = (!is_copy).then(|| Anchor::create(&self.path, &header)).transpose()?;
+        // A power cut must not leave the new log without its anchor.
+        self.handle.sync_all()?;
         let (next, log) = (self.path.join(NEXT), self.path.join(LOG));
         let mut options = OpenOptions::new();
         let file = options.write(true).create(true).truncate(false).mode(0o600).open(&next)?;
-        let mut tail = Tail::new(file, Header { identity, salt: random() })?;
+        let mut tail = Tail::new(file, header)?;
         tail.put(&tail.header.encode(), 0)?;
-        tail.commit(records)?;
+        tail.commit(&[&[&borsh::to_vec(&anchor)?[..]], records].concat())?;
         // There may be no log yet, and some file systems cannot exchange names.
         renameat_with(CWD, &next, CWD, &log, RenameFlags::EXCHANGE)
             .or_else(|_| fs::rename(&next, &log))?;
         self.handle.sync_all()?;
+        Anchor::remove_others(&self.path, &header)?;
         Ok(tail)
     }
 

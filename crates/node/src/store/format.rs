@@ -15,6 +15,8 @@
 //! never leaves it, so no client's value can pass for it. A file gets its name only once its first
 //! group is durable.
 //!
+//! The first record describes the log's anchor, and is not among those that a reader gets.
+//!
 //! A log is written over an older one. The stamp is a part of the salt, and a sector without it
 //! counts as zeros. Records are masked so that they do not look like that themselves.
 //!
@@ -28,14 +30,18 @@
 //! | The last group, if the receipt names the one before | torn     | keep what precedes it |
 //! | Anywhere else                                  | damage        | trust nothing         |
 //!
+//! Formats 2 to 4 have no anchor.
 //! Formats 2 and 3 have no gaps, and format 2 has no stamps. Their receipts were never synced and may
 //! say too little, so their last group is torn if it lacks its end mark or a whole sector.
+
+use super::anchor::Anchor;
 
 const MAGIC: &[u8; 12] = b"stillframe\0\n";
 
 /// Every version keeps the header's layout, so that a newer file is never mistaken for damage.
-pub const VERSION: u32 = 4;
-const GAPLESS_VERSION: u32 = 3;
+pub const VERSION: u32 = 5;
+const ANCHORLESS_VERSION: u32 = 4;
+pub const GAPLESS_VERSION: u32 = 3;
 const UNSTAMPED_VERSION: u32 = 2;
 
 const HEADER_BYTES: usize = 96;
@@ -187,6 +193,8 @@ impl Header {
 pub struct Recovered {
     pub version: u32,
     pub header: Header,
+    /// `None` in a released format, and in a log that was written anew from a copy.
+    pub anchor: Option<Anchor>,
     pub records: Vec<Vec<u8>>,
     /// The bytes from this offset on are unused or a torn tail.
     pub end: usize,
@@ -206,9 +214,7 @@ pub struct Confirmed {
 pub enum Unreadable {
     #[error("its header is damaged")]
     Header,
-    #[error(
-        "it is in format {0}, and this program reads only format {VERSION} and formats 2 and 3"
-    )]
+    #[error("it is in format {0}, and this program reads only format {VERSION} and formats 2 to 4")]
     Version(u32),
     #[error("synced data at byte {offset} fails its checksum")]
     Damaged { identity: Identity, offset: usize },
@@ -238,11 +244,11 @@ pub(super) fn remains(file: &[u8]) -> Vec<Vec<u8>> {
 fn read_to_first_fault(file: &[u8], receipt: &[u8]) -> Result<(Recovered, bool), Unreadable> {
     let (version, header) = Header::decode(file).ok_or(Unreadable::Header)?;
     let layout = match version {
-        VERSION | GAPLESS_VERSION => Layout::STAMPED,
+        GAPLESS_VERSION..=VERSION => Layout::STAMPED,
         UNSTAMPED_VERSION => Layout { stamp_bytes: 0 },
         _ => return Err(Unreadable::Version(version)),
     };
-    let (has_gaps, receipt) = (version == VERSION, header.decode_receipt(receipt));
+    let (has_gaps, receipt) = (version > GAPLESS_VERSION, header.decode_receipt(receipt));
     let bytes = &layout.contents(file, header.stamp())[..];
     let after_gap = |end| match has_gaps {
         true => layout.next_block(end).min(bytes.len()),
@@ -251,6 +257,7 @@ fn read_to_first_fault(file: &[u8], receipt: &[u8]) -> Result<(Recovered, bool),
     // Where each whole group ends, where the one after them begins, and how much of that is intact.
     let (mut groups, mut start, mut at) = (Vec::new(), HEADER_BYTES, HEADER_BYTES);
     let (mut records, mut end) = (Vec::new(), HEADER_BYTES);
+    let mut anchor = None;
     loop {
         if bytes[at..].starts_with(&header.salt) {
             end = at + header.salt.len();
@@ -258,7 +265,11 @@ fn read_to_first_fault(file: &[u8], receipt: &[u8]) -> Result<(Recovered, bool),
             start = after_gap(end);
             at = start;
         } else if let Some((record, next)) = header.record(bytes, at) {
-            records.push(record);
+            if at == HEADER_BYTES && version > ANCHORLESS_VERSION {
+                anchor = borsh::from_slice(&record).ok().flatten();
+            } else {
+                records.push(record);
+            }
             (at, end) = (next, next);
         } else {
             break;
@@ -280,7 +291,8 @@ fn read_to_first_fault(file: &[u8], receipt: &[u8]) -> Result<(Recovered, bool),
     };
     let is_damaged =
         groups.is_empty() || receipt.is_some_and(|it| it > end as u64) || !is_tail_harmless();
-    Ok((Recovered { version, header, records, end, has_torn_tail, confirmed }, !is_damaged))
+    let found = Recovered { version, header, anchor, records, end, has_torn_tail, confirmed };
+    Ok((found, !is_damaged))
 }
 
 fn is_blank(bytes: &[u8]) -> bool {

@@ -5,13 +5,14 @@ use std::io;
 use anyhow::{Context, Result};
 
 use super::folder::{DAMAGED, Held, Locked};
-use super::format::Identity;
+use super::format::{Identity, Recovered, VERSION};
 use super::tail::Tail;
 
 /// After any error, the log must not be used again.
 pub struct Log {
     folder: Locked,
     tail: Tail,
+    was_copy: bool,
 }
 
 /// What [`Log::open`] found.
@@ -24,12 +25,12 @@ pub enum Found {
 
 impl Log {
     pub fn create(folder: Locked, identity: Identity, records: &[&[u8]]) -> Result<Self> {
-        let tail = folder.replace(identity, records).with_context(|| folder.failure())?;
-        Self::begin(folder, tail)
+        let tail = folder.replace(identity, records, false).with_context(|| folder.failure())?;
+        Self::begin(folder, tail, false)
     }
 
-    fn begin(folder: Locked, tail: Tail) -> Result<Self> {
-        let mut log = Self { folder, tail };
+    fn begin(folder: Locked, tail: Tail, was_copy: bool) -> Result<Self> {
+        let mut log = Self { folder, tail, was_copy };
         log.confirm().with_context(|| log.folder.failure())?;
         Ok(log)
     }
@@ -40,7 +41,17 @@ impl Log {
     }
 
     pub fn open(folder: Locked, identity: Identity) -> Result<(Self, Found)> {
-        let (log, found) = Self::open_or_begin(folder, identity)?;
+        Self::open_with(folder, identity, |_| {})
+    }
+
+    /// [`Log::open`], where `amend` may change the records of a log in a released format. The one
+    /// write that converts the log saves that change too.
+    pub fn open_with(
+        folder: Locked,
+        identity: Identity,
+        amend: fn(&mut Recovered),
+    ) -> Result<(Self, Found)> {
+        let (log, found) = Self::open_or_begin(folder, identity, amend)?;
         if found != Found::Records(Vec::new()) {
             return Ok((log, found));
         }
@@ -49,8 +60,12 @@ impl Log {
         Ok((log, if remains.is_empty() { found } else { Found::Damage(remains) }))
     }
 
-    fn open_or_begin(folder: Locked, identity: Identity) -> Result<(Self, Found)> {
-        let found = match folder.read(identity)? {
+    fn open_or_begin(
+        folder: Locked,
+        identity: Identity,
+        amend: fn(&mut Recovered),
+    ) -> Result<(Self, Found)> {
+        let mut found = match folder.read(identity)? {
             Held::Whole(found) => found,
             Held::Nothing => {
                 return Ok((Self::create(folder, identity, &[])?, Found::Records(Vec::new())));
@@ -68,15 +83,27 @@ impl Log {
         if found.has_torn_tail {
             tracing::info!("dropped the end of the log, which a crash left unsynced");
         }
+        if found.version < VERSION {
+            amend(&mut found);
+        }
+        let is_copy = folder.is_copy(&found);
         let tail = if let Some(confirmed) = found.confirmed
+            && found.version == VERSION
             && found.header.identity == identity
         {
             Tail::resume(&folder.log(), &found, confirmed)
         } else {
-            folder.replace(identity, &found.records.iter().map(Vec::as_slice).collect::<Vec<_>>())
+            let records = Vec::from_iter(found.records.iter().map(Vec::as_slice));
+            folder.replace(identity, &records, is_copy)
         };
         let tail = tail.with_context(|| folder.failure())?;
-        Ok((Self::begin(folder, tail)?, Found::Records(found.records)))
+        Ok((Self::begin(folder, tail, is_copy)?, Found::Records(found.records)))
+    }
+
+    /// Whether the log was a copy when it was opened. The next checkpoint is none, so its records
+    /// must carry any doubt that is left.
+    pub fn was_copy(&self) -> bool {
+        self.was_copy
     }
 
     /// Reports a log whose records the core cannot use, and copies it. The log itself stays until
@@ -100,7 +127,7 @@ impl Log {
     /// place. Returns the number of bytes written.
     pub fn commit(&mut self, checkpoint: bool, records: &[&[u8]]) -> Result<u64> {
         let outcome = if checkpoint {
-            let tail = self.folder.replace(self.tail.header.identity, records);
+            let tail = self.folder.replace(self.tail.header.identity, records, false);
             tail.and_then(|tail| std::mem::replace(&mut self.tail, tail).retire())
         } else {
             self.tail.commit(records)

@@ -1,5 +1,6 @@
 //! Keeps the core's records on disk, on a thread of its own, so that a slow disk delays only votes.
 
+mod anchor;
 mod direct;
 mod folder;
 pub mod format;

@@ -5,6 +5,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
+use super::anchor::Anchor;
 use super::format::{
     BLOCK_BYTES, Header, Identity, SECTOR_BYTES, STAMP_BYTES, VERSION, recover, recover_beside,
 };
@@ -356,4 +357,57 @@ fn a_new_key_joins_the_first_cluster_that_it_meets() {
     Log::create(Locked::take(folder.path()).unwrap(), unbound, &[b"first"]).unwrap();
     assert_eq!(open(folder.path(), IDENTITY).unwrap().1, Found::Records(vec![b"first".to_vec()]));
     assert!(open(folder.path(), Identity { cluster: [9; 16], ..IDENTITY }).is_err());
+}
+
+fn was_copy(folder: &Path) -> bool {
+    open(folder, IDENTITY).unwrap().0.was_copy()
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn a_backup_that_is_written_over_the_log_is_a_copy_however_often_it_is_opened() {
+    // The log alternates between two files, and one that lacks its receipt is written anew.
+    for (checkpoints, has_receipt) in [(1, true), (2, true), (2, false)] {
+        let ((folder, ..), backup) = (written(&[vec![vec![1]]]), tempfile::tempdir().unwrap());
+        copy_files(folder.path(), backup.path());
+        for _ in 0..checkpoints {
+            commit(&mut open(folder.path(), IDENTITY).unwrap().0, true, &vec![vec![2]]);
+        }
+        assert!(!was_copy(folder.path()));
+        // A file system's clock may tick only every 10 ms.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        copy_files(backup.path(), folder.path());
+        if !has_receipt {
+            fs::remove_file(folder.path().join("receipt")).unwrap();
+        }
+        assert!(was_copy(folder.path()) && was_copy(folder.path()));
+    }
+}
+
+#[test]
+fn a_released_log_is_anchored_where_it_is_first_opened() {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures");
+    for name in ["disk-2", "disk-3", "disk-4"] {
+        let [first, second] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        copy_files(&fixtures.join(name).join("node-0/data"), first.path());
+        let identity = recover(&read(&first, "log")).unwrap().header.identity;
+        let was_copy = |folder| open(folder, identity).unwrap().0.was_copy();
+        assert!(!was_copy(first.path()) && !was_copy(first.path()));
+        fs::copy(first.path().join("log"), second.path().join("log")).unwrap();
+        assert!(was_copy(second.path()));
+    }
+}
+
+#[test]
+fn without_a_birth_time_an_anchor_is_known_by_its_inode_or_its_last_change() {
+    let made = Anchor { born: None, inode: 1, changed: (1, 0) };
+    assert!(made.is_same(&Anchor { inode: 2, ..made }));
+    assert!(made.is_same(&Anchor { changed: (2, 0), born: Some(1), ..made }));
+    assert!(!made.is_same(&Anchor { inode: 2, changed: (2, 0), ..made }));
+    assert!(!Anchor { born: Some(1), ..made }.is_same(&Anchor { born: Some(2), ..made }));
 }

@@ -1,0 +1,79 @@
+//! Tells a log from a copy of it, which may be a backup that has forgotten votes.
+//!
+//! Each log has an empty file beside it, its anchor, and records what the file system says of that
+//! file and no copying program can keep. The log's own file would not do, since a backup can be
+//! written over it in place. An anchor's name is new at every checkpoint, so a backup's has to be
+//! created again. See `journal/bug-earlier-roster-serves.md`.
+
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::format::Header;
+
+const PREFIX: &str = "anchor.";
+/// FAT rounds dates as it saves them, and has none before 1980. It keeps this one as it is.
+const DATE: Duration = Duration::from_secs(1_000_000_000);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Anchor {
+    /// When the file was created, in nanoseconds, if its file system says.
+    pub(super) born: Option<u128>,
+    pub(super) inode: u64,
+    /// When the inode last changed, in seconds and nanoseconds.
+    pub(super) changed: (i64, i64),
+}
+
+impl Anchor {
+    /// Makes the anchor of a new log. The caller must sync `folder`.
+    pub(super) fn create(folder: &Path, header: &Header) -> io::Result<Self> {
+        let file = File::create_new(folder.join(name(header)))?;
+        file.set_modified(UNIX_EPOCH + DATE).ok();
+        file.sync_all()?;
+        file.metadata().map(Self::of)
+    }
+
+    fn of(file: Metadata) -> Self {
+        let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        Self {
+            born: born.map(|it| it.as_nanos()).filter(|it| *it > 0),
+            inode: file.ino(),
+            changed: (file.ctime(), file.ctime_nsec()),
+        }
+    }
+
+    /// Whether `folder` has the very file that was made for the log with that header.
+    pub(super) fn is_in(&self, folder: &Path, header: &Header) -> bool {
+        fs::metadata(folder.join(name(header))).is_ok_and(|file| self.is_same(&Self::of(file)))
+    }
+
+    /// A mount may renumber inodes, as on exFAT, and a container's start may change their owner.
+    /// Neither alone makes a file another.
+    pub(super) fn is_same(&self, found: &Self) -> bool {
+        match self.born.zip(found.born) {
+            Some((made, found)) => made == found,
+            None => self.inode == found.inode || self.changed == found.changed,
+        }
+    }
+
+    /// Removes the anchors of all logs but the one with that header.
+    pub(super) fn remove_others(folder: &Path, header: &Header) -> io::Result<()> {
+        let kept = name(header);
+        for entry in fs::read_dir(folder)? {
+            let found = entry?.file_name();
+            if found.to_str().is_some_and(|it| it.starts_with(PREFIX) && it != kept) {
+                fs::remove_file(folder.join(found))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The salt is hashed, since it must never leave the log.
+fn name(header: &Header) -> String {
+    format!("{PREFIX}{}", &blake3::hash(&header.salt).to_hex()[..16])
+}

@@ -1,0 +1,116 @@
+//! A node does not vote from a copy of its log, until it has caught up or has the operator's word.
+
+use std::process::Command;
+
+use crate::common::{Cluster, succeed};
+use crate::rosters::assert_says;
+
+impl Cluster {
+    fn shell(&self, script: &str) {
+        succeed(Command::new("sh").current_dir(&self.dir).args(["-ec", script]));
+    }
+
+    fn replace_with_a_copy(&mut self, node: usize) {
+        self.kill(node);
+        self.shell(&format!("mv node-{node} aside; cp -a aside node-{node}; rm -r aside"));
+    }
+
+    pub fn trust_copy(&self, node: usize) {
+        let said = self.operate(&format!("trust-copy --dir=node-{node}")).unwrap();
+        assert_says(said, "may now vote");
+    }
+
+    async fn assert_waits_as_a_copy(&mut self, node: usize) {
+        self.process(node).logs("its data is a copy").await;
+        self.assert_serves_nothing(node).await;
+        assert_says(self.client(node).status().await.unwrap().summary, "trust-copy");
+    }
+}
+
+#[tokio::test]
+async fn a_founders_backup_does_not_serve_its_first_roster() {
+    let restored_by = async |restore: &str| {
+        let mut cluster = Cluster::running(1).await;
+        cluster.kill(0);
+        cluster.shell("cp -a node-0 backup");
+        cluster.start_all().await;
+        let (second, site) = cluster.new_site();
+        cluster.operate(&format!("roster add {site}")).unwrap();
+        cluster.copy("roster.toml", "node-1/roster.toml");
+        cluster.start(second);
+        cluster.submit(0, "roster.toml").unwrap();
+        cluster.ready(second).await;
+        cluster.grow().await;
+        cluster.grow().await;
+        cluster.update(0, "saved").await;
+
+        cluster.blackout();
+        cluster.shell(restore);
+        // The first start must not make the copy any better for the second.
+        for _ in 0..2 {
+            cluster.start(0);
+            cluster.assert_waits_as_a_copy(0).await;
+            cluster.kill(0);
+        }
+        cluster.start_all().await;
+        assert_eq!(cluster.scan(0).await[0], "saved");
+    };
+    tokio::join!(
+        restored_by("rm -r node-0; cp -a backup node-0"),
+        restored_by("rm -r node-0; mv backup node-0"),
+        restored_by("rm node-0/roster.*; cp -a backup/. node-0"),
+    );
+}
+
+#[tokio::test]
+async fn a_copy_catches_up_from_a_quorum_and_is_then_as_good_as_any_disk() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(0, "saved").await;
+    cluster.blackout();
+    cluster.replace_with_a_copy(0);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.assert_waits_as_a_copy(0).await;
+    cluster.start_all().await;
+
+    cluster.blackout();
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.ready(0).await;
+    assert_eq!(cluster.scan(0).await[0], "saved");
+}
+
+#[tokio::test]
+async fn the_operators_word_lets_a_copy_serve_and_no_copy_of_that() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.update(0, "saved").await;
+    cluster.replace_with_a_copy(0);
+    cluster.trust_copy(0);
+    cluster.replace_with_a_copy(0);
+    cluster.start(0);
+    cluster.assert_waits_as_a_copy(0).await;
+    assert_says(cluster.operate("trust-copy --dir=node-0").unwrap_err(), "another process");
+
+    cluster.kill(0);
+    cluster.trust_copy(0);
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(0).await, ["saved"]);
+}
+
+#[tokio::test]
+async fn the_word_does_nothing_for_a_first_log_or_an_empty_disk() {
+    let cluster = Cluster::init(1);
+    for damage in ["true", "rm -r node-0/data"] {
+        cluster.shell(damage);
+        assert_says(cluster.operate("trust-copy --dir=node-0").unwrap(), "was not changed");
+    }
+}
+
+#[tokio::test]
+async fn a_volume_is_no_copy_under_another_mount_or_with_new_owners_and_modes() {
+    let mut cluster = Cluster::init(1);
+    cluster.shell("cp -a node-0 volume");
+    cluster.use_key_after("mount --bind volume node-0").await;
+    cluster.shell("mv volume moved; chown -R $(id -u) moved; chmod -R g+rw moved/data");
+    cluster.start_after(&format!("{} && mount --bind moved node-0", cluster.reboot("second")));
+    cluster.ready(0).await;
+    assert_eq!(cluster.scan(0).await, ["saved"]);
+}
