@@ -27,7 +27,6 @@ pub mod grid;
 pub mod handover;
 pub mod io;
 mod lateness;
-pub mod message;
 pub mod nat;
 mod node;
 mod publisher;
@@ -48,3 +47,4 @@ pub use stillframe_kernel as kernel;
 pub use stillframe_kernel::{
     NodeId, Roster, Salvage, Snapshot, VALUE_BYTES_MAX, crypto, lattice, members, roster,
 };
+pub use stillframe_wire as message;

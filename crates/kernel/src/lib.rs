@@ -23,8 +23,10 @@
 mod acceptor;
 #[cfg(feature = "lies")]
 mod branch;
+mod choice;
 mod coding;
 pub mod crypto;
+mod doubt;
 mod ending;
 mod freshness;
 mod kernel;
@@ -42,7 +44,9 @@ mod voucher;
 mod waiting;
 
 pub use acceptor::{Contents, NoVote};
+pub use choice::{Bid, Decision, Pledge};
 pub use coding::{Code, Shard};
+pub use doubt::Progress;
 pub use freshness::{Freshness, Nonce, Witness};
 pub use kernel::{Effect, Halt, Kernel, RequestId, Storage};
 pub use lattice::{Snapshot, VALUE_BYTES_MAX};

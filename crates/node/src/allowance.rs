@@ -1,7 +1,7 @@
 //! Limits what a peer can make this node read in vain.
 //!
 //! A correct relay may send more than a flooder does, so bundles and offers are limited only to what
-//! no wave needs. A much lower limit is for the bytes that no correct peer keeps sending: replies to no request, what the core does not read from a
+//! no wave needs. A much lower limit is for the bytes that no correct peer keeps sending: replies to no request, unknown kinds, what the core does not read from a
 //! shunned peer, and the bundles of an owner that has equivocated, which it drops.
 
 use std::collections::HashMap;
@@ -93,6 +93,11 @@ impl Allowances {
             let is_pushed = matches!(message.bare(), Message::Bundle(_) | Message::Cut(_));
             return is_pushed.then(|| self.note_pushed(now, from, length)).flatten();
         }
+        self.note_in_vain(now, from, length)
+    }
+
+    /// Counts `length` bytes against the lower limit. Returns how long their connection is to go unread.
+    pub fn note_in_vain(&mut self, now: Time, from: NodeId, length: usize) -> Option<Time> {
         let debt_max = self.message_bytes_max;
         let bytes = self.balance(now, from);
         *bytes = (*bytes - length as f64).max(-debt_max);

@@ -8,7 +8,7 @@ use stillframe_api::Command;
 use stillframe_config::Config;
 use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::lattice::Equivocation;
-use stillframe_core::message::Lane;
+use stillframe_core::message::{DecodeError, Lane};
 use stillframe_core::nat::{Errand, Nat, Router, margin};
 use stillframe_core::roster::{Edit, SigningKey};
 use stillframe_core::{Machine, Message, NodeId, Output, Roster, Time};
@@ -383,7 +383,13 @@ impl<P: Machine> Delivery<'_, P> {
 
 impl<P: Machine> Sink for Delivery<'_, P> {
     fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> std::io::Result<Option<Duration>> {
-        Ok(self.deliver(from, Message::decode(frame)?, frame.len()))
+        match Message::decode(frame) {
+            Ok(message) => Ok(self.deliver(from, message, frame.len())),
+            Err(DecodeError::UnknownKind) => {
+                Ok(self.allowances.note_in_vain(self.now, from, frame.len()))
+            }
+            Err(DecodeError::Malformed(error)) => Err(error),
+        }
     }
 
     fn handle_link(&mut self, peer: NodeId, up: bool) {

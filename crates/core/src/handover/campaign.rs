@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
-use super::choice::{Bid, Decision, Pledge};
 use super::turns::is_high;
-use super::{Note, Site};
+use super::{Bid, Decision, Note, Pledge, Site};
 use crate::context::doubled;
 use crate::crypto::{Digest, MultiSignature, Rank, Statement};
 use crate::members::Members;

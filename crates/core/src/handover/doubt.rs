@@ -5,8 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::tidings::Progress;
-use super::{Listed, Note, Site};
+use super::{Listed, Note, Progress, Site};
 use crate::Time;
 use crate::roster::{Past, SigningKey};
 

@@ -4,14 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::choice::{Bid, Decision};
 use super::node::Whole;
 use super::site::Ground;
-use super::{Note, Site};
+use super::{Bid, Decision, Note, Site};
 use crate::crypto::Digest;
 use crate::fetch::CHUNK_BYTES;
 use crate::lattice::Certificate;
-use crate::nat::Nat;
 use crate::roster::{SignedChange, SigningKey};
 use crate::{Message, NodeId, Roster, Time};
 
@@ -97,8 +95,7 @@ impl Site {
             Note::Met(key, progress) => {
                 self.doubt.iter_mut().filter(|_| is_own).for_each(|it| it.hear(key, progress));
             }
-            Note::Nat(Nat::Hidden(hidden)) if is_own => self.node.base.set_hidden(hidden),
-            Note::Nat(_) | Note::Shown(..) => {}
+            Note::Shown(..) => {}
             Note::Behind(theirs) => self.tell(from, theirs),
             Note::WantValues { view, seqs, first, bytes } => {
                 self.on_want_values(from, view, &seqs, first, bytes)

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stillframe_kernel::{Entrance, HandOver, Kernel, Nonce, Storage};
+use stillframe_kernel::{Entrance, HandOver, Kernel, Nonce, Progress, Storage};
 
 use super::choice::{Choice, Choosing};
 use super::doubt::Doubt;
@@ -13,13 +13,12 @@ use super::header::Header;
 use super::listed::Listed;
 use super::news::News;
 use super::node::Whole;
-use super::tidings::Progress;
 use crate::context::Context;
 use crate::crypto::SecretKeys;
 use crate::io::Write;
 use crate::lattice::Certificate;
 use crate::members::Members;
-use crate::message::Lane;
+use crate::message::{Lane, Nat};
 use crate::{
     Machine, Message, Node, NodeId, Output, Reader, RequestId, Roster, Status, Time, Tuning,
 };
@@ -273,6 +272,13 @@ impl Machine for Site {
         }
         match message.opened() {
             (_, Message::Handover(note)) => self.on_note(from, *note),
+            (_, Message::Nat(nat)) => {
+                if let Nat::Hidden(hidden) = *nat
+                    && from == self.node.base.cx.me
+                {
+                    self.node.base.set_hidden(hidden);
+                }
+            }
             (number, message) if number == self.roster().number() && self.retirement.is_none() => {
                 if matches!(&message, Message::Answer(answer) if answer.is_wary) {
                     self.on_wary_answer(from);

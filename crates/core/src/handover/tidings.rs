@@ -2,33 +2,12 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use super::news::Favour;
 use super::site::Ground;
-use super::{Note, Site};
+use super::{Note, Progress, Site};
 use crate::lattice::Certificate;
 use crate::roster::{SignedChange, SigningKey};
 use crate::{Output, Roster};
-
-/// How far through the rosters a site has gone. It only rises, unless the disk is replaced.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub struct Progress(u32);
-
-impl Progress {
-    /// Denies nothing.
-    pub const UNKNOWN: Self = Self(u32::MAX);
-
-    pub(super) fn entered(number: u32) -> Self {
-        Self(2 * number)
-    }
-
-    pub(super) fn closed(number: u32) -> Self {
-        Self(2 * number + 1)
-    }
-}
 
 #[derive(Clone, Debug)]
 pub struct Tidings {

@@ -6,10 +6,8 @@
 //! A relay can tell probes from letters, so an echo also says how the letters themselves fared.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use stillframe_wire::nat::{Echo, Label, Letter, Life, Probe};
 
 use crate::context::Context;
 use crate::crypto::{Digest, SecretKeys, encode};
@@ -18,51 +16,6 @@ use crate::{NodeId, Time};
 
 /// Of one writer's letters in one lane, the latest so many are timed.
 const TIMED_MAX: usize = 256;
-
-/// A random name of one process.
-pub type Life = u64;
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Letter {
-    pub writer: Life,
-    /// When it was sent, by the writer's clock.
-    pub at_micros: u64,
-    pub is_bulk: bool,
-    pub message: Bytes,
-}
-
-/// Makes a letter one recipient's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Label {
-    /// The reader's life, and the letter's number in its lane. Probes and echoes have neither.
-    pub place: Option<(Life, u64)>,
-    pub tag: Digest,
-}
-
-/// Asks for an echo, by the way that it came.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Probe {
-    /// The sender's life and time, by which it knows an echo from the replay of one.
-    pub life: Life,
-    pub at_micros: u64,
-    /// The relay, or the recipient itself.
-    pub via: NodeId,
-    pub is_bulk: bool,
-    /// The letters that went this way, and that no echo has accounted for.
-    pub numbers: Range<u64>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Echo {
-    pub probe: Probe,
-    pub life: Life,
-    /// The highest number that this life has taken from the prober in that lane.
-    pub highest: u64,
-    /// How many of the probe's numbers it has not.
-    pub missing: u16,
-    /// How much longer than the probe the slowest of the others took to come.
-    pub lag_micros: u32,
-}
 
 pub(super) struct Letters {
     pub life: Life,
@@ -81,12 +34,6 @@ struct Taken {
 /// How long something took to come, plus the difference between two clocks, which two transits share.
 fn transit(now: Time, sent_micros: u64) -> i64 {
     (now.as_micros() as u64).wrapping_sub(sent_micros) as i64
-}
-
-impl Letter {
-    pub(super) fn digest(&self) -> Digest {
-        Digest::of(&encode(&(self.writer, self.at_micros, self.is_bulk, Digest::of(&self.message))))
-    }
 }
 
 impl Letters {

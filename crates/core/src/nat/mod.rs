@@ -18,94 +18,22 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+pub use stillframe_wire::nat::{Echo, Label, Letter, Nat, Probe};
 
 use self::knocks::Knocks;
 use self::letters::Letters;
-pub use self::letters::{Echo, Label, Letter, Probe};
 use self::test::Test;
 use self::tolls::Tolls;
 use self::ways::Ways;
 use crate::context::Context;
 use crate::crypto::SecretKeys;
-use crate::handover::Note;
 use crate::members::Members;
-use crate::message::Lane;
+use crate::message::{DecodeError, Lane};
 use crate::{Message, NodeId, Output, Roster, Status, Time, Tuning};
 
 /// How long a relay is to drop a writer's letters after one that no correct writer sends.
 const HUSH_FOR_RUBBISH: Duration = Duration::from_secs(5);
-
-/// Between two routers. It belongs to no roster.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Nat {
-    /// Dial me, so that I learn whether anyone can.
-    Test,
-    /// The sender has begun to.
-    Testing,
-    /// The sender is hidden. With `lists`, it wants to know who else is.
-    Knock {
-        lists: bool,
-    },
-    /// The sender is public, and has been knocked at by these.
-    Open(Option<Members>),
-    /// Dial me, since I cannot dial you.
-    Call {
-        is_bulk: bool,
-    },
-    /// Pass this on. Each recipient has a label, by which it knows who wrote it.
-    Forward {
-        to: Vec<(NodeId, Label)>,
-        letter: Letter,
-    },
-    Forwarded {
-        from: NodeId,
-        label: Label,
-        letter: Letter,
-    },
-    /// Pass on nothing of this member's in that lane, for so long.
-    Hush {
-        member: NodeId,
-        is_bulk: bool,
-        millis: u16,
-    },
-    Probe(Probe),
-    Echo(Echo),
-    /// From a router to its own site: the members to count as hidden.
-    Hidden(Members),
-}
-
-impl Nat {
-    /// Gives `message` back if it is not for a router.
-    pub fn of(message: Message) -> Result<Self, Message> {
-        let Message::Handover(note) = message else { return Err(message) };
-        if let Note::Nat(nat) = *note { Ok(nat) } else { Err(Message::Handover(note)) }
-    }
-
-    pub fn within(message: &Message) -> Option<&Self> {
-        let Message::Handover(note) = message else { return None };
-        if let Note::Nat(nat) = &**note { Some(nat) } else { None }
-    }
-
-    pub fn lane(&self) -> Lane {
-        match self {
-            Self::Forward { letter, .. } | Self::Forwarded { letter, .. } => lane(letter.is_bulk),
-            Self::Probe(probe) | Self::Echo(Echo { probe, .. }) => lane(probe.is_bulk),
-            _ => Lane::Control,
-        }
-    }
-}
-
-impl From<Nat> for Message {
-    fn from(nat: Nat) -> Self {
-        Note::Nat(nat).into()
-    }
-}
-
-fn lane(is_bulk: bool) -> Lane {
-    if is_bulk { Lane::Bulk } else { Lane::Control }
-}
 
 /// [`Status::margin`], given that the `hidden` reach each other only while a public member is left.
 pub fn margin(status: &Status, roster: &Roster, hidden: &Members) -> i64 {
@@ -236,7 +164,7 @@ impl Router {
                 self.ways.note_heard((from, false), from);
             }
             Nat::Call { is_bulk } => {
-                self.errands.push_back(Errand::Dial(from, lane(is_bulk)));
+                self.errands.push_back(Errand::Dial(from, Lane::of(is_bulk)));
                 self.test.note_unreached();
             }
             Nat::Forward { to, letter } => {
@@ -262,7 +190,14 @@ impl Router {
     fn open(&mut self, from: NodeId, via: NodeId, label: Label, it: &Letter) -> Option<Message> {
         (self.is_peer(from) && from != via).then_some(())?;
         let is_genuine = self.letters.is_genuine(&self.cx, from, label, it);
-        let message = is_genuine.then(|| Message::decode(&it.message).ok()).flatten();
+        let message = match is_genuine.then(|| Message::decode(&it.message)) {
+            Some(Err(DecodeError::UnknownKind)) => {
+                // It counts as having arrived, or its writer would blame the relay for a loss.
+                self.letters.take(self.cx.now, from, it, label.place?);
+                return None;
+            }
+            decoded => decoded.and_then(Result::ok),
+        };
         let message = message.filter(|message| (message.lane() == Lane::Bulk) == it.is_bulk);
         match (message.map(Nat::of), label.place) {
             (Some(Err(message)), Some(place)) => {
@@ -273,7 +208,7 @@ impl Router {
             }
             (Some(Ok(Nat::Probe(probe))), None) => self.handle_probe(from, via, probe),
             (Some(Ok(Nat::Echo(echo))), None) => self.handle_echo(from, via, &echo),
-            _ => self.hush(via, from, lane(it.is_bulk), HUSH_FOR_RUBBISH),
+            _ => self.hush(via, from, Lane::of(it.is_bulk), HUSH_FOR_RUBBISH),
         }
         None
     }

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::letters::{Echo, Life, Probe};
 use crate::context::{Budget, Context, doubled};
 use crate::lateness::Lateness;
 use crate::members::Members;
 use crate::{NodeId, Time};
+use stillframe_wire::nat::{Echo, Life, Probe};
 
 const REVIEW_GAP: Duration = Duration::from_millis(50);
 /// Between the probes of a way in use, and between those of one whose last echo showed no loss.

@@ -1,9 +1,11 @@
 //! The keys and Noise states that handshakes begin with.
+//!
+//! No wire version goes into them, so that releases of different versions can shake hands. The
+//! greetings inside the handshake say whether the two have a version in common.
 
 use snow::{Builder, HandshakeState};
 use stillframe_core::NodeId;
 use stillframe_core::crypto::{PublicKeys, SecretKeys, encode};
-use stillframe_core::message::WIRE_VERSION;
 
 use super::wire::{DATAGRAM_BYTES_MAX, PairKey};
 
@@ -17,13 +19,13 @@ pub struct Noise {
 
 impl Noise {
     pub fn pair_key(&self, peer: &PublicKeys) -> PairKey {
-        let material = encode(&(WIRE_VERSION, self.cluster, self.keys.shared_with(peer)));
+        let material = encode(&(self.cluster, self.keys.shared_with(peer)));
         PairKey(blake3::derive_key("stillframe datagram tag key", &material))
     }
 
     pub fn start(&self, peer: NodeId, keys: &PublicKeys, initiates: bool) -> HandshakeState {
         let ends = if initiates { (self.me, peer) } else { (peer, self.me) };
-        let prologue = encode(&("stillframe datagrams", WIRE_VERSION, self.cluster, ends));
+        let prologue = encode(&("stillframe datagrams", self.cluster, ends));
         let secret = self.keys.exchange_secret();
         let build = || {
             let builder = Builder::new(PROTOCOL.parse()?)

@@ -42,12 +42,14 @@ pub const GOT_FULL: u8 = 64;
 pub type Index = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Kind {
-    Hello,
-    Reply,
-    Data,
+    Hello = 0,
+    Reply = 1,
+    Data = 2,
     /// The sender got data for a session that it does not have.
-    Unknown,
+    Unknown = 3,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

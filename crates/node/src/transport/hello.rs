@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use stillframe_core::crypto::{Digest, encode as to_bytes};
 use stillframe_core::handover::Progress;
-use stillframe_core::message::{Lane, WIRE_VERSION};
+use stillframe_core::message::{Lane, Versions};
 
 use super::Fault;
 use super::lineage::Lineage;
@@ -23,23 +23,25 @@ pub struct Hello {
 
 impl Hello {
     pub fn lane(&self) -> Lane {
-        if self.is_bulk { Lane::Bulk } else { Lane::Control }
+        Lane::of(self.is_bulk)
     }
 }
 
-/// The version comes first, so that every later version can still read it.
+/// The versions come first, so that every release can read them.
 pub fn encode(cluster: &[u8; 16], hello: Hello) -> Vec<u8> {
-    to_bytes(&(WIRE_VERSION, cluster, hello))
+    to_bytes(&(Versions::OWN.newest, Versions::OWN.oldest, cluster, hello))
 }
 
-pub fn check(cluster: &[u8; 16], hello: &[u8]) -> Result<Hello, Fault> {
+/// Reads the greeting of a member of `cluster` that has a wire version in common with this node.
+/// Bytes after it are ignored, so a later release can add fields at its end.
+pub fn check(cluster: &[u8; 16], mut rest: &[u8]) -> Result<Hello, Fault> {
     let malformed = || Fault::Refused("its greeting is malformed".into());
-    let (version, rest) = hello.split_first_chunk().ok_or_else(malformed)?;
-    let version = u16::from_le_bytes(*version);
-    if version != WIRE_VERSION {
-        return Err(Fault::OtherVersion(version));
+    let mut version = || u16::deserialize(&mut rest).map_err(|_| malformed());
+    let (newest, oldest) = (version()?, version()?);
+    if newest < Versions::OWN.oldest || oldest > Versions::OWN.newest {
+        return Err(Fault::OtherVersion(newest));
     }
-    let (theirs, rest) = rest.split_first_chunk().ok_or_else(malformed)?;
+    let (theirs, mut rest) = rest.split_first_chunk().ok_or_else(malformed)?;
     if theirs != cluster {
         return Err(Fault::Refused(format!(
             "it is in cluster {}, and this node is in {}: give both the same roster",
@@ -47,5 +49,5 @@ pub fn check(cluster: &[u8; 16], hello: &[u8]) -> Result<Hello, Fault> {
             hex::encode(cluster)
         )));
     }
-    borsh::from_slice(rest).map_err(|_| malformed())
+    Hello::deserialize(&mut rest).map_err(|_| malformed())
 }

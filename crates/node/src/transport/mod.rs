@@ -45,7 +45,7 @@ use slab::Slab;
 use stillframe_config::Config;
 use stillframe_core::NodeId;
 use stillframe_core::handover::{Note, Tidings};
-use stillframe_core::message::{Lane, WIRE_VERSION};
+use stillframe_core::message::{Lane, Versions};
 
 pub use self::callbacks::Dial;
 use self::complaints::Complaints;
@@ -89,7 +89,8 @@ enum Fault {
     #[error("TLS failed: {0}")]
     Tls(#[from] rustls::Error),
     #[error(
-        "it speaks wire version {0}, and this node speaks {WIRE_VERSION}: run the same release on both"
+        "it speaks wire version {0}, and this node speaks {own}: run the same release on both",
+        own = Versions::OWN
     )]
     OtherVersion(u16),
     #[error("{0}")]

@@ -370,10 +370,16 @@ fn another_wire_version_is_named() {
     };
     let mut greeting = hello::encode(&[1; 16], hello());
     assert_eq!(hello::check(&[1; 16], &greeting).unwrap(), hello());
+    // A later release that still speaks this version is met, whatever it adds to its greeting.
     greeting[..2].copy_from_slice(&999u16.to_le_bytes());
-    assert!(
-        hello::check(&[1; 16], &greeting).unwrap_err().to_string().contains("wire version 999")
-    );
+    greeting.extend(b"a later field");
+    assert_eq!(hello::check(&[1; 16], &greeting).unwrap(), hello());
+    let super::Versions { oldest, newest } = super::Versions::OWN;
+    for (newest, oldest) in [(999, newest + 1), (oldest - 1, 0)] {
+        greeting[..4].copy_from_slice([newest, oldest].map(u16::to_le_bytes).as_flattened());
+        let refusal = hello::check(&[1; 16], &greeting).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("wire version {newest},")), "{refusal}");
+    }
 }
 
 #[test]

@@ -20,10 +20,11 @@ mod tests {
 
     use stillframe_config::hosts::{Host, places};
     use stillframe_config::{Config, Folder};
-    use stillframe_core::message::WIRE_VERSION;
+    use stillframe_core::message::{Lane, Message, WIRE_VERSION};
     use stillframe_rig::Ports;
 
     use crate::provision::create_cluster;
+    use crate::transport::Greeter;
     use crate::transport::queue::length_of;
     use crate::transport::tls::Tls;
 
@@ -41,28 +42,55 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_running_node_names_a_member_of_another_version_until_it_is_upgraded() {
+    fn pair() -> (tempfile::TempDir, Ports, [Config; 2]) {
         let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim(2));
         let host = |at: usize| Host { port: Some(ports.peer(at)), ..Host::loopback(1) };
         create_cluster(dir.path(), &places(&[host(0), host(1)], 1).unwrap(), 1).unwrap();
-        let [node, other] = [0, 1].map(|slot| {
+        let configs = [0, 1].map(|slot| {
             let listen = format!("api.listen=127.0.0.1:{}", ports.api(slot));
             Folder::of(dir.path(), slot).load(&[listen]).unwrap()
         });
-        let run = |config: Config| std::thread::spawn(|| crate::run(config));
+        (dir, ports, configs)
+    }
+
+    fn run(config: Config) {
+        std::thread::spawn(|| crate::run(config));
+    }
+
+    /// Dials `node` as the member `from`, and sends it `frames`.
+    fn send(from: &Config, node: &Config, frames: &[&[u8]]) -> TcpStream {
+        let mut session = Tls::new(&from.roster, &from.keys).unwrap().dial().unwrap();
+        let mut socket = TcpStream::connect(node.peer_listen).unwrap();
+        for frame in frames {
+            session.writer().write_all(&[&length_of(frame)[..], frame].concat()).unwrap();
+        }
+        while session.is_handshaking() || session.wants_write() {
+            session.complete_io(&mut socket).unwrap();
+        }
+        socket
+    }
+
+    #[test]
+    fn a_later_release_that_has_this_version_is_read_past_its_unknown_kinds() {
+        let (_dir, _ports, [node, other]) = pair();
+        run(node.clone());
+        until_shows(&node, "/metrics", "stillframe_peer_messages_received_total 0");
+
+        let mut greeting = Greeter::new(&other).greeting(Some(0), Lane::Control);
+        greeting[..2].copy_from_slice(&(WIRE_VERSION + 1).to_le_bytes());
+        let known = Message::Subscribe { on: false }.encode();
+        let _connection = send(&other, &node, &[&greeting, &[200, 1], &[1, 200], &known]);
+        until_shows(&node, "/metrics", "stillframe_peer_messages_received_total 3");
+    }
+
+    #[test]
+    fn a_running_node_names_a_member_of_another_version_until_it_is_upgraded() {
+        let (_dir, _ports, [node, other]) = pair();
         run(node.clone());
         until_shows(&node, "/v1/status", r#""other_versions":[]"#);
 
         let theirs = WIRE_VERSION + 1;
-        let mut session = Tls::new(&other.roster, &other.keys).unwrap().dial().unwrap();
-        let mut socket = TcpStream::connect(node.peer_listen).unwrap();
-        let body = theirs.to_le_bytes();
-        let hello = [&length_of(&body)[..], &body].concat();
-        session.writer().write_all(&hello).unwrap();
-        while session.is_handshaking() || session.wants_write() {
-            session.complete_io(&mut socket).unwrap();
-        }
+        let _connection = send(&other, &node, &[&theirs.to_le_bytes().repeat(2)]);
         let named = format!(r#""other_versions":[{{"slot":1,"wire_version":{theirs}}}]"#);
         until_shows(&node, "/v1/status", &named);
         until_shows(&node, "/v1/status", &format!("Wire version {theirs} is spoken by node 1,"));

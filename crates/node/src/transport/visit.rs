@@ -13,8 +13,8 @@ use stillframe_core::roster::{SignedChange, SigningKey, number_at};
 use super::hello::Hello;
 use super::{Fault, Sink, Stage, Transport, history, lineage};
 
-/// No message begins with this. The end that dialled may have sent some before it knew better.
-const MARK: u8 = 0xff;
+/// Tells a word from the messages that the end that dialled may have sent before it knew better.
+const MARK: u8 = stillframe_core::message::NO_KIND;
 
 const UNLISTED: &str = "its key is not in this node's roster";
 const DISOWNED: &str = "this node's key is not in its roster";

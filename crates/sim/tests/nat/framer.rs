@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stillframe_core::crypto::{Digest, SecretKeys, encode};
 use stillframe_core::nat::{Echo, Label, Letter, Nat, Probe};
-use stillframe_core::{Message, NodeId, Site, Time};
+use stillframe_core::{Message, NodeId, Roster, Site, Time};
 
 const STEP_GAP: Duration = Duration::from_millis(15);
 const STEPS: u32 = 20;
@@ -56,14 +56,23 @@ impl Framer {
     }
 
     fn enclose(&self, site: &Site, to: NodeId, message: &Message) -> Message {
-        let (roster, message) = (site.roster(), message.encode());
-        let shared = self.keys.shared_with(roster.keys(to).unwrap());
-        let material = encode(&(roster.listing().cluster, shared));
-        let key = blake3::derive_key("stillframe forwarding key", &material);
-        let digest = Digest::of(&encode(&(0u64, 0u64, false, Digest::of(&message))));
-        let tag = blake3::keyed_hash(&key, &encode(&(self.me, to, None::<(u64, u64)>, digest)));
-        let letter = Letter { writer: 0, at_micros: 0, is_bulk: false, message: message.into() };
-        Nat::Forward { to: vec![(to, Label { place: None, tag: Digest(tag.into()) })], letter }
-            .into()
+        let message = message.encode().into();
+        let letter = Letter { writer: 0, at_micros: 0, is_bulk: false, message };
+        let label = label(site.roster(), &self.keys, (self.me, to), None, &letter);
+        Nat::Forward { to: vec![(to, label)], letter }.into()
     }
+}
+
+/// The label that the holder of `keys` can put on any letter.
+pub fn label(
+    roster: &Roster,
+    keys: &SecretKeys,
+    (from, to): (NodeId, NodeId),
+    place: Option<(u64, u64)>,
+    letter: &Letter,
+) -> Label {
+    let material = encode(&(roster.listing().cluster, keys.shared_with(roster.keys(to).unwrap())));
+    let key = blake3::derive_key("stillframe forwarding key", &material);
+    let tag = blake3::keyed_hash(&key, &encode(&(from, to, place, letter.digest())));
+    Label { place, tag: Digest(tag.into()) }
 }

@@ -191,6 +191,20 @@ fn a_reader_has_the_relay_drop_what_it_would_not_read_directly() {
 }
 
 #[test]
+fn a_letter_of_an_unknown_kind_is_skipped_and_only_a_malformed_one_is_held_against_its_writer() {
+    for (bytes, is_hushed) in [(&[200, 1][..], false), (&[4, 200], true)] {
+        let mut it = Routers::new(4);
+        let Nat::Forwarded { label, letter, .. } = it.withhold() else { unreachable!() };
+        let letter = Letter { message: bytes.into(), ..letter };
+        let label =
+            crate::framer::label(&it.world.roster, &it.world.keys[0], (0, 2), label.place, &letter);
+        assert!(!it.takes(2, Nat::Forwarded { from: 0, label, letter }));
+        it.run(ms(0));
+        assert_eq!(it.passes(0, &SMALL), !is_hushed);
+    }
+}
+
+#[test]
 fn a_member_that_uses_up_every_number_does_not_block_the_next_holder_of_its_slot() {
     // The echo has member 0 skip to the last number, which member 2 then takes. Either could be the liar.
     for replaced in [0, 2] {

@@ -1,0 +1,57 @@
+//! What one member can ask another for, and what it gets.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use stillframe_kernel::crypto::Digest;
+use stillframe_kernel::lattice::{Certificate, Coding, Entry, Height, Published, Seq, View};
+use stillframe_kernel::{NodeId, Shard};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum Want {
+    /// The entries of the batch whose id is the job's.
+    Batch = 0,
+    /// As many of these as fit in `bytes_max`, and at least one.
+    Entries { wanted: Vec<Wanted>, bytes_max: u32 } = 1,
+    /// The peer's newest whole view, if it is higher than `above`. With `keep`, the peer is to keep
+    /// its values while they are fetched.
+    View { above: Height, keep: bool } = 2,
+    /// The peer's shard (R15).
+    Shard(Coding) = 3,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum Goods {
+    Nothing = 0,
+    Batch(Vec<Entry>) = 1,
+    /// A signature that the sender lacks is all zeros.
+    Entries(Vec<Published>) = 2,
+    View(Box<Certificate>, View) = 3,
+    Shard(Box<Shard>) = 4,
+    /// The encoding of `Entries`' list, compressed.
+    Packed(Bytes) = 5,
+}
+
+/// An entry to fetch. The digest is absent when only its place in a batch is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wanted {
+    pub slot: NodeId,
+    pub seq: Seq,
+    pub digest: Option<Digest>,
+}
+
+impl From<&Entry> for Wanted {
+    fn from(entry: &Entry) -> Self {
+        Self { slot: entry.slot, seq: entry.seq, digest: Some(entry.digest) }
+    }
+}
+
+impl Wanted {
+    pub fn matches(&self, entry: &Entry) -> bool {
+        (self.slot, self.seq) == (entry.slot, entry.seq)
+            && self.digest.is_none_or(|digest| digest == entry.digest)
+    }
+}

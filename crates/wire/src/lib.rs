@@ -1,0 +1,30 @@
+//! What members send each other, and how it is encoded.
+//!
+//! Releases can serve side by side if their [`Versions`] overlap. To keep that true:
+//!
+//! - Each kind of message has a number, which is never changed or used again.
+//! - The fields of a released kind never change, nor do the types in them. Add a new kind instead.
+//! - A node skips a kind of [`Message`], [`Read`], [`Note`] or [`Nat`] that it does not know.
+
+mod codec;
+mod envelope;
+mod fetch;
+mod lane;
+mod message;
+pub mod nat;
+mod note;
+mod read;
+mod round;
+mod versions;
+
+pub use codec::{DecodeError, NO_KIND};
+pub use envelope::Enclosed;
+pub use fetch::{Goods, Want, Wanted};
+pub use lane::Lane;
+pub use message::{Message, SKIPPING};
+pub use nat::Nat;
+pub use note::Note;
+pub use read::{Poll, Read, Report, Request, Tags, Tick};
+pub use round::{Convicted, Proof, Proposal, Pushed, Recap};
+pub use stillframe_kernel::{Answer, Nonce, Shard, Share, Subject};
+pub use versions::{Versions, WIRE_VERSION};

@@ -1,0 +1,181 @@
+//! Every kind of message, with its number and its lane.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_kernel::crypto::Digest;
+use stillframe_kernel::lattice::{Certificate, Cut, Places, Published, Round, Seal};
+use stillframe_kernel::members::Members;
+use stillframe_kernel::{Answer, Nonce, Share};
+use strum::{EnumDiscriminants, FromRepr};
+
+use crate::{Enclosed, Goods, Lane, Nat, Note, Proof, Proposal, Pushed, Read, Recap, Want};
+
+/// The kind of [`Message::Skipping`], on which a transport acts too.
+pub const SKIPPING: &str = "skipping";
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
+#[strum_discriminants(name(MessageKind), vis(pub(crate)), derive(FromRepr))]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum Message {
+    /// A message of the roster with this number. Those of the first roster travel bare.
+    Under(u32, Enclosed) = 0,
+    /// Between sites that are not under the same roster, or are about to leave theirs.
+    Handover(Box<Note>) = 1,
+    /// For the part of the recipient that answers polls.
+    Read(Read) = 2,
+
+    /// An owner's new entry for its row, or a row's new entries for a subscriber.
+    Bundle(Vec<Pushed>) = 3,
+    /// Start or stop sending me your bundles.
+    Subscribe {
+        on: bool,
+    } = 4,
+    /// The sender's link cannot carry the waves. It takes no bundles until it subscribes again, and
+    /// has no use for the bulk that is on its way.
+    Skipping = 5,
+    /// An entry that cuts keep leaving out.
+    Plea(Box<Published>) = 6,
+
+    /// A cutter asks which of these entries the recipient holds. Each has a print: two bytes of its
+    /// digest's hash under the salt.
+    Probe {
+        salt: u64,
+        places: Places,
+        prints: Vec<u16>,
+    } = 7,
+    /// The slots of those that it lacks.
+    Lacking {
+        salt: u64,
+        slots: Members,
+    } = 8,
+    /// Vouch for this batch (R3).
+    Cut(Box<Proposal>) = 9,
+    /// A vouch or a vote, for a collector to add up.
+    Share(Box<Share>) = 10,
+    Seal(Box<Seal>) = 11,
+    Certificate(Box<Certificate>) = 12,
+    Recap(Box<Recap>) = 13,
+    Proofs(Vec<Proof>) = 14,
+
+    /// `job` is repeated in the answer.
+    Want {
+        job: Digest,
+        want: Want,
+    } = 15,
+    Supply {
+        job: Digest,
+        goods: Goods,
+    } = 16,
+
+    /// From a node that has just started, to every voter (R11, R12).
+    Inquiry(Nonce) = 17,
+    Answer(Box<Answer>) = 18,
+
+    /// The sender's quickest round trip. If that is slow, its turn comes last and no one waits for it.
+    Slow {
+        millis: u16,
+    } = 19,
+    /// It queues behind the sender's bulk, and the recipient returns it as an echo.
+    Tracer(u64) = 20,
+    /// Is echoed like a tracer, but goes with the small messages.
+    Pilot(u64) = 21,
+    Echo(u64) = 22,
+
+    /// To a cutter: in this round the sender vouches only for bare cuts from now on.
+    Spent(Round) = 23,
+
+    /// From a collector to a cutter: these voters have yet to vouch, and may have missed the cut.
+    Unvouched {
+        cut: Cut,
+        voters: Members,
+    } = 24,
+
+    /// For the recipient's router, which is under no roster.
+    Nat(Box<Nat>) = 25,
+}
+
+impl From<Read> for Message {
+    fn from(read: Read) -> Self {
+        Self::Read(read)
+    }
+}
+
+impl From<Note> for Message {
+    fn from(note: Note) -> Self {
+        Self::Handover(Box::new(note))
+    }
+}
+
+impl From<Nat> for Message {
+    fn from(nat: Nat) -> Self {
+        Self::Nat(Box::new(nat))
+    }
+}
+
+impl Nat {
+    /// Gives `message` back if it is not for a router.
+    pub fn of(message: Message) -> Result<Self, Message> {
+        if let Message::Nat(nat) = message { Ok(*nat) } else { Err(message) }
+    }
+
+    pub fn within(message: &Message) -> Option<&Self> {
+        if let Message::Nat(nat) = message { Some(nat) } else { None }
+    }
+}
+
+impl Message {
+    /// The message without its envelope.
+    pub fn bare(&self) -> &Self {
+        if let Self::Under(_, enclosed) = self { enclosed } else { self }
+    }
+
+    pub fn lane(&self) -> Lane {
+        match self.bare() {
+            Self::Read(_) => Lane::Read,
+            Self::Bundle(_) | Self::Subscribe { .. } | Self::Proofs(_) => Lane::Bulk,
+            Self::Want { .. } | Self::Supply { .. } | Self::Tracer(_) => Lane::Bulk,
+            Self::Handover(note) => note.lane(),
+            Self::Nat(nat) => nat.lane(),
+            _ => Lane::Control,
+        }
+    }
+
+    /// A banned peer is still served, within the limits that hold for all, and its answers to polls
+    /// still count.
+    pub fn is_read_from_shunned(&self) -> bool {
+        matches!(
+            self.bare(),
+            Self::Read(_)
+                | Self::Subscribe { .. }
+                | Self::Skipping
+                | Self::Want { .. }
+                | Self::Recap(_)
+                | Self::Inquiry(_)
+        )
+    }
+
+    /// A short name for logs and metrics.
+    pub fn kind(&self) -> &'static str {
+        match self.bare() {
+            Self::Under(..) | Self::Handover(_) | Self::Nat(_) => "handover",
+            Self::Read(Read::Ping(_) | Read::Pong(_)) => "ping",
+            Self::Read(Read::Poll(_) | Read::Report(_)) => "poll",
+            Self::Read(Read::Question { .. } | Read::Stated { .. }) => "poll_voter",
+            Self::Bundle(_) => "bundle",
+            Self::Subscribe { .. } => "subscribe",
+            Self::Skipping => SKIPPING,
+            Self::Slow { .. } | Self::Tracer(_) | Self::Pilot(_) | Self::Echo(_) => "slow",
+            Self::Plea(_) => "plea",
+            Self::Probe { .. } | Self::Lacking { .. } => "probe",
+            Self::Cut(_) | Self::Spent(_) | Self::Unvouched { .. } => "cut",
+            Self::Share(_) => "share",
+            Self::Seal(_) => "seal",
+            Self::Certificate(_) => "certificate",
+            Self::Recap(_) => "recap",
+            Self::Proofs(_) => "evidence",
+            Self::Want { .. } => "want",
+            Self::Supply { .. } => "fetched",
+            Self::Inquiry(_) | Self::Answer(_) => "answer",
+        }
+    }
+}
