@@ -66,6 +66,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [captured-fleet](bug-captured-fleet.md) | One liar made public sites take themselves for hidden, and itself for their only relay |
 | [chance-failures-in-ci](bug-chance-failures-in-ci.md) | Five checks failed by chance |
 | [changing-wrong-answers](bug-changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
+| [client-accepts-earlier-round](bug-client-accepts-earlier-round.md) | A client took a stale scan from a restored backup |
 | [closed-output-aborts](bug-closed-output-aborts.md) | Commands aborted on a closed output, some after they had changed files |
 | [copy-outruns-far-original](bug-copy-outruns-far-original.md) | A copy near the fleet signed before an original on a slow link could stop it |
 | [copy-stops-original](bug-copy-stops-original.md) | A stray copy of a node stopped the original, or was not stopped |

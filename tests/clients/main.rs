@@ -6,6 +6,7 @@ mod common;
 mod commands;
 mod crowds;
 mod floods;
+mod floors;
 mod guarded;
 mod proxies;
 mod tokens;
@@ -20,7 +21,7 @@ use common::{Cluster, PROGRAM};
 fn command(cluster: &Cluster, node: usize, words: &[&str]) -> Command {
     let mut command = Command::new(PROGRAM);
     command.arg(words[0]).arg(format!("--node=http://127.0.0.1:{}", cluster.ports.api(node)));
-    command.args(&words[1..]);
+    command.args(&words[1..]).env("XDG_STATE_HOME", cluster.dir.path());
     command
 }
 

@@ -29,6 +29,8 @@ const STATUS_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct App {
     pub handle: Handle,
+    /// The name that answers give the cluster.
+    pub cluster: u128,
     pub gate: Gate,
     pub prepared: Prepared,
     pub probe: Probe,
@@ -78,6 +80,7 @@ pub(crate) fn router(handle: Handle) -> Router {
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
     let description = Bytes::from(description.to_json().expect("a description is JSON"));
     let app = Arc::new(App {
+        cluster: u128::from_be_bytes(handle.roster().listing().cluster),
         gate: Gate::new(handle.clone()),
         handle,
         prepared: Prepared::default(),

@@ -10,6 +10,7 @@ mod encode;
 mod entrance;
 mod failure;
 mod fence;
+mod floor;
 mod frames;
 mod gate;
 mod guard;

@@ -21,6 +21,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::app::App;
 use crate::encode::Preamble;
 use crate::failure::Failure;
+use crate::floor::{Demand, Naming};
 use crate::gate::Rank;
 use crate::monitor::NoQuery;
 use crate::request::{FenceNumber, Millis, Params, Upload, ViewId};
@@ -93,6 +94,10 @@ pub(crate) struct UpdateThenScanQuery {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct WatchQuery {
+    /// How long to wait, if the node is below the request's floor.
+    #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
+    timeout_ms: Millis<1>,
     /// The least gap between two views.
     #[param(value_type = Option<u64>, maximum = 600_000, default = 0)]
     interval_ms: Option<Millis<0>>,
@@ -133,11 +138,13 @@ pub(crate) async fn ticket(State(app): State<Arc<App>>, _: Params<NoQuery>) -> J
 pub(crate) async fn update(
     State(app): State<Arc<App>>,
     Params(query): Params<UpdateQuery>,
+    mut demand: Demand,
     upload: Upload,
-) -> Result<Json<Ack>, Failure> {
+) -> Result<(Naming, Json<Ack>), Failure> {
     let UpdateQuery { timeout_ms, ticket, fence, stamp, keep } = query;
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: keep };
-    Ok(Json(save(&app, upload, timeout_ms.0, rank).await?.0))
+    let (ack, snapshot) = save(&app, upload, timeout_ms.0, rank, &mut demand).await?;
+    Ok((demand.naming(snapshot.round()), Json(ack)))
 }
 
 /// Read every slot at one instant
@@ -155,19 +162,22 @@ pub(crate) async fn update(
 pub(crate) async fn scan(
     State(app): State<Arc<App>>,
     Params(query): Params<ScanQuery>,
+    mut demand: Demand,
     reader: Reader,
-) -> Result<Response, Failure> {
+) -> Result<(Naming, Response), Failure> {
     let (start, limit) = (Instant::now(), query.timeout_ms.0);
-    let scan = timeout(limit, app.gate.scan());
+    let scan = timeout(limit, async { demand.scan(&app, &mut None).await });
     let scanned = match query.since {
         None => app.prepared.during(&app.handle, reader.format, scan).await,
         Some(_) => scan.await,
     };
     app.scans.record(start.elapsed());
-    match scanned {
-        Ok(snapshot) => Ok(answer(&app, reader, &query, snapshot?, None)),
-        Err(_) => Err(late(&app, format!("The scan did not finish in {limit:?}.")).await),
-    }
+    let Ok(snapshot) = scanned else {
+        demand.check(limit)?;
+        return Err(late(&app, format!("The scan did not finish in {limit:?}.")).await);
+    };
+    let snapshot = snapshot?;
+    Ok((demand.naming(snapshot.round()), answer(&app, reader, &query, snapshot, None)))
 }
 
 /// Write this node's slot, and read every slot in the view that saves it
@@ -194,13 +204,15 @@ pub(crate) async fn scan(
 pub(crate) async fn update_then_scan(
     State(app): State<Arc<App>>,
     Params(query): Params<UpdateThenScanQuery>,
+    mut demand: Demand,
     reader: Reader,
     upload: Upload,
-) -> Result<Response, Failure> {
+) -> Result<(Naming, Response), Failure> {
     let UpdateThenScanQuery { timeout_ms, ticket, fence, stamp, since, proof } = query;
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: false };
-    let (ack, snapshot) = save(&app, upload, timeout_ms.0, rank).await?;
-    Ok(answer(&app, reader, &ScanQuery { timeout_ms, since, proof }, snapshot, Some(ack)))
+    let (ack, snapshot) = save(&app, upload, timeout_ms.0, rank, &mut demand).await?;
+    let query = ScanQuery { timeout_ms, since, proof };
+    Ok((demand.naming(snapshot.round()), answer(&app, reader, &query, snapshot, Some(ack))))
 }
 
 /// Follow the node's newest view, which is not a fresh scan
@@ -212,15 +224,23 @@ pub(crate) async fn update_then_scan(
         (status = 200, description = "An endless stream of whole views, each covering the last",
             content(("application/x-ndjson"), ("application/cbor-seq"))),
         (status = "4XX", description = "Refused", body = Problem),
-        (status = 503, description = "The node has been retired", body = Problem),
+        (status = 503, description = "The node has been retired, or is below the request's floor", body = Problem),
     )
 )]
 pub(crate) async fn watch(
     State(app): State<Arc<App>>,
     Params(query): Params<WatchQuery>,
+    mut demand: Demand,
     reader: Reader,
-) -> Response {
-    reader.follow(app.handle.clone(), query.interval_ms.map_or(Duration::ZERO, |gap| gap.0))
+) -> Result<(Naming, Response), Failure> {
+    let limit = query.timeout_ms.0;
+    // A node that has not caught up, or that has no quorum, sends heartbeats for as long as that lasts.
+    let has_caught_up = app.handle.newest().borrow().is_known();
+    if has_caught_up && timeout(limit, demand.reach(&app, &mut None)).await.is_err() {
+        demand.check(limit)?;
+    }
+    let interval = query.interval_ms.map_or(Duration::ZERO, |gap| gap.0);
+    Ok((demand.naming(demand.round()), reader.follow(app.handle.clone(), interval, demand.round())))
 }
 
 async fn save(
@@ -228,6 +248,7 @@ async fn save(
     upload: Upload,
     limit: Duration,
     rank: Rank,
+    demand: &mut Demand,
 ) -> Result<(Ack, Arc<Snapshot>), Failure> {
     let start = Instant::now();
     let deadline = start + limit;
@@ -244,8 +265,13 @@ async fn save(
             );
             Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
         })??;
-    let Ok(admitted) = timeout_at(deadline, app.gate.admit(rank, position, &mut turn)).await else {
+    let admission = async {
+        demand.reach(app, &mut turn).await?;
+        app.gate.admit(rank, position, &mut turn).await
+    };
+    let Ok(admitted) = timeout_at(deadline, admission).await else {
         drop((turn, charge));
+        demand.check(limit)?;
         return Err(late(app, format!("The update was not saved in {limit:?}.")).await);
     };
     let passed = timeout_at(deadline, admitted?.pass(value)).await.map_err(|_| {

@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use stillframe_client::wire::{CBOR, CBOR_SEQUENCE, Format, JSON};
-use stillframe_core::roster::number_at;
+use stillframe_core::lattice::{Height, Round};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -100,15 +100,17 @@ impl Reader {
     }
 
     /// The newest view each time that the reader has taken the last, until the node stops or is retired.
-    pub fn follow(self, handle: Handle, interval: Duration) -> Response {
+    /// It also ends if the node has caught up, and yet stays below the client's `floor`.
+    pub fn follow(self, handle: Handle, interval: Duration, floor: Round) -> Response {
         if let Err(stopped) = handle.check_membership() {
             return Failure::from(stopped).into_response();
         }
         let (newest, member) = (handle.newest(), handle.clone());
-        let floor = *handle.scanned();
-        let is_fit = move |newest: &Newest| newest.is_known() && newest.snapshot.height() >= floor;
-        // Equal slots may have another list of the retired.
-        let gist = |shown: &Shown| (shown.name(), number_at(shown.snapshot.round()));
+        let lowest = Height { round: floor, weight: 0 }.max(*handle.scanned());
+        let is_behind = move |newest: &Newest| newest.is_known() && newest.snapshot.round() < floor;
+        let is_fit = move |newest: &Newest| newest.is_known() && newest.snapshot.height() >= lowest;
+        // Equal slots are sent again in a later round, since a scan may have raised the client's floor.
+        let gist = |shown: &Shown| (shown.name(), shown.snapshot.round());
         let (content_type, heartbeat) = match self.format {
             Format::Json => (JSON_LINES, b'\n'),
             Format::Cbor => (CBOR_SEQUENCE, 0xf6),
@@ -133,6 +135,7 @@ impl Reader {
                     Some((Some(shown), (member, newest, Instant::now() + interval, sent)))
                 }
                 Ok(Err(_stopped)) => None,
+                Err(_quiet) if is_behind(&newest.borrow()) => None,
                 Err(_quiet) => Some((None, (member, newest, due, sent))),
             }
         };

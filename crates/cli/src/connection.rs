@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use stillframe_client::Client;
 use stillframe_client::wire::TIMEOUT_MS_MAX;
+use stillframe_client::{Client, FloorKeeping, floor_folder};
 
 #[derive(Debug, clap::Args)]
 pub struct Connection {
@@ -40,6 +40,10 @@ impl Connection {
         };
         if let Some(path) = &self.token_file {
             client = client.with_token(&read_to_string(path).with_context(|| unreadable(path))?)?;
+        }
+        // The next command knows only what this one has saved.
+        if let Some(folder) = floor_folder() {
+            client = client.with_floors(FloorKeeping::EachRound(folder));
         }
         Ok(client.with_timeout(Duration::from_millis(self.timeout_ms)))
     }

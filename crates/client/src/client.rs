@@ -12,9 +12,12 @@ use hyper::body::{Body, Incoming};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
+use crate::floors::{FloorKeeping, Floors, floor_folder, named_in};
 use crate::order::Order;
 use crate::transport::{Payload, Transport};
-use crate::wire::{Answer, CBOR_SEQUENCE, Issued, JSON, Problem, TIMEOUT_MS_MAX};
+use crate::wire::{
+    Answer, CBOR_SEQUENCE, FLOOR_HEADER, Floor, Issued, JSON, Problem, TIMEOUT_MS_MAX,
+};
 use crate::{Ack, Error, Format, Scanner, Status, View, Watch};
 
 /// The node is told to give up this much before the deadline, so that its reason arrives in time.
@@ -28,10 +31,13 @@ const PREALLOCATED_BYTES_MAX: u64 = 64 << 20;
 /// Updates take effect in the order in which their futures were first polled, whatever happens to
 /// the connection or the node. One that was given up on cannot undo a later one, of any client.
 /// Nothing that may have had an effect is sent again.
+///
+/// It accepts no round below one that it has seen: see [`FloorKeeping`].
 #[derive(Clone)]
 pub struct Client {
     transport: Arc<Transport>,
     order: Arc<Order>,
+    floors: Arc<Floors>,
     authorization: Option<HeaderValue>,
     timeout: Duration,
     proofs: bool,
@@ -54,7 +60,9 @@ impl Client {
 
     fn over(transport: Transport) -> Self {
         let timeout = Duration::from_secs(5);
+        let keeping = floor_folder().map_or(FloorKeeping::InMemory, FloorKeeping::EachRoster);
         Self {
+            floors: Arc::new(Floors::new(keeping, &transport.file_name())),
             transport: Arc::new(transport),
             order: Arc::default(),
             authorization: None,
@@ -76,6 +84,12 @@ impl Client {
             .map_err(|_| Error::Settings("a token must be one line of text".into()))?;
         header.set_sensitive(true);
         Ok(Self { authorization: Some(header), ..self })
+    }
+
+    /// Begins again with the floors that `keeping` has. The default is
+    /// [`EachRoster`](FloorKeeping::EachRoster), in [`floor_folder`].
+    pub fn with_floors(self, keeping: FloorKeeping) -> Self {
+        Self { floors: Arc::new(Floors::new(keeping, &self.transport.file_name())), ..self }
     }
 
     /// Whether scans carry their [`Proof`](crate::Proof).
@@ -138,12 +152,17 @@ impl Client {
 
     /// Follows the node's newest view, at most once an `interval`. This is not a fresh scan.
     pub async fn watch(&self, interval: Duration) -> Result<Watch, Error> {
-        let target = format!("/v1/watch?interval_ms={}", interval.as_millis());
+        let target = format!(
+            "/v1/watch?interval_ms={}&timeout_ms={}",
+            interval.as_millis(),
+            self.node_timeout_ms()
+        );
         let deadline = Instant::now() + self.timeout;
         // Views that are not read fill their connection's window.
         let alone = Self { transport: Arc::new(self.transport.another()), ..self.clone() };
-        let body = alone.open(Method::GET, &target, CBOR_SEQUENCE, Payload::NONE, deadline).await?;
-        Ok(Watch::new(body))
+        let (body, named) =
+            alone.open(Method::GET, &target, CBOR_SEQUENCE, Payload::NONE, deadline).await?;
+        Ok(Watch::new(body, self.floors.clone(), named.map(|floor| floor.cluster)))
     }
 
     pub async fn status(&self) -> Result<Status, Error> {
@@ -162,7 +181,7 @@ impl Client {
     pub async fn salvage(&self) -> Result<Bytes, Error> {
         let (accept, deadline) = (self.format.media_type(), || Instant::now() + self.timeout);
         let target = "/v1/roster/salvage";
-        let body = self.open(Method::GET, target, accept, Payload::NONE, deadline()).await?;
+        let (body, _) = self.open(Method::GET, target, accept, Payload::NONE, deadline()).await?;
         self.read_while(body, deadline).await
     }
 
@@ -215,7 +234,7 @@ impl Client {
         let mut task = JoinSet::new();
         task.spawn(async move {
             let issued = client.open(Method::POST, "/v1/ticket", JSON, Payload::NONE, deadline);
-            let issued = client.read(issued.await?, deadline).await?;
+            let issued = client.read(issued.await?.0, deadline).await?;
             let issued: Issued = serde_json::from_slice(&issued).map_err(Error::garbled)?;
             let keys = client.order_keys(&place.ticket(&issued.ticket)?);
             timeout_at(deadline, turn.wait()).await.ok();
@@ -258,10 +277,10 @@ impl Client {
         body: Payload,
     ) -> Result<Bytes, Error> {
         let deadline = Instant::now() + self.timeout;
-        self.read(self.open(method, target, accept, body, deadline).await?, deadline).await
+        self.read(self.open(method, target, accept, body, deadline).await?.0, deadline).await
     }
 
-    /// The unread body of a successful answer.
+    /// The unread body of a successful answer, and the cluster and round that it names.
     async fn open(
         &self,
         method: Method,
@@ -269,19 +288,26 @@ impl Client {
         accept: &'static str,
         body: Payload,
         deadline: Instant,
-    ) -> Result<Incoming, Error> {
+    ) -> Result<(Incoming, Option<Floor>), Error> {
         let uri = format!("{}{target}", self.transport.origin());
         let mut request = Request::builder().method(method).uri(uri).header(ACCEPT, accept);
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
+        let demand = self.floors.demand();
+        if let Some(floors) = demand.header() {
+            request = request.header(FLOOR_HEADER, floors);
+        }
         let request = request.body(body).map_err(Error::garbled)?;
         let (head, body) = self.transport.send(request, deadline).await?.into_parts();
         if head.status.is_success() {
-            return Ok(body);
+            let named = named_in(&head.headers)?;
+            named.map_or(Ok(()), |shown| self.floors.accept(&demand, shown))?;
+            return Ok((body, named));
         }
         let Problem { error, message } = serde_json::from_slice(&self.read(body, deadline).await?)
             .map_err(|_| Error::garbled(head.status))?;
+        let message = self.floors.explain(&error, message);
         Err(Error::Refused { status: head.status.as_u16(), code: error, message })
     }
 

@@ -10,6 +10,7 @@
 
 mod client;
 mod error;
+mod floors;
 mod order;
 mod scanner;
 mod transport;
@@ -18,6 +19,7 @@ pub mod wire;
 
 pub use client::Client;
 pub use error::Error;
+pub use floors::{FloorKeeping, floor_folder};
 pub use scanner::Scanner;
 pub use watch::Watch;
 pub use wire::{Ack, Format, Latency, Proof, Slot, Standing, Status, View};

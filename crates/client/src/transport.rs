@@ -93,6 +93,17 @@ impl Transport {
         &self.origin
     }
 
+    /// The node's host and port, as the name of a file.
+    pub fn file_name(&self) -> String {
+        let port = self.authority.port_u16().unwrap_or(if self.tls.is_some() { 443 } else { 80 });
+        let is_odd = |it: char| !it.is_ascii_alphanumeric() && !".-".contains(it);
+        format!("{}_{port}", self.host().to_ascii_lowercase().replace(is_odd, "_"))
+    }
+
+    fn host(&self) -> &str {
+        self.authority.host().trim_matches(['[', ']'])
+    }
+
     /// Fails with [`Error::Unreachable`] only if the request has had no effect. One that is turned
     /// away is sent again: a proxy ends each connection after so many requests.
     pub async fn send(
@@ -171,11 +182,10 @@ impl Transport {
     }
 
     async fn connect(&self, deadline: Instant) -> Result<Sender, Failure> {
-        let host = self.authority.host().trim_matches(['[', ']']);
         let stream = dial(self.origin.parse()?, deadline).await?;
         match &self.tls {
             Some(tls) => {
-                let name = ServerName::try_from(host.to_owned())?;
+                let name = ServerName::try_from(self.host().to_owned())?;
                 handshake(tls.connect(name, stream).await.map_err(explain_tls)?).await
             }
             None => handshake(stream).await,

@@ -1,6 +1,7 @@
 //! A stream of views.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -10,7 +11,8 @@ use http_body_util::BodyExt;
 use hyper::body::{Frame, Incoming};
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
-use crate::wire::Answer;
+use crate::floors::Floors;
+use crate::wire::{Answer, Floor};
 use crate::{Error, Format, View};
 
 /// A heartbeat.
@@ -23,21 +25,35 @@ const SILENT_SECONDS_MAX: u32 = 15;
 pub struct Watch {
     body: Incoming,
     unread: BytesMut,
+    floors: Arc<Floors>,
+    cluster: Option<u128>,
     /// Ticks only while `next` waits, so a reader or a runtime that was busy is not taken for silence.
     seconds: Interval,
     silent_seconds: u32,
 }
 
 impl Watch {
-    pub(crate) fn new(body: Incoming) -> Self {
+    pub(crate) fn new(body: Incoming, floors: Arc<Floors>, cluster: Option<u128>) -> Self {
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { body, unread: BytesMut::new(), seconds, silent_seconds: 0 }
+        Self { body, unread: BytesMut::new(), floors, cluster, seconds, silent_seconds: 0 }
     }
 
     /// Waits for a view, and skips to the newest that has arrived. The stream ends only by an
     /// error, as when the node has sent not even a heartbeat for 15 s. Safe to cancel.
     pub async fn next(&mut self) -> Result<View, Error> {
+        let demand = self.floors.demand();
+        loop {
+            let view = self.newest().await?;
+            let Some(cluster) = self.cluster else { return Ok(view) };
+            // A scan or an update may have overtaken this view. The node then has a later one.
+            if self.floors.accept(&demand, Floor { cluster, round: view.round }).is_ok() {
+                return Ok(view);
+            }
+        }
+    }
+
+    async fn newest(&mut self) -> Result<View, Error> {
         let mut newest = None;
         loop {
             while let Some(length) = self.item_length()? {

@@ -15,6 +15,45 @@ pub const VALUE_BYTES_MAX: usize = 65_536;
 /// The longest that a node will wait for an operation.
 pub const TIMEOUT_MS_MAX: u64 = 600_000;
 
+/// An answer has one [`Floor`] in this header, and a request a list of them.
+pub const FLOOR_HEADER: &str = "stillframe-floor";
+pub const FLOORS_MAX: usize = 8;
+/// The error code of a node that is below a request's floor.
+pub const BEHIND: &str = "behind";
+
+/// A round that a cluster has reached. It is written `CLUSTER.ROUND`, with the cluster in hex.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Floor {
+    pub cluster: u128,
+    pub round: u64,
+}
+
+impl Floor {
+    /// The highest round that `floors` have for `cluster`, or 0.
+    pub fn round_in(floors: &[Self], cluster: u128) -> u64 {
+        floors.iter().filter(|it| it.cluster == cluster).map(|it| it.round).max().unwrap_or(0)
+    }
+}
+
+impl std::fmt::Display for Floor {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:032x}.{}", self.cluster, self.round)
+    }
+}
+
+impl std::str::FromStr for Floor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(cluster, round): (&str, &str)| {
+            let cluster = u128::from_str_radix(cluster, 16).ok().filter(|_| cluster.len() == 32)?;
+            Some(Self { cluster, round: round.parse().ok()? })
+        };
+        let advice = "a floor is CLUSTER.ROUND, where the cluster has 32 hex digits";
+        text.split_once('.').and_then(parse).ok_or(advice)
+    }
+}
+
 /// How a view travels. CBOR is smaller and quicker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Format {

@@ -30,7 +30,9 @@ impl Cluster {
     }
 
     pub fn client(&self, node: usize) -> Client {
-        Client::new(&self.url(node)).expect("it is a URL").with_timeout(PATIENCE)
+        // A floor would hide a node's stale answer from the test that looks for one.
+        let client = Client::new(&self.url(node)).expect("it is a URL");
+        client.with_floors(stillframe_client::FloorKeeping::Off).with_timeout(PATIENCE)
     }
 
     pub fn process(&self, node: usize) -> &Process {

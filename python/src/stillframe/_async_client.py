@@ -9,9 +9,10 @@ from typing import Self
 import aiohttp
 
 from ._errors import Refused, Unavailable
+from ._floors import named_in
 from ._lines import NewestLine
 from ._order import Order
-from ._transport import SECONDS_MAX, FilePath, Query, Transport, decode
+from ._transport import SECONDS_MAX, FilePath, Query, Transport, decode, node_timeout_ms
 from ._types import Ack, Answer, Issued, Status, UpdatedAnswer, View
 
 VALUE_BYTES_MAX = 65_536
@@ -30,6 +31,9 @@ class AsyncClient:
 
     `timeout` is the default deadline of a whole call, in seconds. With `ca_file`, only the PEM
     certificates in that file are trusted, instead of the system's.
+
+    A client accepts no round below one that it has seen. With `save_floors`, it notes each new
+    roster in the user's state folder, so that later programs accept no earlier one.
     """
 
     def __init__(
@@ -40,8 +44,9 @@ class AsyncClient:
         token: str | None = None,
         token_file: FilePath | None = None,
         ca_file: FilePath | None = None,
+        save_floors: bool = True,
     ) -> None:
-        self._transport = Transport(url, token, token_file, ca_file)
+        self._transport = Transport(url, token, token_file, ca_file, save_floors)
         self.timeout = timeout
         self._order = Order()
 
@@ -124,14 +129,26 @@ class AsyncClient:
         if not 0 <= interval <= SECONDS_MAX:
             raise ValueError(f"interval must be 0 to {SECONDS_MAX} s, not {interval}")
         limits = aiohttp.ClientTimeout(connect=self.timeout, sock_read=_WATCH_SILENCE_SECONDS_MAX)
-        query = {"interval_ms": math.ceil(interval * 1000)}
+        query = {
+            "interval_ms": math.ceil(interval * 1000),
+            "timeout_ms": node_timeout_ms(min(self.timeout, DEFAULT_TIMEOUT)),
+        }
+        floors = self._transport.floors
         # No other async generator may be open here: a closing event loop closes them all at once.
         with self._transport.own_errors(_WATCH_SILENCE_SECONDS_MAX):
             async with await self._transport.open("GET", "v1/watch", limits, query) as response:
+                cluster, _ = named_in(response.headers) or ("", 0)
+                floor = floors.known.get(cluster, 0)
                 with closing(NewestLine(response.content.iter_any())) as lines:
                     while line := await lines.take():
-                        yield decode(line, View)
-        raise Unavailable("stopped", "the node ended the watch, because it is stopping")
+                        # A scan or an update may have overtaken it. The node then has a later one.
+                        if (view := decode(line, View)).round < floor:
+                            continue
+                        if cluster:
+                            floors.raise_to(cluster, view.round)
+                        yield view
+                        floor = floors.known.get(cluster, 0)
+        raise Unavailable("stopped", "the node ended the watch, because it is stopping or behind")
 
     async def status(self, *, timeout: float | None = None) -> Status:
         """Asks the node which slot it owns and how it is doing. This needs no quorum."""

@@ -28,9 +28,15 @@ class Client:
         token: str | None = None,
         token_file: FilePath | None = None,
         ca_file: FilePath | None = None,
+        save_floors: bool = True,
     ) -> None:
         self._client = AsyncClient(
-            url, timeout=timeout, token=token, token_file=token_file, ca_file=ca_file
+            url,
+            timeout=timeout,
+            token=token,
+            token_file=token_file,
+            ca_file=ca_file,
+            save_floors=save_floors,
         )
         self._worker = _Worker(self._client)
         weakref.finalize(self, self._worker.stop)

@@ -13,6 +13,7 @@ import msgspec
 from yarl import URL
 
 from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
+from ._floors import BEHIND, Floor, Floors, named_in
 from ._types import Problem
 
 T = TypeVar("T")
@@ -31,7 +32,12 @@ _PREALLOCATED_BYTES_MAX = 64 << 20
 
 class Transport:
     def __init__(
-        self, url: str, token: str | None, token_file: FilePath | None, ca_file: FilePath | None
+        self,
+        url: str,
+        token: str | None,
+        token_file: FilePath | None,
+        ca_file: FilePath | None,
+        save_floors: bool,
     ) -> None:
         self._url = URL(url)
         if self._url.scheme not in ("http", "https") or not self._url.host:
@@ -40,6 +46,7 @@ class Transport:
             raise ValueError(f"ca_file needs an https:// URL, not {url!r}")
         self._tls = _trusting(ca_file) if ca_file is not None else True
         self._headers = _authorization(token, token_file)
+        self.floors = Floors(self._url, save_floors)
         self._session: aiohttp.ClientSession | None = None
 
     async def close(self) -> None:
@@ -59,9 +66,11 @@ class Transport:
         """One request, over within `seconds`. With a `query`, the node is told the deadline."""
         if not 0 < seconds <= SECONDS_MAX:
             raise ValueError(f"timeout must be above 0 and at most {SECONDS_MAX} s, not {seconds}")
-        patience = seconds - min(seconds * _MARGIN_SHARE, _MARGIN_SECONDS_MAX)
-        query = {} if query is None else {**query, "timeout_ms": math.ceil(patience * 1000)}
-        limits = aiohttp.ClientTimeout(total=seconds, connect=patience, ceil_threshold=math.inf)
+        patience_ms = node_timeout_ms(seconds)
+        query = {} if query is None else {**query, "timeout_ms": patience_ms}
+        limits = aiohttp.ClientTimeout(
+            total=seconds, connect=patience_ms / 1000, ceil_threshold=math.inf
+        )
         with self.own_errors(seconds, value):
             async with await self.open(method, path, limits, query, value) as response:
                 return decode(await _read(response), answer)
@@ -78,18 +87,39 @@ class Transport:
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._tls, use_dns_cache=False)
             self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+        # Calls that overlap may end in any order, so each has the floors that it began with.
+        floors = self.floors.known
         response = await self._session.request(
             method,
             self._url / path,
             params=query,
+            headers=self.floors.headers(),
             data=value,
             timeout=limits,
             allow_redirects=False,
             middlewares=() if value is None else (_send_once,),
         )
         if response.status != 200:
-            raise _failure(response.status, await response.read(), _doubt(value))
+            failure = _failure(response.status, await response.read(), _doubt(value))
+            if failure.code == BEHIND:
+                failure.message += f" {self.floors.advice()}"
+            raise failure
+        try:
+            self._accept(named_in(response.headers), floors, value)
+        except Exception:
+            response.close()
+            raise
         return response
+
+    def _accept(self, named: Floor | None, floors: Mapping[str, int], value: bytes | None) -> None:
+        """Takes the round of an answer as the new floor, or refuses it for being below `floors`."""
+        if named is None:
+            return
+        cluster, round_ = named
+        if round_ < floors.get(cluster, 0):
+            cause = f"the node answered with round {round_}, and it has shown round"
+            raise _doubt(value)(BEHIND, f"{cause} {floors[cluster]}. {self.floors.advice()}")
+        self.floors.raise_to(cluster, round_)
 
     @contextmanager
     def own_errors(self, seconds: float, value: bytes | None = None) -> Iterator[None]:
@@ -109,6 +139,10 @@ class Transport:
         except msgspec.DecodeError as error:
             message = f"the answer from {self._url} is not a Stillframe node's: {error}"
             raise doubt("bad_answer", message) from error
+
+
+def node_timeout_ms(seconds: float) -> int:
+    return math.ceil((seconds - min(seconds * _MARGIN_SHARE, _MARGIN_SECONDS_MAX)) * 1000)
 
 
 def decode(body: bytes | bytearray, answer: type[T]) -> T:

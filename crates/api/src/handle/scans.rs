@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use stillframe_core::Snapshot;
-use stillframe_core::lattice::Height;
+use stillframe_core::lattice::{Height, Round};
 use stillframe_core::roster::number_at;
 
 use super::{Command, Handle, Inbox, Reply, Stopped, channel};
@@ -46,6 +46,19 @@ impl Handle {
         let mut scanned = self.scanned();
         *scanned = scanned.max(snapshot.height());
         Ok(snapshot)
+    }
+
+    /// The highest round that the node has shown, or would.
+    pub(crate) fn highest_round(&self) -> Round {
+        let newest = self.0.newest.borrow().snapshot.round();
+        newest.max(self.scanned().round)
+    }
+
+    /// Waits until the node's newest view is of `round` or later.
+    pub(crate) async fn reach_round(&self, round: Round) -> Result<(), Stopped> {
+        let mut newest = self.newest();
+        let reached = newest.wait_for(|newest| newest.snapshot.round() >= round);
+        self.while_member(reached.map_ok(drop).map_err(|_| self.0.stopped())).await
     }
 
     /// The height of the highest view that a scan has returned.

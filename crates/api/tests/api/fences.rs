@@ -15,7 +15,7 @@ use crate::snapshots::{after, refilled};
 use crate::tickets::ticket;
 
 /// A view in which the round and every seq are `number`.
-fn nth(node: &Served, number: u64) -> Arc<Snapshot> {
+pub fn nth(node: &Served, number: u64) -> Arc<Snapshot> {
     (0..number).fold(Arc::new(node.genesis.clone()), |view, _| refilled(&view, 1))
 }
 
@@ -41,7 +41,7 @@ async fn in_round_nine() -> Served {
 
 /// Runs `call` at a node whose slot has `seq`, and saves each update at the next. Returns the values
 /// that the driver was given too.
-async fn drive<T>(
+pub async fn drive<T>(
     node: &mut Served,
     seq: &mut u64,
     call: impl Future<Output = T>,

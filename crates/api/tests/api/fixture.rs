@@ -1,17 +1,19 @@
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde_json::Value;
-use stillframe_api::{Command, Inbox, Settings, channel, serve};
-use stillframe_client::{Client, Slot, View};
+use stillframe_api::{Command, Inbox, ServeError, Settings, channel, serve};
+use stillframe_client::{Client, FloorKeeping, Slot, View};
 use stillframe_core::crypto::Digest;
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
 use stillframe_core::{RequestId, Snapshot, Status};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
 
 use crate::snapshots::roster;
 
@@ -20,6 +22,7 @@ pub struct Served {
     pub client: Client,
     pub inbox: Inbox,
     pub genesis: Snapshot,
+    server: JoinHandle<Result<Infallible, ServeError>>,
 }
 
 impl Served {
@@ -28,14 +31,32 @@ impl Served {
     }
 
     pub async fn with(slots: usize, settings: Settings) -> Self {
+        Self::at(([127, 0, 0, 1], 0).into(), slots, settings).await
+    }
+
+    /// A new server at the same address.
+    pub async fn restarted(self) -> Self {
+        self.server.abort();
+        self.server.await.ok();
+        Self::at(self.address, self.genesis.values.len(), Settings::default()).await
+    }
+
+    async fn at(address: SocketAddr, slots: usize, settings: Settings) -> Self {
         let roster = roster(slots);
         let genesis = Snapshot::genesis(&roster);
         let (handle, inbox) = channel(0, roster, || "up 1\n".into());
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind(address).await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(serve(listener, handle, settings));
-        let client = Client::new(&address.to_string()).unwrap();
-        Self { address, client: client.with_timeout(Duration::from_secs(60)), inbox, genesis }
+        let server = tokio::spawn(serve(listener, handle, settings));
+        // Tests show views in any order, and must see all that the server gives out.
+        let client = Client::new(&address.to_string()).unwrap().with_floors(FloorKeeping::Off);
+        Self {
+            address,
+            client: client.with_timeout(Duration::from_secs(60)),
+            inbox,
+            genesis,
+            server,
+        }
     }
 
     pub async fn next_update(&mut self) -> (RequestId, Bytes) {

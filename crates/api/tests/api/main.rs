@@ -3,6 +3,7 @@
 mod access;
 mod fences;
 mod fixture;
+mod floors;
 mod http2;
 mod marks;
 mod operations;

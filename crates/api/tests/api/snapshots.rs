@@ -20,6 +20,14 @@ pub fn second_roster(slots: usize, edit: Edit) -> Arc<Roster> {
     Arc::new(first.follow(&[change]).unwrap())
 }
 
+/// The same slots, in the first round of the second roster.
+#[allow(dead_code, reason = "the benchmark shares this file")]
+pub fn in_second_roster(base: &Snapshot) -> Arc<Snapshot> {
+    let mut next = base.clone();
+    next.certificate.ballot.round = 1 << 36;
+    Arc::new(next)
+}
+
 pub fn random(length: usize) -> Bytes {
     let mut value = vec![0; length];
     fastrand::fill(&mut value);

@@ -1,0 +1,94 @@
+//! Floors: a client says which round it has seen, and is served from no lower one.
+//!
+//! Nothing signs a floor. So it holds up only its own request, and the node keeps no trace of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use stillframe_client::wire::{BEHIND, FLOOR_HEADER, FLOORS_MAX, Floor};
+use stillframe_core::Snapshot;
+use stillframe_core::lattice::Round;
+
+use crate::app::App;
+use crate::failure::Failure;
+use crate::handle::Stopped;
+use crate::line::Turn;
+
+/// The header of an answer that names its cluster and its round.
+pub(crate) type Naming = [(&'static str, String); 1];
+
+/// The lowest round that a request accepts.
+pub(crate) struct Demand {
+    floor: Floor,
+    /// The round of a fresh view that was too low, while the node has not got further.
+    stuck_at: Option<Round>,
+}
+
+impl FromRequestParts<Arc<App>> for Demand {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self, Failure> {
+        let wrong =
+            |why| Failure::bad_request(format!("the {FLOOR_HEADER} header is wrong: {why}"));
+        let lists = parts.headers.get_all(FLOOR_HEADER).iter();
+        let floors = lists.flat_map(|list| list.to_str().unwrap_or_default().split(','));
+        let floors = floors.take(FLOORS_MAX + 1).map(|floor| floor.trim().parse());
+        let floors: Vec<Floor> = floors.collect::<Result<_, _>>().map_err(wrong)?;
+        if floors.len() > FLOORS_MAX {
+            return Err(Failure::bad_request(format!("a request has at most {FLOORS_MAX} floors")));
+        }
+        let floor = Floor { cluster: app.cluster, round: Floor::round_in(&floors, app.cluster) };
+        Ok(Self { floor, stuck_at: None })
+    }
+}
+
+impl Demand {
+    pub fn round(&self) -> Round {
+        self.floor.round
+    }
+
+    pub fn naming(&self, round: Round) -> Naming {
+        [(FLOOR_HEADER, Floor { round, ..self.floor }.to_string())]
+    }
+
+    /// A fresh view that is not below the floor. An update gives up its `turn` once it is known to
+    /// have a long wait, since a proxy may have put other clients' updates behind it.
+    pub async fn scan(
+        &mut self,
+        app: &App,
+        turn: &mut Option<Turn>,
+    ) -> Result<Arc<Snapshot>, Stopped> {
+        loop {
+            let fresh = app.gate.scan().await?;
+            if fresh.round() >= self.round() {
+                return Ok(fresh);
+            }
+            (self.stuck_at, *turn) = (Some(fresh.round()), None);
+            drop(fresh);
+            app.handle.reach_round(self.round()).await?;
+            self.stuck_at = None;
+        }
+    }
+
+    /// Waits until the node holds a view that is not below the floor.
+    pub async fn reach(&mut self, app: &App, turn: &mut Option<Turn>) -> Result<(), Stopped> {
+        if app.handle.highest_round() < self.round() {
+            self.scan(app, turn).await?;
+        }
+        Ok(())
+    }
+
+    /// For a request that has missed its `limit`: fails if the floor was the cause.
+    pub fn check(&self, limit: Duration) -> Result<(), Failure> {
+        let (Some(own), floor) = (self.stuck_at, self.round()) else { return Ok(()) };
+        let message = format!(
+            "The client has seen round {floor}, but the node's quorum was at round {own} and did \
+             not get there in {limit:?}. If sites were restored from backups, start the rest of the \
+             fleet, or give them the current roster.toml."
+        );
+        Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, BEHIND, message))
+    }
+}

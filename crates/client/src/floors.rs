@@ -1,0 +1,202 @@
+//! Keeps a client from accepting a round below one that it has seen.
+//!
+//! A node that was restored from a backup can serve an old state, and be unable to tell. Its client
+//! can tell, because a cluster's rounds never go back. So each answer names its cluster and round,
+//! and each request carries the highest round that the client has had: its floor.
+//!
+//! Nothing signs those names. A floor therefore binds only the address that it came from, and a node
+//! that reports a huge round shuts its clients out of no other node.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use http::{HeaderMap, HeaderValue};
+
+use crate::Error;
+use crate::wire::{BEHIND, FLOOR_HEADER, FLOORS_MAX, Floor};
+
+/// Each roster has its own 2^36 rounds.
+const ROUND_BITS: u32 = 36;
+
+/// Where a client keeps the highest round that it has seen.
+#[derive(Clone, Debug)]
+pub enum FloorKeeping {
+    /// Nowhere. This is for tests of a node, which must see a stale answer in order to report it
+    /// (journal/bug-client-accepts-earlier-round.md).
+    Off,
+    InMemory,
+    /// Also in this folder, for later programs. It is written once for each new roster.
+    EachRoster(PathBuf),
+    /// The same, but written for each new round, as suits a program that makes one call.
+    EachRound(PathBuf),
+}
+
+/// The folder that this user's clients and commands share, if the user has a home.
+pub fn floor_folder() -> Option<PathBuf> {
+    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
+    Some(state.join("stillframe/floors"))
+}
+
+/// The floors of one address: one for each of the last clusters that answered there.
+pub(crate) struct Floors {
+    keeping: FloorKeeping,
+    /// This address's own folder. Each floor is the name of an empty file, so programs that share
+    /// the folder need no lock, and a power cut tears nothing.
+    folder: Option<PathBuf>,
+    /// The cluster that rose last comes first.
+    known: Mutex<Arc<[Floor]>>,
+}
+
+/// The floors at the moment when a call began. Calls that overlap may end in any order.
+pub(crate) struct Demand(Arc<[Floor]>);
+
+impl Floors {
+    /// `address` must be fit for a file's name.
+    pub fn new(keeping: FloorKeeping, address: &str) -> Self {
+        let folder = match &keeping {
+            FloorKeeping::EachRoster(all) | FloorKeeping::EachRound(all) => Some(all.join(address)),
+            FloorKeeping::Off | FloorKeeping::InMemory => None,
+        };
+        let saved = folder.as_deref().map(list).unwrap_or_default();
+        Self { keeping, folder, known: Mutex::new(highest(saved).into()) }
+    }
+
+    fn known(&self) -> MutexGuard<'_, Arc<[Floor]>> {
+        self.known.lock().expect("nothing panics under this lock")
+    }
+
+    pub fn demand(&self) -> Demand {
+        Demand(self.known().clone())
+    }
+
+    /// Takes the round of an answer as the new floor, or refuses it for being below `demand`.
+    pub fn accept(&self, demand: &Demand, shown: Floor) -> Result<(), Error> {
+        let (round, floor) = (shown.round, Floor::round_in(&demand.0, shown.cluster));
+        if round < floor {
+            let advice = self.advice();
+            return Err(Error::Broken(format!(
+                "the node answered with round {round}, and it has shown round {floor}. {advice}"
+            )));
+        }
+        let mut known = self.known();
+        let before = Floor::round_in(&known, shown.cluster);
+        if round <= before || matches!(self.keeping, FloorKeeping::Off) {
+            return Ok(());
+        }
+        *known = highest([shown].into_iter().chain(known.iter().copied())).into();
+        drop(known);
+
+        let is_new_roster = round >> ROUND_BITS > before >> ROUND_BITS;
+        if let Some(folder) = &self.folder
+            && (is_new_roster || matches!(self.keeping, FloorKeeping::EachRound(_)))
+        {
+            // The answer is right, so a folder that cannot be written must not fail the call.
+            save(folder, shown, is_new_roster).ok();
+        }
+        Ok(())
+    }
+
+    /// Adds what only the client knows to a node's refusal of its floor.
+    pub fn explain(&self, code: &str, message: String) -> String {
+        if code == BEHIND { format!("{message} {}", self.advice()) } else { message }
+    }
+
+    fn advice(&self) -> String {
+        let delete = self.folder.as_ref().map(|it| format!("delete {} and ", it.display()));
+        format!(
+            "If the later rounds are lost for good, or the node had lied, {}start the client again.",
+            delete.unwrap_or_default()
+        )
+    }
+}
+
+impl Demand {
+    pub fn header(&self) -> Option<HeaderValue> {
+        let list = Vec::from_iter(self.0.iter().map(Floor::to_string)).join(",");
+        HeaderValue::try_from(list).ok().filter(|list| !list.is_empty())
+    }
+}
+
+/// The cluster and the round that an answer names.
+pub(crate) fn named_in(headers: &HeaderMap) -> Result<Option<Floor>, Error> {
+    let parse = |value: &HeaderValue| value.to_str().unwrap_or_default().parse();
+    headers.get(FLOOR_HEADER).map(parse).transpose().map_err(Error::garbled)
+}
+
+/// The highest floor of each of the first clusters.
+fn highest(floors: impl IntoIterator<Item = Floor>) -> Vec<Floor> {
+    let mut kept = Vec::<Floor>::new();
+    for floor in floors {
+        match kept.iter_mut().find(|it| it.cluster == floor.cluster) {
+            Some(same) => same.round = same.round.max(floor.round),
+            None => kept.push(floor),
+        }
+    }
+    kept.truncate(FLOORS_MAX);
+    kept
+}
+
+/// The floors in a folder, the newest first.
+fn list(folder: &Path) -> Vec<Floor> {
+    let read = |file: fs::DirEntry| {
+        // Another program may just have replaced the file. Its name still counts.
+        let written = file.metadata().and_then(|it| it.modified()).ok();
+        Some((written, file.file_name().to_str()?.parse().ok()?))
+    };
+    let mut files =
+        Vec::from_iter(fs::read_dir(folder).into_iter().flatten().flatten().flat_map(read));
+    files.sort_by_key(|(written, _)| std::cmp::Reverse(*written));
+    files.into_iter().map(|(_, floor)| floor).collect()
+}
+
+/// Adds `floor` to a folder, and only then deletes what it outdates.
+fn save(folder: &Path, floor: Floor, syncs: bool) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    let file = File::create(folder.join(floor.to_string()))?;
+    if syncs {
+        file.sync_all()?;
+        File::open(folder)?.sync_all()?;
+    }
+    let saved = list(folder);
+    let kept = highest([floor].into_iter().chain(saved.iter().copied()));
+    let mut outdated = saved.iter().filter(|it| !kept.contains(it));
+    outdated.try_for_each(|it| fs::remove_file(folder.join(it.to_string())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn floor(cluster: u128, round: u64) -> Floor {
+        Floor { cluster, round }
+    }
+
+    #[test]
+    fn an_answer_must_reach_the_floor_that_its_call_began_with() {
+        let floors = Floors::new(FloorKeeping::InMemory, "node");
+        let early = floors.demand();
+        floors.accept(&floors.demand(), floor(1, 9)).unwrap();
+        floors.accept(&early, floor(1, 8)).unwrap();
+        assert!(floors.accept(&floors.demand(), floor(1, 8)).is_err());
+        floors.accept(&floors.demand(), floor(2, 1)).unwrap();
+        assert!(floors.accept(&floors.demand(), floor(1, 8)).is_err());
+    }
+
+    #[test]
+    fn programs_that_share_a_folder_never_lower_a_floor_and_keep_few() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Floors::new(FloorKeeping::EachRound(folder.path().into()), "node");
+        let (quick, slow) = (open(), open());
+        quick.accept(&quick.demand(), floor(0, 9)).unwrap();
+        slow.accept(&slow.demand(), floor(0, 8)).unwrap();
+        assert_eq!(list(&folder.path().join("node")), [floor(0, 9)]);
+
+        (1..50).for_each(|cluster| quick.accept(&quick.demand(), floor(cluster, 1)).unwrap());
+        assert_eq!(list(&folder.path().join("node")).len(), FLOORS_MAX);
+        assert_eq!(quick.known().len(), FLOORS_MAX);
+        assert!(open().known().contains(&floor(49, 1)));
+    }
+}

@@ -1,0 +1,71 @@
+"""A client accepts no round below one that it has seen."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import Cluster, reply, scripted
+
+import stillframe
+from stillframe import OutcomeUnknown, Unavailable
+
+OLD, NEW = "a" * 32, "b" * 32
+SECOND_ROSTER = 1 << 36
+
+
+def view(round_: int) -> bytes:
+    return b'{"round": %d, "id": "ab", "slots": []}\n' % round_
+
+
+def naming(cluster: str, round_: int, body: bytes | None = None) -> bytes:
+    return reply(200, body or view(round_), f"Stillframe-Floor: {cluster}.{round_}")
+
+
+def test_a_lower_round_is_refused_unless_the_cluster_is_another() -> None:
+    ack = b'{"slot": 0, "seq": 1, "superseded": false}'
+    replies = naming(OLD, 9), naming(OLD, 8), naming(NEW, 1), naming(OLD, 8, ack)
+    with scripted(*replies) as (url, _), stillframe.Client(url) as node:
+        node.scan()
+        with pytest.raises(Unavailable, match="has shown round 9"):
+            node.scan()
+        assert node.scan().round == 1
+        with pytest.raises(OutcomeUnknown, match="has shown round 9"):
+            node.update("lost")
+
+
+def test_a_watch_shows_no_lower_round_and_raises_the_floor() -> None:
+    replies = naming(OLD, 0, view(9)), naming(OLD, 9, view(8)), naming(OLD, 8)
+    with scripted(*replies) as (url, _), stillframe.Client(url) as node:
+        assert next(node.watch()).round == 9
+        with pytest.raises(Unavailable, match="ended the watch"):
+            next(node.watch())
+        with pytest.raises(Unavailable, match="has shown round 9"):
+            node.scan()
+
+
+def test_a_later_program_knows_the_roster_and_a_huge_round_binds_no_other_node() -> None:
+    replies = naming(OLD, (1 << 64) - 1), *[naming(OLD, SECOND_ROSTER)] * 2
+    with scripted(*replies) as (liar, _), scripted(naming(OLD, 1)) as (other, _):
+        with stillframe.Client(liar) as node:
+            node.scan()
+        with stillframe.Client(liar) as node, pytest.raises(Unavailable, match="delete /"):
+            node.scan()
+        with stillframe.Client(liar, save_floors=False) as node:
+            assert node.scan().round == SECOND_ROSTER
+        with stillframe.Client(other) as node:
+            assert node.scan().round == 1
+
+
+def test_a_node_below_the_floor_that_a_command_saved_takes_no_update(
+    cluster: Cluster, node: stillframe.Client, state: Path
+) -> None:
+    url = cluster.urls[0]
+    subprocess.run([cluster.program, "update", f"--node={url}", "kept"], check=True)
+    [file] = state.glob("stillframe/floors/*/*")
+    file.rename(file.with_suffix(f".{SECOND_ROSTER}"))
+    with stillframe.Client(url, timeout=2) as ahead:
+        for call in ahead.scan, lambda: ahead.update("lost"), lambda: next(ahead.watch()):
+            with pytest.raises(Unavailable, match=f"delete {file.parent}") as refusal:
+                call()
+            assert refusal.value.code == "behind"
+    assert node.scan().slots[0].value == b"kept"
