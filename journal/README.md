@@ -68,6 +68,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [changing-wrong-answers](bug-changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [client-accepts-earlier-round](bug-client-accepts-earlier-round.md) | A client took a stale scan from a restored backup |
 | [closed-output-aborts](bug-closed-output-aborts.md) | Commands aborted on a closed output, some after they had changed files |
+| [clock-stops-in-suspend](bug-clock-stops-in-suspend.md) | R17's clock stopped while a machine was suspended |
 | [copy-outruns-far-original](bug-copy-outruns-far-original.md) | A copy near the fleet signed before an original on a slow link could stop it |
 | [copy-stops-original](bug-copy-stops-original.md) | A stray copy of a node stopped the original, or was not stopped |
 | [crowd-resets-writer](bug-crowd-resets-writer.md) | A crowd that did not read had a healthy writer's connections reset |
@@ -131,6 +132,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [lost-output-passes-for-success](bug-lost-output-passes-for-success.md) | `roster show` and `--dry-run` reported success although their output was lost |
 | [lost-sector-passes-for-torn](bug-lost-sector-passes-for-torn.md) | A synced sector that was lost together with the receipt passed for a torn tail |
 | [margin-counts-the-dead](bug-margin-counts-the-dead.md) | The margin counted dead members after a start or a pause |
+| [margin-counts-the-laggard](bug-margin-counts-the-laggard.md) | The margin counted a site that could not keep up, and status showed old waits |
 | [mark-shed-at-roster-change](bug-mark-shed-at-roster-change.md) | A liar shed its mark at the next change of the roster |
 | [moved-site-takes-wrong-port](bug-moved-site-takes-wrong-port.md) | A site that moved between shared hosts could not listen, or took a neighbour's port |
 | [narrow-tunnel](bug-narrow-tunnel.md) | Behind a tunnel that lost packets of 1,280 bytes, a site was ready and every operation failed |

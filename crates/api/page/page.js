@@ -104,7 +104,7 @@ function drawTiles({ status, round_in_roster: round }) {
   for (const kind of ["scans", "updates"]) {
     const waits = status[kind];
     write(kind, waits ? number(waits.p99_ms) : "–");
-    write(`${kind}-note`, waits ? `Median ${span(waits.p50_ms)} · the last ${waits.samples}` : "None yet");
+    write(`${kind}-note`, waits ? `Median ${span(waits.p50_ms)} · the last ${waits.samples}` : "None in the last minute");
     if (waits) drawTrend(kind, waits.p99_ms);
   }
 }

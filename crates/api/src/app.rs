@@ -16,6 +16,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::clock::since_boot;
 use crate::failure::Failure;
 use crate::gate::Gate;
 use crate::prepared::Prepared;
@@ -53,7 +54,8 @@ impl App {
             report.summary = format!("Node {} serves no more: {why}.", report.slot);
             report.warnings.clear();
         }
-        Ok(Status { scans: self.scans.latency(), updates: self.updates.latency(), ..report })
+        let [scans, updates] = [&self.scans, &self.updates].map(|it| it.latency(since_boot()));
+        Ok(Status { scans, updates, ..report })
     }
 }
 

@@ -16,6 +16,7 @@ use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use self::ages::{Ages, Fresh};
+use crate::clock::since_boot;
 use crate::shown::Shown;
 
 /// Caps the queue: a request holds a place until the driver answers it or takes its cancellation.
@@ -262,7 +263,7 @@ impl Inbox {
 
     /// The holder of this key, which the roster does not list, has connected with a file that agrees.
     pub fn note_caller(&self, key: SigningKey) {
-        self.caller.send_replace(Some((key, ages::now())));
+        self.caller.send_replace(Some((key, since_boot())));
     }
 
     /// It proves the newest roster that the node has seen in force.
@@ -349,7 +350,7 @@ impl Handle {
         let bytes = if let Command::Update { value, .. } = &command { value.len() } else { 0 };
         let room = shared.room.clone().acquire_many_owned(bytes as u32).await;
         let room = room.map_err(|_| shared.stopped())?;
-        let letter = Letter::Ask(request, command, (reply(sender), ages::now(), place), room);
+        let letter = Letter::Ask(request, command, (reply(sender), since_boot(), place), room);
         shared.outbox.send(letter).map_err(|_| shared.stopped())?;
         Ok(Pending { shared, unanswered: Some(request), answer })
     }
@@ -394,7 +395,10 @@ impl Handle {
     }
 
     pub(crate) fn was_called_by(&self, key: &SigningKey) -> bool {
-        self.0.caller.borrow().is_some_and(|(by, at)| by == *key && ages::now() < at + CALLS_WITHIN)
+        self.0
+            .caller
+            .borrow()
+            .is_some_and(|(by, at)| by == *key && since_boot() < at + CALLS_WITHIN)
     }
 
     pub(crate) fn in_force(&self) -> Option<Certificate> {

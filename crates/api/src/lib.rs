@@ -5,6 +5,7 @@
 
 mod account;
 mod app;
+mod clock;
 mod connection;
 mod encode;
 mod entrance;
@@ -39,6 +40,7 @@ mod ticket;
 mod turns;
 mod waits;
 
+pub use clock::Clock;
 pub use handle::{Command, Handle, Inbox, channel};
 pub use server::{Server, serve};
 pub use settings::{ServeError, Settings, TlsFiles};

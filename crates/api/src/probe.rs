@@ -11,17 +11,17 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::sync::Mutex;
-use tokio::time::Instant;
 
 use crate::app::App;
+use crate::clock::Clock;
 use crate::failure::Failure;
 use crate::guard::Rights;
 
 const SHARED_FOR: Duration = Duration::from_millis(100);
 
-/// When the node last said whether it is ready, and what it said.
+/// How long ago the node last said whether it is ready, and what it said.
 #[derive(Default)]
-pub(crate) struct Probe(Mutex<Option<(Instant, bool)>>);
+pub(crate) struct Probe(Mutex<Option<(Clock, bool)>>);
 
 pub(crate) async fn probe(State(app): State<Arc<App>>, request: Request, next: Next) -> Response {
     let is_stranger = request.extensions().get() == Some(&Rights::None);
@@ -30,9 +30,9 @@ pub(crate) async fn probe(State(app): State<Arc<App>>, request: Request, next: N
     }
     drop(request);
     let mut last = app.probe.0.lock().await;
-    if last.is_none_or(|(at, _)| at.elapsed() > SHARED_FOR) {
+    if last.is_none_or(|(age, _)| age.now() > SHARED_FOR) {
         let is_ready = app.status().await.is_ok_and(|status| status.ready);
-        *last = Some((Instant::now(), is_ready));
+        *last = Some((Clock::start(), is_ready));
     }
     if last.is_some_and(|(_, is_ready)| is_ready) {
         return "ready\n".into_response();

@@ -133,7 +133,8 @@ fn warnings(report: &Report) -> Vec<String> {
         nodes(&report.not_voting).map(|nodes| {
             format!(
                 "Running, but unable to vote: {nodes}. The status there says whether the disk is \
-                 empty, behind or hung."
+                 empty, behind or hung. If it is none of those, the link or the processor there \
+                 cannot keep up."
             )
         }),
         nodes(&report.hidden)

@@ -120,7 +120,7 @@ pub fn status(status: &Status) -> String {
         Some(Latency { samples, p50_ms, p99_ms }) => {
             format!("median {p50_ms:.1} ms, p99 {p99_ms:.1} ms (the last {samples})")
         }
-        None => "none yet".into(),
+        None => "none in the last minute".into(),
     };
     let version = match status.version.as_str() {
         "" => "not stated".into(),

@@ -225,7 +225,7 @@ pub struct Status {
     pub quorum_heard_ago_ms: Option<u64>,
     /// Members of whom there has been no recent sign.
     pub unheard: Vec<u16>,
-    /// Members that run but cannot vote, since they are catching up or their disk hangs.
+    /// Members that run but cannot vote, since they are catching up, cannot keep up, or their disk hangs.
     #[serde(default)]
     pub not_voting: Vec<u16>,
     /// Members that vote, but in the last minute kept missing polls or lagging behind their region.

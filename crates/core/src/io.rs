@@ -12,7 +12,8 @@ use crate::members::Members;
 use crate::stages::RoundStages;
 use crate::{Message, NodeId, Roster, Salvage, Snapshot};
 
-/// Time since any fixed moment, on a clock that never steps. No answer depends on it.
+/// Time since any fixed moment, on a clock that never steps, and that runs on while the machine
+/// is suspended. Only R17 rests on it.
 pub type Time = Duration;
 
 /// A [`Node`](crate::Node) as a driver sees it. Tests wrap nodes in liars behind this.
@@ -137,8 +138,8 @@ pub struct Status {
     /// How long ago the last sign of each other member came.
     pub silences: Vec<(NodeId, Duration)>,
     /// Members, this node included, that are not unheard but cannot vote: their standing is not
-    /// [`Standing::Voting`], or their disk hangs. It follows a change within a few seconds, with or
-    /// without load or a quorum.
+    /// [`Standing::Voting`], their disk hangs, or they cannot keep up with the rounds. It follows a
+    /// change within a few seconds, with or without load or a quorum.
     pub not_voting: Vec<NodeId>,
     /// Members, in neither of those lists, that lately kept missing polls or lagging in their votes
     /// where their neighbours did not.

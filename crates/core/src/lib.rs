@@ -35,6 +35,7 @@ mod restart;
 mod samples;
 mod spread;
 pub mod stages;
+mod turnout;
 pub mod window;
 
 pub use base::Order;

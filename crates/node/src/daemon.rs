@@ -4,13 +4,14 @@ use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::task::Waker;
 use std::thread::Builder;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use prometheus_client::registry::Registry;
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
+use stillframe_api::Clock;
 use stillframe_config::keys::random;
 use stillframe_config::{Config, read_proof};
 use stillframe_core::handover::Listed;
@@ -147,7 +148,7 @@ fn serve<P: Machine>(
         "started"
     );
 
-    let (epoch, (core, reader)) = (Instant::now(), split(site));
+    let (clock, (core, reader)) = (Clock::start(), split(site));
     let (to_driver, from_reads) = crossing(me, transport.waker());
     let (to_reads, from_driver) = crossing(me, wakes_reads.clone());
     let scans = reader.map(|reader| {
@@ -158,7 +159,7 @@ fn serve<P: Machine>(
     });
     let mut driver = Driver {
         core,
-        epoch,
+        clock,
         allowances: Allowances::new(&config.roster),
         router: Router::new(roster, me, config.keys.clone(), config.tuning.clone(), random()),
         store: Store::spawn(log, note_use, disk, transport.waker(), config.bulk_nice)?,
@@ -179,7 +180,7 @@ fn serve<P: Machine>(
     let sorter = Sorter { me, now: Time::ZERO, scans, to_driver, greeter, metrics: peers };
     let post = Post(endpoint.as_ref().map(Endpoint::sender));
     let reads =
-        Reads { epoch, alarm, endpoint, post, indirect: Default::default(), from_driver, sorter };
+        Reads { clock, alarm, endpoint, post, indirect: Default::default(), from_driver, sorter };
     driver.start()?;
 
     let ((stop, stopped), span) = (oneshot::channel(), span.clone());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use stillframe_api::Command;
+use stillframe_api::{Clock, Command};
 use stillframe_config::Config;
 use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::lattice::Equivocation;
@@ -43,8 +43,7 @@ pub enum ForDriver {
 
 pub struct Driver<P> {
     pub core: P,
-    /// The core's time is measured from here.
-    pub epoch: Instant,
+    pub clock: Clock,
     pub transport: Transport,
     pub router: Router,
     pub allowances: Allowances,
@@ -71,7 +70,7 @@ impl<P: Machine> Driver<P> {
         self.allowances.allow_for(&self.config.tuning);
         // This brings the driver to the core's roster, under which the proofs must be given.
         self.carry_out()?;
-        self.remind_of_evidence(self.epoch.elapsed(), &[]);
+        self.remind_of_evidence(self.clock.now(), &[]);
         self.carry_out()
     }
 
@@ -86,7 +85,7 @@ impl<P: Machine> Driver<P> {
 
     fn turn_over(&mut self) -> Result<()> {
         loop {
-            let now = self.epoch.elapsed();
+            let now = self.clock.now();
             if let Some(number) = self.store.poll_synced()? {
                 self.core.handle_synced(now, number);
             }
@@ -96,7 +95,7 @@ impl<P: Machine> Driver<P> {
                 return Ok(());
             }
             self.core.hold_updates(self.transport.greeter().is_on_probation());
-            self.core.advance(self.epoch.elapsed());
+            self.core.advance(self.clock.now());
             self.carry_out()?;
 
             if self.reporter.deadline() <= now {
@@ -114,7 +113,9 @@ impl<P: Machine> Driver<P> {
             let deadline =
                 self.core.deadline().min(self.reporter.deadline()).min(self.router.deadline());
             let is_busy = self.from_reads.has_more();
-            self.transport.wait(self.epoch + if is_busy { now } else { deadline })?;
+            let wait =
+                if is_busy { Duration::ZERO } else { deadline.saturating_sub(self.clock.now()) };
+            self.transport.wait(Instant::now() + wait)?;
         }
     }
 
@@ -137,9 +138,9 @@ impl<P: Machine> Driver<P> {
     fn receive(&mut self, now: Time) {
         let Self { core, router, allowances, metrics, transport, .. } = self;
         let to_reads = (!self.has_reader).then_some(&mut self.to_reads);
-        let (me, skippers, met) = (self.config.me, Vec::new(), Vec::new());
+        let (me, clock, skippers, met) = (self.config.me, self.clock, Vec::new(), Vec::new());
         let mut delivery =
-            Delivery { core, router, allowances, to_reads, skippers, met, metrics, me, now };
+            Delivery { core, router, allowances, to_reads, skippers, met, metrics, me, clock };
         for (from, news) in std::iter::from_fn(|| self.from_reads.take()).take(CROSSED_MAX) {
             match news {
                 // The slot may have been given to another key since.
@@ -195,7 +196,7 @@ impl<P: Machine> Driver<P> {
     }
 
     fn carry_out(&mut self) -> Result<()> {
-        let now = self.epoch.elapsed();
+        let now = self.clock.now();
         while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Send { mut to, message } => {
@@ -350,15 +351,17 @@ struct Delivery<'a, P> {
     met: Vec<SigningKey>,
     metrics: &'a PeerMetrics,
     me: NodeId,
-    now: Time,
+    clock: Clock,
 }
 
 impl<P: Machine> Delivery<'_, P> {
     /// Returns how long `from` should go unread, if at all.
     fn deliver(&mut self, from: NodeId, message: Message, length: usize) -> Option<Duration> {
+        // A pause may fall within a turn, and R17 must not take a late certificate for a timely one.
+        let now = self.clock.now();
         let message = match Nat::of(message) {
             Ok(nat) => {
-                let (writer, message) = self.router.handle_message(self.now, from, nat)?;
+                let (writer, message) = self.router.handle_message(now, from, nat)?;
                 // The relay is not to blame for what it passes on.
                 let lane = message.lane();
                 if let Some(wait) = self.deliver(writer, message, length) {
@@ -368,14 +371,14 @@ impl<P: Machine> Delivery<'_, P> {
             }
             Err(message) => message,
         };
-        let mute_for = self.allowances.note_received(self.now, from, &message, length);
+        let mute_for = self.allowances.note_received(now, from, &message, length);
         self.skippers.extend(matches!(message.bare(), Message::Skipping).then_some(from));
         match &mut self.to_reads {
             Some(to_reads) if message.lane() == Lane::Read => {
                 let has_room = to_reads.give(from, ForReads::Message(message), length);
                 self.metrics.crowded.inc_by((!has_room).into());
             }
-            _ => self.core.handle_message(self.now, from, message),
+            _ => self.core.handle_message(now, from, message),
         }
         mute_for
     }
@@ -386,16 +389,16 @@ impl<P: Machine> Sink for Delivery<'_, P> {
         match Message::decode(frame) {
             Ok(message) => Ok(self.deliver(from, message, frame.len())),
             Err(DecodeError::UnknownKind) => {
-                Ok(self.allowances.note_in_vain(self.now, from, frame.len()))
+                Ok(self.allowances.note_in_vain(self.clock.now(), from, frame.len()))
             }
             Err(DecodeError::Malformed(error)) => Err(error),
         }
     }
 
     fn handle_link(&mut self, peer: NodeId, up: bool) {
-        self.core.handle_link(self.now, peer, up);
+        self.core.handle_link(self.clock.now(), peer, up);
         if up {
-            self.router.handle_meeting(self.now, peer);
+            self.router.handle_meeting(self.clock.now(), peer);
         }
     }
 
@@ -403,6 +406,6 @@ impl<P: Machine> Sink for Delivery<'_, P> {
         if let Note::Met(key, _) = note {
             self.met.push(key);
         }
-        self.core.handle_message(self.now, self.me, note.into());
+        self.core.handle_message(self.clock.now(), self.me, note.into());
     }
 }

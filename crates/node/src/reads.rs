@@ -6,10 +6,9 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::task::Wake;
-use std::time::Instant;
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
-use stillframe_api::Command;
+use stillframe_api::{Clock, Command};
 use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::roster::SigningKey;
@@ -54,7 +53,7 @@ impl Wake for Alarm {
 }
 
 pub struct Reads {
-    pub epoch: Instant,
+    pub clock: Clock,
     pub alarm: Arc<Alarm>,
     pub endpoint: Option<Endpoint>,
     pub post: Post,
@@ -78,7 +77,7 @@ impl Reads {
     /// Runs until the driver or the client server has gone.
     pub fn run(mut self) {
         while self.take_in() && !self.from_driver.is_over() {
-            let now = self.epoch.elapsed();
+            let now = self.clock.now();
             self.carry_out(now);
             if let Some(endpoint) = &mut self.endpoint {
                 endpoint.end_sessions(self.sorter.greeter.take_replaced());
@@ -92,7 +91,7 @@ impl Reads {
 
     /// Returns whether clients can ask for more.
     fn take_in(&mut self) -> bool {
-        let (now, sorter) = (self.epoch.elapsed(), &mut self.sorter);
+        let (now, sorter) = (self.clock.now(), &mut self.sorter);
         sorter.now = now;
         let mut endpoint = self.endpoint.as_mut();
         for (from, news) in std::iter::from_fn(|| self.from_driver.take()).take(CROSSED_MAX) {
@@ -157,7 +156,7 @@ impl Reads {
             self.sorter.scans.as_ref().map(|(reader, _)| reader.deadline()),
             self.endpoint.as_ref().map(Endpoint::deadline),
         ];
-        let now = self.epoch.elapsed();
+        let now = self.clock.now();
         let waits = deadlines.into_iter().flatten().map(|deadline| deadline.saturating_sub(now));
         let wait = waits.fold(IDLE, Time::min).try_into().expect("a minute is a timespec");
         let alarm = self.alarm.0.as_fd();

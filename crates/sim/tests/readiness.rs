@@ -124,3 +124,33 @@ fn a_hung_disk_shows_in_time_at_a_member_that_is_too_late_for_every_vote_under_l
     }
     assert!(world.status(6).unwrap().disk_hangs);
 }
+
+/// Small messages still pass, so the last two answer every poll.
+#[test]
+fn members_that_cannot_keep_up_leave_the_margin_until_they_can() {
+    let mut world = fleet(16, 0);
+    (0..16).for_each(|pid| load(&mut world, pid, 5.0, 1.0));
+    world.filter(|parcel, to| match to >= 14 && parcel.message.lane() == Lane::Bulk {
+        true => Verdict::Drop,
+        false => Verdict::Pass,
+    });
+    world.run_for(ms(8000)).unwrap();
+    for status in [0, 15].into_iter().flat_map(|pid| watch(&mut world, pid, ms(6000))) {
+        assert_eq!((&status.not_voting[..], &status.unheard[..]), (&[14, 15][..], &[][..]));
+    }
+    assert_eq!(world.status(0).unwrap().margin(&world.roster), 3);
+
+    world.filter(|_, _| Verdict::Pass);
+    let is_whole = |world: &World| world.status(0).unwrap().margin(&world.roster) == 5;
+    assert!(world.run_until(ms(10_000), is_whole).unwrap());
+}
+
+#[test]
+fn a_member_that_is_too_far_off_to_be_in_any_certificate_stays_in_the_margin() {
+    for members in [4, 16] {
+        let mut world = fleet(members, 0);
+        world.network.lag[3] = ms(150);
+        (0..members).for_each(|pid| load(&mut world, pid, 5.0, 1.0));
+        assert!(watch(&mut world, 0, ms(15_000)).iter().all(|it| it.not_voting.is_empty()));
+    }
+}

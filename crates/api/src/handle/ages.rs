@@ -8,13 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use rustix::time::{ClockId, clock_gettime};
 use stillframe_core::{Snapshot, Time};
 
-/// Unlike `Instant`, this counts the time for which the machine was suspended.
-pub(crate) fn now() -> Time {
-    clock_gettime(ClockId::Boottime).try_into().expect("the time since boot is not negative")
-}
+use crate::clock::since_boot;
 
 #[derive(Clone, Copy, Default)]
 struct Change {
@@ -50,7 +46,7 @@ pub(crate) struct Ages {
 
 impl Ages {
     pub fn note_newest(&mut self, snapshot: &Snapshot, fresh: &Fresh) {
-        let (fresh, seen_at) = (fresh.0.load_full(), now());
+        let (fresh, seen_at) = (fresh.0.load_full(), since_boot());
         self.changes.resize(snapshot.values.len(), Change::default());
         for ((slot, seq, _), change) in snapshot.slots().zip(&mut self.changes) {
             if seq != change.seq {
@@ -71,6 +67,6 @@ impl Ages {
     pub fn bounds(&self, slot: u16) -> [Option<Duration>; 2] {
         let change = self.changes.get(usize::from(slot)).filter(|change| change.seq > 0);
         [change.map(|it| it.seen_at), change.and_then(|it| it.absent_at)]
-            .map(|at| Some(now() - at?))
+            .map(|at| Some(since_boot() - at?))
     }
 }

@@ -34,6 +34,8 @@ impl Node {
         if self.base.cx.is_due(self.look_at) {
             self.look_at = self.base.cx.after(LOOK_EVERY);
             self.try_disk();
+            let is_round_open = self.voter.is_waiting(&self.base);
+            notices.turnout.look(now, self.views.best(&self.base), is_round_open);
             self.take_vitals(&notices, now);
             self.base.pace.age(now);
             let are_links_full = self.stock.wave.are_links_full(now);
@@ -139,9 +141,14 @@ impl Node {
         let standing = self.base.kernel.saved_standing();
         let settling = standing == Standing::Voting && now < self.restart.ready_at;
         let is_able = !settling && self.can_vote(now) && self.is_in_touch(&notices, now);
-        let abstains = |id: &NodeId| match *id == cx.me {
-            true => !self.can_vote(now),
-            false => self.is_heard(&notices, *id, now) && self.abstains(&notices, *id),
+        let abstains = |id: &NodeId| {
+            let is_behind = notices.turnout.is_behind(*id, now);
+            match *id == cx.me {
+                true => is_behind || !self.can_vote(now),
+                false => {
+                    self.is_heard(&notices, *id, now) && (is_behind || self.abstains(&notices, *id))
+                }
+            }
         };
         let takes_part =
             |id: &NodeId| !abstains(id) && (*id == cx.me || self.is_heard(&notices, *id, now));

@@ -9,9 +9,10 @@ use super::dates::Dates;
 use super::{RoundTrips, gap};
 use crate::census::Census;
 use crate::context::Context;
-use crate::lattice::Seq;
+use crate::lattice::{Round, Seq};
 use crate::members::Members;
 use crate::message::Request;
+use crate::turnout::Turnout;
 use crate::{NodeId, Snapshot, Time};
 
 /// An answer to a census is late once it has taken this much longer than twice its round trips.
@@ -45,6 +46,7 @@ pub(crate) struct Notices {
     /// When the last poll that a quorum answered was sent.
     pub quorum_heard_at: Option<Time>,
     pub census: Census,
+    pub turnout: Turnout,
     /// A scan has long had its answers, and they are above the snapshot.
     pub awaits_view: bool,
     /// R17. From the node: the entry that it needs a scan for. In reply: that entry, and the scan's view.
@@ -59,15 +61,17 @@ pub(crate) struct Notices {
 }
 
 impl Notices {
-    /// `hub` has brought the tags of those `heard`, and says that the `abstaining` cannot vote.
+    /// `hub` has brought the tags of those `heard`, each with the round of its last vote, and says
+    /// that the `abstaining` cannot vote.
     pub(super) fn note_report(
         &mut self,
         cx: &Context,
         (hub, sent_at): (NodeId, Time),
-        heard: &[NodeId],
+        heard: &[(NodeId, Round)],
         abstaining: &[NodeId],
     ) {
-        for &id in heard {
+        for &(id, round) in heard {
+            self.turnout.note_vote(id, round);
             self.note_heard(id, sent_at, cx.now);
             if !abstaining.contains(&id) {
                 self.able_until[usize::from(id)] = cx.now + ABLE_FOR;
@@ -102,6 +106,7 @@ impl Board {
         let heard_at = vec![None; witness.roster().slots()];
         let (asked_at, able_until) = (heard_at.clone(), vec![Time::ZERO; heard_at.len()]);
         let notices = Mutex::new(Notices {
+            turnout: Turnout::new(heard_at.len()),
             heard_at,
             asked_at,
             able_until,

@@ -137,7 +137,7 @@ impl Scanner {
             // Votes of rounds that are far off will not be certified in time.
             let near = right.iter().filter(|_| part.voted.round <= round + 2);
             usable.extend(near.map(|id| cx.grid.place_in_block(*id) as NodeId));
-            heard.extend(right);
+            heard.extend(right.into_iter().map(|id| (id, part.voted.round)));
         }
         let mut notices = board.notices();
         notices.note_report(cx, (from, poll.sent_at), &heard, &ids(&report.abstaining));
