@@ -71,7 +71,7 @@ fn prepare(args: &Args) -> Result<(Vec<usize>, Vec<String>)> {
         init::create(&args.dir, &hosts, &args.ports)?;
     }
     let roster = read_roster(&roster)?;
-    let slots: Vec<_> = roster.voters().iter().map(usize::from).collect();
+    let slots: Vec<_> = roster.peers().iter().map(usize::from).collect();
     let count = slots.len();
     ensure!(
         args.nodes.is_none_or(|asked| asked == count),

@@ -127,7 +127,7 @@ impl Folder {
             self.note_checked(&roster);
         }
         let shown = self.roster().display().to_string();
-        let Some(me) = roster.voters().iter().find(|id| roster.keys(*id) == Some(&public)) else {
+        let Some(me) = roster.peers().iter().find(|id| roster.keys(*id) == Some(&public)) else {
             ensure!(roster.arrival_of(&public).is_none(), "{shown} has retired this node's key");
             bail!(
                 "{shown} does not list this node's key: it is another cluster's roster, or was \
@@ -142,7 +142,7 @@ impl Folder {
         let (own, later) = (address(&roster, me).parse()?, address(last, me).parse()?);
         let is_anothers = |place: &Address| {
             let has_it = |it: &Roster, id| id != me && address(it, id) == place.to_string();
-            [&roster, &last_signed].iter().any(|it| it.voters().iter().any(|id| has_it(it, id)))
+            [&roster, &last_signed].iter().any(|it| it.peers().iter().any(|id| has_it(it, id)))
         };
         let (peer_listen, later_listen) = match settings.peers.listen {
             Some(listen) => (listen, None),

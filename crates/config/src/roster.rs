@@ -116,7 +116,7 @@ pub(crate) fn read_unproven(path: &Path) -> Result<(Roster, Fate)> {
 /// No two members may share an address. That of a retired one is free again.
 pub fn check_addresses(roster: &Roster) -> Result<()> {
     let mut holders = HashMap::new();
-    for slot in roster.voters().iter() {
+    for slot in roster.peers().iter() {
         let address = &roster.listing().members[usize::from(slot)].address;
         let address: Address = address.parse().with_context(|| format!("slot {slot}"))?;
         if let Some(first) = holders.insert(address.clone(), slot) {

@@ -112,6 +112,11 @@ impl Context {
         self.grid.row_members(self.row()).iter().copied().filter(|id| *id != self.me)
     }
 
+    pub fn other_peers(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.roster.peers().iter().filter(|id| *id != self.me)
+    }
+
+    /// The other voters.
     pub fn others(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.roster.voters().iter().filter(|id| *id != self.me)
     }

@@ -85,11 +85,11 @@ impl Witness {
     }
 
     /// R13: the last vote and a tag for each scanner. `None` if the member may not answer, or a
-    /// scanner is no voter.
+    /// scanner is no peer.
     pub fn answer(&self, scanners: &[(NodeId, Nonce)]) -> Option<(Height, Vec<u64>)> {
         let voted = self.stated()?;
         let tag = |&(scanner, nonce): &(NodeId, Nonce)| {
-            self.roster.voters().contains(scanner).then(|| self.tag(scanner, self.me, nonce, voted))
+            self.roster.peers().contains(scanner).then(|| self.tag(scanner, self.me, nonce, voted))
         };
         Some((voted, scanners.iter().map(tag).collect::<Option<_>>()?))
     }
@@ -253,7 +253,7 @@ impl Freshness {
         let poll = self.polls.iter_mut().find(|poll| poll.nonce == nonce);
         // A voter that is named twice would cancel its own tag.
         let are_voters =
-            distinct.len() == voters.len() && distinct.is_subset(witness.roster.voters());
+            distinct.len() == voters.len() && witness.roster.voters().contains_all(&distinct);
         let Some(poll) = poll.filter(|_| are_voters) else { return Vec::new() };
         let expected = voters.iter().map(|id| witness.tag(*id, *id, nonce, voted));
         let right: Vec<_> = if tags.len() == voters.len() {

@@ -67,7 +67,7 @@ impl Share {
 
     /// Whether its voter has put its name to a point that is no share. That takes a pairing.
     pub fn convicts(&self, roster: &Roster) -> bool {
-        roster.is_signed(self.voter, self.signed_topic(roster), &self.signature)
+        roster.is_signed(roster.voters(), self.voter, self.signed_topic(roster), &self.signature)
             && !roster.is_multi_signed(self.subject.topic(roster), &self.multi(), 1)
     }
 }

@@ -86,7 +86,11 @@ impl Held {
                 let SignedEntry { entry, signature } = &held.signed;
                 (entry.slot, Statement::Entry(entry).topic(roster), *signature)
             };
-            let are_signed = roster.are_signed(&Vec::from_iter(group.iter().map(item)), &mut *rng);
+            let are_signed = roster.are_signed(
+                roster.owners(),
+                &Vec::from_iter(group.iter().map(item)),
+                &mut *rng,
+            );
             for held in group {
                 let check =
                     || (are_signed || held.signed.is_valid(roster)).then(|| roster.digest());

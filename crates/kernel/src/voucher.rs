@@ -63,8 +63,8 @@ impl Kernel {
 
     /// R3. The share comes as an [`Effect`](crate::Effect).
     pub fn vouch(&mut self, cut: &Cut, filled: &Filled) -> Result<(), NoVouch> {
-        let voters = self.roster.voters();
-        let is_allowed = |slot, seq| voters.contains(slot) && may_cut(seq, cut.round);
+        let owners = self.roster.owners();
+        let is_allowed = |slot, seq| owners.contains(slot) && may_cut(seq, cut.round);
         // The vouch stands in for this member's signature on its own entry (R4).
         let is_own = |held: &std::sync::Arc<crate::Held>| {
             self.owner.has_signed(held.entry()) || held.is_signed(&self.roster)

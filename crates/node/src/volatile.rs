@@ -27,7 +27,7 @@ pub fn check(data: &Path, roster: &Roster) -> Result<Option<String>> {
         "{} is on {cause}, so a blackout can erase acknowledged updates and seqs can be used again",
         data.display()
     );
-    ensure!(roster.voters().iter().all(is_local), "{harm}: mount a real disk there");
+    ensure!(roster.peers().iter().all(is_local), "{harm}: mount a real disk there");
     let warning = format!("Fit only for a trial on one machine: {harm}.");
     tracing::warn!("{warning}");
     Ok(Some(warning))

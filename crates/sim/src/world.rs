@@ -141,7 +141,7 @@ impl World {
     /// Starts a process from its disk, unless it is running.
     pub fn start(&mut self, pid: Pid) {
         let process = &mut self.processes[pid];
-        if process.is_up() || !process.listed.voters().contains(process.id) {
+        if process.is_up() || !process.listed.peers().contains(process.id) {
             return;
         }
         let (id, local) = (process.id, Duration::from_millis(self.rng.u64(..100_000)));

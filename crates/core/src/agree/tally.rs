@@ -93,9 +93,9 @@ impl Tally {
         for some in shares.chunks(64) {
             let items: Vec<_> =
                 some.iter().map(|it| (it.voter, it.signed_topic(&roster), it.signature)).collect();
-            let are_signed = roster.are_signed(&items, &mut base.cx.rng);
+            let are_signed = roster.are_signed(roster.voters(), &items, &mut base.cx.rng);
             for (voter, topic, signature) in &items {
-                match are_signed || roster.is_signed(*voter, *topic, signature) {
+                match are_signed || roster.is_signed(roster.voters(), *voter, *topic, signature) {
                     true => self.named.insert(*voter),
                     false => base.ban(*voter),
                 }

@@ -50,7 +50,7 @@ impl Order {
         }
         // A share then crosses regions once, and its result not at all. The first cutters are spared.
         candidates.rotate_left(members.len() / 4);
-        if !roster.voters().is_subset(hidden) {
+        if roster.voters().iter().any(|id| !hidden.contains(id)) {
             candidates.retain(|id| !hidden.contains(*id));
         }
         let mut collectors = Vec::<NodeId>::new();

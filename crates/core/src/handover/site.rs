@@ -224,7 +224,7 @@ impl Site {
         self.doubt.iter_mut().for_each(Doubt::weigh_again);
         self.outputs.push_back(Output::Wake);
         let old = self.node.base.cx.roster.clone();
-        self.rekeyed.extend(old.voters().iter().filter(|id| old.keys(*id) != roster.keys(*id)));
+        self.rekeyed.extend(old.peers().iter().filter(|id| old.keys(*id) != roster.keys(*id)));
         self.header = Header { proof: Some(proof), ..Header::under(&roster) };
         self.choosing = Choosing::default();
         (self.node, self.writes_before) = (node, self.writes);
@@ -261,7 +261,7 @@ impl Site {
 impl Machine for Site {
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
         self.node.base.cx.now = now;
-        if !self.roster().voters().contains(from) || self.rekeyed.contains(from) {
+        if !self.roster().peers().contains(from) || self.rekeyed.contains(from) {
             return;
         }
         if message.lane() == Lane::Read {
@@ -290,7 +290,7 @@ impl Machine for Site {
     }
 
     fn handle_link(&mut self, _now: Time, peer: NodeId, up: bool) {
-        if self.roster().voters().contains(peer) {
+        if self.roster().peers().contains(peer) {
             self.node.base.peers.set_link(peer, up);
         }
     }

@@ -72,7 +72,7 @@ impl Knocks {
 
     pub fn advance(&mut self, cx: &mut Context, is_hidden: bool) {
         for known in [&mut self.hidden, &mut self.public] {
-            known.retain(|id, until| cx.roster.voters().contains(*id) && !cx.is_due(*until));
+            known.retain(|id, until| cx.roster.peers().contains(*id) && !cx.is_due(*until));
         }
         if std::mem::replace(&mut self.is_hidden, is_hidden) != is_hidden {
             (self.count, self.knock_at) = (0, cx.now);
@@ -88,12 +88,12 @@ impl Knocks {
         self.lister = cx.pick(&Vec::from_iter(self.public.keys().copied()));
         let mut listed = std::mem::take(&mut self.listed);
         if self.public.len() <= cx.roster.faults() {
-            let mut doubted = Vec::from_iter(cx.others().filter(|id| listed.contains(*id)));
+            let mut doubted = Vec::from_iter(cx.other_peers().filter(|id| listed.contains(*id)));
             shuffle(&mut doubted, &mut cx.rng);
             doubted.into_iter().take(DOUBTED).for_each(|id| listed.remove(id));
         }
         let is_worth = |id: &NodeId| self.public.contains_key(id) || !listed.contains(*id);
-        let to = cx.others().filter(|id| is_worth(id) && Some(*id) != self.lister).collect();
+        let to = cx.other_peers().filter(|id| is_worth(id) && Some(*id) != self.lister).collect();
         cx.send_all(to, Nat::Knock { lists: false });
         cx.send_all(Vec::from_iter(self.lister), Nat::Knock { lists: true });
     }
@@ -103,7 +103,8 @@ impl Knocks {
         if !self.is_hidden {
             return (self.hidden.keys().copied().collect(), Members::default());
         }
-        let others = Members::from_iter(cx.others().filter(|id| !self.public.contains_key(id)));
+        let others =
+            Members::from_iter(cx.other_peers().filter(|id| !self.public.contains_key(id)));
         let hidden = others.iter().chain([cx.me]).collect();
         (hidden, if self.public.is_empty() { Members::default() } else { others })
     }

@@ -89,7 +89,7 @@ impl Router {
         let cx = &mut self.cx;
         let (old, new) = (&cx.roster.listing().members, &roster.listing().members);
         for (id, (old, new)) in (0..).zip(old.iter().zip(new)) {
-            let is_replaced = old.keys != new.keys || !roster.voters().contains(id);
+            let is_replaced = old.keys != new.keys || !roster.peers().contains(id);
             if is_replaced || old.address != new.address {
                 self.knocks.forget(id);
                 self.ways.forget(cx.now, id);
@@ -133,14 +133,14 @@ impl Router {
         self.test.note_unreached();
     }
 
-    /// Sets the time, and says whether `peer` is another voter.
+    /// Sets the time, and says whether `peer` is another member.
     fn begin(&mut self, now: Time, peer: NodeId) -> bool {
         (self.cx.now, self.cx.deadline) = (now, now);
         self.is_peer(peer)
     }
 
     fn is_peer(&self, id: NodeId) -> bool {
-        id != self.cx.me && self.cx.roster.voters().contains(id)
+        id != self.cx.me && self.cx.roster.peers().contains(id)
     }
 
     /// `from` must be authenticated. Returns a message for the site, and who wrote it.
@@ -177,7 +177,7 @@ impl Router {
             Nat::Forwarded { from: writer, label, letter } => {
                 return self.open(writer, from, label, &letter).map(|message| (writer, message));
             }
-            Nat::Hush { member, is_bulk, millis } if cx.roster.voters().contains(member) => {
+            Nat::Hush { member, is_bulk, millis } if cx.roster.peers().contains(member) => {
                 self.tolls.hush(cx, member, from, is_bulk, Duration::from_millis(millis.into()))
             }
             Nat::Probe(probe) => self.handle_probe(from, from, probe),

@@ -185,7 +185,8 @@ impl Ways {
     }
 
     pub fn set_verdicts(&mut self, cx: &Context, hidden: Members, far: Members) {
-        for peer in cx.others().filter(|peer| far.contains(*peer) != self.far.contains(*peer)) {
+        for peer in cx.other_peers().filter(|peer| far.contains(*peer) != self.far.contains(*peer))
+        {
             for is_bulk in [false, true] {
                 let way = self.ways.entry((peer, is_bulk)).or_default();
                 match way.state {

@@ -45,8 +45,7 @@ impl Intake {
     ) {
         let Poll { scanner, tick, hops, request } = poll;
         let (block, is_relayed) = (cx.grid.block_of(cx.me), scanner != from);
-        if is_relayed && (cx.grid.block_of(from) != block || !cx.roster.voters().contains(scanner))
-        {
+        if is_relayed && (cx.grid.block_of(from) != block || !cx.roster.peers().contains(scanner)) {
             return;
         }
         // A few scanners that are not short of processor time could otherwise use every turn.

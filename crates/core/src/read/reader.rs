@@ -75,7 +75,7 @@ impl Reader {
         self.begin(now);
         if let (number, Message::Read(read)) = message.opened()
             && number == self.cx.roster.number()
-            && self.cx.roster.voters().contains(from)
+            && self.cx.roster.peers().contains(from)
         {
             self.dispatch(from, read);
         }

@@ -102,7 +102,7 @@ impl Relay {
         for pushed in bundle.into_iter().take(if is_mate { 1 } else { grid.row_members(row).len() })
         {
             let Pushed { slot, seq, .. } = pushed;
-            let is_its = base.cx.roster.voters().contains(slot)
+            let is_its = base.cx.roster.owners().contains(slot)
                 && if is_mate { slot == from } else { grid.row_of(slot) == row };
             if is_its
                 && may_spread(base, wave, slot, seq, pushed.bytes.len())

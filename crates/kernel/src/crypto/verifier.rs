@@ -8,6 +8,7 @@ use rand_chacha::rand_core::CryptoRng;
 use super::keys::SIGNATURE_SUITE;
 use super::{Digest, KeyFault, MultiSignature, PublicKeys, Signature};
 use crate::members::Members;
+use crate::roster::Role;
 use crate::{NodeId, Roster};
 
 pub(crate) enum Verifier {
@@ -41,9 +42,15 @@ impl Verifier {
 }
 
 impl Roster {
-    /// Whether `signer` is a voter and signed `topic`.
-    pub fn is_signed(&self, signer: NodeId, topic: Digest, signature: &Signature) -> bool {
-        self.voters().contains(signer)
+    /// Whether `signer` is one of `among` and signed `topic`.
+    pub fn is_signed<R>(
+        &self,
+        among: Role<R>,
+        signer: NodeId,
+        topic: Digest,
+        signature: &Signature,
+    ) -> bool {
+        among.contains(signer)
             && match &self.verifier {
                 Verifier::Real { signing, .. } => {
                     signing[usize::from(signer)].verify(&(*signature).into(), &topic.0).is_ok()
@@ -57,12 +64,17 @@ impl Roster {
     }
 
     /// [`Roster::is_signed`] for many signatures at once, which is cheaper and always agrees.
-    pub fn are_signed(&self, items: &[(NodeId, Digest, Signature)], rng: impl CryptoRng) -> bool {
+    pub fn are_signed<R>(
+        &self,
+        among: Role<R>,
+        items: &[(NodeId, Digest, Signature)],
+        rng: impl CryptoRng,
+    ) -> bool {
         match &self.verifier {
             Verifier::Real { signing, .. } if items.len() > 1 => {
                 let mut batch = ed25519_zebra::batch::Verifier::new();
                 for (signer, topic, signature) in items {
-                    if !self.voters().contains(*signer) {
+                    if !among.contains(*signer) {
                         return false;
                     }
                     let key = signing[usize::from(*signer)].into();
@@ -70,14 +82,16 @@ impl Roster {
                 }
                 batch.verify(rng).is_ok()
             }
-            _ => items.iter().all(|(signer, topic, sig)| self.is_signed(*signer, *topic, sig)),
+            _ => {
+                items.iter().all(|(signer, topic, sig)| self.is_signed(among, *signer, *topic, sig))
+            }
         }
     }
 
     /// Whether at least `needed` voters, and all who are said to have, signed `topic`.
     pub fn is_multi_signed(&self, topic: Digest, multi: &MultiSignature, needed: usize) -> bool {
         let MultiSignature { signers, sum } = multi;
-        if signers.len() < needed.max(1) || !signers.is_subset(self.voters()) {
+        if signers.len() < needed.max(1) || !self.voters().contains_all(signers) {
             return false;
         }
         match &self.verifier {

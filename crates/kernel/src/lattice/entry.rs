@@ -36,7 +36,7 @@ pub struct SignedEntry {
 impl SignedEntry {
     pub fn is_valid(&self, roster: &Roster) -> bool {
         let topic = Statement::Entry(&self.entry).topic(roster);
-        roster.is_signed(self.entry.slot, topic, &self.signature)
+        roster.is_signed(roster.owners(), self.entry.slot, topic, &self.signature)
     }
 }
 
@@ -81,7 +81,7 @@ impl Equivocation {
         let is_signed_under = |number| {
             [self.0, self.1].iter().all(|SignedEntry { entry, signature }| {
                 let topic = Statement::Entry(entry).topic_under(roster, number);
-                roster.is_signed(entry.slot, topic, signature)
+                roster.is_signed(roster.owners(), entry.slot, topic, signature)
             })
         };
         // A liar can sign any roster's seq, so that is only the likeliest.

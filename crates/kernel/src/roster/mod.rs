@@ -3,6 +3,7 @@
 mod change;
 mod commons;
 mod past;
+mod roles;
 #[cfg(all(test, feature = "stand-in"))]
 mod tests;
 
@@ -15,6 +16,7 @@ use self::change::Edition;
 pub use self::change::{Change, Edit, NUMBER_MAX, OperatorKey, SignedChange};
 pub use self::past::Past;
 pub use self::past::SigningKey;
+pub use self::roles::{Owners, Peers, Role, Voters};
 use crate::crypto::{Digest, KeyFault, PublicKeys, Verifier};
 use crate::lattice::{Round, View};
 use crate::members::Members;
@@ -253,7 +255,7 @@ impl Roster {
 
     /// The keys of the slot's member, unless it is retired.
     pub fn keys(&self, slot: NodeId) -> Option<&PublicKeys> {
-        self.voters().contains(slot).then(|| &self.listing().members[usize::from(slot)].keys)
+        self.peers().contains(slot).then(|| &self.listing().members[usize::from(slot)].keys)
     }
 
     /// The number of the first roster that listed `keys`.
@@ -306,10 +308,6 @@ impl Roster {
     /// How many slots a view has, retired ones included.
     pub fn slots(&self) -> usize {
         self.listing().members.len()
-    }
-
-    pub fn voters(&self) -> &Members {
-        &self.edition.voters
     }
 
     /// f: how many faulty members the cluster tolerates.

@@ -14,6 +14,6 @@ impl Volley for Probes {
         let places = Places::of(&Vec::from_iter(cx.snapshot.view.entries()));
         let (salt, prints) = (cx.rng.u64(..), vec![0; cx.roster.slots()]);
         cx.tell(to.clone(), Message::Probe { salt, places, prints });
-        cx.tell(to, Message::Lacking { salt, slots: cx.roster.voters().clone() });
+        cx.tell(to, Message::Lacking { salt, slots: cx.roster.owners().to_members() });
     }
 }

@@ -18,7 +18,7 @@ const AT_FIRST: usize = 32;
 pub(crate) struct Nag(BTreeMap<NodeId, Cut>);
 
 fn nag(cx: &mut Context, cutter: NodeId, cut: Cut) {
-    cx.tell(vec![cutter], Message::Unvouched { cut, voters: cx.roster.voters().clone() });
+    cx.tell(vec![cutter], Message::Unvouched { cut, voters: cx.roster.voters().to_members() });
 }
 
 impl Lie for Nag {

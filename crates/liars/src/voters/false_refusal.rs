@@ -24,7 +24,7 @@ impl Lie for FalseRefusal {
         match message {
             Message::Share(_) => cx.told.add(),
             Message::Lacking { salt, .. } => {
-                cx.tell(to, Message::Lacking { salt, slots: cx.roster.voters().clone() });
+                cx.tell(to, Message::Lacking { salt, slots: cx.roster.owners().to_members() });
             }
             _ => cx.send(to, message),
         }

@@ -19,7 +19,7 @@ impl Lie for FalseVote {
         let round = [0, cx.round() + 1, cx.round() + 1000][usize::from(cx.me % 3)];
         let (voted, witness) =
             (Height { round, weight: cx.me.into() }, cx.kernel().witness().clone());
-        let scanners = scanners.into_iter().filter(|(id, _)| cx.roster.voters().contains(*id));
+        let scanners = scanners.into_iter().filter(|(id, _)| cx.roster.peers().contains(*id));
         let tags = scanners.map(|(id, nonce)| witness.forge_tag(id, nonce, voted)).collect();
         cx.tell(vec![from], Read::Stated { number, voted, tags, abstains: false }.into());
         None

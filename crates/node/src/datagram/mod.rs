@@ -106,7 +106,7 @@ impl Endpoint {
         waker: Waker,
         metrics: PeerMetrics,
     ) -> std::io::Result<Self> {
-        socket::prepare(&socket, config.roster.voters().len())?;
+        socket::prepare(&socket, config.roster.peers().len())?;
         let (socket, cluster) = (Arc::new(socket), config.roster.listing().cluster);
         let (early_sender, early) = sync_channel(EARLY_MAX);
         let local = Local {

@@ -49,8 +49,8 @@ fn later_addresses(roster: &Roster, last: &Roster) -> HashMap<NodeId, Address> {
         return HashMap::new();
     }
     let address = |roster: &Roster, id| roster.listing().members[usize::from(id)].address.clone();
-    let mut added = Vec::from_iter(last.voters().iter().filter(|id| roster.keys(*id).is_none()));
-    let later = roster.voters().iter().filter_map(|peer| {
+    let mut added = Vec::from_iter(last.peers().iter().filter(|id| roster.keys(*id).is_none()));
+    let later = roster.peers().iter().filter_map(|peer| {
         let heir = last.keys(peer).map(|_| peer).or_else(|| added.pop())?;
         let later = Some(address(last, heir)).filter(|it| *it != address(roster, peer))?;
         Some((peer, later.parse().ok()?))

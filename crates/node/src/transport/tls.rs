@@ -39,7 +39,7 @@ impl Tls {
             kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
-        let members = roster.voters().iter().flat_map(|id| Some((roster.keys(id)?.signing, id)));
+        let members = roster.peers().iter().flat_map(|id| Some((roster.keys(id)?.signing, id)));
         let verifier = Arc::new(AnyKey { provider: provider.clone() });
 
         let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &keys.signing_secret()].concat());

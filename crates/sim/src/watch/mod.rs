@@ -128,7 +128,7 @@ impl Watch {
         if *bytes > Message::bytes_max(&self.roster) {
             self.report(id, "oversized", format!("sent a {kind} of {bytes} bytes"));
         }
-        if to.iter().any(|to| *to == id || !self.roster.voters().contains(*to)) {
+        if to.iter().any(|to| *to == id || !self.roster.peers().contains(*to)) {
             self.report(id, "recipient", format!("sent a {kind} to {to:?}"));
         }
         if !self.enabled {

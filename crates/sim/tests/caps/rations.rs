@@ -70,7 +70,8 @@ fn many_liars_have_a_cut_sent_again_hardly_more_often_than_one() {
         assert!(fleet.run_until(ms(1000), |_| !cuts.borrow().is_empty()).unwrap());
         fleet.take_over(liars);
         for _ in 0..100 {
-            let (cut, voters) = (*cuts.borrow().last().unwrap(), fleet.roster.voters().clone());
+            let (cut, voters) =
+                (*cuts.borrow().last().unwrap(), fleet.roster.voters().to_members());
             let plaint = Message::Unvouched { cut, voters };
             liars.iter().for_each(|liar| fleet.send((*liar).into(), &[cutter], plaint.clone()));
             fleet.wait(ms(10));

@@ -43,7 +43,8 @@ fn disturb(world: &mut World, disturbance: Disturbance) {
         Disturbance::Restart(pid) => world.crash_keeping(pid, 0),
         Disturbance::Wipe(pid) if world.faulty().is_empty() => world.swap_disk(pid, Vec::new()),
         Disturbance::Isolate(pid) => {
-            let (one, all) = ([pid as NodeId].into_iter().collect(), world.roster.voters().clone());
+            let (one, all) =
+                ([pid as NodeId].into_iter().collect(), world.roster.voters().to_members());
             world.cut(Cut { from: Clone::clone(&one), to: all.clone(), holds: true });
             world.cut(Cut { from: all, to: one, holds: true });
         }

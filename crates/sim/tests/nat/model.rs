@@ -95,7 +95,7 @@ impl Routed {
     fn pass(&mut self, now: Time, to: Vec<NodeId>, message: Message) {
         let (lie, from, label, letter) = match (self.net.lie_of(self.me), Nat::within(&message)) {
             (Some(Lie::Lists), Some(Nat::Open(Some(_)))) => {
-                let all = self.site.roster().voters().clone();
+                let all = self.site.roster().voters().to_members();
                 return self.send(now, to, Nat::Open(Some(all)).into());
             }
             (Some(lie), Some(Nat::Forwarded { from, label, letter })) => (lie, from, label, letter),

@@ -28,7 +28,7 @@ impl Script {
             self.turn_liar(pid, |node| Box::new(Puppet { node, plot, replies: [].into() }));
         }
         self.liars = liars.to_vec();
-        let (all, mut plot) = (self.roster.voters(), self.plot());
+        let (all, mut plot) = (&self.roster.voters().to_members(), self.plot());
         (plot.mode, plot.gets_lists, plot.gets_values) = (mode, all.clone(), all.clone());
     }
 
