@@ -14,6 +14,7 @@ impl Kernel {
             keys: self.keys.clone(),
             owner: self.owner.clone(),
             shards: self.shards.clone(),
+            equivocations: self.equivocations.clone(),
             acceptor: self.acceptor.clone(),
             recovery: self.recovery.clone(),
             ending: self.ending.clone(),
@@ -42,7 +43,7 @@ impl Kernel {
             pending,
             records.then_some(stored),
         );
-        let member = (self.roster.digest(), self.witness.stated());
+        let member = (self.roster.digest(), self.witness.stated(), &self.equivocations);
         let held = (acceptor.snapshot.certificate.ballot, seals, lock, inherited, shards);
         hash_of("kernel", &(member, held, votes, rest))
     }

@@ -1,12 +1,12 @@
 //! One member under one roster: its parts, and what they give out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use crate::acceptor::Acceptor;
 use crate::crypto::{Digest, SecretKeys};
 use crate::ending::Ending;
-use crate::lattice::{Certificate, Height, Round, Seq};
+use crate::lattice::{Certificate, Equivocation, Height, Round, Seq};
 use crate::log::{self, Log, Stored};
 use crate::owner::Owner;
 use crate::recovery::Recovery;
@@ -60,6 +60,7 @@ pub struct Kernel {
     pub(crate) keys: SecretKeys,
     pub(crate) owner: Owner,
     pub(crate) shards: Shards,
+    pub(crate) equivocations: BTreeMap<NodeId, Equivocation>,
     pub(crate) acceptor: Acceptor,
     pub(crate) recovery: Recovery,
     pub(crate) ending: Ending,
@@ -102,6 +103,7 @@ impl Kernel {
         Self {
             witness: Arc::new(Witness::new(roster.clone(), me, &keys, nonce, snapshot.clone())),
             owner: Owner::default(),
+            equivocations: BTreeMap::new(),
             shards: Shards::new(stored.shards),
             acceptor: Acceptor::new(snapshot, stored.voted, stored.closed_for),
             recovery: Recovery::new(stored.sound, stored.rebuild, stored.best, nonce),
@@ -143,6 +145,7 @@ impl Kernel {
             Stored { kept: self.salvage(), is_copy, ..Stored::genesis(&roster, self.is_sound()) };
         let (keys, after_bytes) = (self.keys.clone(), self.log.checkpoint_after_bytes);
         let mut next = Self::resume(roster, self.me, keys, stored, after_bytes, nonce);
+        self.equivocations.values().for_each(|proof| _ = next.convict(*proof));
         next.owner = self.owner.take_updates();
         // A process that has seen a roster answer began before any later one did, so no earlier
         // process can have signed anything under those.

@@ -11,6 +11,7 @@
 //! | `verified` | nothing | entries, seals and certificates that only a check can construct |
 //! | `owner` | its uncovered entries | signed entries, acknowledgments |
 //! | `voucher` | its shards | vouches |
+//! | `convictions` | proofs against owners | whose entries get no vouch |
 //! | `acceptor` | the snapshot, the seals, the last vote | votes |
 //! | `freshness` | nonces and answers | which scans may return which view |
 //! | `recovery` | the steps of a restart | the floor, the right to vote |
@@ -25,6 +26,7 @@ mod acceptor;
 mod branch;
 mod choice;
 mod coding;
+mod convictions;
 pub mod crypto;
 mod doubt;
 mod ending;

@@ -72,6 +72,8 @@ impl Kernel {
         // A round below the roster's first would allow all the seqs that this roster has.
         if cut.round < self.roster.first_round()
             || cut.renewed
+            // R5: a key that has equivocated writes no more.
+            || self.has_convicted_owner(filled)
             // H1: a second hand-over could hold an entry that was signed after the roster had ended.
             || self.closed_for().is_some()
             // H10: so could a guess at an entry, which its owner may sign at any later time.

@@ -51,15 +51,6 @@ pub(super) fn wait_of(rank: u32, step: Duration) -> Duration {
     stagger(if lands { steps } else { rank }, step)
 }
 
-/// R5: a key that has equivocated writes no more. If the batch has such an entry, its cutter is sent the proof.
-fn has_a_liars_entry(base: &mut Base, cutter: NodeId, filled: &Filled) -> bool {
-    let slots = filled.batch().entries().iter().map(|entry| entry.slot);
-    let proofs = Evidence::equivocations_of(base, slots);
-    let has_any = !proofs.is_empty();
-    has_any.then(|| base.cx.send(cutter, Message::Proofs(proofs)));
-    has_any
-}
-
 /// H10. A relay may have spoilt this node's copy of a signature, so it is fetched from the cutter.
 fn lacks_signatures(base: &mut Base, stock: &mut Stock, cutter: &Members, filled: &Filled) -> bool {
     Held::check_all(&base.cx.roster, filled.items(), &mut base.cx.rng);
@@ -416,11 +407,13 @@ impl Cuts {
                     && !self.old_batches.contains_key(&cut.batch));
         let is_needless =
             cut.round < self.round && (is_stocked || !filled.raises(&base.kernel.joined_view()));
-        if is_repeated
-            || is_needless
-            || has_a_liars_entry(base, cutter, &filled)
-            || pleas.objects_to(base, cutter, &cut, &filled)
-        {
+        let is_worthless = is_repeated || is_needless;
+        // The kernel would refuse this cut (R5), so it gives up its place now.
+        let is_refused = !is_worthless && base.kernel.has_convicted_owner(&filled);
+        if is_refused {
+            Evidence::explain_refusal(base, cutter, &filled);
+        }
+        if is_worthless || is_refused || pleas.objects_to(base, cutter, &cut, &filled) {
             self.offers.remove(&cutter);
             return;
         }

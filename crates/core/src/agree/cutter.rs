@@ -93,7 +93,7 @@ fn must_be_bare(base: &mut Base, cuts: &Cuts) -> bool {
 /// Whether voters may refuse the batch: for a plea that it lacks, for a proven liar's entry, or for being spent.
 fn is_objected_to(base: &mut Base, state: &RoundState, filled: &Filled) -> bool {
     state.pleas.required(base).is_some_and(|plea| is_left_out(plea, filled))
-        || base.peers.equivocations.keys().any(|slot| filled.item(*slot).is_some())
+        || base.kernel.has_convicted_owner(filled)
         || (must_be_bare(base, state.cuts) && !is_bare(base, base.round(), filled))
 }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::lattice::Equivocation;
 use crate::members::Members;
 use crate::message::{Convicted, Proof, Share};
 use crate::{NodeId, Time};
@@ -33,7 +32,8 @@ pub(crate) struct Peers {
     pub absent: Members,
     /// Those that say that their links are slow, while a quorum can do without them.
     pub slow: Members,
-    pub equivocations: BTreeMap<NodeId, Equivocation>,
+    /// The owners that the kernel has convicted. It keeps the proofs.
+    equivocators: Members,
     pub bad_shares: BTreeMap<NodeId, Share>,
     /// Proofs that this node has not passed on yet.
     pub untold: Vec<Proof>,
@@ -41,12 +41,12 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(cx: &Context) -> Self {
-        let (absent, equivocations, bad_shares, untold) = Default::default();
+        let (absent, equivocators, bad_shares, untold) = Default::default();
         Self {
             peers: vec![Peer::default(); cx.roster.slots()],
             absent,
             slow: Members::default(),
-            equivocations,
+            equivocators,
             bad_shares,
             untold,
         }
@@ -81,13 +81,11 @@ impl Peers {
         self.peers[usize::from(id)].banned_until > now
     }
 
-    /// `proof` must have been checked.
+    /// `proof` must have been checked, and an equivocation by the kernel.
     pub fn convict(&mut self, proof: Proof) {
         if !self.has(&proof) {
             match &proof {
-                Proof::Equivocation(pair) => {
-                    _ = self.equivocations.insert(pair.0.entry.slot, *pair)
-                }
+                Proof::Equivocation(pair) => self.equivocators.insert(pair.0.entry.slot),
                 Proof::BadShare(share) => _ = self.bad_shares.insert(share.voter, share.clone()),
             }
             self.untold.push(proof);
@@ -103,16 +101,16 @@ impl Peers {
     }
 
     pub fn is_equivocator(&self, id: NodeId) -> bool {
-        self.equivocations.contains_key(&id)
+        self.equivocators.contains(id)
     }
 
     pub fn convicted(&self) -> Members {
-        self.equivocations.keys().chain(self.bad_shares.keys()).copied().collect()
+        self.equivocators.iter().chain(self.bad_shares.keys().copied()).collect()
     }
 
     pub fn convicted_by_kind(&self) -> Convicted {
         Convicted {
-            equivocators: self.equivocations.keys().copied().collect(),
+            equivocators: self.equivocators.clone(),
             spoilers: self.bad_shares.keys().copied().collect(),
         }
     }

@@ -65,7 +65,7 @@ impl Node {
         next.restart.ready_at = self.restart.ready_at;
         next.vitals = self.vitals.clone();
         next.base.set_hidden(self.base.hidden().clone());
-        let proofs = self.base.peers.equivocations.values().copied().map(Proof::Equivocation);
+        let proofs = self.base.kernel.equivocations().values().copied().map(Proof::Equivocation);
         Evidence::recall(&mut next.base, proofs);
         next.board.notices().trips = self.base.pace.trips;
         // A quorum that answered under this roster shows that the next had no certificate yet (H2).

@@ -171,7 +171,7 @@ impl Node {
             silences: cx.others().map(|id| (id, self.silence_of(&notices, id, now))).collect(),
             not_voting: cx.roster.voters().iter().filter(abstains).collect(),
             slow: notices.census.slow(cx).iter().filter(takes_part).collect(),
-            equivocations: peers.equivocations.values().copied().collect(),
+            equivocations: self.base.kernel.equivocations().values().copied().collect(),
             shunned: cx.others().filter(is_shunned).collect(),
             unread: cx.others().filter(|id| peers.is_banned(*id, now)).collect(),
             round_trip: notices.trips.far,

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use stillframe_kernel::Filled;
+
 use super::Relay;
 use crate::base::Base;
 use crate::members::Members;
 use crate::message::{Convicted, Proof};
-use crate::{Message, NodeId, Output, Roster, Time};
+use crate::{Message, NodeId, Output, Time};
 
 const PROOFS_PER_MESSAGE_MAX: usize = 64;
 
@@ -37,9 +39,7 @@ impl Evidence {
     /// its turn, the node would take that key's entries.
     pub fn recall(base: &mut Base, proofs: impl IntoIterator<Item = Proof>) {
         for proof in proofs {
-            if holds(&proof, &base.cx.roster) {
-                base.peers.convict(proof);
-            }
+            convict(base, proof);
         }
     }
 
@@ -52,15 +52,22 @@ impl Evidence {
     }
 
     /// The proofs that the owners of any of `slots` have equivocated, as far as they fit in a message.
-    pub fn equivocations_of(base: &Base, slots: impl Iterator<Item = NodeId>) -> Vec<Proof> {
-        let pairs = slots.flat_map(|slot| base.peers.equivocations.get(&slot));
+    fn equivocations_of(base: &Base, slots: impl Iterator<Item = NodeId>) -> Vec<Proof> {
+        let pairs = slots.flat_map(|slot| base.kernel.equivocations().get(&slot));
         pairs.map(|pair| Proof::Equivocation(*pair)).take(PROOFS_PER_MESSAGE_MAX).collect()
+    }
+
+    /// Shows `cutter` why its batch gets no vouch: the proofs against the owners in it.
+    pub fn explain_refusal(base: &mut Base, cutter: NodeId, filled: &Filled) {
+        let slots = filled.batch().entries().iter().map(|entry| entry.slot);
+        let proofs = Self::equivocations_of(base, slots);
+        base.cx.send(cutter, Message::Proofs(proofs));
     }
 
     /// The proofs other than those that are `known`.
     pub fn proofs_beyond(base: &Base, known: &Convicted) -> Vec<Proof> {
         let equivocators =
-            base.peers.equivocations.keys().filter(|id| !known.equivocators.contains(**id));
+            base.kernel.equivocations().keys().filter(|id| !known.equivocators.contains(**id));
         let shares = base.peers.bad_shares.iter().filter(|(id, _)| !known.spoilers.contains(**id));
         Self::equivocations_of(base, equivocators.copied())
             .into_iter()
@@ -113,18 +120,21 @@ impl Evidence {
         let Some(proof) = self.unchecked.get_mut(&peer).and_then(VecDeque::pop_front) else {
             return;
         };
-        if holds(&proof, &base.cx.roster) {
-            base.peers.convict(proof);
-        } else {
+        if !convict(base, proof) {
             self.unchecked.remove(&peer);
             base.ban(peer);
         }
     }
 }
 
-fn holds(proof: &Proof, roster: &Roster) -> bool {
-    match proof {
-        Proof::Equivocation(pair) => pair.is_valid(roster),
-        Proof::BadShare(share) => share.convicts(roster),
+/// Convicts the member if `proof` holds, and says whether it does.
+fn convict(base: &mut Base, proof: Proof) -> bool {
+    let holds = match &proof {
+        Proof::Equivocation(pair) => base.kernel.convict(*pair),
+        Proof::BadShare(share) => share.convicts(&base.cx.roster),
+    };
+    if holds {
+        base.peers.convict(proof);
     }
+    holds
 }

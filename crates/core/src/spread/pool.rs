@@ -12,7 +12,7 @@ use super::turns::LARGE_BYTES_MIN;
 use crate::base::Base;
 use crate::context::Budget;
 use crate::crypto::Digest;
-use crate::lattice::{Entry, Equivocation, Published, Round, Seq, may_cut};
+use crate::lattice::{Entry, Published, Round, Seq, may_cut};
 use crate::members::Members;
 use crate::message::{Proof, Pushed};
 use crate::{NodeId, Time, VALUE_BYTES_MAX};
@@ -170,15 +170,15 @@ impl Pool {
 
     /// If the pool has something else at `other`'s slot and seq, either is forged or their owner lies.
     pub fn compare(&mut self, base: &mut Base, other: &Held) {
-        let Entry { slot, seq, digest } = *other.entry();
+        let Entry { slot, seq, .. } = *other.entry();
         let Some(own) = self.find(slot, seq, None).filter(|own| own.signed() != other.signed())
         else {
             return;
         };
         if !own.is_signed(&base.cx.roster) {
             self.drop_forged(base, slot);
-        } else if other.is_signed(&base.cx.roster) && own.entry().digest != digest {
-            base.peers.convict(Proof::Equivocation(Equivocation(*own.signed(), *other.signed())));
+        } else if let Some(proof) = base.kernel.convict_by(own, other) {
+            base.peers.convict(Proof::Equivocation(proof));
         }
     }
 

@@ -74,10 +74,15 @@ impl Published {
 pub struct Equivocation(pub SignedEntry, pub SignedEntry);
 
 impl Equivocation {
+    /// Whether the two entries give one slot and seq different values, whoever signed them.
+    pub(crate) fn is_conflict(&self) -> bool {
+        let (a, b) = (self.0.entry, self.1.entry);
+        (a.slot, a.seq) == (b.slot, b.seq) && a.digest != b.digest
+    }
+
     /// Whether it convicts the key that `roster` gives the slot. A proof holds under the roster that it
     /// was made under and all later ones, until that key is replaced. A false one costs a check for each roster.
     pub fn is_valid(&self, roster: &Roster) -> bool {
-        let (a, b) = (self.0.entry, self.1.entry);
         let is_signed_under = |number| {
             [self.0, self.1].iter().all(|SignedEntry { entry, signature }| {
                 let topic = Statement::Entry(entry).topic_under(roster, number);
@@ -85,10 +90,8 @@ impl Equivocation {
             })
         };
         // A liar can sign any roster's seq, so that is only the likeliest.
-        let (now, likeliest) = (roster.number(), number_at(a.seq).min(roster.number()));
+        let (now, likeliest) = (roster.number(), number_at(self.0.entry.seq).min(roster.number()));
         let others = (0..=now).rev().filter(|number| *number != likeliest);
-        (a.slot, a.seq) == (b.slot, b.seq)
-            && a.digest != b.digest
-            && [likeliest].into_iter().chain(others).any(is_signed_under)
+        self.is_conflict() && [likeliest].into_iter().chain(others).any(is_signed_under)
     }
 }

@@ -5,6 +5,7 @@
 //! and `searches` the bounds. `refusals`, `misuse` and `salvage` try single calls that no search makes.
 
 mod cluster;
+mod convictions;
 mod copies;
 mod member;
 mod misuse;
