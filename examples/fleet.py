@@ -104,6 +104,9 @@ class Fleet:
         """From the node's status."""
         self._began = -math.inf
         self._changed: dict[int, float] = {}
+        self._first_seen: dict[int, float] = {}
+        self._outlived: dict[int, bytes | None] = {}
+        """The values that have stood for so long that all sales before them are over."""
         self._retired_at: dict[int, float] = {}
         """When this process first saw each slot retired."""
         self.retired_waited_out: set[int] = set()
@@ -121,6 +124,7 @@ class Fleet:
         for old, new in zip(self.view.slots, view.slots, strict=False):
             if old.value != new.value:
                 self._changed[new.slot] = self._began
+                self._first_seen.pop(new.slot, None)
         self.view, self._began = view, began
 
     def note_retired(self, period_seconds: float) -> None:
@@ -146,9 +150,13 @@ class Fleet:
             for slot, gone in self.caught.items()
             if not are_sales_over(gone, period_seconds)
         }
+        self._outlived = {}
         for slot in self.view.slots:
             if self._is_lying(slot) and slot.slot not in self.view.retired:
                 self.caught[slot.slot] = math.inf
+            first_seen = self._first_seen.setdefault(slot.slot, time.monotonic())
+            if are_sales_over(first_seen, period_seconds):
+                self._outlived[slot.slot] = slot.value
 
     def note_keys(self, keys: tuple[stillframe.NewKey, ...], view: stillframe.View) -> None:
         """A key is replaced because it may be stolen, so its claim is doubted with no witness."""
@@ -163,7 +171,10 @@ class Fleet:
         lists = {slot: report.caught for slot, report in reports.items() if report}
         named = Counter(slot for caught in lists.values() for slot in caught)
         faults = (len(reports) - 1) // 3
-        said = {slot for slot in named if named[slot] > faults or slot in lists.get(slot, ())}
+        said = {slot for slot, sites in named.items() if sites > faults}
+        # A site that dies while it doubts itself never takes that back.
+        own = (slot for slot, caught in lists.items() if slot in caught)
+        said.update(slot for slot in own if view.slots[slot].value != self._outlived.get(slot))
         return said | self.caught.keys()
 
     def report(self, slot: stillframe.Slot) -> Report | None:

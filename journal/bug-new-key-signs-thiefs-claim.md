@@ -21,6 +21,9 @@ The agent also reads the status before it opens again, so that its first value u
 **Tests.** `test_an_agent_that_runs_through_a_new_key_claims_all_before_it_writes`, `test_a_thiefs_claim_is_doubted_although_a_paused_agent_signed_it_with_the_new_key` and
 `test_a_new_key_in_1970_frees_nothing` fail without the fix. `test_a_bid_that_a_falling_clock_withdrew_is_no_sale` guards the withdrawal.
 
+**A bug of this fix,** found by a second model tester. A site that died while it listed itself held 600 kW back for good. That doubt now ends once the value has stood for three periods
+(`test_a_site_that_died_in_doubt_of_itself_holds_nothing_back_for_good`).
+
 **Not used.** Opening with a full claim, and lowering it after a status call, needs no new field. But an agent that died in between would stop its site for three periods, with no new key at all.
 
 **Cost.** About 20 bytes in a report, and a status call before an agent opens again.

@@ -386,6 +386,21 @@ async def test_a_thiefs_claim_is_doubted_although_a_paused_agent_signed_it_with_
     await assert_room(await opened(sites[1], now=PERIOD + 3), PERIOD + 3, SITE_KW)
 
 
+async def test_a_site_that_died_in_doubt_of_itself_holds_nothing_back_for_good(
+    sites: Sites, stopwatch: SimpleNamespace
+) -> None:
+    await sites[3].update(msgspec.json.encode(Claim(0, 0)))
+    other = await opened(sites[0])
+    stopwatch.seconds += LONG
+    await other.scan()
+    await sites[3].update(msgspec.json.encode(Report(0, 0, caught=frozenset([3]))))
+    for period, room in enumerate([400, 400, 400, 600], PERIOD):
+        other.clock = lambda now=period: now  # type: ignore[misc]
+        await assert_room(other, period, room)
+        stopwatch.seconds += 1.001
+
+
+@pytest.mark.usefixtures("stopwatch")
 async def test_a_new_key_in_1970_frees_nothing(cluster: Cluster, sites: Sites) -> None:
     await sites[3].update(msgspec.json.encode(Claim(0, 0)))
     await asyncio.to_thread(cluster.rekey, 3)
