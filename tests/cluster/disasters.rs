@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use stillframe_config::read_roster_and_fate;
-use stillframe_node::store::format::recover;
+use stillframe_store::format::recover;
 
 use crate::common::{Cluster, Process, until};
 use crate::rosters::assert_says;

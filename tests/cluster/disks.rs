@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use stillframe_node::store::format::recover;
-use stillframe_node::store::{Locked, Log};
+use stillframe_store::format::recover;
+use stillframe_store::{Locked, Log};
 
 use crate::common::{Cluster, Process, succeed};
 

@@ -5,8 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use stillframe_core::Node;
-use stillframe_node::store::format::recover;
-use stillframe_node::store::{Locked, Log};
+use stillframe_store::format::recover;
+use stillframe_store::{Locked, Log};
 
 use crate::common::{Cluster, PROGRAM, Process, stillframe, succeed, until};
 use crate::disks::start_faulty;

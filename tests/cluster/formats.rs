@@ -9,7 +9,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use stillframe_node::store::format::{VERSION, recover};
+use stillframe_store::format::{VERSION, recover};
 
 use crate::common::{Cluster, Process};
 

@@ -7,7 +7,7 @@ use std::fs;
 
 use borsh::BorshDeserialize;
 use stillframe_core::lattice::{Certificate, Height};
-use stillframe_node::store::format::recover;
+use stillframe_store::format::recover;
 
 use crate::common::Cluster;
 use crate::formats::{fixture, restore};

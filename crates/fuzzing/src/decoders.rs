@@ -10,8 +10,8 @@ use stillframe_core::Message;
 use stillframe_core::members::Members;
 use stillframe_history::{Assumptions, History, check};
 use stillframe_node::provision::create_cluster;
-use stillframe_node::store::format::{Identity, recover_beside};
-use stillframe_node::store::{Locked, Log};
+use stillframe_store::format::{Identity, recover_beside};
+use stillframe_store::{Locked, Log};
 
 use crate::nodes::Testbed;
 use crate::script::Script;

@@ -16,6 +16,7 @@ use stillframe_core::{Machine, Message, NodeId, Output, Roster, Time};
 use crate::allowance::Allowances;
 use crate::crossing::{Giver, Taker};
 use crate::daemon::listen_after_move;
+use crate::disk::Store;
 use crate::evidence::Evidence;
 use crate::metrics::PeerMetrics;
 use crate::post::{Parcel, Post};
@@ -23,7 +24,6 @@ use crate::reads::ForReads;
 use crate::report::Reporter;
 use crate::requests::Requests;
 use crate::roster_file::RosterFile;
-use crate::store::Store;
 use crate::transport::{Dial, Meeting, Sink, Transport};
 
 /// The most that the read thread passes on before the core's timers have another turn.

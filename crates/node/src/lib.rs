@@ -10,6 +10,7 @@ mod clients;
 mod crossing;
 mod daemon;
 mod datagram;
+mod disk;
 mod driver;
 mod evidence;
 mod metrics;
@@ -21,7 +22,6 @@ mod report;
 mod requests;
 mod roster_file;
 mod staging;
-pub mod store;
 #[cfg(test)]
 mod testing;
 mod transport;

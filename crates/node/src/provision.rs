@@ -18,10 +18,10 @@ use stillframe_core::handover::{RestartError, restart_record};
 use stillframe_core::roster::{Listing, Member, most_faults};
 use stillframe_core::{Node, Roster, Salvage};
 use stillframe_kernel::Kernel;
+use stillframe_store::format::Identity;
+use stillframe_store::{Held, Locked, Log};
 
 use crate::staging::{Stage, TABLE_FILE, paths};
-use crate::store::format::Identity;
-use crate::store::{Held, Locked, Log};
 use crate::usage::{Unused, Usage, mark_if_unused, unused_under};
 
 /// Makes a folder with new keys, for a member of a cluster that may have no roster yet. It keeps

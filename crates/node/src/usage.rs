@@ -20,9 +20,8 @@ use stillframe_core::crypto::{Digest, SecretKeys, hash_of};
 use stillframe_core::handover::unused_restart;
 use stillframe_core::{Node, Roster};
 use stillframe_kernel::Kernel;
-
-use crate::store::Log;
-use crate::store::format::{GAPLESS_VERSION, Recovered};
+use stillframe_store::Log;
+use stillframe_store::format::{GAPLESS_VERSION, Recovered};
 
 /// Has a line for each key and roster under which a node has begun to write.
 const FILE: &str = "secret.used";

@@ -10,15 +10,15 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use stillframe_config::keys::random;
 
-use super::anchor::Anchor;
-use super::format::{Header, Identity, Recovered, Unreadable, VERSION, recover_beside, remains};
-use super::receipt::Receipt;
-use super::tail::Tail;
+use crate::anchor::Anchor;
+use crate::format::{Header, Identity, Recovered, Unreadable, VERSION, recover_beside, remains};
+use crate::receipt::Receipt;
+use crate::tail::Tail;
 
 const LOG: &str = "log";
 /// The log before the last checkpoint, which the next one is written over.
 const NEXT: &str = "log.next";
-pub(super) const DAMAGED: &str = "log.damaged";
+pub(crate) const DAMAGED: &str = "log.damaged";
 /// A copy that is not whole yet.
 const PARTIAL: &str = "log.partial";
 
@@ -26,7 +26,7 @@ const PARTIAL: &str = "log.partial";
 pub struct Locked {
     path: PathBuf,
     handle: File,
-    pub(super) receipt: Receipt,
+    pub(crate) receipt: Receipt,
 }
 
 /// What a folder has for a log.
@@ -102,14 +102,14 @@ impl Locked {
     }
 
     /// Whether `found` was written elsewhere, or has been replaced since. A released format cannot say.
-    pub(super) fn is_copy(&self, found: &Recovered) -> bool {
+    pub(crate) fn is_copy(&self, found: &Recovered) -> bool {
         found.version == VERSION
             && !found.anchor.is_some_and(|anchor| anchor.is_in(&self.path, &found.header))
     }
 
     /// Makes a log of `records` and puts it in the old one's place, atomically. A copy gets no
     /// anchor, and so stays one.
-    pub(super) fn replace(
+    pub(crate) fn replace(
         &self,
         identity: Identity,
         records: &[&[u8]],
@@ -139,7 +139,7 @@ impl Locked {
     }
 
     /// The intact records of the log that was last set aside.
-    pub(super) fn remains(&self) -> Vec<Vec<u8>> {
+    pub(crate) fn remains(&self) -> Vec<Vec<u8>> {
         let kept = numbered(DAMAGED).map_while(|name| File::open(self.path.join(name)).ok());
         let mut bytes = Vec::new();
         // What comes before a bad block is of use.
@@ -178,16 +178,16 @@ impl Locked {
         Ok(name)
     }
 
-    pub(super) fn log(&self) -> PathBuf {
+    pub(crate) fn log(&self) -> PathBuf {
         self.path.join(LOG)
     }
 
     /// The size of the file that the next checkpoint will use.
-    pub(super) fn spare_bytes(&self) -> u64 {
+    pub(crate) fn spare_bytes(&self) -> u64 {
         fs::metadata(self.path.join(NEXT)).map_or(0, |next| next.len())
     }
 
-    pub(super) fn failure(&self) -> String {
+    pub(crate) fn failure(&self) -> String {
         format!("cannot save to {}, so this node stops: check the disk", self.path.display())
     }
 }

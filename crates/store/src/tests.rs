@@ -5,11 +5,11 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use super::anchor::Anchor;
-use super::format::{
+use crate::anchor::Anchor;
+use crate::format::{
     BLOCK_BYTES, Header, Identity, SECTOR_BYTES, STAMP_BYTES, VERSION, recover, recover_beside,
 };
-use super::{Found, Locked, Log};
+use crate::{Found, Locked, Log};
 
 const IDENTITY: Identity = Identity { cluster: [1; 16], member: [2; 32] };
 const MARK_BYTES: usize = 16;

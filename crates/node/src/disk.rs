@@ -1,15 +1,5 @@
 //! Keeps the core's records on disk, on a thread of its own, so that a slow disk delays only votes.
 
-mod anchor;
-mod direct;
-mod folder;
-pub mod format;
-mod log;
-mod receipt;
-mod tail;
-#[cfg(test)]
-mod tests;
-
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::{Duration, Instant};
@@ -17,9 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use stillframe_core::io::Write;
+use stillframe_store::Log;
 
-pub use self::folder::{Held, Locked};
-pub use self::log::{Found, Log};
 use crate::daemon::lower_priority;
 use crate::metrics::DiskMetrics;
 

@@ -34,7 +34,7 @@
 //! Formats 2 and 3 have no gaps, and format 2 has no stamps. Their receipts were never synced and may
 //! say too little, so their last group is torn if it lacks its end mark or a whole sector.
 
-use super::anchor::Anchor;
+use crate::anchor::Anchor;
 
 const MAGIC: &[u8; 12] = b"stillframe\0\n";
 
@@ -46,18 +46,18 @@ const UNSTAMPED_VERSION: u32 = 2;
 
 const HEADER_BYTES: usize = 96;
 const CHECKSUM_BYTES: usize = 16;
-pub(super) const RECEIPT_BYTES: usize = size_of::<u64>() + CHECKSUM_BYTES;
-pub(super) const SECTOR_BYTES: usize = 512;
+pub(crate) const RECEIPT_BYTES: usize = size_of::<u64>() + CHECKSUM_BYTES;
+pub(crate) const SECTOR_BYTES: usize = 512;
 /// The most that a disk spoils around a sector that it is writing, whatever size it reports.
-pub(super) const BLOCK_BYTES: usize = 4096;
-pub(super) const STAMP_BYTES: usize = 8;
+pub(crate) const BLOCK_BYTES: usize = 4096;
+pub(crate) const STAMP_BYTES: usize = 8;
 /// A stamp with this many bits wrong still counts, so that a flip cannot pass for a lost sector.
 const STAMP_FLIPS_MAX: u32 = 4;
-pub(super) const MASK: u8 = 0xb7;
+pub(crate) const MASK: u8 = 0xb7;
 
 /// Relates offsets in a file to those in its contents, which leave out the stamps.
 #[derive(Clone, Copy)]
-pub(super) struct Layout {
+pub(crate) struct Layout {
     stamp_bytes: usize,
 }
 
@@ -155,7 +155,7 @@ impl Header {
         [&(record.len() as u64).to_le_bytes()[..], &sum].concat()
     }
 
-    pub(super) fn encode_receipt(&self, synced: u64) -> Vec<u8> {
+    pub(crate) fn encode_receipt(&self, synced: u64) -> Vec<u8> {
         let synced = synced.to_le_bytes();
         [&synced[..], &checksum(&[b"receipt", &self.salt, &synced])].concat()
     }
@@ -236,7 +236,7 @@ pub fn recover_beside(file: &[u8], receipt: &[u8]) -> Result<Recovered, Unreadab
 }
 
 /// The intact records that a damaged log begins with. No vote may rest on them.
-pub(super) fn remains(file: &[u8]) -> Vec<Vec<u8>> {
+pub(crate) fn remains(file: &[u8]) -> Vec<Vec<u8>> {
     read_to_first_fault(file, &[]).map_or(Vec::new(), |(found, _)| found.records)
 }
 

@@ -6,8 +6,8 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use super::direct::{Direct, aligned};
-use super::format::{BLOCK_BYTES, Header, RECEIPT_BYTES};
+use crate::direct::{Direct, aligned};
+use crate::format::{BLOCK_BYTES, Header, RECEIPT_BYTES};
 
 const NAME: &str = "receipt";
 

@@ -4,9 +4,9 @@ use std::io;
 
 use anyhow::{Context, Result};
 
-use super::folder::{DAMAGED, Held, Locked};
-use super::format::{Identity, Recovered, VERSION};
-use super::tail::Tail;
+use crate::folder::{DAMAGED, Held, Locked};
+use crate::format::{Identity, Recovered, VERSION};
+use crate::tail::Tail;
 
 /// After any error, the log must not be used again.
 pub struct Log {
@@ -119,7 +119,7 @@ impl Log {
         Ok(())
     }
 
-    pub(super) fn keep_before_restart(&self) -> Result<()> {
+    pub fn keep_before_restart(&self) -> Result<()> {
         self.folder.keep_before_restart()
     }
 

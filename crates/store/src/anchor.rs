@@ -13,7 +13,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::format::Header;
+use crate::format::Header;
 
 const PREFIX: &str = "anchor.";
 /// FAT rounds dates as it saves them, and has none before 1980. It keeps this one as it is.
@@ -22,15 +22,15 @@ const DATE: Duration = Duration::from_secs(1_000_000_000);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Anchor {
     /// When the file was created, in nanoseconds, if its file system says.
-    pub(super) born: Option<u128>,
-    pub(super) inode: u64,
+    pub(crate) born: Option<u128>,
+    pub(crate) inode: u64,
     /// When the inode last changed, in seconds and nanoseconds.
-    pub(super) changed: (i64, i64),
+    pub(crate) changed: (i64, i64),
 }
 
 impl Anchor {
     /// Makes the anchor of a new log. The caller must sync `folder`.
-    pub(super) fn create(folder: &Path, header: &Header) -> io::Result<Self> {
+    pub(crate) fn create(folder: &Path, header: &Header) -> io::Result<Self> {
         let file = File::create_new(folder.join(name(header)))?;
         file.set_modified(UNIX_EPOCH + DATE).ok();
         file.sync_all()?;
@@ -47,13 +47,13 @@ impl Anchor {
     }
 
     /// Whether `folder` has the very file that was made for the log with that header.
-    pub(super) fn is_in(&self, folder: &Path, header: &Header) -> bool {
+    pub(crate) fn is_in(&self, folder: &Path, header: &Header) -> bool {
         fs::metadata(folder.join(name(header))).is_ok_and(|file| self.is_same(&Self::of(file)))
     }
 
     /// A mount may renumber inodes, as on exFAT, and a container's start may change their owner.
     /// Neither alone makes a file another.
-    pub(super) fn is_same(&self, found: &Self) -> bool {
+    pub(crate) fn is_same(&self, found: &Self) -> bool {
         match self.born.zip(found.born) {
             Some((made, found)) => made == found,
             None => self.inode == found.inode || self.changed == found.changed,
@@ -61,7 +61,7 @@ impl Anchor {
     }
 
     /// Removes the anchors of all logs but the one with that header.
-    pub(super) fn remove_others(folder: &Path, header: &Header) -> io::Result<()> {
+    pub(crate) fn remove_others(folder: &Path, header: &Header) -> io::Result<()> {
         let kept = name(header);
         for entry in fs::read_dir(folder)? {
             let found = entry?.file_name();

@@ -5,8 +5,8 @@ use std::fs::{File, OpenOptions};
 use std::io;
 use std::path::Path;
 
-use super::direct::{Direct, aligned};
-use super::format::{BLOCK_BYTES, Confirmed, Header, Layout, MASK, Recovered, SECTOR_BYTES};
+use crate::direct::{Direct, aligned};
+use crate::format::{BLOCK_BYTES, Confirmed, Header, Layout, MASK, Recovered, SECTOR_BYTES};
 
 const BUFFER_BYTES: usize = 256 << 10;
 

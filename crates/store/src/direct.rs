@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_setfl, statx};
 
-use super::format::{BLOCK_BYTES, SECTOR_BYTES};
+use crate::format::{BLOCK_BYTES, SECTOR_BYTES};
 
 pub struct Direct {
     pub file: File,

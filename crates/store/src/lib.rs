@@ -1,0 +1,16 @@
+//! A member's log on disk: its formats, its two files, and how it is read back after a crash.
+//!
+//! Records are opaque bytes here. The kernel says what they hold.
+
+mod anchor;
+mod direct;
+mod folder;
+pub mod format;
+mod log;
+mod receipt;
+mod tail;
+#[cfg(test)]
+mod tests;
+
+pub use folder::{Held, Locked};
+pub use log::{Found, Log};
