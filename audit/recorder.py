@@ -205,16 +205,17 @@ class Client:
                 await self.single(connection, "of-another-run", f"&ticket={others[-1]}")
 
     async def stamped(self, connection: Http1) -> None:
-        """Sends a step, and then an earlier one of the same writer."""
+        """Opens, sends a step, and then sends an earlier one of the same writer."""
         issued = await self.ticket(connection)
         seqs = [seq for seq, _ in self.held[1][self.slot :]] if self.held else []
         is_this_runs = not issued or self.runs[issued[0]][1] < self.held_since
-        kind = "stamped" if is_this_runs else "stamped-across-a-start"
-        if seqs and await self.single(connection, kind, f"&stamp={seqs[0]}.{now()}"):
-            await self.single(connection, "overtaken", f"&stamp={seqs[0]}.1")
+        kind = "opening" if is_this_runs else "opening-across-a-start"
+        writer = seqs and await self.single(connection, kind, f"&stamp={seqs[0]}.0", self.round)
+        if writer and await self.single(connection, "stamped", f"&stamp={writer}.2"):
+            await self.single(connection, "overtaken", f"&stamp={writer}.1")
 
-    async def single(self, connection: Http1, kind: str, query: str) -> bool:
-        """Sends one update, and says whether it was acknowledged."""
+    async def single(self, connection: Http1, kind: str, query: str, scanned_in: int = 0) -> int:
+        """Sends one update, and returns the seq of its acknowledgment, or 0."""
         size = {"too-large": LIMIT + 1, "overtaken": 16}.get(kind)
         value = self.rng.randbytes(size) if size else self.values.next()
         method, path = ("POST", "/v1/update-then-scan") if kind == "then-scan" else ("PUT", "/v1/slot")
@@ -237,7 +238,7 @@ class Client:
             if kind in ("plain", "then-scan", "ticketed") and 400 <= status < 500 and status != 408:
                 raise ValueError(f"status {status} for a sound update with no fence")
             code = json.loads(body)["error"] if status == 409 else None
-            if code == "writer_forgotten" and kind != "stamped-across-a-start":
+            if code == "writer_forgotten" and not await self.may_be_forgotten(kind, scanned_in):
                 raise ValueError("a writer is forgotten, though the node has not restarted")
             if code and (code == "stale_ticket") != (kind == "of-another-run"):
                 raise ValueError(f"{code} for a {kind} update")
@@ -245,16 +246,26 @@ class Client:
                 if not json.loads(body)["superseded"]:
                     raise ValueError("an overtaken update that is not superseded")
                 self.out.event("outcome", number, end, 409, 0, False)  # Its value must never show.
-                return False
+                return 0
             if status != 200:
                 self.out.event("outcome", number, end, status, 0, False)
                 self.error(status, body)
-                return False
+                return 0
             answer = json.loads(body)
-            self.ack(number, start, end, answer["update"] if kind == "then-scan" else answer)
+            ack = answer["update"] if kind == "then-scan" else answer
+            self.ack(number, start, end, ack)
             if kind == "then-scan":
                 self.view("update-then-scan", start, end, answer, held)
-        return status == 200
+            return int(ack["seq"])
+        return 0
+
+    async def may_be_forgotten(self, kind: str, scanned_in: int) -> bool:
+        """Whether this is an opening whose scan is from before a start, or of an earlier roster."""
+        if kind != "opening":
+            return kind == "opening-across-a-start"
+        async with self.pool.connection(MAX_WAIT) as connection:
+            status, body = await connection.request("GET", "/v1/scan")
+        return status != 200 or bool(json.loads(body)["round"] >> 36 > scanned_in >> 36)
 
     async def pipelined(self) -> None:
         if not self.pipe or self.pipe.reading.done():

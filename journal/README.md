@@ -181,6 +181,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [refused-cut-stands](bug-refused-cut-stands.md) | Cutters repeated a refused cut for as long again as an outage had lasted |
 | [refused-stream-fails-lines](bug-refused-stream-fails-lines.md) | The Rust client failed requests that a proxy had no room for |
 | [repeated-upgrade-loses-previous](bug-repeated-upgrade-loses-previous.md) | A repeated upgrade overwrote the previous release |
+| [replaced-writer-returns](bug-replaced-writer-returns.md) | A replaced writer's step was saved after a disaster |
 | [replaced-writer-still-writes](bug-replaced-writer-still-writes.md) | A writer that had been replaced still got 200, and undid its successor's opening |
 | [restart-enacts-refused-change](bug-restart-enacts-refused-change.md) | A restart carried out a refused change without a word |
 | [restart-loses-last-round](bug-restart-loses-last-round.md) | A restart lost an acknowledged update that the survivors' disks held |

@@ -4,10 +4,10 @@
 //! gate, which refuses it, queues it, or queues the newest value again in its place.
 //!
 //! All of this is in memory, and a request can outlive the process. So the gate refuses whatever an
-//! earlier process may have overruled: a ticket of another run, a fence that it can have shown, and
-//! a writer from before this run's first fresh view.
+//! earlier process may have overruled: a ticket of another run, a fence that it can have shown, a
+//! writer that this process did not give out, and an opening whose scan may lack an earlier run's value.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ use crate::failure::Failure;
 use crate::fence::{Fence, Fences};
 use crate::handle::{Pending, Saved, Stopped};
 use crate::line::Turn;
-use crate::stamp::{Stamp, Stamps, Verdict};
+use crate::stamp::{Inherited, Stamp, Stamps, Verdict};
 use crate::ticket::{Position, Ticket, Tickets};
 
 /// Time for a refused opening's client to scan, take a ticket and come again.
@@ -49,9 +49,7 @@ pub(crate) struct Gate {
     stamps: Mutex<Stamps>,
     /// Held until an update is queued, so that the queue's order is the ranks' order.
     queued: Mutex<Queued>,
-    /// The slot's lowest seq in any fresh view of this run. All that earlier runs acknowledged is at
-    /// or below it, and had a lower writer.
-    inherited: AtomicU64,
+    inherited: Inherited,
     has_queued: AtomicBool,
     gap_ended: Notify,
 }
@@ -92,8 +90,8 @@ pub(crate) struct Passed<'a> {
 
 impl Gate {
     pub fn new(handle: Handle) -> Self {
-        let (tickets, fences, stamps, queued, has_queued, gap_ended) = Default::default();
-        let inherited = AtomicU64::new(Seq::MAX);
+        let (tickets, fences, stamps, queued, inherited, has_queued, gap_ended) =
+            Default::default();
         Self { handle, tickets, fences, stamps, queued, inherited, has_queued, gap_ended }
     }
 
@@ -103,7 +101,7 @@ impl Gate {
     }
 
     fn note_fresh(&self, snapshot: &Snapshot) {
-        self.inherited.fetch_min(self.seq_in(snapshot), Ordering::SeqCst);
+        self.inherited.note(snapshot.round(), self.seq_in(snapshot));
     }
 
     fn seq_in(&self, snapshot: &Snapshot) -> Seq {
@@ -184,7 +182,7 @@ impl Gate {
     /// which would shut out all that scans can show.
     fn within(&self, rank: Rank, snapshot: &Snapshot) -> Result<(), Failure> {
         let (round, seq) = (snapshot.round(), self.seq_in(snapshot));
-        let inherited = self.inherited.load(Ordering::SeqCst);
+        let opens = rank.stamp.is_some_and(Stamp::opens);
         match (rank.fence, rank.stamp.map(|stamp| stamp.writer)) {
             (Some(fence), _) if fence > round => Err(fenced(format!(
                 "fence {fence} is ahead of the node's round, {round}: scan, and use the view's round"
@@ -192,12 +190,8 @@ impl Gate {
             (_, Some(writer)) if writer > seq => Err(fenced(format!(
                 "writer {writer} is ahead of the slot's seq, {seq}: scan, and use that seq"
             ))),
-            (_, Some(writer)) if writer < inherited => {
-                let message = format!(
-                    "the node has restarted, and cannot tell whether writer {writer} still has \
-                     the slot: scan, and open again with the slot's seq and step 0"
-                );
-                Err(Failure::new(StatusCode::CONFLICT, "writer_forgotten", message))
+            (_, Some(writer)) if opens && !self.inherited.is_shown_by(writer, round, seq) => {
+                Err(forgotten(writer))
             }
             _ => Ok(()),
         }
@@ -221,12 +215,8 @@ impl Gate {
             Verdict::Replaced(other) => Err(fenced(format!(
                 "writer {other} has taken over from writer {writer}: another program writes this slot"
             ))),
+            Verdict::Unknown => Err(forgotten(writer)),
             Verdict::Ambiguous => {
-                drop(stamps);
-                // The other steps may all have failed, and the next scan must show another seq.
-                if seq == writer {
-                    self.save_again().await?;
-                }
                 Err(fenced(format!("writer {writer} is in use: scan, and use the slot's new seq")))
             }
         }
@@ -330,6 +320,7 @@ impl Passed<'_> {
         if let Some((stamp, mut stamps)) = opening {
             stamps.open(stamp, saved.seq);
             stamps.reach(gate.save_again().await?.seq);
+            stamps.give_out(stamp, saved.seq);
         }
         Ok(saved)
     }
@@ -337,6 +328,14 @@ impl Passed<'_> {
 
 fn digest(value: &Bytes) -> Digest {
     hash_of("repeat", &value[..])
+}
+
+fn forgotten(writer: Seq) -> Failure {
+    let message = format!(
+        "the node cannot tell whether writer {writer} still has the slot, as after a restart: scan, \
+         and open again with the slot's seq and step 0"
+    );
+    Failure::new(StatusCode::CONFLICT, "writer_forgotten", message)
 }
 
 fn fenced(message: String) -> Failure {

@@ -3,9 +3,15 @@
 //! A program opens with step 0 and the seq that it scanned. The seq of that acknowledgment is its
 //! writer. Openings are served one at a time, so no two get one writer. Each is saved twice before
 //! it is answered, so the next program scans a seq above that writer.
+//!
+//! A slot's seq can go back, as in a restart after a disaster. So a writer's number does not tell
+//! which run gave it out, and steps are taken only from the writer that this process gave out last.
+
+use std::sync::{Mutex, MutexGuard};
 
 use serde::Deserialize;
-use stillframe_core::lattice::Seq;
+use stillframe_core::lattice::{Round, Seq};
+use stillframe_core::roster::first_round_at;
 
 /// Written `WRITER.STEP`. A writer is named by a seq of the slot, and counts its updates.
 #[derive(Clone, Copy, Default, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +51,8 @@ pub(crate) enum Verdict {
     Replaced(Seq),
     /// It opens with a number that is in use, so it may be a new program's or a late step.
     Ambiguous,
+    /// It is a step of a writer that this process did not give out.
+    Unknown,
 }
 
 /// The stamps that this process has taken.
@@ -53,12 +61,22 @@ pub(crate) struct Stamps {
     highest: Stamp,
     /// The last opening that was saved: the seq that it had scanned, and the writer that it got.
     opened: Option<(Seq, Seq)>,
+    /// The seq that the first writer of this process had scanned, and the last writer.
+    given: Option<(Seq, Seq)>,
     /// The slot has had this seq.
     reached: Seq,
 }
 
 impl Stamps {
     pub fn judge(&self, stamp: Stamp) -> Verdict {
+        match self.given {
+            _ if stamp.opens() => {}
+            Some((_, last)) if stamp.writer == last => {}
+            Some((first, last)) if (first..last).contains(&stamp.writer) => {
+                return Verdict::Replaced(last);
+            }
+            _ => return Verdict::Unknown,
+        }
         // Whoever scanned before that opening was saved knows nothing of it.
         let is_barred = |&(scanned, writer): &(Seq, Seq)| {
             Stamp::opening(scanned) == stamp || (scanned < stamp.writer && stamp.writer < writer)
@@ -90,6 +108,10 @@ impl Stamps {
         self.reach(writer);
     }
 
+    pub fn give_out(&mut self, opening: Stamp, writer: Seq) {
+        self.given.get_or_insert((opening.writer, writer)).1 = writer;
+    }
+
     pub fn reached(&self) -> Seq {
         self.reached
     }
@@ -102,7 +124,37 @@ impl Stamps {
     /// writers that no scan will show again.
     pub fn observe(&mut self, seq: Seq) {
         if seq < self.reached {
-            *self = Self { highest: Stamp::opening(seq), opened: None, reached: seq };
+            *self = Self { highest: Stamp::opening(seq), reached: seq, ..Self::default() };
         }
+    }
+}
+
+/// The first round of the newest roster that this run has had a fresh view of, and the slot's lowest
+/// seq in such a view. What earlier runs left in the slot is at or below that seq.
+///
+/// Views of earlier rosters prove nothing, since a disaster or a restored backup may lie between.
+#[derive(Default)]
+pub(crate) struct Inherited(Mutex<Option<(Round, Seq)>>);
+
+impl Inherited {
+    fn lowest(&self) -> MutexGuard<'_, Option<(Round, Seq)>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+
+    /// Takes the slot's seq in a fresh view.
+    pub fn note(&self, round: Round, seq: Seq) {
+        let (mut lowest, first) = (self.lowest(), first_round_at(round));
+        if lowest.is_none_or(|(known, low)| known < first || (known == first && seq < low)) {
+            *lowest = Some((first, seq));
+        }
+    }
+
+    /// Whether a scan with the seq `scanned` showed all that earlier runs left, where the slot has
+    /// `seq` in `round`. Other seqs of earlier rosters may be those of updates that were lost.
+    pub fn is_shown_by(&self, scanned: Seq, round: Round, seq: Seq) -> bool {
+        self.lowest().is_some_and(|(first, lowest)| {
+            let is_of_this_past = scanned >= first || [lowest, seq].contains(&scanned);
+            first >= first_round_at(round) && scanned >= lowest && is_of_this_past
+        })
     }
 }

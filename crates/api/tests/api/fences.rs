@@ -7,11 +7,12 @@ use bytes::Bytes;
 use stillframe_api::Command;
 use stillframe_client::{Ack, Client, Error};
 use stillframe_core::Snapshot;
+use stillframe_core::roster::Edit;
 use tokio::io::AsyncWriteExt;
 
 use crate::fixture::{Served, ask, healthy, send};
 use crate::http2::{body, deliver, head};
-use crate::snapshots::{after, refilled};
+use crate::snapshots::{after, in_second_roster, refilled, second_roster};
 use crate::tickets::ticket;
 
 /// A view in which the round and every seq are `number`.
@@ -36,6 +37,14 @@ async fn started_at(inherited: u64) -> Served {
 async fn in_round_nine() -> Served {
     let node = started_at(0).await;
     node.inbox.advanced(ninth(&node));
+    node
+}
+
+/// It is in round nine too, and has given out writer 8.
+async fn with_writer_eight() -> Served {
+    let mut node = started_at(0).await;
+    let opening = node.client.stamped(7, 0);
+    assert_eq!(drive(&mut node, &mut 7, opening.update("opens")).await.0.unwrap().seq, 8);
     node
 }
 
@@ -111,7 +120,7 @@ fn assert_fenced<T: std::fmt::Debug>(outcome: Result<T, Error>) {
 
 #[tokio::test]
 async fn a_fence_must_rise_and_binds_only_updates_that_carry_one() {
-    let mut node = in_round_nine().await;
+    let mut node = with_writer_eight().await;
     let client = node.client.clone();
     let assert_used = async || {
         assert_fenced(client.fenced(7).update("old").await);
@@ -130,7 +139,7 @@ async fn a_fence_must_rise_and_binds_only_updates_that_carry_one() {
 
 #[tokio::test]
 async fn a_number_that_no_scan_has_shown_shuts_nothing_out() {
-    let mut node = in_round_nine().await;
+    let mut node = with_writer_eight().await;
     let (client, view) = (node.client.clone(), ninth(&node));
     for number in [10, i64::MAX as u64] {
         assert_fenced(node.showing(&view, client.fenced(number).update("ahead")).await);
@@ -150,19 +159,21 @@ async fn a_node_that_has_just_started_scans_before_it_judges_a_stamp() {
     assert!(matches!(outcome, Err(Error::OutcomeUnknown(_))), "{outcome:?}");
 
     let mut node = Served::start(4).await;
-    let client = node.client.stamped(9, 500);
+    let client = node.client.stamped(9, 0);
     let driver = async {
         let request = node.next_scan().await;
         node.inbox.scanned(request, view.clone());
-        let (request, _) = node.next_update().await;
-        node.inbox.updated(request, 9, false, view.clone());
+        for seq in [10, 11] {
+            let (request, _) = node.next_update().await;
+            node.inbox.updated(request, seq, false, nth(&node, seq));
+        }
     };
     assert!(!tokio::join!(client.update("telemetry"), driver).0.unwrap().superseded);
 }
 
 #[tokio::test]
 async fn an_overtaken_step_is_superseded_and_only_an_earlier_writer_is_refused() {
-    let mut node = in_round_nine().await;
+    let mut node = with_writer_eight().await;
     let client = node.client.clone();
     assert!(!save(&mut node, client.stamped(8, 10), "new", "new").await.superseded);
     for step in [9, 10, 1] {
@@ -244,7 +255,7 @@ async fn the_fence_of_a_failed_update_serves_no_other_and_the_next_scan_shows_a_
 
 #[tokio::test]
 async fn an_opening_that_a_later_step_has_passed_has_no_effect() {
-    let mut node = in_round_nine().await;
+    let mut node = with_writer_eight().await;
     let (client, address) = (node.client.clone(), node.address);
     let head = format!("PUT /v1/slot?stamp=9.0&ticket={}", ticket(&node).await);
     save(&mut node, client.stamped(8, 1), "sale", "sale").await;
@@ -256,7 +267,7 @@ async fn an_opening_that_a_later_step_has_passed_has_no_effect() {
 
 #[tokio::test]
 async fn steps_leave_a_gap_for_an_opening_that_they_have_passed() {
-    let mut node = in_round_nine().await;
+    let mut node = with_writer_eight().await;
     let (client, address) = (node.client.clone(), node.address);
     let head = format!("PUT /v1/slot?stamp=9.0&ticket={}", ticket(&node).await);
     save(&mut node, client.stamped(8, 1), "sale", "sale").await;
@@ -270,8 +281,8 @@ async fn steps_leave_a_gap_for_an_opening_that_they_have_passed() {
 async fn an_update_with_no_ticket_is_as_old_as_its_arrival_though_it_has_waited() {
     let mut node = in_round_nine().await;
     let client = node.client.clone();
-    // Its writer is ahead of the node's view, so it waits for a scan.
-    let older = tokio::spawn(ask(node.address, "PUT /v1/slot?stamp=10.1", b"older"));
+    // Its fence is ahead of the node's view, so it waits for a scan.
+    let older = tokio::spawn(ask(node.address, "PUT /v1/slot?fence=10", b"older"));
     let scan = node.next_scan().await;
     save(&mut node, client, "newer", "newer").await;
     node.inbox.scanned(scan, nth(&node, 10));
@@ -283,7 +294,7 @@ async fn an_update_with_no_ticket_is_as_old_as_its_arrival_though_it_has_waited(
 async fn an_update_that_waits_behind_another_on_its_connection_is_as_old_as_its_arrival() {
     let mut node = in_round_nine().await;
     let client = node.client.clone();
-    let frames = [head(1, "?stamp=10.1"), body(1, b"first"), head(3, ""), body(3, b"second")];
+    let frames = [head(1, "?fence=10"), body(1, b"first"), head(3, ""), body(3, b"second")];
     let _connection = deliver(node.address, &frames).await;
     let scan = node.next_scan().await;
     save(&mut node, client, "newer", "newer").await;
@@ -312,7 +323,7 @@ async fn a_slow_body_neither_passes_the_next_on_its_connection_nor_makes_it_newe
 
 #[tokio::test]
 async fn steps_that_wait_in_the_gap_let_an_opening_pass_on_their_own_connection() {
-    let mut node = in_round_nine().await;
+    let mut node = with_writer_eight().await;
     let (client, address) = (node.client.clone(), node.address);
     let late = format!("PUT /v1/slot?stamp=9.0&ticket={}", ticket(&node).await);
     save(&mut node, client.stamped(8, 1), "sale", "sale").await;
@@ -353,26 +364,46 @@ async fn an_opening_that_keeps_bars_what_was_begun_before_it_though_it_has_no_ti
 
 #[tokio::test]
 async fn a_stamp_that_waits_for_its_refusal_holds_up_no_other() {
-    let mut node = in_round_nine().await;
+    let mut node = with_writer_eight().await;
     let client = node.client.clone();
-    save(&mut node, client.stamped(9, 1), "successor", "successor").await;
-    let replaced = tokio::spawn(ask(node.address, "PUT /v1/slot?stamp=8.1", b"replaced"));
+    save(&mut node, client.stamped(8, 1), "successor", "successor").await;
+    let replaced = tokio::spawn(ask(node.address, "PUT /v1/slot?stamp=7.1", b"replaced"));
     let scan = node.next_scan().await;
-    save(&mut node, client.stamped(9, 2), "goes on", "goes on").await;
+    save(&mut node, client.stamped(8, 2), "goes on", "goes on").await;
     node.inbox.scanned(scan, nth(&node, 10));
     assert_eq!(replaced.await.unwrap().0, 409);
 }
 
 #[tokio::test]
 async fn an_opening_with_a_number_in_use_is_refused_and_the_next_scan_shows_another() {
-    let (mut node, mut seq) = (in_round_nine().await, 9);
+    let mut node = with_writer_eight().await;
     let client = node.client.clone();
-    abandon(&mut node, "stamp=9.5").await;
-    let (outcome, queued) = drive(&mut node, &mut seq, client.stamped(9, 0).update("new")).await;
-    assert_fenced(outcome);
-    assert_eq!((seq, queued), (10, vec!["abandoned".into()]));
-    let (ack, _) = drive(&mut node, &mut seq, client.stamped(10, 0).update("new")).await;
-    assert!(!ack.unwrap().superseded);
+    abandon(&mut node, "stamp=8.5").await;
+    refuse(&mut node, 9, client.stamped(8, 0), "fenced").await;
+    assert!(!open(&mut node, client.stamped(9, 0), "new").await.superseded);
+}
+
+#[tokio::test]
+async fn a_step_is_taken_only_from_a_writer_that_this_process_gave_out() {
+    // The slot was set back to seq 2, and has since passed the writers of earlier runs.
+    let mut node = started_at(2).await;
+    let client = node.client.clone();
+    for writer in [2, 5, 9] {
+        refuse(&mut node, 9, client.stamped(writer, 2), "writer_forgotten").await;
+    }
+    open(&mut node, client.stamped(9, 0), "new").await;
+    refuse(&mut node, 20, client.stamped(15, 2), "writer_forgotten").await;
+}
+
+#[tokio::test]
+async fn an_opening_from_a_scan_of_lost_updates_is_refused() {
+    let mut node = started_at(2).await;
+    node.inbox.set_roster(second_roster(4, Edit::Operator([7; 32])));
+    let restored = in_second_roster(&nth(&node, 2));
+    let (client, lifted) = (node.client.clone(), refilled(&restored, 1));
+    node.showing(&restored, client.scan()).await.unwrap();
+    node.inbox.advanced(lifted.clone());
+    assert_fenced(node.showing(&lifted, client.stamped(5, 0).update("late")).await);
 }
 
 #[tokio::test]
@@ -447,8 +478,8 @@ async fn a_malformed_stamp_is_refused_by_name() {
 #[tokio::test]
 async fn an_update_is_not_superseded_by_its_own_value_saved_for_an_overtaken_step() {
     for shown in ["new", "newer still"] {
-        let mut node = in_round_nine().await;
-        let (later, earlier) = (node.client.stamped(9, 2), node.client.stamped(9, 1));
+        let mut node = with_writer_eight().await;
+        let (later, earlier) = (node.client.stamped(8, 2), node.client.stamped(8, 1));
         let new = tokio::spawn(async move { later.update("new").await });
         let (first, _) = node.next_update().await;
         let old = tokio::spawn(async move { earlier.update("old").await });
