@@ -79,6 +79,13 @@ groups:
           summary: "{{ $labels.instance }} is cut off, still catching up, or waiting for its disk"
           runbook: A node is down or not ready
 
+      - alert: StillframeServedPastEnd
+        expr: stillframe_served_past_end == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} served under a roster that had ended, so updates may be lost"
+          runbook: An ended roster has served
+
       - alert: StillframeScansSlow
         expr: histogram_quantile(0.99, rate(stillframe_scan_seconds_bucket[5m])) > 0.5
         for: 10m

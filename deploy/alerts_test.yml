@@ -192,3 +192,17 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{ labels: "{}", value: 5 }]
+
+  - name: one node that served past a roster's end is enough
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_served_past_end{instance="a"}', values: 0+0x2 }
+      - { series: 'stillframe_served_past_end{instance="b"}', values: 0 1 1 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: StillframeServedPastEnd
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: b }
+            exp_annotations:
+              summary: b served under a roster that had ended, so updates may be lost
+              runbook: An ended roster has served

@@ -87,6 +87,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [early-signal-kills-node](bug-early-signal-kills-node.md) | A reload just after the start killed the node |
 | [empty-file-is-staged](bug-empty-file-is-staged.md) | An empty file was staged as the next release |
 | [empty-key-on-a-full-disk](bug-empty-key-on-a-full-disk.md) | A full disk left an empty key file |
+| [ended-roster-rejoins-in-silence](bug-ended-roster-rejoins-in-silence.md) | A node that had served an ended roster rejoined in silence, and could sign a seq again |
 | [equal-values-keep-fleet-down](bug-equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
 | [evidence-of-a-later-roster](bug-evidence-of-a-later-roster.md) | A proof could hold evidence that its own roster cannot check |
 | [failed-fence-shuts-out](bug-failed-fence-shuts-out.md) | A fenced update that timed out shut its writer out of a quiet fleet |

@@ -24,6 +24,7 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         ready: status.ready,
         stalled: status.stalled,
         disk_hangs: status.disk_hangs,
+        served_past_end: status.served_past_end,
         summary: String::new(),
         warnings: Vec::new(),
         standing: match status.standing {
@@ -120,6 +121,12 @@ fn warnings(report: &Report) -> Vec<String> {
     let foreign = sorted(others.iter().map(|other| other.slot));
     let silent = sorted(report.unheard.iter().copied().filter(|id| !foreign.contains(id)));
     let warnings = [
+        report.served_past_end.map(|roster| {
+            format!(
+                "This node served under roster {roster} after that roster had ended, because old \
+                 backups were started. Its scans of that time were stale, and its updates are lost."
+            )
+        }),
         nodes(&foreign).map(|nodes| {
             let versions = runs(&sorted(others.iter().map(|other| other.wire_version)));
             format!(

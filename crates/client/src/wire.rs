@@ -201,6 +201,10 @@ pub struct Status {
     /// A write has waited seconds for its disk.
     #[serde(default)]
     pub disk_hangs: bool,
+    /// The number of a roster that had ended when the node served under it. Scans of that time were
+    /// stale, and updates are lost.
+    #[serde(default)]
+    pub served_past_end: Option<u32>,
     /// Its state in a sentence.
     pub summary: String,
     /// A sentence for each further thing that an operator should know.

@@ -133,6 +133,8 @@ pub struct Status {
     pub stalled: bool,
     /// A write of this node's has waited over [`DISK_HANGS_AFTER`] to be synced.
     pub disk_hangs: bool,
+    /// The number of a roster that had ended when the node served under it (H12).
+    pub served_past_end: Option<u32>,
     /// Members of whom there has been no recent sign: no vote, entry or message.
     pub unheard: Vec<NodeId>,
     /// How long ago the last sign of each other member came.

@@ -28,6 +28,8 @@ pub(crate) struct Restart {
     inquiries: u32,
     inquire_at: Time,
     muster_at: Time,
+    /// It has had to catch up under this roster.
+    has_waited: bool,
     /// H6: a later roster may be in force, so the disk is not to be trusted.
     pub is_in_doubt: bool,
     /// R17: until then it counts among the f, since an owner or a scan may still take a forgotten vote for good.
@@ -44,6 +46,7 @@ impl Restart {
             inquiries: 0,
             inquire_at: now,
             muster_at: now,
+            has_waited: false,
             ready_at: Time::MAX,
             is_in_doubt: false,
             overdue: Overdue::default(),
@@ -66,8 +69,11 @@ impl Restart {
                 _ if is_changing => Time::MAX,
                 _ => base.cx.now + READY_AFTER,
             });
-            return false;
+            // H12: one that has voted at once still asks for the rounds that pass an earlier life.
+            let kernel = &base.kernel;
+            return !self.has_waited && kernel.floor().is_some() && !kernel.are_earlier_cuts_dead();
         }
+        (self.has_waited, self.ready_at) = (true, Time::MAX);
         self.inquire(base);
         self.fetch_shards(base, fetcher, neighbours);
         let progress_at =

@@ -270,6 +270,11 @@ impl Kernel {
         if !is_higher || !is_ours || contents.hash != certified.ballot.view {
             return false;
         }
+        self.check_overrun_against(&contents.view);
+        // H12: a round has gone by that this process did not see, so an earlier one may have.
+        if certified.ballot.round > self.round() {
+            self.catch_up_after_all();
+        }
         let (view, values) = (contents.view.clone(), contents.values.clone());
         self.advance_to(Snapshot { certificate: certified.certificate.clone(), view, values });
         self.advance_recovery();

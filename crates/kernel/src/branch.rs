@@ -18,6 +18,7 @@ impl Kernel {
             acceptor: self.acceptor.clone(),
             recovery: self.recovery.clone(),
             ending: self.ending.clone(),
+            overrun: self.overrun.clone(),
             kept: self.kept.clone(),
             log: self.log.clone(),
             witness: Arc::new(self.witness.fork()),

@@ -12,8 +12,6 @@ pub(crate) struct Ending {
     pub is_wary: bool,
     /// The batches that it vouched for unchecked and has seen no valid seal of, each with its last cut's round.
     pub unchecked: BTreeMap<Digest, Round>,
-    /// H3: the process is older than the roster.
-    pub is_first_life: bool,
 }
 
 impl Ending {
@@ -42,10 +40,14 @@ impl Kernel {
     /// H10: whether every cut that this member, in any life, vouched for unchecked is valid or dead. One
     /// that has closed knows of a decision, which took as much.
     pub fn may_commit(&self) -> bool {
-        let Ending { is_wary, unchecked, is_first_life } = &self.ending;
-        let is_past = |floor: Round| is_dead(floor - 1, self.snapshot().round());
-        let knows_all = *is_first_life || self.floor().is_some_and(is_past);
-        self.closed_for().is_some() || *is_wary && knows_all && unchecked.is_empty()
+        let Ending { is_wary, unchecked } = &self.ending;
+        self.closed_for().is_some()
+            || *is_wary && self.are_earlier_cuts_dead() && unchecked.is_empty()
+    }
+
+    /// H10: whether every cut that an earlier life can have vouched for is dead.
+    pub fn are_earlier_cuts_dead(&self) -> bool {
+        self.floor().is_some_and(|floor| is_dead(floor - 1, self.snapshot().round()))
     }
 
     /// H5: its backing for a bid. That is no vote.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand_chacha::rand_core::CryptoRng;
@@ -37,6 +37,8 @@ pub struct Witness {
     polls: (Nonce, AtomicU64),
     /// The last synced vote, if the member may answer, and the snapshot.
     state: Mutex<(Option<Height>, Arc<Snapshot>)>,
+    /// No certificate from before the first poll that was served has a higher round (H12).
+    first_fresh_round: OnceLock<Round>,
 }
 
 impl Witness {
@@ -48,14 +50,17 @@ impl Witness {
         snapshot: Arc<Snapshot>,
     ) -> Self {
         let keys = roster.listing().members.iter().map(|it| keys.shared_with(&it.keys)).collect();
-        Self { roster, me, keys, polls: (nonce, 0.into()), state: Mutex::new((None, snapshot)) }
+        let (polls, state) = ((nonce, 0.into()), Mutex::new((None, snapshot)));
+        Self { roster, me, keys, polls, state, first_fresh_round: OnceLock::new() }
     }
 
     #[cfg(feature = "lies")]
     pub(crate) fn fork(&self) -> Self {
         let (roster, keys) = (self.roster.clone(), self.keys.clone());
         let polls = (self.polls.0, self.polls.1.load(Ordering::Relaxed).into());
-        Self { roster, me: self.me, keys, polls, state: Mutex::new(self.state().clone()) }
+        let (state, first_fresh_round) =
+            (Mutex::new(self.state().clone()), self.first_fresh_round.clone());
+        Self { roster, me: self.me, keys, polls, state, first_fresh_round }
     }
 
     fn state(&self) -> std::sync::MutexGuard<'_, (Option<Height>, Arc<Snapshot>)> {
@@ -78,6 +83,10 @@ impl Witness {
     /// The last synced vote, if the member may answer.
     pub(crate) fn stated(&self) -> Option<Height> {
         self.state().0
+    }
+
+    pub(crate) fn first_fresh_round(&self) -> Option<Round> {
+        self.first_fresh_round.get().copied()
     }
 
     pub fn height(&self) -> Height {
@@ -288,6 +297,7 @@ impl Freshness {
         let is_fresh =
             |poll: &&Poll| self.lowest_for(poll).is_some_and(|it| it <= snapshot.height());
         let poll = self.polls.iter().rfind(is_fresh)?;
+        self.lowest_for(poll).inspect(|it| _ = self.witness.first_fresh_round.set(it.round));
         Some((poll.nonce, snapshot, self.waiting.take_up_to(poll.scans).into_values().collect()))
     }
 }

@@ -8,6 +8,7 @@ use crate::crypto::{Digest, SecretKeys};
 use crate::ending::Ending;
 use crate::lattice::{Certificate, Equivocation, Height, Round, Seq};
 use crate::log::{self, Log, Stored};
+use crate::overrun::Overrun;
 use crate::owner::Owner;
 use crate::recovery::Recovery;
 use crate::voucher::Shards;
@@ -64,6 +65,7 @@ pub struct Kernel {
     pub(crate) acceptor: Acceptor,
     pub(crate) recovery: Recovery,
     pub(crate) ending: Ending,
+    pub(crate) overrun: Overrun,
     /// R16: what an earlier roster, or a rebuild that failed, left beyond the snapshot.
     pub(crate) kept: Salvage,
     pub(crate) log: Log,
@@ -108,6 +110,7 @@ impl Kernel {
             acceptor: Acceptor::new(snapshot, stored.voted, stored.closed_for),
             recovery: Recovery::new(stored.sound, stored.rebuild, stored.best, nonce),
             ending: Ending::default(),
+            overrun: Overrun::default(),
             kept: stored.kept,
             log: Log::new(checkpoint_after_bytes, me, stored.is_copy),
             effects: VecDeque::new(),
@@ -146,12 +149,14 @@ impl Kernel {
         let (keys, after_bytes) = (self.keys.clone(), self.log.checkpoint_after_bytes);
         let mut next = Self::resume(roster, self.me, keys, stored, after_bytes, nonce);
         self.equivocations.values().for_each(|proof| _ = next.convict(*proof));
+        next.overrun = self.overrun_on_leaving(&next.roster, entrance);
         next.owner = self.owner.take_updates();
-        // A process that has seen a roster answer began before any later one did, so no earlier
-        // process can have signed anything under those.
-        if self.floor().is_some() {
-            next.recovery.begin_in_service(next.roster.first_round(), hand_over.is_some());
-            next.ending.is_first_life = true;
+        // A process that has seen a roster answer began before any later one did, unless that whole
+        // quorum was restored. So it votes at once, but takes its floor only from a poll (H12).
+        let is_in_service = self.floor().is_some() || self.awaits_first_poll();
+        if is_in_service && hand_over.is_some() && next.served_past_end() == self.served_past_end()
+        {
+            next.recovery.vote_at_once();
         }
         hand_over.into_iter().for_each(|sealed| next.acceptor.begin_with(sealed));
         next.save_entrance(self.saved_standing());

@@ -16,6 +16,7 @@
 //! | `freshness` | nonces and answers | which scans may return which view |
 //! | `recovery` | the steps of a restart | the floor, the right to vote |
 //! | `ending` | since when it checks every signature | pledges for a successor |
+//! | `overrun` | what it signed under its last roster | proof that it served after that had ended |
 //! | `salvage` | what no later view on disk covers | all that a restart can begin from |
 //! | `log` | write numbers | records. It alone releases a share, once that is synced |
 
@@ -35,6 +36,7 @@ mod kernel;
 pub mod lattice;
 mod log;
 pub mod members;
+mod overrun;
 mod owner;
 mod rebuild;
 mod recovery;

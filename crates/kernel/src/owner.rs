@@ -33,6 +33,10 @@ impl Owner {
         self.uncovered.iter().find(|(entry, _)| snapshot.view.holds(entry)).copied()
     }
 
+    pub fn uncovered_entries(&self) -> Vec<Entry> {
+        self.uncovered.iter().map(|(entry, _)| *entry).collect()
+    }
+
     pub fn has_signed(&self, entry: &Entry) -> bool {
         self.uncovered.iter().any(|(own, _)| own == entry)
     }

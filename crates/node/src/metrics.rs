@@ -151,6 +151,7 @@ pub struct StatusMetrics {
     members: Gauge,
     quorum: Gauge,
     ready: Gauge,
+    served_past_end: Gauge,
     round: Gauge,
     lead: Gauge,
     margin: Gauge,
@@ -171,6 +172,11 @@ impl StatusMetrics {
             members: add(r, "members", "Members in the roster"),
             quorum: add(r, "quorum", "Members that make a quorum"),
             ready: add(r, "ready", "1 if able to vote and in touch with a quorum"),
+            served_past_end: add(
+                r,
+                "served_past_end",
+                "1 if it served under a roster that had ended",
+            ),
             round: add(r, "round", "The round of the newest certified view"),
             lead: add(r, "lead", "The member that cuts first in this round"),
             margin: add(r, "margin", "How many more members can fail"),
@@ -215,6 +221,7 @@ impl StatusMetrics {
             .iter()
             .for_each(|slot| _ = self.each_slow.get_or_create(&[("slot", *slot)]).set(1));
         self.ready.set(status.ready.into());
+        self.served_past_end.set(status.served_past_end.is_some().into());
         self.round.set(status.round as i64);
         self.lead.set(status.lead.into());
         self.unheard.set(status.unheard.len() as i64);

@@ -23,6 +23,7 @@ pub struct Reporter {
     summary: &'static str,
     equivocations: Vec<u16>,
     is_retired: bool,
+    has_told_of_overrun: bool,
 }
 
 impl Reporter {
@@ -36,6 +37,7 @@ impl Reporter {
             summary: "",
             equivocations: Vec::new(),
             is_retired: false,
+            has_told_of_overrun: false,
         }
     }
 
@@ -84,6 +86,14 @@ impl Reporter {
                 tracing::error!(member = slot, "a member signed two values for one seq");
                 self.equivocations.push(slot);
             }
+        }
+        if let Some(roster) = status.served_past_end
+            && !std::mem::replace(&mut self.has_told_of_overrun, true)
+        {
+            tracing::error!(
+                roster,
+                "served under a roster that had ended: see `stillframe status`"
+            );
         }
         self.notifier.report(summary, disk_busy_for <= DISK_HUNG);
     }

@@ -115,6 +115,7 @@ pub fn healthy() -> Status {
         ready: true,
         stalled: false,
         disk_hangs: false,
+        served_past_end: None,
         unheard: Vec::new(),
         silences: Vec::new(),
         not_voting: Vec::new(),

@@ -224,6 +224,15 @@ async fn status_counts_each_lost_node_once_and_names_a_liar() {
 }
 
 #[tokio::test]
+async fn status_warns_of_service_past_a_rosters_end() {
+    let mut node = Served::start(4).await;
+    let (status, client) = (Status { served_past_end: Some(0), ..healthy() }, node.client.clone());
+    let report = node.stalled(&status, client.status()).await.unwrap();
+    assert_eq!(report.served_past_end, Some(0));
+    assert!(report.warnings[0].contains("under roster 0 after that roster had ended"));
+}
+
+#[tokio::test]
 async fn a_view_that_was_encoded_ahead_is_sent_only_to_a_scan_that_returns_it() {
     let mut node = Served::start(64).await;
     let old = refilled(&node.genesis, 5000);

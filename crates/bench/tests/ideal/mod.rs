@@ -93,6 +93,7 @@ fn healthy(round: u64) -> Status {
         ready: true,
         stalled: false,
         disk_hangs: false,
+        served_past_end: None,
         unheard: Vec::new(),
         silences: Vec::new(),
         not_voting: Vec::new(),

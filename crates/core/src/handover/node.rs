@@ -68,8 +68,7 @@ impl Node {
         let proofs = self.base.kernel.equivocations().values().copied().map(Proof::Equivocation);
         Evidence::recall(&mut next.base, proofs);
         next.board.notices().trips = self.base.pace.trips;
-        // A quorum that answered under this roster shows that the next had no certificate yet (H2).
-        next.board.notices().dates = self.board.notices().dates.clone();
+        next.board.notices().wants_first_scan = next.base.kernel.awaits_first_poll();
         self.board.successor.get_or_init(|| next.board.clone());
         next
     }

@@ -23,6 +23,9 @@ impl Node {
     pub(super) fn look_at_board(&mut self) -> bool {
         let (now, board) = (self.base.cx.now, self.board.clone());
         let mut notices = board.notices();
+        if self.base.kernel.awaits_first_poll() {
+            self.base.kernel.advance_recovery();
+        }
         self.restart.overdue.advance(&mut self.base, &mut notices);
         self.showing.advance(&mut self.base, &self.views, &mut notices);
         (self.base.pace.trips, notices.abstains) = (notices.trips, !self.can_vote(now));
@@ -167,6 +170,7 @@ impl Node {
             ready: is_able && !self.vitals.is_stalled(),
             stalled: is_able && self.vitals.is_stalled(),
             disk_hangs: self.disk_hangs(now),
+            served_past_end: self.base.kernel.served_past_end(),
             unheard: cx.others().filter(|id| !self.is_heard(&notices, *id, now)).collect(),
             silences: cx.others().map(|id| (id, self.silence_of(&notices, id, now))).collect(),
             not_voting: cx.roster.voters().iter().filter(abstains).collect(),

@@ -56,6 +56,8 @@ pub(crate) struct Notices {
     pub dates: Dates,
     /// From the node: it keeps its snapshot from clients until a poll dates it.
     pub awaits_date: bool,
+    /// From the node, until the read path takes it: the kernel needs a scan to learn its floor (H12).
+    pub wants_first_scan: bool,
     /// Whether any scan waits, and how many polls have been served.
     pub scans: (bool, u64),
 }

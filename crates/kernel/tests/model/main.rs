@@ -9,6 +9,7 @@ mod convictions;
 mod copies;
 mod member;
 mod misuse;
+mod overruns;
 mod promises;
 mod refusals;
 mod salvage;

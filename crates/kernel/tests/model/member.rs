@@ -104,6 +104,8 @@ impl Member {
                 Effect::Halt(_) => return Err("P5: a correct member took itself for a twin"),
             }
         }
+        let is_accused = self.kernel.served_past_end().is_some();
+        ensure(!is_accused, "H12: a member says that it served past its roster's end")?;
         Ok(shares)
     }
 
@@ -125,7 +127,8 @@ impl Member {
 
     pub fn adopt(&mut self, ballot: Ballot, view: &View) {
         // A certificate that names the member could only make it distrust an old disk.
-        let absent = if self.kernel.standing() == Standing::Voting { OWNER } else { self.slot };
+        let is_sure = self.kernel.standing() == Standing::Voting && self.kernel.floor().is_some();
+        let absent = if is_sure { OWNER } else { self.slot };
         let certified = self.kernel.check_certificate(&world::certificate(ballot, absent));
         certified.inspect(|it| _ = self.kernel.adopt(it, &world::contents(view)));
     }

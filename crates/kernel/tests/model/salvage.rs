@@ -152,6 +152,7 @@ fn a_hand_over_is_salvaged_with_the_last_certified_view() {
     let entries = [entry(LIAR, 14, 1), entry(OWNER, 16, 2)];
     let mut member = Member::voting(1, 4);
     member.certify(entries[0], true);
+    member.kernel.grow_wary();
     let view = view_of(&entries);
     let ballot = ballot_for(6, &view, Some(world::roster(1).digest()));
     member.enter(&Entrance::HandOver(world::hand_over(ballot, &view).unwrap()));
@@ -167,6 +168,7 @@ fn a_second_hand_over_is_salvaged_until_a_view_covers_it() {
     let (first, second, round) = (view_of(&entries[..1]), view_of(&entries), roster.first_round());
     let ending = |view| ballot_for(5, view, Some(roster.digest()));
     let mut member = Member::voting(1, 4);
+    member.kernel.grow_wary();
     member.enter(&Entrance::HandOver(world::hand_over(ending(&first), &first).unwrap()));
     member.adopt(ballot_for(round + 1, &first, None).under(roster), &first);
     assert!(member.kernel.join(world::sealed_hand_over(ending(&second), &second).unwrap()));

@@ -224,16 +224,22 @@ fn salvages_keep_what_is_certified_across_a_change() {
     search(two_rosters(bounds, 2), &[TwoHandOvers, Inheritance]);
 }
 
+fn walk_with_salvages(is_coded: bool) {
+    let bounds = Bounds { batches: ANY_BATCH, is_coded, salvages: true, ..plain(3, EVERYTHING) };
+    let within = Bounds { rounds: [12, 0], cut_rounds: [10, 0], ..bounds };
+    walk(within, 0..100, &[OwnersEntry, Renewal, Rejoin]);
+    let across = two_rosters(Bounds { cut_rounds: [3, 4], ..bounds }, 5);
+    walk(across, 0..200, &[TwoHandOvers, Inheritance, Rejoin]);
+}
+
 #[test]
 fn salvages_keep_what_is_certified_on_walks() {
-    for is_coded in [false, true] {
-        let bounds =
-            Bounds { batches: ANY_BATCH, is_coded, salvages: true, ..plain(3, EVERYTHING) };
-        let within = Bounds { rounds: [12, 0], cut_rounds: [10, 0], ..bounds };
-        walk(within, 0..100, &[OwnersEntry, Renewal, Rejoin]);
-        let across = two_rosters(Bounds { cut_rounds: [3, 4], ..bounds }, 5);
-        walk(across, 0..200, &[TwoHandOvers, Inheritance, Rejoin]);
-    }
+    walk_with_salvages(false);
+}
+
+#[test]
+fn salvages_keep_what_is_certified_on_walks_with_shards() {
+    walk_with_salvages(true);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use stillframe_kernel::crypto::{Digest, hash_of};
 use stillframe_kernel::lattice::{Ballot, Cut, Entry, Height, Round, View};
-use stillframe_kernel::{Entrance, Filled, Freshness, NodeId, Salvage, Sealed, Subject};
+use stillframe_kernel::{Entrance, Filled, Freshness, HandOver, NodeId, Salvage, Sealed, Subject};
 
 use crate::cluster::Bounds;
 use crate::member::{Disk, Member, Violation};
@@ -307,9 +307,14 @@ impl Table {
             Input::Close { rival: false } => kernel.close(world::roster(1).digest()),
             Input::Enter(ballot) => {
                 let (ballot, view) = &self.ballots[ballot];
+                // The search does not record who made up a quorum, so it names all the others.
+                let certificate = world::certificate(*ballot, member.slot);
                 member.enter(&match ballot.successor {
-                    Some(_) => Entrance::HandOver(world::hand_over(*ballot, view).unwrap()),
-                    None => Entrance::Certificate(world::certificate(*ballot, member.slot)),
+                    Some(_) => Entrance::HandOver(
+                        HandOver::check(world::roster(1), certificate, world::contents(view))
+                            .unwrap(),
+                    ),
+                    None => Entrance::Certificate(certificate),
                 });
             }
         }

@@ -241,6 +241,13 @@ impl Watch {
         if status.standing == Standing::Blank && !process.amnesiac {
             self.report(id, "recovery", "takes its sound disk for a damaged one".into());
         }
+        if let Some(number) = status.served_past_end {
+            self.report(
+                id,
+                "recovery",
+                format!("says that it served past the end of roster {number}"),
+            );
+        }
         let named = status.equivocations.iter().map(|proof| proof.0.entry.slot);
         for accused in named.chain(status.shunned.iter().copied()) {
             if self.dishonest.contains(accused) {

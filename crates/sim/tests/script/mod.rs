@@ -56,7 +56,7 @@ pub fn cluster_with(tuning: Tuning) -> (Script, [Pid; 4]) {
 impl Script {
     /// All vote, and nothing is under way. Set `TRACE=1` to see what happens.
     pub fn settled(setup: Setup) -> Self {
-        let (all, world) = (0..setup.members, World::new(setup));
+        let (all, world) = (0..setup.members - setup.spare, World::new(setup));
         let mut script = Self { world, liars: Vec::new(), plot: Arc::default() };
         script.trace = std::env::var_os("TRACE").map(|_| Default::default());
         script.start_all();

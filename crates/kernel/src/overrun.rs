@@ -1,0 +1,87 @@
+//! Finds out that a member has served under a roster after that roster's end (H12).
+//!
+//! That happens when a whole quorum is restored from before the end, and it cannot be undone. But the
+//! operator must learn that scans were stale and updates were lost. Every sign here is a proof, so a
+//! member that was only slow or cut off during a change is never named.
+
+use crate::lattice::{Entry, Seq, View, seq_of};
+use crate::roster::number_at;
+use crate::{Entrance, Kernel, Roster};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Overrun {
+    /// The last earlier roster that this process served under.
+    service: Option<Service>,
+    /// The number of the roster that it has been shown to have served under too long.
+    found: Option<u32>,
+}
+
+#[derive(Clone, Debug)]
+struct Service {
+    roster: u32,
+    /// From this seq on, the member's slot can hold only one of `signed`, until it signs again.
+    from_seq: Seq,
+    signed: Vec<Entry>,
+}
+
+/// Whether an operator's restart, and no hand-over, ended a roster from `number` on (H8).
+fn is_restarted_since(roster: &Roster, number: u32) -> bool {
+    roster.restarted_by(roster.number()) > Some(number)
+}
+
+impl Kernel {
+    /// The number of a roster that had ended when this member served under it, once that is proven.
+    pub fn served_past_end(&self) -> Option<u32> {
+        self.overrun.found
+    }
+
+    /// What the member takes with it into `later`.
+    pub(crate) fn overrun_on_leaving(&self, later: &Roster, entrance: &Entrance) -> Overrun {
+        let Some(floor) = self.floor() else { return self.overrun.clone() };
+        let roster = self.roster.number();
+        let from_seq = seq_of(floor).max(self.snapshot().view.seq(self.me) + 1);
+        let service = Service { roster, from_seq, signed: self.owner.uncovered_entries() };
+
+        // The roster ended with this member's vote, and yet a quorum has told it of no bid (H11).
+        let is_in_every_quorum = self.roster.quorum() == self.roster.voters().len();
+        let has_voted_to_end = match entrance {
+            Entrance::HandOver(it) if later.number() == roster + 1 => {
+                it.certificate().votes.signers.contains(self.me)
+            }
+            _ => is_in_every_quorum && !is_restarted_since(later, roster),
+        };
+        let has_forgotten = has_voted_to_end && !self.is_wary() && self.closed_for().is_none();
+        let found = self.overrun.found.or(has_forgotten.then_some(roster));
+        Overrun { service: Some(service), found }
+    }
+
+    /// Compares a certified view of this roster with what the member did under earlier ones.
+    pub(crate) fn check_overrun_against(&mut self, view: &View) {
+        // H2: a hand-over covers every view that its roster certified in time.
+        let dropped = self.kept.certified().filter(|old| !view.covers(&old.view));
+        if let Some(number) = dropped.map(|old| number_at(old.round()))
+            && number < self.roster.number()
+            && !is_restarted_since(&self.roster, number)
+        {
+            self.note_overrun(number);
+        }
+        let is_anothers = |Service { from_seq, signed, .. }: &Service| {
+            view.seq(self.me) >= *from_seq && !signed.iter().any(|entry| view.holds(entry))
+        };
+        if self.floor().is_none() && self.overrun.service.as_ref().is_some_and(is_anothers) {
+            self.note_earlier_life();
+        }
+    }
+
+    /// An earlier process with this key went further than the roster that this one has served under.
+    pub(crate) fn note_earlier_life(&mut self) {
+        if let Some(Service { roster, .. }) = self.overrun.service {
+            self.note_overrun(roster);
+        }
+    }
+
+    fn note_overrun(&mut self, roster: u32) {
+        self.overrun.found.get_or_insert(roster);
+        self.catch_up_after_all();
+    }
+}

@@ -1,0 +1,124 @@
+//! H12: a member has served roster 0 in a quorum of restored disks, which no search has, and enters roster 1.
+
+use stillframe_kernel::lattice::{Ballot, Entry, Height, Round, View, seq_of};
+use stillframe_kernel::{Entrance, Freshness, Standing};
+
+use crate::member::Member;
+use crate::refusals::{ballot_for, entrance, view_of};
+use crate::world::{self, LIAR, OWNER, entry};
+
+/// Counted from the first of roster 1.
+fn round(count: Round) -> Round {
+    world::roster(1).first_round() + count
+}
+
+/// The view that [`entrance`] hands over, with `more`.
+fn view_with(more: &[Entry]) -> View {
+    view_of(&[&[entry(LIAR, 14, 1)], more].concat())
+}
+
+fn ballot(count: Round, view: &View) -> Ballot {
+    ballot_for(round(count), view, None).under(world::roster(1))
+}
+
+fn both_entrances() -> [Entrance; 2] {
+    [entrance(), Entrance::Certificate(world::certificate(ballot(1, &view_with(&[])), OWNER))]
+}
+
+impl Member {
+    /// Has the other three answer a poll. Says whether the snapshot is fresh for it.
+    fn poll(&mut self, voted: Height) -> bool {
+        let mut scans = Freshness::new(self.kernel.witness().clone());
+        let nonce = scans.begin_poll(&mut world::rng());
+        for slot in 1..4 {
+            let tag = world::start(1, slot, Vec::new(), 0).witness().forge_tag(OWNER, nonce, voted);
+            assert_eq!(scans.take_tags(nonce, voted, &[slot], &[tag]), [slot]);
+        }
+        let is_fresh = scans.release().is_some();
+        self.kernel.advance_recovery();
+        is_fresh
+    }
+
+    fn sign(&mut self, value: u8) -> Option<Entry> {
+        self.kernel.handle_update(value.into(), vec![value].into());
+        self.kernel.sign_update().map(|held| *held.entry())
+    }
+}
+
+#[test]
+fn an_old_certificate_draws_no_second_value_for_a_seq() {
+    let (old, new) = (view_with(&[]), view_with(&[entry(OWNER, seq_of(round(2)), 9)]));
+    for entrance in both_entrances() {
+        let mut member = Member::voting(OWNER, 4);
+        member.enter(&entrance);
+        member.adopt(ballot(1, &old), &old);
+        assert_eq!((member.kernel.round(), member.sign(1)), (round(2), None));
+        member.flush();
+
+        member.adopt(ballot(2, &new), &new);
+        assert_eq!(member.kernel.served_past_end(), Some(0));
+        assert_ne!(member.kernel.standing(), Standing::Voting);
+    }
+}
+
+#[test]
+fn the_first_poll_gives_the_floor_of_a_member_that_votes_at_once() {
+    let (mut member, view) = (Member::voting(OWNER, 4), view_with(&[]));
+    member.enter(&entrance());
+    for count in 1..=3 {
+        member.adopt(ballot(count, &view), &view);
+        assert_eq!(member.poll(ballot(2, &view).height()), count >= 2);
+        assert_eq!(member.sign(count as u8).is_some(), count == 3);
+        assert_eq!(member.kernel.standing(), Standing::Voting);
+    }
+}
+
+#[test]
+fn a_member_that_misses_a_round_before_that_poll_catches_up_and_still_votes() {
+    let (mut member, view) = (Member::voting(OWNER, 4), view_with(&[]));
+    member.enter(&entrance());
+    member.adopt(ballot(2, &view), &view);
+    assert_eq!(
+        (member.kernel.standing(), member.kernel.served_past_end()),
+        (Standing::Mustered, None)
+    );
+}
+
+#[test]
+fn the_owner_of_a_lost_update_finds_out_whatever_the_slot_holds_instead() {
+    let instead = [None, Some(12), Some(14), Some(16), Some(seq_of(round(1)))];
+    for (seq, entrance) in instead.into_iter().flat_map(|seq| both_entrances().map(|it| (seq, it)))
+    {
+        let mut member = Member::voting(OWNER, 4);
+        let lost = view_of(&[member.sign(1).unwrap()]);
+        member.adopt(ballot_for(5, &lost, None), &lost);
+        member.enter(&entrance);
+        member.flush();
+        let view = view_with(&Vec::from_iter(seq.map(|seq| entry(OWNER, seq, 9))));
+        member.adopt(ballot(1, &view), &view);
+        assert_eq!(member.kernel.served_past_end(), Some(0), "{seq:?}");
+    }
+}
+
+#[test]
+fn a_lost_view_shows_after_a_restart_too() {
+    let (mut member, lost) = (Member::voting(OWNER, 4), view_of(&[entry(1, 14, 1)]));
+    member.adopt(ballot_for(5, &lost, None), &lost);
+    member.enter(&entrance());
+    member.flush();
+    let (mut member, view) = (member.restart_on(member.disk.clone()), view_with(&[]));
+    member.adopt(ballot(9, &view), &view);
+    assert_eq!(member.kernel.served_past_end(), Some(0));
+}
+
+#[test]
+fn a_vote_that_the_process_did_not_cast_shows_it() {
+    let mut member = Member::voting(1, 4);
+    member.enter(&entrance());
+    assert_eq!((member.kernel.served_past_end(), member.kernel.may_vote()), (Some(0), false));
+
+    let mut member = Member::voting(OWNER, 4);
+    member.enter(&entrance());
+    member.kernel.check_certificate(&world::certificate(ballot(2, &view_with(&[])), LIAR)).unwrap();
+    assert_eq!((member.kernel.served_past_end(), member.kernel.may_vote()), (Some(0), false));
+}
