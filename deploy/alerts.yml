@@ -41,6 +41,14 @@ groups:
           summary: A member's key has signed two values for one seq
           runbook: A compromised site
 
+      # Each roster has 2^36 rounds, and seqs for the first half of them.
+      - alert: StillframeSeqsLow
+        expr: count(group by (instance) (stillframe_round % 2^36 > 2^34)) > stillframe:half{instance=""}
+        labels: { severity: warning }
+        annotations:
+          summary: The roster has used over half of its seqs
+          runbook: Seqs run out
+
       - alert: StillframeMemberSlow
         expr: >
           count by (slot) (group by (instance, slot) (stillframe_member_slow > 0))

@@ -206,3 +206,19 @@ tests:
             exp_annotations:
               summary: b served under a roster that had ended, so updates may be lost
               runbook: An ended roster has served
+
+  - name: seqs are low from half way until the roster changes
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_ready{instance="a"}', values: 1+0x2 }
+      - { series: 'stillframe_round{instance="a"}', values: 17179869184 17179869185 68719476737 }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: StillframeSeqsLow }
+      - eval_time: 1m
+        alertname: StillframeSeqsLow
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The roster has used over half of its seqs
+              runbook: Seqs run out
+      - { eval_time: 2m, alertname: StillframeSeqsLow }

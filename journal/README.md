@@ -201,6 +201,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [second-site-on-empty-volume](bug-second-site-on-empty-volume.md) | A fleet of one took a second site that could never vote, and stayed down |
 | [seed-that-did-not-end](bug-seed-that-did-not-end.md) | Seed 20772 seemed not to end |
 | [send-queues-pass-memory-limit](bug-send-queues-pass-memory-limit.md) | Displays whose network failed took a node to 460 MiB |
+| [seqs-run-out](bug-seqs-run-out.md) | Nothing checked that a roster's seqs run out |
 | [shown-before-saved](bug-shown-before-saved.md) | A liar's mark and a roster's proof were shown before they were saved |
 | [silent-liars-hold-up-a-hand-over](bug-silent-liars-hold-up-a-hand-over.md) | Each liar that offered a hand-over and stayed silent cost a late node a second |
 | [since-keeps-mark](bug-since-keeps-mark.md) | A scan with `since` kept a liar's mark that had been cleared |

@@ -15,7 +15,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::{Digest, hash_of};
-use stillframe_core::lattice::{Round, Seq};
+use stillframe_core::lattice::{Round, Seq, has_seq};
 use tokio::sync::{Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, timeout_at};
 
@@ -126,6 +126,11 @@ impl Gate {
     ) -> Result<Admitted<'_>, Failure> {
         if rank.keeps && !rank.stamp.is_some_and(Stamp::opens) {
             return Err(fenced("only an opening, a stamp with step 0, can `keep` a value".into()));
+        }
+        if !has_seq(self.handle.newest().borrow().snapshot.round() + 1) {
+            let message =
+                "this roster has used up its seqs: any change of the roster gives it new ones";
+            return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "out_of_seqs", message));
         }
         if let Some(fence) = rank.fence
             && fence < self.handle.own_round().await?

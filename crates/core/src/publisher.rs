@@ -11,7 +11,7 @@ use self::gauge::Gauge;
 use crate::agree::{Recaps, Stock};
 use crate::base::Base;
 use crate::context::doubled;
-use crate::lattice::{LIVE_ROUNDS, Round, Seq, may_cut};
+use crate::lattice::{LIVE_ROUNDS, Round, Seq, has_seq, may_cut};
 use crate::samples::{SAMPLE_MAX, Samples};
 use crate::spread::{Relay, is_own_turn};
 use crate::{Message, Time};
@@ -65,7 +65,10 @@ impl Publisher {
             self.uncovered_since =
                 (base.kernel.uncovered() > 0).then_some((base.cx.now, round + lag));
         }
-        let Some(bytes) = base.kernel.waiting_bytes() else { return false };
+        // Once the seqs have run out, no round helps an update. It waits for the next roster.
+        let Some(bytes) = base.kernel.waiting_bytes().filter(|_| has_seq(round)) else {
+            return false;
+        };
         if self.may_sign(base)
             && self.has_reason(base)
             && is_own_turn(base, &stock.wave, bytes)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::crypto::Digest;
-use crate::lattice::{Ballot, Certificate, Entry, Height, Seq, View};
+use crate::lattice::{Ballot, Certificate, Entry, Height, Seq, View, is_last};
 use crate::{Certified, Effect, Held, Kernel, NodeId, Sealed, Snapshot, Subject};
 
 /// The last few views voted for are kept, since a certificate for any of them may yet come. One that
@@ -69,7 +69,7 @@ impl Contents {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NoVote {
-    /// The member may not vote, or its disk is busy.
+    /// The member may not vote, its disk is busy, or the roster has no rounds left.
     NotYet,
     /// Its last vote was for this very ballot.
     Repeated,
@@ -198,7 +198,8 @@ impl Kernel {
     /// comes as an [`Effect`].
     pub fn vote(&mut self) -> Result<Ballot, NoVote> {
         let (round, acceptor) = (self.round(), &self.acceptor);
-        if !self.may_share() {
+        // A hand-over opens no round, so it is all that the roster's last round can make.
+        if !self.may_share() || is_last(round) && acceptor.closed_for.is_none() {
             return Err(NoVote::NotYet);
         }
         let contents = Contents::join(&acceptor.snapshot, acceptor.live());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::crypto::{Digest, Statement};
-use crate::lattice::{Entry, Seq, SignedEntry, seq_of};
+use crate::lattice::{Entry, Seq, SignedEntry, has_seq, seq_of};
 use crate::waiting::Waiting;
 use crate::{Effect, Halt, Held, Kernel, RequestId, Snapshot, VALUE_BYTES_MAX};
 
@@ -72,10 +72,11 @@ impl Kernel {
         self.owner.uncovered.iter().filter(|(entry, _)| entry.seq > certified).count()
     }
 
-    /// R1, R11: one entry a round, from the floor on.
+    /// R1, R11: one entry a round, from the floor on, while the roster has seqs.
     pub fn may_sign(&self) -> bool {
         self.floor().is_some_and(|floor| self.round() >= floor)
             && seq_of(self.round()) > self.owner.signed_seq
+            && has_seq(self.round())
     }
 
     /// Signs the newest update, if a client waits and the rules allow.

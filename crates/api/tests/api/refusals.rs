@@ -109,3 +109,13 @@ async fn every_route_refuses_an_unknown_key_by_name() {
         }
     }
 }
+
+#[tokio::test]
+async fn an_update_is_refused_at_once_when_the_roster_has_no_seq_left() {
+    let node = Served::start(4).await;
+    let mut last = stillframe_core::Snapshot::clone(&node.genesis);
+    last.certificate.ballot.round = (1 << 35) - 3;
+    node.inbox.advanced(last.into());
+    let (answer, body) = ask(node.address, "PUT /v1/slot", b"").await;
+    assert_eq!((answer, &body["error"]), (503, &"out_of_seqs".into()));
+}

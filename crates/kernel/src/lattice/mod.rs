@@ -12,7 +12,7 @@ pub use entry::{Entry, Equivocation, Published, SignedEntry, VALUE_BYTES_MAX};
 pub use seal::{Coding, Cut, LIVE_ROUNDS, Seal, Warrant};
 pub use view::{Snapshot, Version, View};
 
-use crate::roster::first_round_at;
+use crate::roster::{first_round_at, number_at};
 
 /// Counts certificates: each round can begin only once the one before it has a certificate.
 pub type Round = u64;
@@ -26,6 +26,17 @@ pub fn seq_of(round: Round) -> Seq {
     round.saturating_add(round - first_round_at(round)).saturating_add(4)
 }
 
+/// Whether the seq of `round` still belongs to that round's roster. Seqs rise twice as fast as rounds,
+/// so they run out with half of the rounds left, in which the roster can be changed.
+pub fn has_seq(round: Round) -> bool {
+    number_at(seq_of(round)) == number_at(round)
+}
+
+/// Whether the round after this one would be the next roster's, so that none may begin.
+pub fn is_last(round: Round) -> bool {
+    number_at(round.saturating_add(1)) != number_at(round)
+}
+
 /// The round in which an entry with this seq was signed.
 pub fn round_of(seq: Seq) -> Round {
     first_round_at(seq) + (seq - first_round_at(seq)).saturating_sub(4) / 2
@@ -34,5 +45,7 @@ pub fn round_of(seq: Seq) -> Round {
 /// R3: whether a batch of `round` may hold this seq. The lower bound lies above all that disk format
 /// 2, whose seqs were rounds, can have sealed.
 pub fn may_cut(seq: Seq, round: Round) -> bool {
-    seq.is_multiple_of(2) && (round.saturating_add(4)..=seq_of(round)).contains(&seq)
+    seq.is_multiple_of(2)
+        && (round.saturating_add(4)..=seq_of(round)).contains(&seq)
+        && number_at(seq) == number_at(round)
 }

@@ -7,6 +7,7 @@ mod cutters;
 mod duels;
 mod forgotten;
 mod lapses;
+mod last_rounds;
 mod overruns;
 mod owners;
 mod polls;
