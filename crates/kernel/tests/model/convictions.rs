@@ -23,6 +23,7 @@ fn a_convicted_owner_gets_no_vouch_under_any_roster_but_its_seals_still_count() 
     assert_eq!(member.kernel.renew(&liars_seal(5, 14)), Ok(()));
     assert!(member.kernel.join(liars_seal(8, 16)));
 
+    member.kernel.grow_wary();
     member.enter(&entrance());
     member.flush();
     assert_eq!(vouch(&mut member, LIAR), Err(NoVouch::Never));
