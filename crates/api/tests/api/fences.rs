@@ -41,7 +41,7 @@ async fn in_round_nine() -> Served {
 }
 
 /// It is in round nine too, and has given out writer 8.
-async fn with_writer_eight() -> Served {
+pub async fn with_writer_eight() -> Served {
     let mut node = started_at(0).await;
     let opening = node.client.stamped(7, 0);
     assert_eq!(drive(&mut node, &mut 7, opening.update("opens")).await.0.unwrap().seq, 8);

@@ -3,6 +3,7 @@
 use futures_util::FutureExt;
 use serde_json::Value;
 
+use crate::fences::with_writer_eight;
 use crate::fixture::{Served, ask};
 use crate::snapshots::after;
 
@@ -39,30 +40,26 @@ async fn a_lower_ticket_is_superseded_and_a_higher_one_never_is() {
 
 #[tokio::test]
 async fn an_update_without_a_ticket_counts_as_begun_when_it_arrives() {
-    let mut node = Served::start(4).await;
-    let (client, view) = (node.client.clone(), after(&node.genesis, []));
-    node.showing(&view, client.scan()).await.unwrap();
+    let mut node = with_writer_eight().await;
     let before = ticket(&node).await;
     save(&mut node, "", "bare", "bare").await;
     save(&mut node, &format!("ticket={before}"), "late", "bare").await;
-    save(&mut node, &format!("ticket={before}.1&stamp=0.1"), "late and stamped", "bare").await;
+    save(&mut node, &format!("ticket={before}.1&stamp=8.1"), "late and stamped", "bare").await;
     let later = ticket(&node).await;
     save(&mut node, &format!("ticket={later}"), "later", "later").await;
 }
 
 #[tokio::test]
 async fn an_overtaken_step_makes_no_update_give_way_to_an_older_value() {
-    let mut node = Served::start(4).await;
-    let (client, view) = (node.client.clone(), after(&node.genesis, []));
-    node.showing(&view, client.scan()).await.unwrap();
-    save(&mut node, "stamp=0.3", "step 3", "step 3").await;
+    let mut node = with_writer_eight().await;
+    save(&mut node, "stamp=8.3", "step 3", "step 3").await;
     let plain = ticket(&node).await;
-    save(&mut node, "stamp=0.1", "step 1", "step 3").await;
+    save(&mut node, "stamp=8.1", "step 1", "step 3").await;
     save(&mut node, &format!("ticket={plain}"), "plain", "plain").await;
 
     // This step's ticket says that it was begun later, and it has been acknowledged.
     let (plain, step) = (ticket(&node).await, ticket(&node).await);
-    save(&mut node, &format!("stamp=0.2&ticket={step}"), "step 2", "plain").await;
+    save(&mut node, &format!("stamp=8.2&ticket={step}"), "step 2", "plain").await;
     let (status, problem) = put(&node, &format!("ticket={plain}"), "in between").await;
     assert_eq!((status, problem["error"].as_str()), (409, Some("stale_ticket")));
     assert!(node.inbox.try_recv().is_none());
