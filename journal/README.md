@@ -28,6 +28,7 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | **Node and clients** | |
 | [runtime](runtime.md) † | One plain event loop drives the core |
 | [huge-pages](huge-pages.md) | Why resident memory kept rising |
+| [interfaces](interfaces.md) | The cost of curl, the commands and each client |
 | [floods](floods.md) † | A node stops reading from a peer that floods it |
 | [datagrams](datagrams.md) | Small messages go by UDP, and scans have a thread of their own |
 | [nat](nat.md) | Sites that can only dial out go through those that can be dialled |
@@ -173,6 +174,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [proven-liar-keeps-writing](bug-proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [proxy-without-http2](bug-proxy-without-http2.md) | Behind a default nginx the commands gave the wrong advice and the wrong status |
 | [public-sites-die-together](bug-public-sites-die-together.md) | Public sites that died together were waited for one by one |
+| [python-calls-starve](bug-python-calls-starve.md) | The Python client collapsed past 100 calls at once |
 | [queue-outlasts-full-links](bug-queue-outlasts-full-links.md) | Updates stalled for seconds after full links had cleared |
 | [readiness-outlasts-quorum](bug-readiness-outlasts-quorum.md) | Readiness outlasted a lost quorum by 10 s |
 | [ready-before-disk-is-sound](bug-ready-before-disk-is-sound.md) | A node said that it was ready while its disk was still empty |

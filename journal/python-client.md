@@ -27,5 +27,5 @@ allocator gave the memory back after each scan.
 | CBOR, one buffer of the stated length | 4.3 / 1.5 | 752 / 4 |
 | CBOR, a reused buffer | 1.4 / 1.3 | 78 / 3 |
 
-JSON in one buffer was kept. CBOR in a reused buffer would save under 1% of a core at five scans a second. It would add a dependency,
+JSON in one buffer was kept, until [larger views were timed](interfaces.md). CBOR in a reused buffer would save under 1% of a core at five scans a second. It would add a dependency,
 a pool of buffers and a second format, since a watch needs JSON's line ends to skip views without decoding them.

@@ -1,8 +1,10 @@
 """A client accepts no round below one that it has seen."""
 
+import json
 import subprocess
 from pathlib import Path
 
+import cbor2
 import pytest
 from harness import Cluster, reply, scripted
 
@@ -34,7 +36,8 @@ def test_a_lower_round_is_refused_unless_the_cluster_is_another() -> None:
 
 
 def test_a_watch_shows_no_lower_round_and_raises_the_floor() -> None:
-    replies = naming(OLD, 0, view(9)), naming(OLD, 9, view(8)), naming(OLD, 8)
+    high, low = (cbor2.dumps(json.loads(view(round_))) for round_ in (9, 8))
+    replies = naming(OLD, 0, high), naming(OLD, 9, low), naming(OLD, 8)
     with scripted(*replies) as (url, _), stillframe.Client(url) as node:
         assert next(node.watch()).round == 9
         with pytest.raises(Unavailable, match="ended the watch"):

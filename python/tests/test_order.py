@@ -227,7 +227,12 @@ async def test_independent_clients_of_one_node_all_finish(cluster: Cluster) -> N
 
 async def test_tickets_rise_with_the_calls_however_the_answers_come() -> None:
     order, answers = Order(), [asyncio.Future[Issued]() for _ in range(4)]
-    calls = [asyncio.create_task(order.ticket(partial(asyncio.shield, it))) for it in answers]
+
+    async def ticket(answer: asyncio.Future[Issued]) -> str:
+        with order.begin() as own:
+            return await order.ticket(own, partial(asyncio.shield, answer))
+
+    calls = [asyncio.create_task(ticket(answer)) for answer in answers]
     await asyncio.sleep(0)
     for step, issued, used in [
         (1, "b.7", "b.7.1"),

@@ -1,18 +1,21 @@
 """The asyncio client."""
 
 import math
-import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable
 from contextlib import closing
-from typing import Self
+from functools import partial
+from typing import Self, TypeVar
 
 import aiohttp
+from msgspec.structs import replace
 
+from ._deadline import SECONDS_MAX, Deadline, node_timeout_ms
 from ._errors import Refused, Unavailable
 from ._floors import named_in
-from ._lines import NewestLine
+from ._lanes import Lane
+from ._newest import NewestView
 from ._order import Order
-from ._transport import SECONDS_MAX, FilePath, Query, Transport, decode, node_timeout_ms
+from ._transport import FilePath, Query, Transport
 from ._types import Ack, Answer, Issued, Status, UpdatedAnswer, View
 
 VALUE_BYTES_MAX = 65_536
@@ -24,6 +27,7 @@ _WATCH_SILENCE_SECONDS_MAX = 15.0
 
 Value = bytes | bytearray | memoryview | str
 Stamp = tuple[int, int]
+T = TypeVar("T")
 
 
 class AsyncClient:
@@ -49,6 +53,8 @@ class AsyncClient:
         self._transport = Transport(url, token, token_file, ca_file, save_floors)
         self.timeout = timeout
         self._order = Order()
+        self._updates, self._scans, self._statuses = Lane(), Lane(), Lane()
+        self._last_stamp, self._rising_steps = (0, 0), object()
 
     async def __aenter__(self) -> Self:
         return self
@@ -83,10 +89,14 @@ class AsyncClient:
 
         Raises `OutcomeUnknown` if the update may still take effect. So may one that is cancelled.
         """
-        data = _bytes(value)
-        ticket, seconds = await self._take_ticket(timeout)
-        query = _query(ticket=ticket, fence=fence, stamp=stamp, keep=keep)
-        return await self._transport.call(Ack, "PUT", "v1/slot", seconds, query, data)
+        data, deadline = _bytes(value), self._deadline(timeout)
+
+        async def send(ticket: str) -> Ack:
+            query = _query(ticket=ticket, fence=fence, stamp=stamp, keep=keep)
+            return await self._transport.call(Ack, "PUT", "v1/slot", deadline, query, data)
+
+        key = object() if keep else self._series(fence, stamp)
+        return await self._write(key, deadline, send, _superseded)
 
     async def scan(
         self, *, timeout: float | None = None, proof: bool = False, since: View | None = None
@@ -95,10 +105,14 @@ class AsyncClient:
 
         With an earlier view as `since`, only the slots that differ travel. The result is whole.
         """
-        seconds, query = self._seconds(timeout), _query(proof=proof, since=since)
-        answer = await self._transport.call(Answer, "GET", "v1/scan", seconds, query)
-        with self._transport.own_errors(seconds):
-            return answer.whole(since)
+        deadline, query = self._deadline(timeout), _query(proof=proof, since=since)
+
+        async def call() -> View:
+            answer = await self._transport.call(Answer, "GET", "v1/scan", deadline, query)
+            with self._transport.own_errors(deadline.seconds):
+                return answer.whole(since)
+
+        return await self._scans.run(proof, deadline.seconds, call)
 
     async def update_then_scan(
         self,
@@ -111,14 +125,18 @@ class AsyncClient:
         since: View | None = None,
     ) -> tuple[Ack, View]:
         """An `update`, and a scan that follows it, in the time of the update alone."""
-        data = _bytes(value)
-        ticket, seconds = await self._take_ticket(timeout)
-        query = _query(ticket=ticket, fence=fence, stamp=stamp, proof=proof, since=since)
-        answer = await self._transport.call(
-            UpdatedAnswer, "POST", "v1/update-then-scan", seconds, query, data
-        )
-        with self._transport.own_errors(seconds, data):
-            return answer.update, answer.whole(since)
+        data, deadline = _bytes(value), self._deadline(timeout)
+
+        async def send(ticket: str) -> tuple[Ack, View]:
+            query = _query(ticket=ticket, fence=fence, stamp=stamp, proof=proof, since=since)
+            answer = await self._transport.call(
+                UpdatedAnswer, "POST", "v1/update-then-scan", deadline, query, data
+            )
+            with self._transport.own_errors(deadline.seconds, data):
+                return answer.update, answer.whole(since)
+
+        key = self._series(fence, stamp), proof
+        return await self._write(key, deadline, send, lambda it: (_superseded(it[0]), it[1]))
 
     async def watch(self, *, interval: float = 0.0) -> AsyncGenerator[View, None]:
         """Yields the node's newest view whenever it changes, at most one every `interval` seconds.
@@ -139,10 +157,10 @@ class AsyncClient:
             async with await self._transport.open("GET", "v1/watch", limits, query) as response:
                 cluster, _ = named_in(response.headers) or ("", 0)
                 floor = floors.known.get(cluster, 0)
-                with closing(NewestLine(response.content.iter_any())) as lines:
-                    while line := await lines.take():
+                with closing(NewestView(response.content.iter_any())) as views:
+                    while view := await views.take():
                         # A scan or an update may have overtaken it. The node then has a later one.
-                        if (view := decode(line, View)).round < floor:
+                        if view.round < floor:
                             continue
                         if cluster:
                             floors.raise_to(cluster, view.round)
@@ -152,20 +170,46 @@ class AsyncClient:
 
     async def status(self, *, timeout: float | None = None) -> Status:
         """Asks the node which slot it owns and how it is doing. This needs no quorum."""
-        return await self._transport.call(Status, "GET", "v1/status", self._seconds(timeout))
+        deadline = self._deadline(timeout)
+        call = partial(self._transport.call, Status, "GET", "v1/status", deadline)
+        return await self._statuses.run(None, deadline.seconds, call)
 
-    async def _take_ticket(self, timeout: float | None) -> tuple[str, float]:
-        """Begins an update. Returns its ticket, and the seconds that it has left."""
-        seconds, start = self._seconds(timeout), time.monotonic()
-        ticket = await self._order.ticket(
-            lambda: self._transport.call(Issued, "POST", "v1/ticket", seconds)
-        )
-        if (left := seconds - (time.monotonic() - start)) <= 0:
-            raise Unavailable("no_answer", f"no time was left of {seconds:g} s to send the update")
-        return ticket, left
+    async def _write(
+        self,
+        key: Hashable,
+        deadline: Deadline,
+        send: Callable[[str], Awaitable[T]],
+        superseded: Callable[[T], T],
+    ) -> T:
+        """Sends an update with its ticket, unless a later one with that `key` is saved first."""
+        ask = partial(self._transport.call, Issued, "POST", "v1/ticket", deadline)
 
-    def _seconds(self, timeout: float | None) -> float:
-        return self.timeout if timeout is None else timeout
+        async def call(step: int) -> T:
+            return await send(await self._order.ticket(step, ask))
+
+        with self._order.begin() as step:
+            return await self._updates.run(key, deadline.seconds, partial(call, step), superseded)
+
+    def _series(self, fence: int | None, stamp: Stamp | None) -> Hashable:
+        """Equal for updates of which the node would answer an earlier one with a later one's seq.
+
+        Those are all plain updates, or one writer's rising steps. The node must judge any other.
+        """
+        if fence is not None:
+            return object()
+        if stamp is None:
+            return None
+        (writer, step), self._last_stamp = self._last_stamp, stamp
+        if not (stamp[0] == writer and stamp[1] > step > 0):
+            self._rising_steps = object()
+        return self._rising_steps
+
+    def _deadline(self, timeout: float | None) -> Deadline:
+        return Deadline(self.timeout if timeout is None else timeout)
+
+
+def _superseded(ack: Ack) -> Ack:
+    return replace(ack, superseded=True)
 
 
 def _query(

@@ -6,7 +6,8 @@ yet, and no update waits for another.
 """
 
 import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 
 from ._types import Issued
 
@@ -22,19 +23,24 @@ class Order:
         # its way can be lower.
         self._highest: dict[str, int] = {}
 
-    async def ticket(self, ask: Callable[[], Awaitable[Issued]]) -> str:
-        """The `ticket` of an update that begins now."""
+    @contextmanager
+    def begin(self) -> Iterator[int]:
+        """The step of an update that begins now. It may ask for its ticket much later, or never."""
         own = next(self._steps)
         self._waiting[own] = None
         try:
-            run, number = (await ask()).ticket.split(".")
-            highest = self._highest[run] = max(self._highest.get(run, 0), int(number))
-            for step in list(itertools.takewhile(lambda step: step <= own, self._waiting)):
-                del self._waiting[step]
-                self._served[step] = f"{run}.{highest}.{step}"
-            return self._served[own]
+            yield own
         finally:
             self._waiting.pop(own, None)
             self._served.pop(own, None)
             if not self._waiting:
                 self._highest.clear()
+
+    async def ticket(self, own: int, ask: Callable[[], Awaitable[Issued]]) -> str:
+        """The `ticket` of the update that began as step `own`."""
+        run, number = (await ask()).ticket.split(".")
+        highest = self._highest[run] = max(self._highest.get(run, 0), int(number))
+        for step in list(itertools.takewhile(lambda step: step <= own, self._waiting)):
+            del self._waiting[step]
+            self._served[step] = f"{run}.{highest}.{step}"
+        return self._served[own]

@@ -12,6 +12,8 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from ._cbor import Views
+from ._deadline import Deadline, node_timeout_ms
 from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
 from ._floors import BEHIND, Floor, Floors, named_in
 from ._types import Problem
@@ -20,14 +22,10 @@ T = TypeVar("T")
 FilePath = str | os.PathLike[str]
 Query = Mapping[str, int | str]
 
-SECONDS_MAX = 600
+_CBOR = "application/cbor"
 
-# The node's deadline falls this much before the caller's, so that its reason arrives in time.
-_MARGIN_SHARE = 0.1
-_MARGIN_SECONDS_MAX = 0.25
-
-# A stated length is believed only this far before the bytes arrive.
-_PREALLOCATED_BYTES_MAX = 64 << 20
+# With aiohttp's default, a large view stops and starts the socket at every read.
+_BUFFER_BYTES = 1 << 20
 
 
 class Transport:
@@ -45,7 +43,7 @@ class Transport:
         if ca_file is not None and self._url.scheme != "https":
             raise ValueError(f"ca_file needs an https:// URL, not {url!r}")
         self._tls = _trusting(ca_file) if ca_file is not None else True
-        self._headers = _authorization(token, token_file)
+        self._headers = {"Accept": _CBOR, **_authorization(token, token_file)}
         self.floors = Floors(self._url, save_floors)
         self._session: aiohttp.ClientSession | None = None
 
@@ -59,21 +57,20 @@ class Transport:
         answer: type[T],
         method: str,
         path: str,
-        seconds: float,
+        deadline: Deadline,
         query: Query | None = None,
         value: bytes | None = None,
     ) -> T:
-        """One request, over within `seconds`. With a `query`, the node is told the deadline."""
-        if not 0 < seconds <= SECONDS_MAX:
-            raise ValueError(f"timeout must be above 0 and at most {SECONDS_MAX} s, not {seconds}")
+        """One request, over by the `deadline`. With a `query`, the node is told of that."""
+        seconds = deadline.left()
         patience_ms = node_timeout_ms(seconds)
         query = {} if query is None else {**query, "timeout_ms": patience_ms}
         limits = aiohttp.ClientTimeout(
             total=seconds, connect=patience_ms / 1000, ceil_threshold=math.inf
         )
-        with self.own_errors(seconds, value):
+        with self.own_errors(deadline.seconds, value):
             async with await self.open(method, path, limits, query, value) as response:
-                return decode(await _read(response), answer)
+                return await _read(response, answer)
 
     async def open(
         self,
@@ -85,8 +82,11 @@ class Transport:
     ) -> aiohttp.ClientResponse:
         """A 200 answer, not yet read. Call this, and read it, inside `own_errors`."""
         if self._session is None:
-            connector = aiohttp.TCPConnector(ssl=self._tls, use_dns_cache=False)
-            self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+            # The client's lanes limit the calls. One queue here would let one kind starve the rest.
+            connector = aiohttp.TCPConnector(ssl=self._tls, use_dns_cache=False, limit=0)
+            self._session = aiohttp.ClientSession(
+                connector=connector, headers=self._headers, read_bufsize=_BUFFER_BYTES
+            )
         # Calls that overlap may end in any order, so each has the floors that it began with.
         floors = self.floors.known
         response = await self._session.request(
@@ -141,22 +141,16 @@ class Transport:
             raise doubt("bad_answer", message) from error
 
 
-def node_timeout_ms(seconds: float) -> int:
-    return math.ceil((seconds - min(seconds * _MARGIN_SHARE, _MARGIN_SECONDS_MAX)) * 1000)
-
-
-def decode(body: bytes | bytearray, answer: type[T]) -> T:
-    return msgspec.json.decode(body, type=answer)
-
-
-async def _read(response: aiohttp.ClientResponse) -> bytearray:
-    """`response.read()` holds a view twice, and faulting that in doubles a large scan's cost."""
-    body, length = bytearray(min(response.content_length or 0, _PREALLOCATED_BYTES_MAX)), 0
+async def _read(response: aiohttp.ClientResponse, answer: type[T]) -> T:
+    """A node sends views as CBOR, and all else as JSON."""
+    if response.headers.get("Content-Type") != _CBOR:
+        return msgspec.json.decode(await response.read(), type=answer)
+    views, whole = Views(), []
     async for chunk, _ in response.content.iter_chunks():
-        body[length : length + len(chunk)] = chunk
-        length += len(chunk)
-    del body[length:]
-    return body
+        whole += views.feed(chunk)
+    if len(whole) != 1 or views.is_within_view():
+        raise msgspec.DecodeError("it is not one whole view")
+    return msgspec.convert(whole[0], answer)
 
 
 def _trusting(ca_file: FilePath) -> ssl.SSLContext:
@@ -186,7 +180,7 @@ def _doubt(value: bytes | None) -> type[StillframeError]:
 
 def _failure(status: int, body: bytes, doubt: type[StillframeError]) -> StillframeError:
     try:
-        problem = decode(body, Problem)
+        problem = msgspec.json.decode(body, type=Problem)
     except msgspec.DecodeError:
         # Not the node's word, so its status proves nothing about an update.
         return doubt("bad_answer", f"HTTP {status} from something that is not a Stillframe node")

@@ -1,0 +1,97 @@
+"""Decodes views from CBOR while their bytes arrive.
+
+cbor2 can only decode an item that has arrived whole. Waiting for a whole view would hold it twice,
+and a stream does not say where one ends. So this opens a view's map and its list of slots, and
+gives cbor2 the items in them that have arrived.
+"""
+
+import io
+import struct
+from typing import Any
+
+import cbor2
+import msgspec
+
+_ARRAY, _MAP = 4, 5
+_HEARTBEAT = b"\xf6"
+_ARRAY_HEAD = struct.Struct(">BI")
+_LONG_ARRAY = 0x9A
+
+
+class Views:
+    def __init__(self) -> None:
+        self._unread = b""
+        self._view: dict[str, Any] = {}
+        self._fields_left = self._slots_left = 0
+        self._slot_bytes = 1 << 16
+        """The mean size of the last slots."""
+
+    def feed(self, chunk: bytes) -> list[dict[str, Any]]:
+        """The views that end in this next part of the stream."""
+        # `_read_slots` needs room before the first item.
+        done = _ARRAY_HEAD.size
+        file, views = io.BytesIO(b"".join([bytes(done), self._unread, chunk])), []
+        end = file.seek(done) + len(self._unread) + len(chunk)
+        try:
+            while done < end:
+                if self._slots_left:
+                    self._read_slots(file, end)
+                elif self._fields_left:
+                    self._read_field(file)
+                elif file.read(1) != _HEARTBEAT:
+                    file.seek(done)
+                    self._fields_left = _length(file, _MAP)
+                done = file.tell()
+                if not (self._slots_left or self._fields_left) and self._view:
+                    views.append(self._view)
+                    self._view = {}
+        except (cbor2.CBORDecodeEOF, EOFError):
+            file.seek(done)  # The item goes on in the next chunk.
+        except cbor2.CBORDecodeError as error:
+            raise msgspec.DecodeError(str(error)) from error
+        self._unread = file.read()
+        return views
+
+    def is_within_view(self) -> bool:
+        return bool(self._unread or self._fields_left or self._slots_left)
+
+    def _read_field(self, file: io.BytesIO) -> None:
+        if (name := str(cbor2.load(file))) == "slots":
+            self._slots_left, self._view[name] = _length(file, _ARRAY), []
+        else:
+            self._view[name] = cbor2.load(file)
+        self._fields_left -= 1
+
+    def _read_slots(self, file: io.BytesIO, end: int) -> None:
+        """Reads as many as have likely arrived: a call of cbor2 costs more than a small slot.
+
+        They become one item when an array's head is written over the bytes before them.
+        """
+        start = file.tell() - _ARRAY_HEAD.size
+        count = min(self._slots_left, max(1, int(0.9 * (end - start) / self._slot_bytes)))
+        while True:
+            file.seek(start)
+            file.write(_ARRAY_HEAD.pack(_LONG_ARRAY, count))
+            file.seek(start)
+            try:
+                self._view["slots"] += cbor2.load(file)
+                break
+            except cbor2.CBORDecodeEOF:
+                if not (count := count // 2):
+                    raise
+        self._slots_left -= count
+        self._slot_bytes = (file.tell() - start) // count
+
+
+def _length(file: io.BytesIO, major_type: int) -> int:
+    """Reads the head of an array or a map (RFC 8949, section 3)."""
+    found, length = divmod(_read(file, 1)[0], 32)
+    if found != major_type or length > 27:
+        raise msgspec.DecodeError("it is no view in CBOR")
+    return length if length < 24 else int.from_bytes(_read(file, 1 << (length - 24)))
+
+
+def _read(file: io.BytesIO, length: int) -> bytes:
+    if len(data := file.read(length)) < length:
+        raise EOFError
+    return data
