@@ -5,6 +5,7 @@
 
 mod connection;
 mod display;
+mod json;
 mod read;
 mod saved;
 mod update;

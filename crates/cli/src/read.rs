@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use stillframe_client::Format;
 
 use crate::connection::Connection;
-use crate::{display, note, print, print_json};
+use crate::{display, json, note, print, print_json};
 
 /// Moves to the top of a terminal and clears it.
 const CLEAR: &str = "\x1b[H\x1b[J";
@@ -27,7 +27,8 @@ impl Scan {
     pub async fn run(self) -> Result<()> {
         let client = self.connection.client()?.with_proofs(self.proof);
         if self.proof || self.connection.json {
-            return print(client.with_format(Format::Json).scan_encoded().await?);
+            let client = client.with_format(Format::Json);
+            return json::relay(async |parts| client.scan_into(parts).await).await?;
         }
         let view = client.scan().await?;
         let Some(number) = self.slot else { return print(display::view(&view, display::screen())) };
@@ -66,10 +67,11 @@ impl Watch {
     pub async fn run(self) -> Result<()> {
         let interval = self.interval_ms.unwrap_or(if self.connection.json { 0 } else { 250 });
         let mut views = self.connection.client()?.watch(Duration::from_millis(interval)).await?;
+        let mut output = json::output()?;
         for _ in 0..self.count.unwrap_or(u64::MAX) {
             let view = views.next().await?;
             match display::screen() {
-                _ if self.connection.json => print_json(&view)?,
+                _ if self.connection.json => json::write_view(&mut output, view)?,
                 Some(screen) => print(CLEAR.to_owned() + &display::screenful(&view, screen))?,
                 None => print(display::view(&view, None) + "\n")?,
             }

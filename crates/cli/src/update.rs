@@ -8,12 +8,12 @@ use std::task::Poll;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
-use stillframe_client::wire::{Answer, VALUE_BYTES_MAX};
-use stillframe_client::{Ack, Client, Error, View};
+use stillframe_client::wire::VALUE_BYTES_MAX;
+use stillframe_client::{Ack, Client, Error, Format, View};
 use tokio::sync::mpsc;
 
 use crate::connection::Connection;
-use crate::{display, note, print, print_json, until_output_closes};
+use crate::{display, json, note, print, print_json, until_output_closes};
 
 /// With this many lines unacknowledged, the input waits.
 const LINES_IN_FLIGHT_MAX: usize = 512;
@@ -61,7 +61,10 @@ impl Update {
             Some(value) => value.into_encoded_bytes(),
             None => read_whole_input()?,
         };
-        let printed = if self.scan {
+        let printed = if self.scan && self.connection.json {
+            let client = client.with_format(Format::Json);
+            json::relay(async |parts| client.update_then_scan_into(value, parts).await).await?
+        } else if self.scan {
             self.report_with_view(client.update_then_scan(value).await?)
         } else {
             self.report(client.update(value).await?)
@@ -70,9 +73,6 @@ impl Update {
     }
 
     fn report_with_view(&self, (ack, view): (Ack, View)) -> Result<()> {
-        if self.connection.json {
-            return print_json(&Answer { view, since: None, update: Some(ack) });
-        }
         self.report(ack)?;
         print(display::view(&view, display::screen()))
     }

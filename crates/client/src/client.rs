@@ -1,6 +1,7 @@
 //! The calls that a node answers.
 
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::floors::{FloorKeeping, Floors, floor_folder, named_in};
 use crate::order::Order;
+use crate::sink::Sink;
 use crate::transport::{Payload, Transport};
 use crate::wire::{
     Answer, CBOR_SEQUENCE, FLOOR_HEADER, Floor, Issued, JSON, Problem, TIMEOUT_MS_MAX,
@@ -22,9 +24,6 @@ use crate::{Ack, Error, Format, Scanner, Status, View, Watch};
 
 /// The node is told to give up this much before the deadline, so that its reason arrives in time.
 const EXPLANATION_MAX: Duration = Duration::from_millis(250);
-
-/// A stated length is believed only this far before the bytes arrive.
-const PREALLOCATED_BYTES_MAX: u64 = 64 << 20;
 
 /// A connection to one node. Clones share it, and any number of calls may be in flight.
 ///
@@ -124,7 +123,7 @@ impl Client {
     /// Writes this node's slot, and returns once the value, or a newer one, is saved.
     pub async fn update(&self, value: impl Into<Bytes>) -> Result<Ack, Error> {
         let target = |rest: &Self| format!("/v1/slot?timeout_ms={}", rest.node_timeout_ms());
-        let body = self.send_update(Method::PUT, target, JSON, value.into()).await?;
+        let body = self.send_update(Method::PUT, target, JSON, value.into(), Vec::new()).await?;
         serde_json::from_slice(&body).map_err(|error| Error::garbled(error).after_update())
     }
 
@@ -137,6 +136,24 @@ impl Client {
     pub async fn scan_encoded(&self) -> Result<Bytes, Error> {
         let target = self.scan_target("/v1/scan", None);
         self.call(Method::GET, &target, self.format.media_type(), Payload::NONE).await
+    }
+
+    /// Like [`scan_encoded`](Self::scan_encoded), but passes each part on as it arrives. After an
+    /// error, the parts are no whole answer.
+    pub async fn scan_into(&self, parts: Sender<Bytes>) -> Result<(), Error> {
+        let (target, accept) = (self.scan_target("/v1/scan", None), self.format.media_type());
+        self.call_into(Method::GET, &target, accept, Payload::NONE, parts).await.map(drop)
+    }
+
+    /// [`update_then_scan`](Self::update_then_scan), answered as [`scan_into`](Self::scan_into) is.
+    pub async fn update_then_scan_into(
+        &self,
+        value: impl Into<Bytes>,
+        parts: Sender<Bytes>,
+    ) -> Result<(), Error> {
+        let target = |rest: &Self| rest.scan_target("/v1/update-then-scan", None);
+        let accept = self.format.media_type();
+        self.send_update(Method::POST, target, accept, value.into(), parts).await.map(drop)
     }
 
     /// An update and a scan that shows it, in the time of the update alone.
@@ -182,7 +199,7 @@ impl Client {
         let (accept, deadline) = (self.format.media_type(), || Instant::now() + self.timeout);
         let target = "/v1/roster/salvage";
         let (body, _) = self.open(Method::GET, target, accept, Payload::NONE, deadline()).await?;
-        self.read_while(body, deadline).await
+        Ok(self.read_while(body, deadline, Vec::new()).await?.into())
     }
 
     /// Whether the node answers, has caught up, and has lately heard from a quorum.
@@ -208,8 +225,10 @@ impl Client {
     ) -> Result<(Ack, Answer), Error> {
         let since = since.map(str::to_owned);
         let target = move |rest: &Self| rest.scan_target("/v1/update-then-scan", since.as_deref());
-        let body = self.send_update(Method::POST, target, self.format.media_type(), value).await?;
-        let answer = Answer::decode(self.format, &body).map_err(Error::after_update)?;
+        let body = self
+            .send_update(Method::POST, target, self.format.media_type(), value, Vec::new())
+            .await?;
+        let answer = Answer::decode(self.format, &body.into()).map_err(Error::after_update)?;
         let lacking = || Error::garbled("it has no acknowledgment").after_update();
         Ok((answer.update.ok_or_else(lacking)?, answer))
     }
@@ -221,13 +240,14 @@ impl Client {
     }
 
     /// Takes a ticket, and sends `value` with it. `target` is given a client with the time that is left.
-    async fn send_update(
+    async fn send_update<S: Sink>(
         &self,
         method: Method,
         target: impl FnOnce(&Self) -> String + Send + 'static,
         accept: &'static str,
         value: Bytes,
-    ) -> Result<Bytes, Error> {
+        sink: S,
+    ) -> Result<S, Error> {
         let (place, mut turn) = self.order.begin();
         let (client, deadline) = (self.clone(), Instant::now() + self.timeout);
         // Later updates wait for this one to leave, though its caller may not poll it meanwhile.
@@ -245,9 +265,8 @@ impl Client {
             let rest = client.with_timeout(left);
             let target = target(&rest) + &keys;
             // The call joins the connection's queue when it is first polled.
-            let call =
-                join(rest.call(method, &target, accept, Payload::of(value)), async { drop(turn) });
-            call.await.0.map_err(Error::after_update)
+            let call = rest.call_into(method, &target, accept, Payload::of(value), sink);
+            join(call, async { drop(turn) }).await.0.map_err(Error::after_update)
         });
         let ended = task.join_next().await.expect("it has one task");
         ended.map_err(|error| Error::OutcomeUnknown(error.to_string()))?
@@ -276,8 +295,20 @@ impl Client {
         accept: &'static str,
         body: Payload,
     ) -> Result<Bytes, Error> {
+        Ok(self.call_into(method, target, accept, body, Vec::new()).await?.into())
+    }
+
+    async fn call_into<S: Sink>(
+        &self,
+        method: Method,
+        target: &str,
+        accept: &'static str,
+        body: Payload,
+        sink: S,
+    ) -> Result<S, Error> {
         let deadline = Instant::now() + self.timeout;
-        self.read(self.open(method, target, accept, body, deadline).await?.0, deadline).await
+        let (body, _) = self.open(method, target, accept, body, deadline).await?;
+        self.read_while(body, || deadline, sink).await
     }
 
     /// The unread body of a successful answer, and the cluster and round that it names.
@@ -312,22 +343,21 @@ impl Client {
     }
 
     async fn read(&self, body: Incoming, deadline: Instant) -> Result<Bytes, Error> {
-        self.read_while(body, || deadline).await
+        Ok(self.read_while(body, || deadline, Vec::new()).await?.into())
     }
 
-    /// Copies each frame as it comes, while it is in the cache and so that its buffer is reused.
-    /// `deadline` gives that of the next.
-    async fn read_while(
+    /// `deadline` gives that of the next frame.
+    async fn read_while<S: Sink>(
         &self,
         mut body: Incoming,
         deadline: impl Fn() -> Instant,
-    ) -> Result<Bytes, Error> {
-        let expected = body.size_hint().lower().min(PREALLOCATED_BYTES_MAX);
-        let mut whole = Vec::with_capacity(expected as usize);
+        mut sink: S,
+    ) -> Result<S, Error> {
+        sink.expect(body.size_hint().lower());
         let timed_out = |_| self.transport.timed_out();
         while let Some(frame) = timeout_at(deadline(), body.frame()).await.map_err(timed_out)? {
-            whole.extend_from_slice(&frame.map_err(Error::broken)?.into_data().unwrap_or_default());
+            sink.take(frame.map_err(Error::broken)?.into_data().unwrap_or_default());
         }
-        Ok(whole.into())
+        Ok(sink)
     }
 }

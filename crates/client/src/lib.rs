@@ -13,6 +13,7 @@ mod error;
 mod floors;
 mod order;
 mod scanner;
+mod sink;
 mod transport;
 mod watch;
 pub mod wire;

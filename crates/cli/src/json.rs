@@ -1,0 +1,96 @@
+//! Prints views as JSON without holding their text whole.
+//!
+//! A short process pays a page fault for all memory that it touches. For a large view, that costs
+//! more than receiving it (journal/interfaces.md).
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::sync::mpsc::{self, Sender};
+
+use anyhow::Result;
+use bytes::Bytes;
+use stillframe_client::{Error, Slot, View};
+
+/// A write of this size stays in the cache, and wakes the reader seldom.
+const WRITE_BYTES: usize = 128 << 10;
+#[cfg(target_os = "linux")]
+const PIPE_BYTES: usize = 1 << 20;
+
+/// Standard output, without the search for line ends that `io::stdout` makes.
+pub fn output() -> io::Result<File> {
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    // Through a pipe of the usual 64 KiB, the writer and the reader take turns. This fails if the
+    // output is no pipe.
+    #[cfg(target_os = "linux")]
+    rustix::pipe::fcntl_setpipe_size(&output, PIPE_BYTES).ok();
+    Ok(output)
+}
+
+/// Prints the node's own JSON while `call` receives it. The inner result is that of printing.
+///
+/// Another thread prints, so that a slow reader cannot make the call miss its deadline.
+pub async fn relay(
+    call: impl AsyncFnOnce(Sender<Bytes>) -> Result<(), Error>,
+) -> Result<Result<()>, Error> {
+    let (sender, parts) = mpsc::channel::<Bytes>();
+    let printer = std::thread::spawn(move || {
+        let mut output = output()?;
+        parts.iter().try_for_each(|part| output.write_all(&part))
+    });
+    call(sender).await?;
+    Ok(printer.join().expect("the printer does not panic").map_err(Into::into))
+}
+
+/// Writes what serde would, and a line end. serde would search the base64 for characters to escape,
+/// which takes longer than all the rest.
+pub fn write_view(output: &mut impl Write, mut view: View) -> Result<()> {
+    let slots = std::mem::take(&mut view.slots);
+    let frame = serde_json::to_string(&view)?;
+    let (opening, closing) = split_after(&frame, r#""slots":["#);
+    let mut text = Vec::from(opening);
+    for (index, slot) in slots.into_iter().enumerate() {
+        text.extend((index > 0).then_some(b','));
+        let emptied = Slot { value: slot.value.as_ref().map(|_| Bytes::new()), ..slot };
+        let fields = serde_json::to_string(&emptied)?;
+        let (before, after) = split_after(&fields, r#""value":""#);
+        text.extend_from_slice(before.as_bytes());
+        base64_simd::STANDARD.encode_append(slot.value.unwrap_or_default(), &mut text);
+        text.extend_from_slice(after.as_bytes());
+        if text.len() >= WRITE_BYTES {
+            output.write_all(&text)?;
+            text.clear();
+        }
+    }
+    writeln!(text, "{closing}")?;
+    Ok(output.write_all(&text)?)
+}
+
+/// The second part is empty if `text` lacks `mark`.
+fn split_after<'a>(text: &'a str, mark: &str) -> (&'a str, &'a str) {
+    text.split_at(text.find(mark).map_or(text.len(), |start| start + mark.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_view_is_written_as_serde_writes_it() {
+        let values = [None, Some(0), Some(1), Some(65_536), Some(65_536), Some(65_535), None];
+        let slots = (0..).zip(values).map(|(slot, length)| Slot {
+            slot,
+            seq: u64::MAX,
+            value: length.map(|length| vec![0xfb; length].into()),
+            equivocated: slot % 2 == 0,
+            void: slot == 6,
+        });
+        let id = r#"a node's "slots":[ and "value":""#.to_owned();
+        for slots in [Vec::new(), slots.collect()] {
+            let view = View { id: id.clone(), retired: vec![2], slots, ..View::default() };
+            let mut written = Vec::new();
+            write_view(&mut written, view.clone()).unwrap();
+            assert_eq!(written, (serde_json::to_string(&view).unwrap() + "\n").as_bytes());
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! Where the bytes of an answer go as they arrive.
+
+use std::sync::mpsc::Sender;
+
+use bytes::Bytes;
+
+/// A stated length is believed only this far before the bytes arrive.
+const PREALLOCATED_BYTES_MAX: u64 = 64 << 20;
+
+pub(crate) trait Sink: Send + 'static {
+    fn expect(&mut self, _bytes: u64) {}
+
+    fn take(&mut self, part: Bytes);
+}
+
+/// Copies each part as it comes, while it is in the cache and so that its buffer is reused.
+impl Sink for Vec<u8> {
+    fn expect(&mut self, bytes: u64) {
+        self.reserve_exact(bytes.min(PREALLOCATED_BYTES_MAX) as usize);
+    }
+
+    fn take(&mut self, part: Bytes) {
+        self.extend_from_slice(&part);
+    }
+}
+
+/// A receiver that has left does not change the call's outcome.
+impl Sink for Sender<Bytes> {
+    fn take(&mut self, part: Bytes) {
+        self.send(part).ok();
+    }
+}
