@@ -1,6 +1,7 @@
 //! The seam between the HTTP server and whatever drives the protocol core.
 
 mod ages;
+mod bell;
 mod scans;
 
 use std::collections::HashMap;
@@ -16,6 +17,7 @@ use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use self::ages::{Ages, Fresh};
+use self::bell::{Bell, Ear, bell};
 use crate::clock::since_boot;
 use crate::shown::Shown;
 
@@ -112,6 +114,7 @@ pub fn channel(
     metrics: impl Fn() -> String + Send + Sync + 'static,
 ) -> (Handle, Inbox) {
     let (outbox, letters) = mpsc::unbounded_channel();
+    let (bell, ear) = bell();
     let newest = watch::Sender::new(Newest {
         snapshot: Arc::new(Snapshot::genesis(&roster)),
         ages: Ages::default(),
@@ -127,6 +130,7 @@ pub fn channel(
         keys,
         listed,
         outbox,
+        bell,
         scans: OnceLock::new(),
         places: Arc::new(Semaphore::new(REQUESTS_MAX)),
         room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
@@ -141,12 +145,16 @@ pub fn channel(
         halted: halted.clone(),
     }));
     let (waiters, findings, fresh) = Default::default();
-    (handle, Inbox { letters, waiters, newest, roster, in_force, caller, halted, findings, fresh })
+    (
+        handle,
+        Inbox { letters, ear, waiters, newest, roster, in_force, caller, halted, findings, fresh },
+    )
 }
 
 /// The driver's end. Dropping it fails every request, now and later.
 pub struct Inbox {
     letters: mpsc::UnboundedReceiver<Letter>,
+    ear: Ear,
     waiters: HashMap<RequestId, Waiter>,
     newest: watch::Sender<Newest>,
     halted: Arc<OnceLock<String>>,
@@ -160,8 +168,21 @@ pub struct Inbox {
 impl Inbox {
     /// The next command, or `None` once every [`Handle`] is gone. Safe to cancel.
     pub async fn recv(&mut self) -> Option<Command> {
-        let letter = self.letters.recv().await?;
-        Some(self.open(letter))
+        loop {
+            if let Some(command) = self.try_recv() {
+                return Some(command);
+            }
+            if !self.ear.hear().await {
+                return self.try_recv();
+            }
+        }
+    }
+
+    /// Says whether the next few updates can wait for the driver's next turn. If so they do not end
+    /// a wait in [`Inbox::recv`]. Returns whether a command is queued that cannot wait.
+    pub fn let_updates_wait(&self, can_wait: bool) -> bool {
+        self.ear.let_updates_wait(can_wait);
+        !can_wait && !self.letters.is_empty()
     }
 
     /// The next command, if one is waiting.
@@ -182,6 +203,11 @@ impl Inbox {
                 Command::Cancel { request }
             }
         }
+    }
+
+    /// How long ago the request was made, if it is still open.
+    pub fn age_of(&self, request: RequestId) -> Option<Time> {
+        self.waiters.get(&request).map(|(_, began, _)| since_boot() - *began)
     }
 
     /// Passes on `Output::Updated`.
@@ -282,6 +308,7 @@ struct Shared {
     /// The number of the last roster in the file that the node started with.
     listed: u32,
     outbox: mpsc::UnboundedSender<Letter>,
+    bell: Bell,
     scans: OnceLock<scans::Scans>,
     places: Arc<Semaphore>,
     room: Arc<Semaphore>,
@@ -301,6 +328,17 @@ impl Shared {
     /// Waits for a place in the queue.
     async fn place(&self) -> Result<OwnedSemaphorePermit, Stopped> {
         self.places.clone().acquire_owned().await.map_err(|_| self.stopped())
+    }
+
+    fn send(&self, letter: Letter) -> Result<(), Stopped> {
+        let is_update = matches!(letter, Letter::Ask(_, Command::Update { .. }, ..));
+        self.outbox.send(letter).map_err(|_| self.stopped())?;
+        if is_update {
+            self.bell.ring_for_update()
+        } else {
+            self.bell.ring()
+        }
+        Ok(())
     }
 
     fn stopped(&self) -> Stopped {
@@ -331,7 +369,7 @@ impl<T> Pending<'_, T> {
 impl<T> Drop for Pending<'_, T> {
     fn drop(&mut self) {
         if let Some(request) = self.unanswered {
-            self.shared.outbox.send(Letter::Cancel(request)).ok();
+            self.shared.send(Letter::Cancel(request)).ok();
         }
     }
 }
@@ -351,7 +389,7 @@ impl Handle {
         let room = shared.room.clone().acquire_many_owned(bytes as u32).await;
         let room = room.map_err(|_| shared.stopped())?;
         let letter = Letter::Ask(request, command, (reply(sender), since_boot(), place), room);
-        shared.outbox.send(letter).map_err(|_| shared.stopped())?;
+        shared.send(letter)?;
         Ok(Pending { shared, unanswered: Some(request), answer })
     }
 
@@ -376,7 +414,7 @@ impl Handle {
 
     pub(crate) async fn submit(&self, next: SignedChange) -> Result<(), Stopped> {
         let letter = Letter::Submit(next, self.0.place().await?);
-        self.0.outbox.send(letter).map_err(|_| self.0.stopped())
+        self.0.send(letter)
     }
 
     /// Waits until this node has seen a certificate of the roster with that number or a later one,

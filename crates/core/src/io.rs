@@ -33,6 +33,12 @@ pub trait Machine {
     /// While this is set, updates wait and nothing is signed. A liar need not heed it.
     fn hold_updates(&mut self, _are_held: bool) {}
 
+    /// Whether a further update would only replace one that is not to be signed yet. If so, it need
+    /// not be handled until just before the next [`Machine::advance`].
+    fn can_updates_wait(&self) -> bool {
+        false
+    }
+
     fn handle_scan(&mut self, now: Time, request: RequestId);
 
     /// Forgets a request whose client gave up. An update may still take effect.

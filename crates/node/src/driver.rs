@@ -97,6 +97,7 @@ impl<P: Machine> Driver<P> {
             self.core.hold_updates(self.transport.greeter().is_on_probation());
             self.core.advance(self.clock.now());
             self.carry_out()?;
+            self.requests.let_updates_wait(self.core.can_updates_wait());
 
             if self.reporter.deadline() <= now {
                 let status = self.core.status(now);
@@ -209,7 +210,7 @@ impl<P: Machine> Driver<P> {
                 }
                 Output::Write(write) => self.store.push(write),
                 Output::Updated { request, seq, superseded, snapshot } => {
-                    self.requests.note_updated(now, request);
+                    self.requests.note_updated(request);
                     self.requests.inbox.updated(request, seq, superseded, snapshot);
                 }
                 Output::Scanned { request, snapshot, stages } => {

@@ -52,9 +52,18 @@ impl Requests {
         self.asked.remove(&request).map(|asked| now.saturating_sub(asked).as_secs_f64())
     }
 
-    pub fn note_updated(&mut self, now: Time, request: RequestId) {
-        if let Some(seconds) = self.seconds(now, request) {
-            self.metrics.update_seconds.observe(seconds);
+    /// Call this at the end of each turn: see [`Inbox::let_updates_wait`].
+    pub fn let_updates_wait(&self, can_wait: bool) {
+        if self.inbox.let_updates_wait(can_wait) {
+            self.waker.wake_by_ref();
+        }
+    }
+
+    pub fn note_updated(&mut self, request: RequestId) {
+        self.asked.remove(&request);
+        // An update may have been queued for long before it was taken.
+        if let Some(age) = self.inbox.age_of(request) {
+            self.metrics.update_seconds.observe(age.as_secs_f64());
         }
     }
 

@@ -303,6 +303,11 @@ impl Machine for Site {
         self.holds_updates = are_held;
     }
 
+    fn can_updates_wait(&self) -> bool {
+        let kernel = &self.node.base.kernel;
+        kernel.waiting_bytes().is_some() && (kernel.has_unsigned_update() || !kernel.may_sign())
+    }
+
     fn handle_scan(&mut self, now: Time, request: RequestId) {
         self.reader
             .as_mut()
