@@ -69,6 +69,8 @@ pub trait Host {
 pub struct Endpoint {
     socket: Arc<UdpSocket>,
     buffers: Box<Buffers>,
+    /// Whether the last batch that it received was full.
+    is_in_burst: bool,
     /// By slot, as in `paths`.
     peers: Vec<Option<Peer>>,
     paths: Paths,
@@ -121,6 +123,7 @@ impl Endpoint {
         let mut endpoint = Self {
             socket,
             buffers: Box::new([[0; _]; _]),
+            is_in_burst: false,
             peers: Vec::new(),
             paths: Paths::default(),
             early,

@@ -11,7 +11,8 @@ use super::{Endpoint, Host, Local, socket};
 impl Endpoint {
     /// Hands `host` one batch of what has arrived. Returns whether more may be waiting.
     pub fn receive(&mut self, now: Time, host: &mut impl Host) -> bool {
-        let received = socket::receive(&self.socket, &mut self.buffers);
+        let count = if self.is_in_burst { socket::BATCH_MAX } else { socket::BATCH_MIN };
+        let received = socket::receive(&self.socket, &mut self.buffers, count);
         for (&(source, length), buffer) in received.iter().zip(self.buffers.iter()) {
             let (datagram, local) = (&buffer[..length], &mut self.local);
             let outcome = Header::split(datagram).and_then(|(header, body)| {
@@ -30,7 +31,8 @@ impl Endpoint {
             local.metrics.datagrams_refused.inc_by(outcome.is_none().into());
         }
         self.local.metrics.datagrams_received.inc_by(received.len() as u64);
-        received.len() == socket::BATCH_MAX
+        self.is_in_burst = received.len() == count;
+        self.is_in_burst
     }
 }
 

@@ -21,6 +21,8 @@ use crate::metrics::PeerMetrics;
 
 /// The most datagrams in one call. A long burst starts to leave while its end is being sealed.
 pub const BATCH_MAX: usize = 32;
+/// The most that a call receives outside a burst. Most find one, and each further place costs time.
+pub const BATCH_MIN: usize = 4;
 /// What the kernel charges a buffer for one datagram, with most network cards.
 const CHARGE_BYTES: usize = 2304;
 const BUFFER_BYTES: usize = 8 << 20;
@@ -131,10 +133,10 @@ impl Batch {
 
 pub type Buffers = [[u8; DATAGRAM_BYTES_MAX]; BATCH_MAX];
 
-/// Fills the first buffers with what is waiting. Returns each datagram's addresses and length.
-pub fn receive(socket: &UdpSocket, buffers: &mut Buffers) -> Vec<(Ends, usize)> {
+/// Fills up to `count` buffers with what is waiting. Returns each datagram's addresses and length.
+pub fn receive(socket: &UdpSocket, buffers: &mut Buffers, count: usize) -> Vec<(Ends, usize)> {
     let space = Some(cmsg_space!(in6_pktinfo));
-    let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(BATCH_MAX, space);
+    let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(count, space);
     let mut slices = buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
     let flags = MsgFlags::MSG_DONTWAIT;
     let received = recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, flags, None);
