@@ -22,16 +22,17 @@ use stillframe_store::format::Identity;
 use stillframe_store::{Found, Locked, Log};
 use tokio::sync::oneshot;
 
+use crate::alarm::Alarm;
 use crate::allowance::Allowances;
 use crate::clients;
 use crate::crossing::crossing;
 use crate::datagram::Endpoint;
 use crate::disk::Store;
-use crate::driver::Driver;
+use crate::driver::{Driver, Orders, Threads, Timer};
 use crate::evidence::Evidence;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::post::Post;
-use crate::reads::{Alarm, Reads, Sorter};
+use crate::reads::{Reads, Sorter};
 use crate::report::Reporter;
 use crate::requests::Requests;
 use crate::roster_file::RosterFile;
@@ -55,11 +56,11 @@ pub fn run(config: Config) -> Result<()> {
 }
 
 /// [`run`], with whatever `wrap` makes of the core in its place. That serves scans too.
-pub fn run_with<P: Machine>(config: Config, wrap: impl FnOnce(Site) -> P) -> Result<()> {
+pub fn run_with<P: Machine + Send>(config: Config, wrap: impl FnOnce(Site) -> P) -> Result<()> {
     serve(config, |site| (wrap(site), None))
 }
 
-fn serve<P: Machine>(
+fn serve<P: Machine + Send>(
     mut config: Config,
     split: impl FnOnce(Site) -> (P, Option<Reader>),
 ) -> Result<()> {
@@ -125,7 +126,8 @@ fn serve<P: Machine>(
 
     // Clients may take half of the descriptors, and strangers an eighth.
     let strangers_max = (raise_descriptor_limit() / 8).clamp(1, STRANGERS_MAX) as usize;
-    let alarm = Alarm::new()?;
+    let (alarm, round_alarm) = (Alarm::new()?, Alarm::new()?);
+    let wakes_rounds = Waker::from(round_alarm.clone());
     let wakes_reads = Waker::from(alarm.clone());
     let endpoint = socket.map(|it| Endpoint::new(&config, it, wakes_reads.clone(), peers.clone()));
     let endpoint = endpoint.transpose()?;
@@ -139,7 +141,7 @@ fn serve<P: Machine>(
     let (handle, mut inbox) =
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     inbox.set_volatile(volatile);
-    let evidence = Evidence::open(&config.folder.data(), site.roster(), transport.waker())?;
+    let evidence = Evidence::open(&config.folder.data(), site.roster(), wakes_rounds.clone())?;
     inbox.set_evidence(evidence.saved().to_vec());
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
@@ -150,7 +152,7 @@ fn serve<P: Machine>(
     );
 
     let (clock, (core, reader)) = (Clock::start(), split(site));
-    let (to_driver, from_reads) = crossing(me, transport.waker());
+    let (to_driver, from_reads) = crossing(me, wakes_rounds.clone());
     let (to_reads, from_driver) = crossing(me, wakes_reads.clone());
     let scans = reader.map(|reader| {
         let hand_over = requests.hand_over_seconds.clone();
@@ -158,39 +160,44 @@ fn serve<P: Machine>(
             inbox.split_off_scans(&handle, move |time| hand_over.observe(time.as_secs_f64()));
         (reader, Requests::new(inbox, requests.clone(), wakes_reads))
     });
-    let mut driver = Driver {
+    let driver = Driver {
         core,
         clock,
         allowances: Allowances::new(&config.roster),
         router: Router::new(roster, me, config.keys.clone(), config.tuning.clone(), random()),
-        store: Store::spawn(log, note_use, disk, transport.waker(), config.bulk_nice)?,
+        store: Store::spawn(log, note_use, disk, wakes_rounds.clone(), config.bulk_nice)?,
         post: Post(endpoint.as_ref().map(Endpoint::sender)),
         from_reads,
         to_reads,
         has_reader: scans.is_none(),
-        requests: Requests::new(inbox, requests, transport.waker()),
+        requests: Requests::new(inbox, requests, wakes_rounds.clone()),
         reporter: Reporter::start(status),
         metrics: peers.clone(),
-        roster_file: RosterFile::spawn(&config, transport.waker())?,
+        roster_file: RosterFile::spawn(&config, wakes_rounds.clone())?,
         log_is_past,
         evidence,
-        transport,
+        timer: Timer::new()?,
+        wakes_rounds,
+        orders: Orders::new(transport.waker()),
+        greeter: transport.greeter(),
+        outcome: None,
         config,
     };
-    let greeter = driver.transport.greeter();
+    let greeter = transport.greeter();
     let sorter = Sorter { me, now: Time::ZERO, scans, to_driver, greeter, metrics: peers };
     let post = Post(endpoint.as_ref().map(Endpoint::sender));
     let reads =
         Reads { clock, alarm, endpoint, post, indirect: Default::default(), from_driver, sorter };
-    driver.start()?;
+    let bulk_nice = driver.config.bulk_nice;
+    let threads = Threads::prepare(driver, transport)?;
 
     let ((stop, stopped), span) = (oneshot::channel(), span.clone());
     let reads = Builder::new().name("reads".into()).spawn(move || span.in_scope(|| reads.run()))?;
     let server = Builder::new()
         .name("clients".into())
         .spawn(move || clients::serve(api_listener, handle, protection, signals, stopped))?;
-    lower_priority(driver.config.bulk_nice);
-    let outcome = driver.run();
+    lower_priority(bulk_nice);
+    let outcome = threads.run(&round_alarm);
     reads.join().expect("a panic ends the process");
     if outcome.is_err() {
         std::thread::sleep(PARTING);

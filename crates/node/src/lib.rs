@@ -1,9 +1,10 @@
 //! Runs a Stillframe member: the sockets, the disk and the clock around the protocol core.
 //!
-//! A node has four busy threads. One serves clients, and one, in `reads`, serves scans and receives
-//! datagrams. The other two have a lower priority: the driver's, which owns the rest of the core and
-//! the TCP connections, and the one that waits for the disk.
+//! A node has five busy threads. One serves clients, and one, in `reads`, serves scans and receives
+//! datagrams. The others have a lower priority. The `driver` runs the rest of the core on two, one for
+//! rounds and one for the TCP connections, and the last waits for the disk.
 
+mod alarm;
 mod allowance;
 mod budget;
 mod clients;

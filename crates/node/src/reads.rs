@@ -3,17 +3,15 @@
 //! It never waits for the driver, and does nothing whose cost grows with the values.
 
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
-use std::task::Wake;
 
-use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use stillframe_api::{Clock, Command};
 use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::roster::SigningKey;
 use stillframe_core::{Message, NodeId, Output, Reader, Roster, Time};
 
+use crate::alarm::Alarm;
 use crate::crossing::{Giver, Taker};
 use crate::datagram::{Endpoint, Host};
 use crate::driver::ForDriver;
@@ -35,21 +33,6 @@ pub enum ForReads {
     Addresses(NodeId, Vec<SocketAddr>),
     /// The peers that only the driver's router can reach.
     Indirect(Members),
-}
-
-/// Ends the read thread's sleep.
-pub struct Alarm(OwnedFd);
-
-impl Alarm {
-    pub fn new() -> std::io::Result<Arc<Self>> {
-        Ok(Arc::new(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)))
-    }
-}
-
-impl Wake for Alarm {
-    fn wake(self: Arc<Self>) {
-        rustix::io::write(&self.0, &1u64.to_ne_bytes()).expect("an eventfd takes any write");
-    }
 }
 
 pub struct Reads {
@@ -149,7 +132,6 @@ impl Reads {
         self.post.flush();
     }
 
-    /// `ppoll` takes nanoseconds, where `epoll_wait` rounds up to a millisecond.
     fn sleep(&self) {
         let deadlines = [
             self.from_driver.has_more().then_some(Time::ZERO),
@@ -158,15 +140,8 @@ impl Reads {
         ];
         let now = self.clock.now();
         let waits = deadlines.into_iter().flatten().map(|deadline| deadline.saturating_sub(now));
-        let wait = waits.fold(IDLE, Time::min).try_into().expect("a minute is a timespec");
-        let alarm = self.alarm.0.as_fd();
-        let socket = self.endpoint.as_ref().map_or(alarm, Endpoint::socket);
-        let mut sources = [alarm, socket].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
-        // It fails only for a signal, and a turn too many does no harm.
-        poll(&mut sources, Some(&wait)).ok();
-        if !sources[0].revents().is_empty() {
-            rustix::io::read(alarm, &mut [0; 8]).ok();
-        }
+        let socket = self.endpoint.as_ref().map(Endpoint::socket);
+        self.alarm.sleep(socket, Some(waits.fold(IDLE, Time::min)));
     }
 }
 

@@ -14,7 +14,7 @@ use stillframe_core::message::Lane;
 
 use super::hello::{self, Hello};
 use super::lineage::Lineage;
-use super::twins::{Twins, place};
+use super::twins::{Twin, Twins, place};
 
 /// Two threads share it, and lock it for a moment in each handshake.
 #[derive(Clone)]
@@ -57,6 +57,11 @@ impl Greeter {
     /// Whether this process must not sign yet, since it may be a copy of one that runs.
     pub fn is_on_probation(&self) -> bool {
         self.0.lock().twins.is_on_probation(Instant::now())
+    }
+
+    /// Fails if this process must give way to another.
+    pub fn check_for_twin(&self) -> Result<(), Twin> {
+        self.0.lock().twins.check()
     }
 
     /// The peers whose sessions by UDP are with a process that another has followed.

@@ -1,6 +1,6 @@
-//! Carries messages between members, on the driver's thread, without ever blocking.
+//! Carries messages between members, on the bulk thread, without ever blocking.
 //!
-//! Each turn of the driver calls [`Transport::wait`], [`Transport::receive`], any number of
+//! Each turn of that thread calls [`Transport::wait`], [`Transport::receive`], any number of
 //! [`Transport::send`]s, and [`Transport::flush`].
 
 mod callbacks;
@@ -43,9 +43,9 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 use stillframe_config::Config;
-use stillframe_core::NodeId;
 use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::message::{Lane, Versions};
+use stillframe_core::{NodeId, Roster};
 
 pub use self::callbacks::Dial;
 use self::complaints::Complaints;
@@ -245,6 +245,11 @@ impl Transport {
         self.waker.clone()
     }
 
+    /// The roster whose keys it knows its peers by.
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.directory.roster
+    }
+
     pub fn greeter(&self) -> Greeter {
         self.greeter.clone()
     }
@@ -257,7 +262,7 @@ impl Transport {
     /// Sleeps until there is something to do, or at most until `deadline`. Fails with [`Twin`] if
     /// this process must give way to another.
     pub fn wait(&mut self, deadline: Instant) -> Result<()> {
-        self.greeter.0.lock().twins.check()?;
+        self.greeter.check_for_twin()?;
         let is_busy = self.listener_is_ready
             || !self.hints.is_empty()
             || self.lines.iter().any(|line| !line.is_empty());

@@ -1,0 +1,273 @@
+//! Feeds the core its events and carries out its outputs, on two [`threads`].
+
+mod bulk;
+mod inputs;
+mod orders;
+mod threads;
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use anyhow::Result;
+use stillframe_api::Clock;
+use stillframe_config::Config;
+use stillframe_core::handover::Tidings;
+use stillframe_core::lattice::Equivocation;
+use stillframe_core::message::Lane;
+use stillframe_core::nat::{Errand, Nat, Router, margin};
+use stillframe_core::roster::Edit;
+use stillframe_core::{Machine, Message, NodeId, Output, Roster, Time};
+
+pub use self::inputs::ForDriver;
+use self::orders::Order;
+pub use self::orders::Orders;
+pub use self::threads::{Threads, Timer};
+use crate::allowance::Allowances;
+use crate::crossing::{Giver, Taker};
+use crate::disk::Store;
+use crate::evidence::Evidence;
+use crate::metrics::PeerMetrics;
+use crate::post::{Parcel, Post};
+use crate::reads::ForReads;
+use crate::report::Reporter;
+use crate::requests::Requests;
+use crate::roster_file::RosterFile;
+use crate::transport::Greeter;
+
+pub struct Driver<P> {
+    pub core: P,
+    pub clock: Clock,
+    pub timer: Timer,
+    pub wakes_rounds: Waker,
+    pub orders: Orders,
+    pub greeter: Greeter,
+    pub router: Router,
+    pub allowances: Allowances,
+    pub store: Store,
+    pub post: Post,
+    pub from_reads: Taker<ForDriver>,
+    pub to_reads: Giver<ForReads>,
+    /// Whether the core has kept its reader, and so takes the read lane too.
+    pub has_reader: bool,
+    pub requests: Requests,
+    pub reporter: Reporter,
+    pub metrics: PeerMetrics,
+    /// Its roster is the one that the transport is to follow.
+    pub config: Config,
+    pub roster_file: RosterFile,
+    /// The number of the last restart that the log was under at the start. The file may be older.
+    pub log_is_past: u32,
+    pub evidence: Evidence,
+    /// How the run has ended. Once this is set, the core gets no further turn.
+    pub outcome: Option<Result<()>>,
+}
+
+impl<P: Machine> Driver<P> {
+    fn start(&mut self) -> Result<()> {
+        self.allowances.allow_for(&self.config.tuning);
+        // This brings the driver to the core's roster, under which the proofs must be given.
+        self.carry_out()?;
+        self.remind_of_evidence(self.clock.now(), &[]);
+        self.carry_out()
+    }
+
+    /// Returns whether another turn is due at once. If not, the timer is set for the next.
+    fn take_turn(&mut self) -> bool {
+        self.outcome.is_none()
+            && self.try_turn().unwrap_or_else(|cause| {
+                self.outcome = Some(Err(cause));
+                false
+            })
+    }
+
+    fn try_turn(&mut self) -> Result<bool> {
+        let now = self.clock.now();
+        if self.orders.is_full() {
+            self.orders.flush();
+            return self.timer.put_off(now).map(|()| false);
+        }
+        if let Some(number) = self.store.poll_synced()? {
+            self.core.handle_synced(now, number);
+        }
+        self.show_what_is_saved()?;
+        self.take_from_reads(now);
+        self.to_reads.flush();
+        if !self.take_commands(now) {
+            self.outcome = Some(Ok(()));
+            return Ok(false);
+        }
+        self.greeter.check_for_twin()?;
+        self.core.hold_updates(self.greeter.is_on_probation());
+        self.core.advance(self.clock.now());
+        self.carry_out()?;
+        self.requests.let_updates_wait(self.core.can_updates_wait());
+        if self.reporter.deadline() <= now {
+            self.report(now);
+        }
+        let deadline =
+            self.core.deadline().min(self.reporter.deadline()).min(self.router.deadline());
+        let now = self.clock.now();
+        let is_busy = self.from_reads.has_more() || deadline <= now;
+        if !is_busy {
+            self.timer.set(now, deadline)?;
+        }
+        // This comes last, since the bulk thread will need the lock.
+        self.orders.flush();
+        Ok(is_busy)
+    }
+
+    fn report(&mut self, now: Time) {
+        let status = self.core.status(now);
+        self.remind_of_evidence(now, &status.equivocations);
+        self.allowances.set_shunned(&status.unread);
+        let proofs = status.equivocations.iter();
+        self.allowances.set_convicted(proofs.map(|proof| proof.0.entry.slot).collect());
+        let margin = margin(&status, &self.config.roster, self.router.hidden());
+        self.reporter.report(now, &status, margin, self.store.busy_for());
+        self.orders.push(Order::ReportVersions(status.unheard));
+    }
+
+    fn show_what_is_saved(&mut self) -> Result<()> {
+        if self.evidence.poll_saved()? {
+            self.requests.inbox.set_evidence(self.evidence.saved().to_vec());
+        }
+        while let Some(certificate) = self.roster_file.poll_proof() {
+            self.requests.inbox.set_in_force(certificate);
+        }
+        Ok(())
+    }
+
+    fn remind_of_evidence(&mut self, now: Time, known: &[Equivocation]) {
+        if let Some(reminder) = self.evidence.reminder(known, &self.config.roster) {
+            self.core.handle_message(now, self.config.me, reminder);
+        }
+    }
+
+    fn carry_out(&mut self) -> Result<()> {
+        let now = self.clock.now();
+        while let Some(output) = self.core.poll_output() {
+            match output {
+                Output::Send { to, message } if matches!(message.bare(), Message::Skipping) => {
+                    self.orders.push(Order::Skip(to, message))
+                }
+                Output::Send { to, message } => self.route(now, to, &message),
+                Output::Write(write) => self.store.push(write),
+                Output::Updated { request, seq, superseded, snapshot } => {
+                    self.requests.note_updated(request);
+                    self.requests.inbox.updated(request, seq, superseded, snapshot);
+                }
+                Output::Scanned { request, snapshot, stages } => {
+                    self.requests.scanned(now, request, snapshot, stages)
+                }
+                Output::Timed(stages) => self.requests.note_round(&stages),
+                Output::Wake => self.to_reads.wake(),
+                Output::Advanced { snapshot, has_caught_up: true } => {
+                    self.requests.inbox.advanced(snapshot)
+                }
+                Output::Advanced { .. } => {}
+                Output::Rejoined(round) => self.requests.inbox.rejoined(round),
+                Output::Roster(roster) => self.change_roster(roster),
+                Output::Tidings(tidings) => self.set_tidings(tidings),
+                Output::Equivocation(proof) => self.evidence.learn(*proof),
+                Output::Halt(cause) => return Err(cause.into()),
+            }
+        }
+        self.run_errands(now);
+        self.post.flush();
+        self.to_reads.flush();
+        self.store.flush();
+        Ok(())
+    }
+
+    /// Sends `message` to each recipient directly, or through another member.
+    fn route(&mut self, now: Time, mut to: Vec<NodeId>, message: &Message) {
+        self.allowances.note_sent(now, &to, message);
+        self.router.route(now, &mut to, message);
+        self.send(now, to, message);
+    }
+
+    fn send(&mut self, now: Time, to: Vec<NodeId>, message: &Message) {
+        if let Some(parcel) = self.post.send(now, to, message) {
+            self.send_by_tcp(now, parcel, Router::needs_way(message));
+        }
+    }
+
+    /// Datagrams watch their own path, and a connection for bulk watches itself. Small messages
+    /// cannot wait until a connection has timed out.
+    fn send_by_tcp(&mut self, now: Time, parcel: Parcel, needs_way: bool) {
+        let is_bulk = parcel.lane == Lane::Bulk;
+        for &peer in parcel.to.iter().filter(|_| needs_way && !is_bulk) {
+            self.router.handle_unvouched(now, peer, parcel.lane);
+        }
+        self.orders.push(Order::Send { parcel, needs_way: needs_way && is_bulk });
+    }
+
+    fn run_errands(&mut self, now: Time) {
+        self.router.advance(now);
+        while let Some(errand) = self.router.poll_errand() {
+            match errand {
+                Errand::Send(to, message) => self.send(now, to, &message),
+                Errand::Dial(peer, lane) => self.orders.push(Order::CallBack(peer, lane)),
+                Errand::Hidden(hidden) => {
+                    self.requests.inbox.set_hidden(hidden.clone());
+                    self.core.handle_message(now, self.config.me, Nat::Hidden(hidden).into());
+                }
+                Errand::Indirect(peers) => self.to_reads.tell(ForReads::Indirect(peers)),
+            }
+        }
+    }
+
+    fn set_tidings(&mut self, tidings: Box<Tidings>) {
+        if let Some((roster, certificate)) = &tidings.in_force
+            && certificate.ballot.names(roster)
+        {
+            self.roster_file.save_proof(roster.clone(), certificate.clone());
+        }
+        self.orders.push(Order::SetTidings(tidings));
+    }
+
+    fn change_roster(&mut self, roster: Arc<Roster>) {
+        // Scans under this roster wait for word of it, so none has a mark that it has cleared.
+        self.evidence.set_roster(&roster);
+        self.requests.inbox.set_evidence(self.evidence.saved().to_vec());
+        self.requests.inbox.set_roster(roster.clone());
+        let (me, number) = (self.config.me, roster.number());
+        if roster.keys(me) != self.config.roster.keys(me) {
+            tracing::warn!(
+                number,
+                "the cluster has moved on, and this node's key is not in its roster"
+            );
+            self.reporter.retire();
+            return;
+        }
+        let listed = self.config.roster.number();
+        let mut edits = roster
+            .changes()
+            .iter()
+            .skip(listed.max(self.log_is_past) as usize)
+            .flat_map(|it| &it.change.edits);
+        if edits.any(|edit| matches!(edit, Edit::Restart { .. })) {
+            self.store.keep_before_restart();
+        }
+        if number < listed {
+            tracing::warn!(
+                "roster.toml ends at roster {listed}, but data/ is under roster {number}: if those \
+                 changes have been submitted, this node votes only under the roster in force, or once \
+                 enough members have said that none of them is"
+            );
+        }
+        tracing::info!(number, members = roster.voters().len(), "under another roster");
+        self.reporter.set_roster(&roster);
+        self.allowances.set_roster(&roster);
+        self.router.set_roster(roster.clone());
+        self.roster_file.save(roster.clone());
+        self.to_reads.tell(ForReads::Roster(roster.clone()));
+        let [present, last] = [&roster, &self.config.last_signed]
+            .map(|it| &it.listing().members[usize::from(me)].address);
+        if let Some(later) = self.config.later_listen.take_if(|_| present == last) {
+            self.orders.push(Order::AlsoListen(later.address));
+        }
+        self.config.roster = roster;
+        self.orders.push(Order::ChangeRoster(Box::new(self.config.clone())));
+    }
+}
