@@ -10,7 +10,7 @@ use crate::handover::Tidings;
 use crate::lattice::{Equivocation, Round, Seq};
 use crate::members::Members;
 use crate::stages::RoundStages;
-use crate::{Message, NodeId, Roster, Salvage, Snapshot};
+use crate::{Message, NodeId, Roster, Salvage, Snapshot, Unpacked, Unpacking};
 
 /// Time since any fixed moment, on a clock that never steps, and that runs on while the machine
 /// is suspended. Only R17 rests on it.
@@ -23,6 +23,21 @@ pub type Time = Duration;
 pub trait Machine {
     /// `from` must be authenticated.
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message);
+
+    /// The part of handling `message` that grows with its bytes. A driver may run that while the machine
+    /// does other things, and then call [`Machine::handle_unpacked`] in place of `handle_message`.
+    fn plan_unpacking(
+        &mut self,
+        _now: Time,
+        _from: NodeId,
+        _message: &Message,
+    ) -> Option<Unpacking> {
+        None
+    }
+
+    fn handle_unpacked(&mut self, now: Time, from: NodeId, message: Message, _unpacked: Unpacked) {
+        self.handle_message(now, from, message);
+    }
 
     /// A hint: a connection to `peer` was made (`true`), or was lost or could not be made.
     fn handle_link(&mut self, now: Time, peer: NodeId, up: bool);

@@ -159,7 +159,11 @@ impl Process {
         for input in self.inbox.drain(..) {
             match input {
                 Input::Message(parcel) => {
-                    machine.handle_message(now, parcel.from, parcel.message.clone());
+                    let (from, message) = (parcel.from, parcel.message.clone());
+                    match machine.plan_unpacking(now, from, &message) {
+                        Some(work) => machine.handle_unpacked(now, from, message, work.run()),
+                        None => machine.handle_message(now, from, message),
+                    }
                 }
                 Input::Link(peer, up) => machine.handle_link(now, peer, up),
                 Input::Update(request, value) => machine.handle_update(now, request, value),

@@ -21,6 +21,7 @@ use crate::members::Members;
 use crate::message::{Lane, Nat};
 use crate::{
     Machine, Message, Node, NodeId, Output, Reader, RequestId, Roster, Status, Time, Tuning,
+    Unpacked, Unpacking,
 };
 
 /// One member, through every roster that lists its key. Drive it through [`Machine`].
@@ -287,6 +288,20 @@ impl Machine for Site {
             }
             (number, message) => self.on_other_roster(from, number, message),
         }
+    }
+
+    fn plan_unpacking(&mut self, now: Time, from: NodeId, message: &Message) -> Option<Unpacking> {
+        self.node.base.cx.now = now;
+        self.roster()
+            .peers()
+            .contains(from)
+            .then(|| self.node.plan_unpacking(from, message.bare()))?
+    }
+
+    fn handle_unpacked(&mut self, now: Time, from: NodeId, message: Message, unpacked: Unpacked) {
+        self.node.set_unpacked(from, unpacked);
+        self.handle_message(now, from, message);
+        self.node.set_unpacked(from, Unpacked::default());
     }
 
     fn handle_link(&mut self, _now: Time, peer: NodeId, up: bool) {

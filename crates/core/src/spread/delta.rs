@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use stillframe_kernel::Held;
-use zstd_safe::{CCtx, DCtx};
+use zstd_safe::CCtx;
 
+use crate::Snapshot;
 use crate::lattice::Published;
 use crate::message::Pushed;
-use crate::{Snapshot, VALUE_BYTES_MAX};
 
 /// The owner packs once and everyone carries the result, so effort here pays many times over.
 const ZSTD_LEVEL: i32 = 12;
@@ -16,7 +16,6 @@ const REST_ENTRIES: u32 = 7;
 #[derive(Default)]
 pub(super) struct Packer {
     packing: Option<CCtx<'static>>,
-    unpacking: Option<DCtx<'static>>,
     rest: u32,
 }
 
@@ -45,13 +44,5 @@ impl Packer {
                 whole
             }
         }
-    }
-
-    pub fn unpack(&mut self, packed: &[u8], dictionary: &[u8]) -> Option<Bytes> {
-        let length = zstd_safe::get_frame_content_size(packed).ok()??;
-        let mut value = Vec::with_capacity(length.min(VALUE_BYTES_MAX as u64) as usize);
-        let context = self.unpacking.get_or_insert_default();
-        context.decompress_using_dict(&mut value, packed, dictionary).ok()?;
-        Some(value.into())
     }
 }

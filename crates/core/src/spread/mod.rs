@@ -6,16 +6,20 @@
 
 mod delta;
 mod evidence;
+mod intake;
 mod outbox;
 mod pool;
 mod relay;
 mod sources;
 mod turns;
+mod unpacking;
 mod wave;
 
 pub(crate) use evidence::Evidence;
+pub(crate) use intake::plan_unpacking;
 pub(crate) use pool::Pool;
 pub(crate) use relay::Relay;
 pub(crate) use sources::Sources;
 pub(crate) use turns::{LARGE_BYTES_MIN, is_own_turn, may_spread};
+pub use unpacking::{Unpacked, Unpacking};
 pub(crate) use wave::Wave;

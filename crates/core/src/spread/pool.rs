@@ -9,10 +9,11 @@ use stillframe_kernel::Held;
 
 use super::delta::Packer;
 use super::turns::LARGE_BYTES_MIN;
+use super::unpacking::{Unpacked, Unpacking, unpack};
 use crate::base::Base;
 use crate::context::Budget;
 use crate::crypto::Digest;
-use crate::lattice::{Entry, Published, Round, Seq, may_cut};
+use crate::lattice::{Entry, Round, Seq, may_cut};
 use crate::members::Members;
 use crate::message::{Proof, Pushed};
 use crate::{NodeId, Time, VALUE_BYTES_MAX};
@@ -42,6 +43,8 @@ pub(crate) struct Pool {
     pub(super) packer: Packer,
     /// A few bytes can unpack to the largest value, so each peer's may yield only as much as all the waves do.
     unpacked: BTreeMap<NodeId, Budget>,
+    /// What has been done ahead for the bundle that is being taken in.
+    ahead: Unpacked,
     /// Rises with every change, so that others need look only then.
     pub changes: u64,
     pub arrived_at: Time,
@@ -58,11 +61,16 @@ fn trim<T>(base: &Base, items: &mut Vec<T>, bytes: impl Fn(&T) -> usize) {
     }
 }
 
+fn is_of_use(base: &Base, pushed: &Pushed) -> bool {
+    pushed.seq > base.kernel.snapshot().view.seq(pushed.slot)
+        && pushed.bytes.len() <= VALUE_BYTES_MAX
+}
+
 impl Pool {
     pub fn new(slots: usize) -> Self {
-        let (parked, packer, unpacked, unripe) = Default::default();
+        let (parked, packer, unpacked, ahead, unripe) = Default::default();
         let slots = (0..slots).map(|_| Vec::new()).collect();
-        Self { slots, parked, packer, unpacked, changes: 0, arrived_at: Time::ZERO, unripe }
+        Self { slots, parked, packer, unpacked, ahead, changes: 0, arrived_at: Time::ZERO, unripe }
     }
 
     /// With no digest, any entry at this slot and seq will do.
@@ -93,30 +101,66 @@ impl Pool {
         from: NodeId,
         pushed: &Pushed,
     ) -> Option<Arc<Held>> {
-        let Pushed { slot, seq, signature, .. } = *pushed;
-        if seq <= base.kernel.snapshot().view.seq(slot) || pushed.bytes.len() > VALUE_BYTES_MAX {
+        if !is_of_use(base, pushed) {
             return None;
         }
-        let value = if pushed.base == 0 {
-            pushed.bytes.clone()
-        } else {
-            let Some(earlier) = self.base_of(base, pushed) else {
-                let parked = self.parked.entry(slot).or_default();
-                parked.push((from, pushed.clone()));
-                trim(base, parked, |(_, it)| it.bytes.len());
-                return None;
-            };
-            let budget = self.unpacked.entry(from).or_default();
-            if budget.ready_at(UNPACKING_SAVED) > base.cx.now {
-                return None;
-            }
-            let value = self.packer.unpack(&pushed.bytes, earlier.value());
-            let bytes = value.as_ref().map_or(VALUE_BYTES_MAX, |value| value.len());
-            budget.spend(base.cx.now, base.cx.time_for(bytes));
-            value?
+        let held = match self.ahead.take(pushed) {
+            Some(held) => held,
+            None if pushed.base == 0 => unpack(pushed, None).0,
+            None => self.unpack_difference(base, from, pushed),
         };
-        let held = Held::new(Published { slot, seq, signature, value })?;
-        self.insert(base, held, (pushed.base == 0).then_some(from))
+        self.insert(base, held?, (pushed.base == 0).then_some(from))
+    }
+
+    fn unpack_difference(
+        &mut self,
+        base: &Base,
+        from: NodeId,
+        pushed: &Pushed,
+    ) -> Option<Arc<Held>> {
+        let Some(earlier) = self.base_of(base, pushed) else {
+            let parked = self.parked.entry(pushed.slot).or_default();
+            parked.push((from, pushed.clone()));
+            trim(base, parked, |(_, it)| it.bytes.len());
+            return None;
+        };
+        self.bytes_left_for(base, from)?;
+        let (held, bytes) = unpack(pushed, Some(earlier.value()));
+        self.charge(base, from, bytes);
+        held
+    }
+
+    /// How much more `peer`'s differences may yield now, unless they have overdrawn its budget.
+    fn bytes_left_for(&self, base: &Base, peer: NodeId) -> Option<usize> {
+        let paid_at = self.unpacked.get(&peer).map_or(Time::ZERO, |it| it.ready_at(Duration::ZERO));
+        let left = UNPACKING_SAVED.checked_sub(paid_at.saturating_sub(base.cx.now))?;
+        Some((left.as_secs_f64() * base.cx.tuning.wave_bytes_per_second as f64) as usize)
+    }
+
+    fn charge(&mut self, base: &Base, peer: NodeId, bytes: usize) {
+        self.unpacked.entry(peer).or_default().spend(base.cx.now, base.cx.time_for(bytes));
+    }
+
+    /// The work that [`Pool::take_pushed`] would do on these entries, for another thread to do ahead.
+    pub(super) fn plan_unpacking<'a>(
+        &self,
+        base: &Base,
+        from: NodeId,
+        entries: impl Iterator<Item = &'a Pushed>,
+    ) -> Option<Unpacking> {
+        let with_earlier = |pushed: &Pushed| match pushed.base {
+            0 => Some((pushed.clone(), None)),
+            _ => Some((pushed.clone(), Some(self.base_of(base, pushed)?.value().clone()))),
+        };
+        let bytes_max = self.bytes_left_for(base, from)?;
+        let entries = entries.filter(|it| is_of_use(base, it)).flat_map(with_earlier).collect();
+        Some(Unpacking { entries, bytes_max })
+    }
+
+    /// Keeps what has been done ahead for `from`'s bundle, in place of what it kept before.
+    pub fn set_unpacked(&mut self, base: &Base, from: NodeId, unpacked: Unpacked) {
+        self.charge(base, from, unpacked.bytes);
+        self.ahead = unpacked;
     }
 
     fn base_of(&self, base: &Base, difference: &Pushed) -> Option<Arc<Held>> {

@@ -7,8 +7,9 @@ use std::time::Duration;
 use stillframe_kernel::Held;
 
 use super::delta::whole;
+use super::intake::{entries_max, may_push};
 use super::outbox::Outbox;
-use super::{Pool, Wave, may_spread};
+use super::{Pool, Wave};
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::lattice::{Round, Seq, seq_of};
 use crate::members::Members;
@@ -97,15 +98,10 @@ impl Relay {
         from: NodeId,
         bundle: Vec<Pushed>,
     ) {
-        let (grid, row) = (base.cx.grid.clone(), base.cx.grid.row_of(from));
-        let is_mate = row == base.cx.row();
-        for pushed in bundle.into_iter().take(if is_mate { 1 } else { grid.row_members(row).len() })
-        {
+        let is_mate = base.cx.grid.row_of(from) == base.cx.row();
+        for pushed in bundle.into_iter().take(entries_max(base, from)) {
             let Pushed { slot, seq, .. } = pushed;
-            let is_its = base.cx.roster.owners().contains(slot)
-                && if is_mate { slot == from } else { grid.row_of(slot) == row };
-            if is_its
-                && may_spread(base, wave, slot, seq, pushed.bytes.len())
+            if may_push(base, wave, from, &pushed)
                 && let Some(held) = pool.take_pushed(base, from, &pushed)
             {
                 wave.note_entry(base, seq);

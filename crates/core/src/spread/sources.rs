@@ -47,7 +47,7 @@ impl Sources {
     /// Whether to read a bundle from `from`. If it is not wanted, its sender is told.
     pub fn admits(&mut self, base: &mut Base, from: NodeId) -> bool {
         let row = base.cx.grid.row_of(from);
-        if !self.is_skipping && (row == base.cx.row() || self.rows[row].id == from) {
+        if self.is_subscribed_to(base, from) {
             return true;
         }
         let refused_at = self.refused_at.get(&from).copied();
@@ -57,6 +57,11 @@ impl Sources {
             base.cx.send(from, Message::Subscribe { on: false });
         }
         is_in_flight && !self.is_skipping && self.former.get(&row) == Some(&from)
+    }
+
+    pub fn is_subscribed_to(&self, base: &Base, peer: NodeId) -> bool {
+        let row = base.cx.grid.row_of(peer);
+        !self.is_skipping && (row == base.cx.row() || self.rows[row].id == peer)
     }
 
     /// A row mate has supplied entries of these slots, which the sources had not.

@@ -1,4 +1,4 @@
-//! The bulk thread: it owns the TCP connections, and does their TLS and decoding.
+//! The bulk thread: it owns the TCP connections, and does their TLS, decoding, unpacking and hashing.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,7 +7,7 @@ use anyhow::Result;
 use parking_lot::{Mutex, MutexGuard};
 use stillframe_core::handover::Note;
 use stillframe_core::message::{DecodeError, Lane};
-use stillframe_core::{Machine, Message, NodeId, Roster};
+use stillframe_core::{Machine, Message, NodeId, Roster, Unpacked};
 
 use super::Driver;
 use super::orders::Order;
@@ -130,6 +130,12 @@ impl<P: Machine> Delivery<'_, P> {
         self.with(act)
     }
 
+    /// Unpacks and hashes a bundle's values, outside the lock.
+    fn unpack(&self, from: NodeId, message: &Message) -> Option<Unpacked> {
+        let Message::Bundle(_) = message.bare() else { return None };
+        Some(self.with(|it| it.core.plan_unpacking(it.clock.now(), from, message))?.run())
+    }
+
     /// Gives the driver a turn if it has news, and takes its orders. `None` once the node is stopping.
     fn take_orders(&mut self) -> Option<Vec<Order>> {
         let has_news = std::mem::take(&mut self.has_news);
@@ -147,7 +153,10 @@ impl<P: Machine> Sink for Delivery<'_, P> {
     fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> std::io::Result<Option<Duration>> {
         let Some(key) = self.roster.keys(from).map(|keys| keys.signing) else { return Ok(None) };
         match Message::decode(frame) {
-            Ok(message) => Ok(self.tell(|it| it.deliver_from((from, key), message, frame.len()))),
+            Ok(message) => {
+                let unpacked = self.unpack(from, &message);
+                Ok(self.tell(|it| it.deliver_from((from, key), message, frame.len(), unpacked)))
+            }
             Err(DecodeError::UnknownKind) => {
                 Ok(self.with(|it| it.allowances.note_in_vain(it.clock.now(), from, frame.len())))
             }

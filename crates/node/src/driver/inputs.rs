@@ -8,7 +8,7 @@ use stillframe_core::lattice::Equivocation;
 use stillframe_core::message::Lane;
 use stillframe_core::nat::Nat;
 use stillframe_core::roster::SigningKey;
-use stillframe_core::{Machine, Message, NodeId, Time};
+use stillframe_core::{Machine, Message, NodeId, Time, Unpacked};
 
 use super::Driver;
 use super::orders::Order;
@@ -37,7 +37,7 @@ impl<P: Machine> Driver<P> {
             let Some((from, news)) = self.from_reads.take() else { return };
             match news {
                 ForDriver::Message(key, message, length) => {
-                    self.deliver_from((from, key), message, length);
+                    self.deliver_from((from, key), message, length, None);
                 }
                 ForDriver::Meeting(key, Meeting { progress, is_new_process, .. }) => {
                     self.handle_note(Note::Met(key, progress));
@@ -56,13 +56,20 @@ impl<P: Machine> Driver<P> {
         (from, key): (NodeId, SigningKey),
         message: Message,
         length: usize,
+        unpacked: Option<Unpacked>,
     ) -> Option<Duration> {
         // The other threads hear of a new roster late, and it may have given the slot to another key.
         self.config.roster.keys(from).filter(|keys| keys.signing == key)?;
-        self.deliver(from, message, length)
+        self.deliver(from, message, length, unpacked)
     }
 
-    fn deliver(&mut self, from: NodeId, message: Message, length: usize) -> Option<Duration> {
+    fn deliver(
+        &mut self,
+        from: NodeId,
+        message: Message,
+        length: usize,
+        unpacked: Option<Unpacked>,
+    ) -> Option<Duration> {
         // A pause may fall within a turn, and R17 must not take a late certificate for a timely one.
         let now = self.clock.now();
         let message = match Nat::of(message) {
@@ -70,7 +77,7 @@ impl<P: Machine> Driver<P> {
                 let (writer, message) = self.router.handle_message(now, from, nat)?;
                 // The relay is not to blame for what it passes on.
                 let lane = message.lane();
-                if let Some(wait) = self.deliver(writer, message, length) {
+                if let Some(wait) = self.deliver(writer, message, length, None) {
                     self.router.hush(from, writer, lane, wait);
                 }
                 return None;
@@ -82,6 +89,8 @@ impl<P: Machine> Driver<P> {
         if message.lane() == Lane::Read && !self.has_reader {
             let has_room = self.to_reads.give(from, ForReads::Message(message), length);
             self.metrics.crowded.inc_by((!has_room).into());
+        } else if let Some(unpacked) = unpacked {
+            self.core.handle_unpacked(now, from, message, unpacked);
         } else {
             self.core.handle_message(now, from, message);
         }

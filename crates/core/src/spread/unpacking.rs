@@ -1,0 +1,73 @@
+//! The part of taking in a bundle whose cost grows with its bytes. Any thread may do it.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stillframe_kernel::Held;
+use zstd_safe::DCtx;
+
+use crate::VALUE_BYTES_MAX;
+use crate::lattice::Published;
+use crate::message::Pushed;
+
+thread_local! {
+    static CONTEXT: RefCell<DCtx<'static>> = RefCell::default();
+}
+
+/// A bundle's entries that are to be unpacked and hashed.
+pub struct Unpacking {
+    /// Each has the value that it is a difference from, unless it is whole.
+    pub(super) entries: Vec<(Pushed, Option<Bytes>)>,
+    /// No further difference is unpacked once they have yielded more than this.
+    pub(super) bytes_max: usize,
+}
+
+/// The entries that an [`Unpacking`] has made, each after the form in which it came.
+#[derive(Default)]
+pub struct Unpacked {
+    /// The last comes first. A difference that does not unpack has no entry.
+    pub(super) entries: Vec<(Pushed, Option<Arc<Held>>)>,
+    /// What the differences have cost their sender's budget.
+    pub(super) bytes: usize,
+}
+
+impl Unpacking {
+    pub fn run(self) -> Unpacked {
+        let mut unpacked = Unpacked::default();
+        for (pushed, earlier) in self.entries {
+            if earlier.is_none() || unpacked.bytes <= self.bytes_max {
+                let (held, bytes) = unpack(&pushed, earlier.as_ref());
+                unpacked.bytes += bytes;
+                unpacked.entries.push((pushed, held));
+            }
+        }
+        unpacked.entries.reverse();
+        unpacked
+    }
+}
+
+impl Unpacked {
+    /// What has become of `pushed`, if it was among the entries.
+    pub(super) fn take(&mut self, pushed: &Pushed) -> Option<Option<Arc<Held>>> {
+        let at = self.entries.iter().rposition(|(it, _)| it == pushed)?;
+        Some(self.entries.remove(at).1)
+    }
+}
+
+/// The entry, unless its difference from `earlier` does not unpack, and the bytes to charge for that.
+pub(super) fn unpack(pushed: &Pushed, earlier: Option<&Bytes>) -> (Option<Arc<Held>>, usize) {
+    let Pushed { slot, seq, signature, .. } = *pushed;
+    let hash = |value| Held::new(Published { slot, seq, signature, value });
+    let Some(earlier) = earlier else { return (hash(pushed.bytes.clone()), 0) };
+    let value = decompress(&pushed.bytes, earlier);
+    let bytes = value.as_ref().map_or(VALUE_BYTES_MAX, Bytes::len);
+    (value.and_then(hash), bytes)
+}
+
+fn decompress(packed: &[u8], dictionary: &[u8]) -> Option<Bytes> {
+    let length = zstd_safe::get_frame_content_size(packed).ok()??;
+    let mut value = Vec::with_capacity(length.min(VALUE_BYTES_MAX as u64) as usize);
+    CONTEXT.with_borrow_mut(|it| it.decompress_using_dict(&mut value, packed, dictionary)).ok()?;
+    Some(value.into())
+}
