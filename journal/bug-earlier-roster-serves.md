@@ -34,7 +34,7 @@ The kernel's own exFAT driver was not run. Tests and faults that restore a copy 
 
 ## What neither node nor client can tell
 
-An image or a snapshot of a disk keeps the file system's own records. A backup that release 0.3.0 or earlier wrote has no anchor. exFAT through FUSE keeps nothing that `cp -a` cannot set.
+An image or a snapshot of a disk keeps the file system's own records. A backup that release 0.3.0 or earlier wrote has no anchor. A model tester showed that `secret.used` can tell that one, unless the whole folder is restored, so it now does. exFAT through FUSE keeps nothing that `cp -a` cannot set.
 
 Take a second run, with no change of the roster: the four stop when the images were made, start again, and the fifth site stays down. Each of the four has the same
 disk in both runs, block for block, and hears the same from the same three. In the second they are n−f intact disks after a blackout, and must serve. So they serve in the first.

@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use crate::common::{Cluster, succeed};
+use crate::formats::restore;
 use crate::rosters::assert_says;
 
 impl Cluster {
@@ -113,4 +114,19 @@ async fn a_volume_is_no_copy_under_another_mount_or_with_new_owners_and_modes() 
     cluster.start_after(&format!("{} && mount --bind moved node-0", cluster.reboot("second")));
     cluster.ready(0).await;
     assert_eq!(cluster.scan(0).await, ["saved"]);
+}
+
+#[tokio::test]
+async fn a_backup_from_before_an_upgrade_is_a_copy_in_a_folder_that_has_been_upgraded() {
+    let mut cluster = restore("disk-4");
+    cluster.shell("for n in 0 1 2; do cp -a node-$n/data backup-$n; done");
+    cluster.start_all().await;
+    cluster.blackout();
+    // A whole quorum goes back, so no peer can show it a vote that it has forgotten.
+    cluster.shell("for n in 0 1 2; do cp -a backup-$n/. node-$n/data; done");
+    for _ in 0..2 {
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.assert_waits_as_a_copy(0).await;
+        cluster.blackout();
+    }
 }

@@ -19,7 +19,7 @@ use stillframe_core::nat::Router;
 use stillframe_core::roster::Edit;
 use stillframe_core::{Machine, Reader, Roster, Site, Time};
 use stillframe_store::format::Identity;
-use stillframe_store::{Found, Locked, Log};
+use stillframe_store::{Found, Locked};
 use tokio::sync::oneshot;
 
 use crate::alarm::Alarm;
@@ -37,7 +37,7 @@ use crate::report::Reporter;
 use crate::requests::Requests;
 use crate::roster_file::RosterFile;
 use crate::transport::Transport;
-use crate::usage::{Usage, mark_if_unused};
+use crate::usage::Usage;
 use crate::volatile;
 
 /// After a blackout, every member may dial one node at once.
@@ -89,8 +89,8 @@ fn serve<P: Machine + Send>(
     let listing = config.roster.listing();
     let member = listing.members[usize::from(config.me)].keys.signing;
     let identity = Identity { cluster: listing.cluster, member };
-    let (mut log, mut found) = Log::open_with(folder, identity, mark_if_unused)?;
     let usage = Usage::of(&config.folder, &config.keys);
+    let (mut log, mut found) = usage.open_log(folder, identity)?;
     let has_written = match &mut found {
         Found::Records(records) => usage.vet(&mut log, records)?,
         Found::Damage(_) => false,

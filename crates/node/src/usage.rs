@@ -20,11 +20,13 @@ use stillframe_core::crypto::{Digest, SecretKeys, hash_of};
 use stillframe_core::handover::unused_restart;
 use stillframe_core::{Node, Roster};
 use stillframe_kernel::Kernel;
-use stillframe_store::Log;
-use stillframe_store::format::{GAPLESS_VERSION, Recovered};
+use stillframe_store::format::{GAPLESS_VERSION, Identity, Recovered};
+use stillframe_store::{Found, Locked, Log};
 
 /// Has a line for each key and roster under which a node has begun to write.
 const FILE: &str = "secret.used";
+/// Ends a line whose node kept a log with an anchor, as release 0.3.0 did not.
+const ANCHORED: &str = " anchored";
 /// It is in no image and on no volume, and any user may write to it.
 const MEMORY: &str = "/dev/shm";
 /// Begins a log's last record, which the core never sees. The id of a boot follows, or nothing
@@ -89,6 +91,20 @@ impl Unused {
 impl Usage {
     pub fn of(folder: &Folder, keys: &SecretKeys) -> Self {
         Self { folder: folder.clone(), keys: keys.clone() }
+    }
+
+    /// Opens the log. One in a released format has no anchor, so it is known for a copy only if the
+    /// folder notes that a node has converted its log already.
+    pub fn open_log(&self, data: Locked, identity: Identity) -> Result<(Log, Found)> {
+        let key = self.line(&[]);
+        let is_converted =
+            self.read()?.lines().any(|it| it.starts_with(&key) && it.ends_with(ANCHORED));
+        Log::open_with(data, identity, |found| {
+            mark_if_unused(found);
+            if is_converted && !found.records.is_empty() && Unused::of(&found.records).is_none() {
+                found.records.push(Kernel::copied_record());
+            }
+        })
     }
 
     /// Leaves in `records`, which are those of `log`, what the core may believe. Returns whether a
@@ -191,10 +207,11 @@ impl Usage {
         if !(self.remember(&[]) && self.remember(&digest)) {
             tracing::warn!("cannot note in {MEMORY} that this key is in use");
         }
-        if self.has_begun(roster)? {
+        let (noted, line) = (self.read()?, self.line(&digest) + ANCHORED);
+        if noted.lines().any(|it| it == line) {
             return Ok(());
         }
-        let text = format!("{}{}\n", self.read()?, self.line(&digest));
+        let text = format!("{noted}{line}\n");
         let Err(error) = replace_text(&self.folder.0.join(FILE), &text) else { return Ok(()) };
         let date = |key: File| key.set_modified(date_of_use()).and_then(|()| key.sync_all());
         match File::open(self.folder.secret_key()).and_then(date).map_err(|it| it.kind()) {

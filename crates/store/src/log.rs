@@ -49,7 +49,7 @@ impl Log {
     pub fn open_with(
         folder: Locked,
         identity: Identity,
-        amend: fn(&mut Recovered),
+        amend: impl FnOnce(&mut Recovered),
     ) -> Result<(Self, Found)> {
         let (log, found) = Self::open_or_begin(folder, identity, amend)?;
         if found != Found::Records(Vec::new()) {
@@ -63,7 +63,7 @@ impl Log {
     fn open_or_begin(
         folder: Locked,
         identity: Identity,
-        amend: fn(&mut Recovered),
+        amend: impl FnOnce(&mut Recovered),
     ) -> Result<(Self, Found)> {
         let mut found = match folder.read(identity)? {
             Held::Whole(found) => found,
