@@ -143,7 +143,7 @@ fn slot_length(format: Format, row: Row) -> usize {
     match format {
         Format::Json => {
             let digits = |number: u64| number.checked_ilog10().unwrap_or(0) as usize + 1;
-            let quoted = |value: &Bytes| BASE64.encoded_length(value.len()) + 2;
+            let quoted = |value: &[u8]| BASE64.encoded_length(value.len()) + 2;
             let value = value.map_or("null".len(), quoted);
             let marks: usize = row.marks().map(|mark| r#","":true"#.len() + mark.len()).sum();
             r#"{"slot":,"seq":,"value":}"#.len() + digits(slot.into()) + digits(seq) + value + marks
@@ -179,7 +179,7 @@ fn write_slot(format: Format, out: &mut Vec<u8>, row: Row) {
             out.push(b'}');
         }
         Format::Cbor => {
-            let value = value.map(|value| <&minicbor::bytes::ByteSlice>::from(&value[..]));
+            let value = value.map(<&minicbor::bytes::ByteSlice>::from);
             let mut encoder = minicbor::Encoder::new(out);
             (encoder.map(3 + row.marks().count() as u64))
                 .and_then(|map| map.str("slot")?.u16(slot)?.str("seq")?.u64(seq))

@@ -318,7 +318,7 @@ impl Passed<'_> {
             fence.saved();
         }
         // The core takes a repeat for a newer update, but a value does not supersede itself.
-        let held = || saved.snapshot.slots().nth(gate.handle.slot().into())?.2.map(digest);
+        let held = || saved.snapshot.value(gate.handle.slot()).map(digest);
         saved.superseded = repeated.is_none_or(|repeated| {
             saved.superseded && repeated.get().is_none_or(|own| held() != Some(*own))
         });
@@ -331,8 +331,8 @@ impl Passed<'_> {
     }
 }
 
-fn digest(value: &Bytes) -> Digest {
-    hash_of("repeat", &value[..])
+fn digest(value: &[u8]) -> Digest {
+    hash_of("repeat", value)
 }
 
 fn forgotten(writer: Seq) -> Failure {

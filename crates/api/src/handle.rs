@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use stillframe_core::crypto::PublicKeys;
-use stillframe_core::lattice::{Certificate, Equivocation, Height, Round, Seq};
+use stillframe_core::lattice::{Body, Certificate, Equivocation, Height, Round, Seq};
 use stillframe_core::members::Members;
 use stillframe_core::roster::{SignedChange, SigningKey, number_at};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
@@ -395,6 +395,11 @@ impl Handle {
 
     /// The update has no effect unless this returns `Ok`.
     pub(crate) async fn update(&self, value: Bytes) -> Result<Pending<'_, Saved>, Stopped> {
+        self.write(Body::setting_value(value)).await
+    }
+
+    /// `value` is a [`Body`] that sets either the slot's value or its claims.
+    pub(crate) async fn write(&self, value: Bytes) -> Result<Pending<'_, Saved>, Stopped> {
         self.check_membership()?;
         self.while_member(self.ask(|request| Command::Update { request, value }, Reply::Update))
             .await

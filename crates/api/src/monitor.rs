@@ -122,7 +122,7 @@ pub(crate) async fn overview(
     let chosen = chosen.map(|Row { slot, seq, value, equivocated, void }| Slot {
         slot,
         seq,
-        value: value.cloned(),
+        value: value.map(|value| value.to_vec().into()),
         equivocated,
         void,
     });

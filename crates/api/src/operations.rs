@@ -13,7 +13,7 @@ use stillframe_client::wire::{Answer, Issued, Problem};
 use stillframe_client::{Ack, Proof};
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::encode;
-use stillframe_core::lattice::Equivocation;
+use stillframe_core::lattice::{Body, Equivocation};
 use stillframe_core::roster::number_at;
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::{IntoParams, ToSchema};
@@ -308,7 +308,10 @@ async fn late(app: &App, what: String) -> Failure {
 }
 
 pub(crate) fn proof_of(snapshot: &Snapshot, evidence: &[Equivocation]) -> Proof {
+    let tails = snapshot.slots().map(|(slot, ..)| (slot, Body::split(snapshot.body(slot)).1));
+    let tails = tails.filter(|(_, tail)| !tail.is_empty());
     Proof {
+        claims: tails.map(|it| BASE64.encode_to_string(encode(&it))).collect(),
         roster: number_at(snapshot.round()),
         certificate: BASE64.encode_to_string(encode(&snapshot.certificate)),
         equivocations: evidence.iter().map(|it| BASE64.encode_to_string(encode(it))).collect(),

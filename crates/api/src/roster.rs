@@ -65,7 +65,7 @@ pub(crate) async fn submit(
         .map_err(|_| conflict("the body is not a signed change: use `stillframe roster submit`"))?;
     let (number, current) = (signed.change.number, app.handle.roster());
     if current.changes().last() != Some(&signed) {
-        if matches!(signed.change.edits[..], [Edit::Restart { .. }]) {
+        if matches!(signed.change.edits[..], [Edit::Restart { .. }, ..]) {
             let advice = "this node is not under that restart: first run `stillframe roster begin` at each site";
             return Err(conflict(advice));
         }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{Equivocation, Seq};
 use stillframe_core::members::Members;
@@ -31,7 +30,7 @@ impl Shown {
 
     pub fn slot(&self, slot: NodeId) -> Row<'_> {
         let (seq, void) = (self.snapshot.view.seq(slot), self.snapshot.is_void(slot));
-        let value = (seq > 0 && !void).then(|| &self.snapshot.values[usize::from(slot)]);
+        let value = self.snapshot.value(slot);
         Row { slot, seq, value, equivocated: self.equivocators.contains(slot), void }
     }
 
@@ -45,7 +44,7 @@ impl Shown {
 pub(crate) struct Row<'a> {
     pub slot: NodeId,
     pub seq: Seq,
-    pub value: Option<&'a Bytes>,
+    pub value: Option<&'a [u8]>,
     pub equivocated: bool,
     pub void: bool,
 }

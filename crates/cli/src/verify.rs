@@ -1,5 +1,6 @@
 //! `stillframe verify`.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -10,7 +11,7 @@ use stillframe_client::wire::Answer;
 use stillframe_client::{Format, View};
 use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{self, Certificate, Entry, Equivocation, Version};
+use stillframe_core::lattice::{self, Body, Certificate, Entry, Equivocation, Version};
 
 use crate::{print, print_json};
 
@@ -102,6 +103,7 @@ struct ProofKeys {
     roster: IgnoredAny,
     certificate: IgnoredAny,
     equivocations: IgnoredAny,
+    claims: IgnoredAny,
     beyond: IgnoredAny,
 }
 
@@ -189,16 +191,38 @@ pub(crate) fn decode<T: borsh::BorshDeserialize>(text: &str) -> Option<T> {
     borsh::from_slice(&base64_simd::STANDARD.decode_to_vec(text).ok()?).ok()
 }
 
-pub(crate) fn versions(view: &View) -> Result<lattice::View> {
-    let version = |(place, slot): (usize, &stillframe_client::Slot)| {
-        ensure!(usize::from(slot.slot) == place, "slot {} is out of order", slot.slot);
+/// What each listed slot's owner signed: its value, and the claims that the proof has for it.
+pub(crate) fn bodies(view: &View) -> Result<Vec<Option<Bytes>>> {
+    let listed = view.proof.as_ref().map_or(&[][..], |proof| &proof.claims);
+    let tails = listed.iter().map(|text| decode::<(u16, Bytes)>(text));
+    let mut tails: BTreeMap<_, _> =
+        tails.collect::<Option<_>>().context("its claims are damaged")?;
+    ensure!(tails.len() == listed.len(), "it has two sets of claims for one slot");
+    let body = |slot: &stillframe_client::Slot| {
+        let body = match tails.remove(&slot.slot) {
+            Some(tail) => Some([slot.value.clone().unwrap_or_default(), tail].concat().into()),
+            None => slot.value.clone(),
+        };
         ensure!(
-            slot.value.is_some() == (slot.seq > 0 && !slot.void),
-            "slot {place} must have a value if, and only if, its seq is above 0 and it is not void"
+            body.is_some() == (slot.seq > 0 && !slot.void),
+            "slot {} must have a value if, and only if, its seq is above 0 and it is not void",
+            slot.slot
         );
-        let lacking = if slot.void { Digest::VOID } else { Digest::default() };
-        let digest = slot.value.as_deref().map_or(lacking, Digest::of);
-        Ok(Version { seq: slot.seq, digest })
+        let value = body.as_deref().and_then(|body| Body::of(body).value);
+        ensure!(value == slot.value.as_deref(), "slot {} mixes its value and claims", slot.slot);
+        Ok(body)
     };
-    Ok(lattice::View(view.slots.iter().enumerate().map(version).collect::<Result<_>>()?))
+    let bodies = view.slots.iter().map(body).collect::<Result<_>>()?;
+    ensure!(tails.is_empty(), "it has claims of a slot that it does not list");
+    Ok(bodies)
+}
+
+pub(crate) fn versions(view: &View) -> Result<lattice::View> {
+    let version = |((place, slot), body): ((usize, &stillframe_client::Slot), Option<Bytes>)| {
+        ensure!(usize::from(slot.slot) == place, "slot {} is out of order", slot.slot);
+        let lacking = if slot.void { Digest::VOID } else { Digest::default() };
+        Ok(Version { seq: slot.seq, digest: body.as_deref().map_or(lacking, Digest::of) })
+    };
+    let slots = view.slots.iter().enumerate().zip(bodies(view)?);
+    Ok(lattice::View(slots.map(version).collect::<Result<_>>()?))
 }

@@ -148,6 +148,10 @@ pub struct Proof {
     /// encoded like the certificate.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub equivocations: Vec<String>,
+    /// For each slot that has claims on pools, its number and those claims, encoded like the
+    /// certificate. They are signed together with its value.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub claims: Vec<String>,
     /// Only in a salvage: what else the node holds, for `roster restart`, encoded like the certificate.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub beyond: Option<String>,

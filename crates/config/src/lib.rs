@@ -7,6 +7,7 @@ mod folder;
 pub mod hosts;
 pub mod keys;
 mod listening;
+mod pools;
 mod roster;
 mod settings;
 mod text;

@@ -8,11 +8,13 @@ use serde::{Deserialize, Serialize};
 use stillframe_core::crypto::{Digest, Signature, encode};
 use stillframe_core::handover::{Fate, Note};
 use stillframe_core::lattice::Certificate;
+use stillframe_core::roster::pools::PoolEdit;
 use stillframe_core::roster::{
     Change, Edit, Listing, Member, OperatorKey, RosterError, SignedChange,
 };
 use stillframe_core::{NodeId, Roster};
 
+use crate::pools::{FirstPoolsTable, TermsTable};
 use crate::{Address, Folder, keys, text};
 
 pub const ROSTER_FILE: &str = "roster.toml";
@@ -37,6 +39,7 @@ struct File {
     certificate: Option<String>,
     faults: u16,
     operator: Option<Operator>,
+    pools: Option<FirstPoolsTable>,
     member: Vec<Row>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     change: Vec<ChangeTable>,
@@ -91,6 +94,12 @@ enum EditTable {
         view: [u8; 32],
         weight: String,
     },
+    Pool(TermsTable),
+    Settle {
+        pool: String,
+        free_from: u64,
+        since: u32,
+    },
 }
 
 /// Reads a roster and makes every check on it, at about a millisecond a member.
@@ -140,6 +149,7 @@ fn parse(file: File) -> Result<(Roster, Fate)> {
         certificate,
         faults,
         operator,
+        pools,
         member: rows,
         change,
     } = file;
@@ -152,7 +162,8 @@ fn parse(file: File) -> Result<(Roster, Fate)> {
     ensure!(number as usize == count, "it is roster number {number}, but has {count} changes");
     let changes = change.into_iter().map(parse_change).collect::<Result<Vec<_>>>()?;
     let first = Listing { cluster, number: 0, faults, members };
-    let roster = match Roster::from_history(first, operator.map(|Operator(key)| key), &changes) {
+    let (operator, pools) = (operator.map(|Operator(key)| key), pools.map(Into::into));
+    let roster = match Roster::from_history(first, operator, pools, &changes) {
         Err(fault @ (RosterError::NotSigned(_) | RosterError::DoesNotFollow { .. })) => {
             bail!("{fault}, so the file has been edited: take the copy in any node's folder")
         }
@@ -196,6 +207,10 @@ fn parse_change(table: ChangeTable) -> Result<SignedChange> {
             member(&address, region, &key).map(|member| Edit::Replace(slot, member))
         }
         EditTable::Operator { key: Operator(key) } => Ok(Edit::Operator(key)),
+        EditTable::Pool(terms) => Ok(Edit::Pool(PoolEdit::Set(terms.into()))),
+        EditTable::Settle { pool, free_from, since } => {
+            Ok(Edit::Pool(PoolEdit::FreeFrom { pool, period: free_from, since }))
+        }
         EditTable::Restart { view, weight } => {
             Ok(Edit::Restart { view: Digest(view), weight: weight.parse()? })
         }
@@ -221,6 +236,7 @@ fn format(roster: &Roster, fate: &Fate) -> Result<String> {
         certificate: fate.certificate.as_ref().map(|it| hex::encode(encode(it))),
         faults,
         operator: roster.first_operator().map(Operator),
+        pools: roster.pools().first().cloned().map(Into::into),
         member: members.into_iter().enumerate().map(row).collect(),
         change: roster.changes().iter().cloned().map(format_change).collect(),
     };
@@ -238,6 +254,10 @@ fn format_change(SignedChange { change, signature }: SignedChange) -> ChangeTabl
             EditTable::Replace { slot, address, region, key: keys::format_public(&keys) }
         }
         Edit::Operator(key) => EditTable::Operator { key: Operator(key) },
+        Edit::Pool(PoolEdit::Set(terms)) => EditTable::Pool(terms.into()),
+        Edit::Pool(PoolEdit::FreeFrom { pool, period, since }) => {
+            EditTable::Settle { pool, free_from: period, since }
+        }
         // TOML has no integer as large as a weight can be.
         Edit::Restart { view, weight } => {
             EditTable::Restart { view: view.0, weight: weight.to_string() }

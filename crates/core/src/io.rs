@@ -42,7 +42,7 @@ pub trait Machine {
     /// A hint: a connection to `peer` was made (`true`), or was lost or could not be made.
     fn handle_link(&mut self, now: Time, peer: NodeId, up: bool);
 
-    /// `value` must not exceed [`VALUE_BYTES_MAX`](crate::VALUE_BYTES_MAX).
+    /// `value` is a [`Body`](crate::lattice::Body) within its limits, with a value or with claims.
     fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes);
 
     /// While this is set, updates wait and nothing is signed. A liar need not heed it.

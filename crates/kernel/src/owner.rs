@@ -5,14 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::crypto::{Digest, Statement};
-use crate::lattice::{Entry, Seq, SignedEntry, has_seq, seq_of};
+use crate::lattice::{Body, Draft, Entry, Seq, SignedEntry, has_seq, seq_of};
 use crate::waiting::Waiting;
 use crate::{Effect, Halt, Held, Kernel, RequestId, Snapshot, VALUE_BYTES_MAX};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Owner {
     waiting: Waiting,
-    newest: Bytes,
+    newest: Draft,
     /// What this process signed above its last acknowledged entry, oldest first, each with the
     /// number of its update.
     uncovered: Vec<(Entry, u64)>,
@@ -44,8 +44,8 @@ impl Owner {
 
 impl Kernel {
     pub fn handle_update(&mut self, request: RequestId, value: Bytes) {
-        assert!(value.len() <= VALUE_BYTES_MAX, "the driver refuses oversized values");
-        self.owner.newest = value;
+        assert!(Body::fits(&value, VALUE_BYTES_MAX), "the driver refuses oversized values");
+        self.owner.newest.take(value);
         self.owner.waiting.push(request);
     }
 
@@ -58,7 +58,8 @@ impl Kernel {
     pub fn waiting_bytes(&self) -> Option<usize> {
         let (waiting, shown) = (&self.owner.waiting, self.owner.shown_in(self.snapshot()));
         let is_shown = shown.is_some_and(|(_, update)| update == waiting.last());
-        (!waiting.is_empty() && !is_shown).then_some(self.owner.newest.len())
+        let bytes = || self.owner.newest.bytes(self.snapshot().body(self.me));
+        (!waiting.is_empty() && !is_shown).then(bytes)
     }
 
     /// Whether an update has come since the last was signed.
@@ -84,7 +85,9 @@ impl Kernel {
         if !self.may_sign() || self.owner.waiting.is_empty() {
             return None;
         }
-        let (value, update) = (self.owner.newest.clone(), self.owner.waiting.last());
+        let (seq, shown) = (self.snapshot().view.seq(self.me), self.snapshot().body(self.me));
+        let value = self.owner.newest.body(&self.roster, self.me, seq, shown);
+        let update = self.owner.waiting.last();
         let entry = Entry { slot: self.me, seq: seq_of(self.round()), digest: Digest::of(&value) };
         let signature = self.keys.sign(Statement::Entry(&entry).topic(&self.roster));
         self.owner.uncovered.push((entry, update));

@@ -22,7 +22,7 @@ pub struct Held {
 impl Held {
     /// Hashes the value. `None` if it is too long.
     pub fn new(published: Published) -> Option<Arc<Self>> {
-        let fits = published.value.len() <= VALUE_BYTES_MAX;
+        let fits = crate::lattice::Body::fits(&published.value, VALUE_BYTES_MAX);
         fits.then(|| Self::unchecked(published.signed_entry(), published.value))
     }
 

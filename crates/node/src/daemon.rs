@@ -210,8 +210,10 @@ fn serve<P: Machine + Send>(
 
 /// The number of the last of `roster`'s restarts that a log was under. A checkpoint lists its changes.
 fn last_restart_in(checkpoint: Vec<u8>, roster: &Roster) -> u32 {
-    let restarts =
-        roster.changes().iter().filter(|it| matches!(it.change.edits[..], [Edit::Restart { .. }]));
+    let restarts = roster
+        .changes()
+        .iter()
+        .filter(|it| matches!(it.change.edits[..], [Edit::Restart { .. }, ..]));
     let mut held = restarts.filter(|it| memchr::memmem::find(&checkpoint, &it.signature).is_some());
     held.next_back().map_or(0, |it| it.change.number)
 }

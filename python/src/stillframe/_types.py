@@ -33,6 +33,8 @@ class Proof(msgspec.Struct, frozen=True, omit_defaults=True):
     certificate: bytes
     equivocations: tuple[bytes, ...] = ()
     """For each slot that is marked `equivocated`, two entries that its key signed for one seq."""
+    claims: tuple[bytes, ...] = ()
+    """The sites' claims on pools, which are signed together with their values."""
 
 
 class View(msgspec.Struct, frozen=True, omit_defaults=True):

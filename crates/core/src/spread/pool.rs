@@ -13,7 +13,7 @@ use super::unpacking::{Unpacked, Unpacking, unpack};
 use crate::base::Base;
 use crate::context::Budget;
 use crate::crypto::Digest;
-use crate::lattice::{Entry, Round, Seq, may_cut};
+use crate::lattice::{BODY_BYTES_MAX, Entry, Round, Seq, may_cut};
 use crate::members::Members;
 use crate::message::{Proof, Pushed};
 use crate::{NodeId, Time, VALUE_BYTES_MAX};
@@ -63,7 +63,7 @@ fn trim<T>(base: &Base, items: &mut Vec<T>, bytes: impl Fn(&T) -> usize) {
 
 fn is_of_use(base: &Base, pushed: &Pushed) -> bool {
     pushed.seq > base.kernel.snapshot().view.seq(pushed.slot)
-        && pushed.bytes.len() <= VALUE_BYTES_MAX
+        && pushed.bytes.len() <= BODY_BYTES_MAX
 }
 
 impl Pool {

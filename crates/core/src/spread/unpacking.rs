@@ -7,8 +7,7 @@ use bytes::Bytes;
 use stillframe_kernel::Held;
 use zstd_safe::DCtx;
 
-use crate::VALUE_BYTES_MAX;
-use crate::lattice::Published;
+use crate::lattice::{BODY_BYTES_MAX, Published};
 use crate::message::Pushed;
 
 thread_local! {
@@ -61,13 +60,13 @@ pub(super) fn unpack(pushed: &Pushed, earlier: Option<&Bytes>) -> (Option<Arc<He
     let hash = |value| Held::new(Published { slot, seq, signature, value });
     let Some(earlier) = earlier else { return (hash(pushed.bytes.clone()), 0) };
     let value = decompress(&pushed.bytes, earlier);
-    let bytes = value.as_ref().map_or(VALUE_BYTES_MAX, Bytes::len);
+    let bytes = value.as_ref().map_or(BODY_BYTES_MAX, Bytes::len);
     (value.and_then(hash), bytes)
 }
 
 fn decompress(packed: &[u8], dictionary: &[u8]) -> Option<Bytes> {
     let length = zstd_safe::get_frame_content_size(packed).ok()??;
-    let mut value = Vec::with_capacity(length.min(VALUE_BYTES_MAX as u64) as usize);
+    let mut value = Vec::with_capacity(length.min(BODY_BYTES_MAX as u64) as usize);
     CONTEXT.with_borrow_mut(|it| it.decompress_using_dict(&mut value, packed, dictionary)).ok()?;
     Some(value.into())
 }

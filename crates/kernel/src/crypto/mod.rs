@@ -18,6 +18,8 @@ pub(crate) use verifier::Verifier;
 #[cfg(feature = "stand-in")]
 pub use work::Work;
 
+use crate::lattice::Body;
+
 /// A BLAKE3 hash.
 #[derive(
     Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -28,8 +30,13 @@ impl Digest {
     /// Marks a void slot. No value is known that hashes to it.
     pub const VOID: Self = Self([0xff; 32]);
 
-    /// The digest of a slot's value.
-    pub fn of(value: &[u8]) -> Self {
+    /// The digest of an entry's [`Body`]. That of a bare value is its plain hash.
+    pub fn of(body: &[u8]) -> Self {
+        let (value, tail) = Body::split(body);
+        Body::digest(Self::plain(value), tail)
+    }
+
+    pub fn plain(value: &[u8]) -> Self {
         #[cfg(feature = "stand-in")]
         Work::count(|work| work.hashed_bytes += value.len() as u64);
         Self(blake3::hash(value).into())
@@ -52,5 +59,5 @@ pub fn encode(item: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 
 /// Hashes `item` so that it cannot be mistaken for an item of another `kind`.
 pub fn hash_of(kind: &str, item: &(impl BorshSerialize + ?Sized)) -> Digest {
-    Digest::of(&encode(&(kind, item)))
+    Digest::plain(&encode(&(kind, item)))
 }

@@ -25,6 +25,8 @@ pub enum Statement<'a> {
     Vouch(&'a Cut) = 9,
     /// A voter puts its name to its share on this topic, so that a bad one convicts it. Ed25519.
     Share(Digest, &'a [u8; 96]) = 10,
+    /// An owner has granted the reservation whose receipt has this hash. Ed25519.
+    Receipt(Digest) = 20,
 }
 
 impl Statement<'_> {

@@ -86,7 +86,7 @@ impl Certificate {
 
     /// H8: the view that the operator has named for `roster` to begin from. It needs no votes either.
     pub fn restart(roster: &Roster) -> Option<Self> {
-        let [Edit::Restart { view, weight }] = roster.changes().last()?.change.edits[..] else {
+        let [Edit::Restart { view, weight }, ..] = roster.changes().last()?.change.edits[..] else {
             return None;
         };
         let ballot = Ballot::new(roster.first_round(), view, weight, None);

@@ -1,12 +1,14 @@
 //! What the members agree on: entries, batches, views and certificates.
 
 mod batch;
+mod body;
 mod certificate;
 mod entry;
 mod seal;
 mod view;
 
 pub use batch::{Batch, Places};
+pub use body::{BODY_BYTES_MAX, Body, CLAIMS_BYTES_MAX, Draft};
 pub use certificate::{Ballot, Certificate, Height};
 pub use entry::{Entry, Equivocation, Published, SignedEntry, VALUE_BYTES_MAX};
 pub use seal::{Coding, Cut, LIVE_ROUNDS, Seal, Warrant};

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{Certificate, Entry, Round, Seq};
+use super::{Body, Certificate, Entry, Round, Seq};
 use crate::crypto::{Digest, hash_of};
 use crate::{NodeId, Roster};
 
@@ -92,7 +92,7 @@ impl View {
 pub struct Snapshot {
     pub certificate: Certificate,
     pub view: View,
-    /// One a slot; empty for a slot that is void or was never written.
+    /// One [`Body`] a slot; empty for a slot that is void or was never written.
     pub values: Vec<Bytes>,
 }
 
@@ -119,7 +119,17 @@ impl Snapshot {
         self.view.0.get(usize::from(slot)).is_some_and(|version| version.digest == Digest::VOID)
     }
 
-    /// Every slot in order, with no value for one that is void or was never written.
+    /// The slot's value and claims together.
+    pub fn body(&self, slot: NodeId) -> &[u8] {
+        self.values.get(usize::from(slot)).map_or(&[], |body| body)
+    }
+
+    /// The slot's value as clients get it, unless it is void or was never given one.
+    pub fn value(&self, slot: NodeId) -> Option<&[u8]> {
+        Body::of(self.body(slot)).value.filter(|_| self.view.seq(slot) > 0 && !self.is_void(slot))
+    }
+
+    /// Every slot in order, with no body for one that is void or was never written.
     pub fn slots(&self) -> impl Iterator<Item = (NodeId, Seq, Option<&Bytes>)> {
         (0..).zip(self.view.0.iter().zip(&self.values)).map(|(slot, (version, value))| {
             let has_value = version.seq > 0 && version.digest != Digest::VOID;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::pools::{Cause, PoolEdit, Pools};
 use super::{Listing, Member, NodeId, RosterError, most_faults, quorum_of};
 use crate::crypto::{Digest, SecretKeys, Signature, hash_of};
 use crate::members::Members;
@@ -24,9 +25,13 @@ pub enum Edit {
     Replace(NodeId, Member),
     /// This key signs later changes, and the present one no more.
     Operator(OperatorKey),
-    /// As a change's only edit: the roster begins from the view with this hash and weight, in place
+    /// As a change's first edit: the roster begins from the view with this hash and weight, in place
     /// of a hand-over (H8).
-    Restart { view: Digest, weight: u64 },
+    Restart {
+        view: Digest,
+        weight: u64,
+    },
+    Pool(PoolEdit),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,10 +63,14 @@ impl Change {
 
 impl SignedChange {
     fn is_signed_by(&self, operator: OperatorKey) -> bool {
-        ed25519_zebra::VerificationKey::try_from(operator)
-            .and_then(|key| key.verify(&self.signature.into(), &self.change.digest().0))
-            .is_ok()
+        is_signed(operator, self.change.digest(), self.signature)
     }
+}
+
+pub(super) fn is_signed(operator: OperatorKey, topic: Digest, signature: Signature) -> bool {
+    ed25519_zebra::VerificationKey::try_from(operator)
+        .and_then(|key| key.verify(&signature.into(), &topic.0))
+        .is_ok()
 }
 
 /// A roster's plain data and its whole past, with no key parsed.
@@ -76,6 +85,7 @@ pub(super) struct Edition {
     pub changes: Vec<SignedChange>,
     /// The voters that the last change left with their key and address.
     pub staying: Members,
+    pub pools: Pools,
 }
 
 impl Edition {
@@ -89,6 +99,7 @@ impl Edition {
             operator,
             changes: Vec::new(),
             staying: Members::default(),
+            pools: Pools::default(),
         }
     }
 
@@ -97,7 +108,7 @@ impl Edition {
         let voters = edits.iter().fold(self.voters.len(), |voters, edit| match edit {
             Edit::Add(_) => voters + 1,
             Edit::Retire(_) => voters.saturating_sub(1),
-            Edit::Replace(..) | Edit::Operator(_) | Edit::Restart { .. } => voters,
+            Edit::Replace(..) | Edit::Operator(_) | Edit::Restart { .. } | Edit::Pool(_) => voters,
         });
         let (old, most) = (self.listing.faults, most_faults(voters));
         let faults = if old == most_faults(self.voters.len()) { most } else { old.min(most) };
@@ -148,12 +159,13 @@ impl Edition {
     }
 
     fn edit(&mut self, edit: &Edit, spent: &BTreeSet<[u8; 32]>) -> Result<(), RosterError> {
-        let members = &mut self.listing.members;
+        let (number, members) = (self.listing.number + 1, &mut self.listing.members);
         match edit {
             Edit::Retire(slot) | Edit::Replace(slot, _) if !self.voters.contains(*slot) => {
                 return Err(RosterError::NoMember(*slot));
             }
             Edit::Retire(slot) => {
+                self.pools.doubt(number, &Cause::Key(*slot));
                 self.voters.remove(*slot);
                 self.staying.remove(*slot);
             }
@@ -161,6 +173,9 @@ impl Edition {
                 let old = std::mem::replace(&mut members[usize::from(*slot)], new.clone());
                 if old.keys != new.keys && spent.contains(&new.keys.signing) {
                     return Err(RosterError::SpentKey(*slot));
+                }
+                if old.keys != new.keys {
+                    self.pools.doubt(number, &Cause::Key(*slot));
                 }
                 if (&old.keys, &old.address) != (&new.keys, &new.address) {
                     self.staying.remove(*slot);
@@ -177,7 +192,8 @@ impl Edition {
                 members.push(new.clone());
             }
             Edit::Operator(key) => self.operator = Some(*key),
-            Edit::Restart { .. } => {}
+            Edit::Restart { .. } => self.pools.doubt(number, &Cause::Disaster),
+            Edit::Pool(edit) => self.pools.edit(number, edit)?,
         }
         Ok(())
     }
@@ -187,7 +203,7 @@ impl Edition {
         let later = self.changes.iter().flat_map(|SignedChange { change, .. }| {
             change.edits.iter().filter_map(|edit| match edit {
                 Edit::Add(member) | Edit::Replace(_, member) => Some((change.number, member)),
-                Edit::Retire(_) | Edit::Operator(_) | Edit::Restart { .. } => None,
+                Edit::Retire(_) | Edit::Operator(_) | Edit::Restart { .. } | Edit::Pool(_) => None,
             })
         });
         self.first.members.iter().map(|member| (self.first.number, member)).chain(later)

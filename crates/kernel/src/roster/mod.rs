@@ -3,6 +3,7 @@
 mod change;
 mod commons;
 mod past;
+pub mod pools;
 mod roles;
 #[cfg(all(test, feature = "stand-in"))]
 mod tests;
@@ -16,6 +17,7 @@ use self::change::Edition;
 pub use self::change::{Change, Edit, NUMBER_MAX, OperatorKey, SignedChange};
 pub use self::past::Past;
 pub use self::past::SigningKey;
+use self::pools::{FirstPools, PoolError};
 pub use self::roles::{Owners, Peers, Role, Voters};
 use crate::crypto::{Digest, KeyFault, PublicKeys, Verifier};
 use crate::lattice::{Round, View};
@@ -80,6 +82,8 @@ pub enum RosterError {
          takes {needed}: make the change in smaller steps"
     )]
     TooFewStay { staying: usize, needed: usize },
+    #[error(transparent)]
+    Pool(#[from] PoolError),
 }
 
 /// A [`Listing`] with its keys parsed, and the changes that led to it.
@@ -103,13 +107,14 @@ impl Roster {
     /// Parses the keys and refuses weak or shared ones. Call [`Roster::check_proofs`] as well
     /// before trusting a listing for the first time.
     pub fn new(listing: Listing, operator: Option<OperatorKey>) -> Result<Self, RosterError> {
-        Self::from_history(listing, operator, &[])
+        Self::from_history(listing, operator, None, &[])
     }
 
     /// [`Roster::new`] and then [`Roster::follow`].
     pub fn from_history(
         first: Listing,
         operator: Option<OperatorKey>,
+        pools: Option<FirstPools>,
         changes: &[SignedChange],
     ) -> Result<Self, RosterError> {
         if first.number != 0 {
@@ -118,7 +123,8 @@ impl Roster {
         if !(1..=SLOTS_MAX).contains(&first.members.len()) {
             return Err(RosterError::Size(first.members.len()));
         }
-        Self::build(Edition::new(first, operator), changes, |listing| parse_keys(listing, None))
+        let edition = Edition::new(first, operator).with_pools(pools)?;
+        Self::build(edition, changes, |listing| parse_keys(listing, None))
     }
 
     /// The roster that `changes` make of this one, each in turn. The proofs of their keys are
@@ -133,7 +139,8 @@ impl Roster {
 
     /// The roster that `changes` make of this cluster's first. No proof is checked.
     pub fn replay(&self, changes: &[SignedChange]) -> Result<Self, RosterError> {
-        self.derive(Edition::new(self.first().clone(), self.first_operator()), changes)
+        let first = Edition::new(self.first().clone(), self.first_operator());
+        self.derive(first.with_pools(self.pools().first().cloned())?, changes)
     }
 
     /// This roster's ancestor with that number, or itself.
@@ -297,7 +304,10 @@ impl Roster {
     /// The number of the last roster up to `number` that a restart began (H8).
     pub fn restarted_by(&self, number: u32) -> Option<u32> {
         let changes = self.changes().iter().take(number as usize).map(|it| &it.change);
-        changes.rev().find(|it| matches!(it.edits[..], [Edit::Restart { .. }])).map(|it| it.number)
+        changes
+            .rev()
+            .find(|it| matches!(it.edits[..], [Edit::Restart { .. }, ..]))
+            .map(|it| it.number)
     }
 
     /// The round of this roster's empty view.

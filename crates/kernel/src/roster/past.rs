@@ -56,7 +56,7 @@ impl Roster {
                         let key = new.keys.signing;
                         (Some(std::mem::replace(&mut slots[usize::from(*slot)], key)), Some(key))
                     }
-                    Edit::Operator(_) | Edit::Restart { .. } => (None, None),
+                    Edit::Operator(_) | Edit::Restart { .. } | Edit::Pool(_) => (None, None),
                 };
                 if leaving == coming {
                     continue;

@@ -1,0 +1,198 @@
+//! What an entry's bytes hold: the slot's value, and after it the site's claims on pools.
+//!
+//! A body with no claims is the bare value, as in every release. Any other is the value and then a
+//! **tail**: the claims, their length, a byte of flags and [`MARK`]. The kernel only carries claims
+//! on (P1). `stillframe-reserve` reads them.
+
+use bytes::Bytes;
+
+use super::{Seq, VALUE_BYTES_MAX};
+use crate::crypto::Digest;
+use crate::{NodeId, Roster};
+
+/// The most that one site's claims take, on all pools together.
+pub const CLAIMS_BYTES_MAX: usize = 8192;
+/// The most that an entry holds.
+pub const BODY_BYTES_MAX: usize = VALUE_BYTES_MAX + CLAIMS_BYTES_MAX + 3 + MARK.len();
+
+/// It was drawn at random, so no value that a release has stored ends with it. A new value that does
+/// gets a tail with no claims.
+const MARK: &[u8; 16] = b"\x76\x6b\xcd\xb2\x50\x81\xd2\x7e\xb4\x7d\x8f\x7f\xef\x94\x62\x29";
+
+/// The digest of a body with a tail begins with this. So does that of one bare value in 65,536.
+const DIGEST_MARK: &[u8; 2] = b"\xc1\xa1";
+
+const HAS_VALUE: u8 = 1;
+const IS_OF_EARLIER_KEY: u8 = 2;
+
+/// Any bytes are a body, since a liar may sign any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Body<'a> {
+    /// `None` if the site has claimed, but has never been given a value.
+    pub value: Option<&'a [u8]>,
+    pub claims: &'a [u8],
+    /// The claims were carried on from a key that has been replaced, so they may be a thief's.
+    pub is_of_earlier_key: bool,
+}
+
+impl<'a> Body<'a> {
+    pub fn of(bytes: &'a [u8]) -> Self {
+        Self::with_tail(bytes).unwrap_or(Self { value: Some(bytes), ..Self::default() })
+    }
+
+    fn with_tail(bytes: &'a [u8]) -> Option<Self> {
+        let (rest, &[low, high, flags]) = bytes.strip_suffix(MARK)?.split_last_chunk()?;
+        let length = usize::from(u16::from_le_bytes([low, high]));
+        let (value, claims) = rest.split_at(rest.len().checked_sub(length)?);
+        let value = (flags & HAS_VALUE != 0 || !value.is_empty()).then_some(value);
+        Some(Self { value, claims, is_of_earlier_key: flags & IS_OF_EARLIER_KEY != 0 })
+    }
+
+    /// The value and the tail, either of which may be empty.
+    pub fn split(bytes: &[u8]) -> (&[u8], &[u8]) {
+        bytes.split_at(Body::of(bytes).value.map_or(0, <[u8]>::len))
+    }
+
+    /// Whether the value has at most `value_max` bytes, and the claims are within their limit.
+    pub fn fits(bytes: &[u8], value_max: usize) -> bool {
+        let Body { value, claims, .. } = Body::of(bytes);
+        value.is_none_or(|value| value.len() <= value_max) && claims.len() <= CLAIMS_BYTES_MAX
+    }
+
+    /// A body's digest, from the plain hash of its value. So claims can be proved without values.
+    pub fn digest(value: Digest, tail: &[u8]) -> Digest {
+        if tail.is_empty() {
+            return value;
+        }
+        let mut hasher = blake3::Hasher::new_derive_key("stillframe value with claims");
+        let mut digest = Digest(hasher.update(&value.0).update(tail).finalize().into());
+        digest.0[..DIGEST_MARK.len()].copy_from_slice(DIGEST_MARK);
+        digest
+    }
+
+    /// If this is false, the digest alone proves that its body has no claims.
+    pub fn may_have_tail(digest: Digest) -> bool {
+        digest.0.starts_with(DIGEST_MARK)
+    }
+
+    pub fn encode(self) -> Bytes {
+        let Self { value, claims, is_of_earlier_key } = self;
+        let flags = (u8::from(value.is_some()) * HAS_VALUE)
+            | (u8::from(is_of_earlier_key) * IS_OF_EARLIER_KEY);
+        let length = (claims.len() as u16).to_le_bytes();
+        [value.unwrap_or_default(), claims, &length, &[flags], MARK].concat().into()
+    }
+
+    /// The update that replaces the slot's value, and leaves its claims.
+    pub fn setting_value(value: Bytes) -> Bytes {
+        match value.ends_with(MARK) {
+            true => Body { value: Some(&value), ..Body::default() }.encode(),
+            false => value,
+        }
+    }
+
+    /// The update that replaces the slot's claims, and leaves its value.
+    pub fn setting_claims(claims: &[u8]) -> Bytes {
+        Body { claims, ..Body::default() }.encode()
+    }
+}
+
+/// The newest value and the newest claims that this process was given.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Draft {
+    /// As [`Body::setting_value`] gave it.
+    value: Option<Bytes>,
+    claims: Option<Bytes>,
+}
+
+impl Draft {
+    pub fn take(&mut self, update: Bytes) {
+        match Body::of(&update) {
+            Body { value: Some(_), .. } => self.value = Some(update),
+            Body { claims, .. } => self.claims = Some(update.slice_ref(claims)),
+        }
+    }
+
+    /// About how long [`Draft::body`] is.
+    pub fn bytes(&self, shown: &[u8]) -> usize {
+        let (value, tail) = Body::split(shown);
+        self.value.as_deref().unwrap_or(value).len() + self.claims.as_deref().unwrap_or(tail).len()
+    }
+
+    /// P1: what the owner of `slot` signs. A part that this process was never given is carried on
+    /// from `shown`, the slot's body at `seq` in a view that covers all that was ever acknowledged.
+    pub fn body(&self, roster: &Roster, slot: NodeId, seq: Seq, shown: &[u8]) -> Bytes {
+        // A void slot has an odd seq.
+        let mut body =
+            if seq > 0 && seq.is_multiple_of(2) { Body::of(shown) } else { Body::default() };
+        match &self.claims {
+            Some(claims) => (body.claims, body.is_of_earlier_key) = (claims, false),
+            None if body.claims.is_empty() => {}
+            None => body.is_of_earlier_key |= roster.pools().is_of_earlier_key(slot, seq),
+        }
+        match &self.value {
+            Some(value) if body.claims.is_empty() => value.clone(),
+            Some(value) => Body { value: Body::of(value).value, ..body }.encode(),
+            None => body.encode(),
+        }
+    }
+}
+
+#[cfg(all(test, feature = "stand-in"))]
+mod tests {
+    use super::*;
+
+    fn signed(shown: &[u8], updates: &[Bytes]) -> Bytes {
+        let mut draft = Draft::default();
+        updates.iter().for_each(|update| draft.take(update.clone()));
+        draft.body(&Roster::stand_in(1, 1).0, 0, if shown.is_empty() { 0 } else { 4 }, shown)
+    }
+
+    #[test]
+    fn a_value_with_no_claims_is_stored_and_hashed_as_in_every_release() {
+        for value in [&b""[..], b"5 kWh"] {
+            assert_eq!(signed(b"old", &[Body::setting_value(value.into())]), value);
+            assert_eq!(Digest::of(value).0, *blake3::hash(value).as_bytes());
+        }
+    }
+
+    #[test]
+    fn each_part_outlasts_an_update_of_the_other_and_a_restart() {
+        let (value, claims) = (Body::setting_value("v".into()), Body::setting_claims(b"c"));
+        let claimed = signed(b"", std::slice::from_ref(&claims));
+        assert_eq!(Body::of(&claimed), Body { claims: b"c", ..Body::default() });
+        let both = Body { value: Some(b"v"), claims: b"c", is_of_earlier_key: false };
+        assert_eq!(Body::of(&signed(b"", &[claims.clone(), value.clone()])), both);
+        assert_eq!(Body::of(&signed(&claimed, &[value])), both);
+        assert_eq!(Body::of(&signed(b"v", &[claims])), both);
+    }
+
+    #[test]
+    fn a_value_that_looks_like_claims_is_only_a_value() {
+        for value in [Body::setting_claims(b"forged"), Bytes::from_static(MARK)] {
+            for claims in [&b""[..], b"true"] {
+                let shown = Body::setting_claims(claims);
+                let body = signed(&shown, &[Body::setting_value(value.clone())]);
+                assert_eq!(
+                    Body::of(&body),
+                    Body { value: Some(&value), claims, ..Body::default() }
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn each_part_has_its_own_limit_and_is_in_the_digest() {
+        let body = |value: usize, claims: usize| {
+            Body { value: Some(&vec![0; value]), claims: &vec![0; claims], ..Body::default() }
+                .encode()
+        };
+        let largest = body(VALUE_BYTES_MAX, CLAIMS_BYTES_MAX);
+        assert!(Body::fits(&largest, VALUE_BYTES_MAX) && largest.len() == BODY_BYTES_MAX);
+        assert!(!Body::fits(&body(VALUE_BYTES_MAX + 1, 0), VALUE_BYTES_MAX));
+        assert!(!Body::fits(&body(0, CLAIMS_BYTES_MAX + 1), VALUE_BYTES_MAX));
+        let digests = [body(1, 1), body(1, 2), body(2, 1)].map(|it| Digest::of(&it));
+        assert!(digests.into_iter().all(Body::may_have_tail));
+        assert_eq!(std::collections::BTreeSet::from(digests).len(), 3);
+    }
+}

@@ -1,0 +1,237 @@
+//! The pools that sites reserve from, and the doubts that the roster's past casts on their periods.
+//!
+//! `docs/reservations.md` has the rules. All of this follows from what the operator has signed, so
+//! every site that reads one view counts by the same figures.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::change::is_signed;
+use super::{NodeId, Roster, RosterError, number_at};
+use crate::crypto::{Digest, SecretKeys, Signature, hash_of};
+use crate::lattice::Seq;
+
+/// A number that callers give to a span of time. No node knows which span.
+pub type Period = u64;
+pub type Amount = u64;
+
+/// The highest limit or rating: every JSON reader gets this right.
+pub const AMOUNT_MAX: Amount = (1 << 53) - 1;
+pub const POOLS_MAX: usize = 1024;
+const NAME_BYTES_MAX: usize = 32;
+
+/// What the operator says of one pool.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    pub name: String,
+    /// The most that all sites together are granted in one period.
+    pub limit: Amount,
+    /// The most that one site is, unless `ratings` has it. A site with a rating of 0 is not in the pool.
+    pub rating: Amount,
+    pub ratings: BTreeMap<NodeId, Amount>,
+    /// How many periods a site lists.
+    pub periods: u16,
+}
+
+impl Terms {
+    /// A day of quarter hours, also when the clocks go back.
+    pub const PERIODS_DEFAULT: u16 = 100;
+    pub const PERIODS_MAX: u16 = 400;
+
+    pub fn new(name: &str, limit: Amount, rating: Amount) -> Self {
+        let (ratings, periods) = (BTreeMap::new(), Self::PERIODS_DEFAULT);
+        Self { name: name.into(), limit, rating, ratings, periods }
+    }
+
+    pub fn rating_of(&self, slot: NodeId) -> Amount {
+        self.ratings.get(&slot).copied().unwrap_or(self.rating)
+    }
+
+    pub fn check(&self) -> Result<(), PoolError> {
+        let is_plain = self.name.chars().all(|it| it.is_alphanumeric() || "-_.".contains(it));
+        if !is_plain || !(1..=NAME_BYTES_MAX).contains(&self.name.len()) {
+            return Err(PoolError::Name(self.name.clone()));
+        }
+        if self.ratings.values().chain([&self.limit, &self.rating]).any(|it| *it > AMOUNT_MAX) {
+            return Err(PoolError::Amount);
+        }
+        (1..=Self::PERIODS_MAX).contains(&self.periods).then_some(()).ok_or(PoolError::Periods)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PoolEdit {
+    /// Makes the pool of that name, or replaces its terms.
+    Set(Terms),
+    /// The operator's word that `period` and all later ones are free of the doubts that roster
+    /// number `since` and later ones have cast so far: nothing had been granted for them by then.
+    FreeFrom { pool: String, period: Period, since: u32 },
+}
+
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+pub enum PoolError {
+    #[error(
+        "{0:?} is no name for a pool: use up to {NAME_BYTES_MAX} bytes of letters, digits, '-', '_' \
+         and '.'"
+    )]
+    Name(String),
+    #[error("a limit or a rating is at most {AMOUNT_MAX}")]
+    Amount,
+    #[error("a site lists from 1 to {} periods of a pool", Terms::PERIODS_MAX)]
+    Periods,
+    #[error("a roster has at most {POOLS_MAX} pools")]
+    TooMany,
+    #[error("there is no pool {0:?}")]
+    Unknown(String),
+    #[error("pool {0:?} is given twice")]
+    Twice(String),
+}
+
+/// The pools of a cluster's first roster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FirstPools {
+    pub terms: Vec<Terms>,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// A restart after a disaster may have lost any claim.
+    Disaster,
+    /// The slot's key was replaced or retired, and a thief may have lowered its claims before that.
+    Key(NodeId),
+    /// This limit was raised, and may be the one that holds.
+    Limit(Amount),
+    /// One of these ratings was lowered, and its site may have been granted all of it.
+    Ratings(Terms),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Doubt {
+    pub cause: Cause,
+    /// The number of the roster that cast it.
+    pub roster: u32,
+    /// It is on every period below this one, or on all until the operator names one.
+    pub free_from: Option<Period>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pool {
+    /// Claims name it by this. A pool is never removed.
+    pub number: u16,
+    pub terms: Terms,
+    pub doubts: Vec<Doubt>,
+}
+
+impl Pool {
+    pub fn doubts_on(&self, period: Period) -> impl Iterator<Item = &Cause> {
+        let is_on = move |it: &&Doubt| it.free_from.is_none_or(|first| period < first);
+        self.doubts.iter().filter(is_on).map(|doubt| &doubt.cause)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Pools {
+    first: Option<FirstPools>,
+    all: Vec<Pool>,
+    /// For each slot that has lost a key, the number of the first roster without that key.
+    key_ends: BTreeMap<NodeId, u32>,
+}
+
+impl Pools {
+    pub fn all(&self) -> &[Pool] {
+        &self.all
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Pool> {
+        self.all.iter().find(|pool| pool.terms.name == name)
+    }
+
+    pub fn first(&self) -> Option<&FirstPools> {
+        self.first.as_ref()
+    }
+
+    /// Whether the slot's entry at `seq` was signed by a key that has been replaced or retired.
+    pub fn is_of_earlier_key(&self, slot: NodeId, seq: Seq) -> bool {
+        self.key_ends.get(&slot).is_some_and(|end| number_at(seq) < *end)
+    }
+
+    /// P5: the roster with that number casts this doubt on every pool.
+    pub(super) fn doubt(&mut self, roster: u32, cause: &Cause) {
+        if let Cause::Key(slot) = cause {
+            self.key_ends.insert(*slot, roster);
+        }
+        for pool in &mut self.all {
+            pool.doubts.push(Doubt { cause: cause.clone(), roster, free_from: None });
+        }
+    }
+
+    pub(super) fn edit(&mut self, roster: u32, edit: &PoolEdit) -> Result<(), PoolError> {
+        let (PoolEdit::Set(Terms { name, .. }) | PoolEdit::FreeFrom { pool: name, .. }) = edit;
+        let count = self.all.len();
+        match (edit, self.all.iter_mut().find(|pool| pool.terms.name == *name)) {
+            (PoolEdit::Set(_), None) if count == POOLS_MAX => return Err(PoolError::TooMany),
+            (PoolEdit::Set(terms), None) => {
+                terms.check()?;
+                self.all.push(Pool { number: count as u16, terms: terms.clone(), doubts: vec![] });
+            }
+            (PoolEdit::Set(_), Some(_)) if roster == 0 => {
+                return Err(PoolError::Twice(name.clone()));
+            }
+            (PoolEdit::Set(terms), Some(pool)) => {
+                terms.check()?;
+                let old = std::mem::replace(&mut pool.terms, terms.clone());
+                let mut rated = old.ratings.keys().chain(terms.ratings.keys());
+                let is_lowered = terms.rating < old.rating
+                    || rated.any(|slot| terms.rating_of(*slot) < old.rating_of(*slot));
+                let limit = (old.limit < terms.limit).then_some(Cause::Limit(old.limit));
+                let causes = limit.into_iter().chain(is_lowered.then_some(Cause::Ratings(old)));
+                pool.doubts.extend(causes.map(|cause| Doubt { cause, roster, free_from: None }));
+            }
+            (PoolEdit::FreeFrom { .. }, None) => return Err(PoolError::Unknown(name.clone())),
+            (PoolEdit::FreeFrom { period, since, .. }, Some(pool)) => {
+                for doubt in pool.doubts.iter_mut().filter(|doubt| doubt.roster >= *since) {
+                    doubt.free_from = Some(doubt.free_from.map_or(*period, |it| it.min(*period)));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Roster {
+    pub fn pools(&self) -> &Pools {
+        &self.edition.pools
+    }
+
+    /// This first roster, which has no pools, with these.
+    pub fn with_pools(self, terms: Vec<Terms>, operator: &SecretKeys) -> Result<Self, RosterError> {
+        if terms.is_empty() {
+            return Ok(self);
+        }
+        let signature = operator.sign(topic(self.listing().cluster, &terms));
+        self.derive(self.edition.clone().with_pools(Some(FirstPools { terms, signature }))?, &[])
+    }
+}
+
+impl super::Edition {
+    /// A first roster with no pools keeps the digest that it has had in every release.
+    pub(super) fn with_pools(mut self, first: Option<FirstPools>) -> Result<Self, RosterError> {
+        let Some(first) = first else { return Ok(self) };
+        let topic = topic(self.listing.cluster, &first.terms);
+        if !self.operator.is_some_and(|key| is_signed(key, topic, first.signature)) {
+            return Err(RosterError::NotSigned(0));
+        }
+        for terms in &first.terms {
+            self.pools.edit(0, &PoolEdit::Set(terms.clone()))?;
+        }
+        self.digest = hash_of("roster with pools", &(self.digest, topic));
+        self.pools.first = Some(first);
+        Ok(self)
+    }
+}
+
+fn topic(cluster: [u8; 16], terms: &[Terms]) -> Digest {
+    hash_of("first pools", &(cluster, terms))
+}
