@@ -14,9 +14,15 @@ use crate::prepared::Encoded;
 
 /// How many views one connection is sent at a time, so that a burst of them stays under the caps.
 const ANSWERS_MAX: usize = 32;
+/// How many more of its scans are handed values ahead.
+const GUESSERS_MAX: usize = 4;
 /// Chunks are small while memory is short.
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNK_BYTES_SHORT: usize = 8 << 10;
+/// Fewer writes are quicker, so a slice is as large as this many chunks.
+const SLICE_CHUNKS: usize = 4;
+/// Loopback's packets are a little under 64 KiB, and a slice that spills into one more is slower.
+const SLICE_SLACK: usize = 512;
 
 pub(crate) fn source_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
@@ -46,8 +52,15 @@ impl Accounts {
         loop {
             let id = self.ledger().admit(self.connections_max, source, &evicted);
             if let Some(id) = id {
-                let answers = Arc::new(Semaphore::new(ANSWERS_MAX));
-                return Account(Arc::new(Entry { all: self.clone(), id, evicted, answers }));
+                let [answers, guessers] =
+                    [ANSWERS_MAX, GUESSERS_MAX].map(Semaphore::new).map(Arc::new);
+                return Account(Arc::new(Entry {
+                    all: self.clone(),
+                    id,
+                    evicted,
+                    answers,
+                    guessers,
+                }));
             }
             tokio::time::sleep(TENURE_MIN / 20).await;
         }
@@ -62,6 +75,7 @@ struct Entry {
     id: u64,
     evicted: Arc<Notify>,
     answers: Arc<Semaphore>,
+    guessers: Arc<Semaphore>,
 }
 
 impl Account {
@@ -122,6 +136,16 @@ impl Account {
     /// Waits until the connection can take one more view.
     pub fn turn_to_answer(&self) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
         self.0.answers.clone().acquire_owned().map(Result::ok)
+    }
+
+    /// Lets one more scan be handed values ahead, unless enough are or memory is short.
+    pub fn turn_to_guess(&self) -> Option<OwnedSemaphorePermit> {
+        self.0.guessers.clone().try_acquire_owned().ok().filter(|_| !self.ledger().is_short())
+    }
+
+    /// How large the next slice of an encoded view, or the next item of values, should be.
+    pub fn slice_bytes(&self) -> usize {
+        SLICE_CHUNKS * (self.chunk_bytes() - SLICE_SLACK)
     }
 
     /// How large the next chunk should be.

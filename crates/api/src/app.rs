@@ -16,6 +16,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::ahead::Holdings;
 use crate::clock::since_boot;
 use crate::failure::Failure;
 use crate::gate::Gate;
@@ -33,6 +34,7 @@ pub(crate) struct App {
     /// The name that answers give the cluster.
     pub cluster: u128,
     pub gate: Gate,
+    pub holdings: Holdings,
     pub prepared: Prepared,
     pub probe: Probe,
     pub sent: SentViews,
@@ -85,6 +87,7 @@ pub(crate) fn router(handle: Handle) -> Router {
         cluster: u128::from_be_bytes(handle.roster().listing().cluster),
         gate: Gate::new(handle.clone()),
         handle,
+        holdings: Holdings::default(),
         prepared: Prepared::default(),
         probe: Probe::default(),
         sent: SentViews::default(),

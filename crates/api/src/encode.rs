@@ -21,6 +21,8 @@ pub(crate) struct Preamble {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub since: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub held: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub update: Option<Ack>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proof: Option<Proof>,
@@ -40,6 +42,7 @@ impl Preamble {
             round: snapshot.round(),
             id,
             since: None,
+            held: None,
             update: None,
             proof: None,
             retired: roster.retired_by(number),
@@ -119,7 +122,7 @@ impl Chunks {
 
 /// The newline makes a stream of views one view a line.
 const JSON_CLOSING: &[u8] = b"]}\n";
-const IN_MEMORY: &str = "writing to memory cannot fail";
+pub(crate) const IN_MEMORY: &str = "writing to memory cannot fail";
 
 /// Everything before the first of `slots` slots.
 pub(crate) fn opening(format: Format, preamble: &Preamble, slots: usize) -> Vec<u8> {
@@ -159,7 +162,7 @@ fn slot_length(format: Format, row: Row) -> usize {
     }
 }
 
-fn write_slot(format: Format, out: &mut Vec<u8>, row: Row) {
+pub(crate) fn write_slot(format: Format, out: &mut Vec<u8>, row: Row) {
     let Row { slot, seq, value, .. } = row;
     match format {
         Format::Json => {

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::WWW_AUTHENTICATE;
 use axum::response::{IntoResponse, Response};
-use stillframe_client::wire::Problem;
+use stillframe_client::wire::{Belated, Problem};
 
 use crate::handle::Stopped;
 
@@ -14,6 +14,10 @@ pub(crate) struct Failure(StatusCode, Problem);
 impl Failure {
     pub fn new(status: StatusCode, code: &str, message: impl ToString) -> Self {
         Self(status, Problem { error: code.into(), message: message.to_string() })
+    }
+
+    pub fn belated(self) -> Belated {
+        Belated { status: self.0.as_u16(), error: self.1.error, message: self.1.message }
     }
 
     pub fn bad_request(message: impl ToString) -> Self {

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use stillframe_core::crypto::PublicKeys;
+use stillframe_core::kernel::Filled;
 use stillframe_core::lattice::{Body, Certificate, Equivocation, Height, Round, Seq};
 use stillframe_core::members::Members;
 use stillframe_core::roster::{SignedChange, SigningKey, number_at};
@@ -26,6 +27,9 @@ use crate::shown::Shown;
 const REQUESTS_MAX: usize = 16_384;
 /// Caps the values that the driver has not taken yet.
 const QUEUED_BYTES_MAX: usize = 4 << 20;
+
+/// How many batches are kept for the sake of scans, until a view has their values.
+const EXPECTED_MAX: usize = 3;
 
 /// A site that is turned away dials again well within this time.
 const CALLS_WITHIN: Time = Time::from_secs(5);
@@ -124,7 +128,7 @@ pub fn channel(
     let halted = Arc::<OnceLock<String>>::default();
     let (keys, listed) = (roster.keys(slot).cloned(), roster.number());
     let (roster, in_force) = (watch::Sender::new(roster), watch::Sender::new(None));
-    let caller = watch::Sender::new(None);
+    let (caller, expected) = (watch::Sender::new(None), watch::Sender::default());
     let handle = Handle(Arc::new(Shared {
         slot,
         keys,
@@ -138,6 +142,7 @@ pub fn channel(
         own_scan: Arc::new(Semaphore::new(1)),
         scanned: Mutex::default(),
         newest: newest.subscribe(),
+        expected: expected.subscribe(),
         roster: roster.subscribe(),
         in_force: in_force.subscribe(),
         caller: caller.subscribe(),
@@ -147,7 +152,19 @@ pub fn channel(
     let (waiters, findings, fresh) = Default::default();
     (
         handle,
-        Inbox { letters, ear, waiters, newest, roster, in_force, caller, halted, findings, fresh },
+        Inbox {
+            letters,
+            ear,
+            waiters,
+            newest,
+            expected,
+            roster,
+            in_force,
+            caller,
+            halted,
+            findings,
+            fresh,
+        },
     )
 }
 
@@ -157,6 +174,7 @@ pub struct Inbox {
     ear: Ear,
     waiters: HashMap<RequestId, Waiter>,
     newest: watch::Sender<Newest>,
+    expected: watch::Sender<Vec<Arc<Filled>>>,
     halted: Arc<OnceLock<String>>,
     roster: watch::Sender<Arc<Roster>>,
     in_force: watch::Sender<Option<Certificate>>,
@@ -260,7 +278,19 @@ impl Inbox {
 
     /// Passes on `Output::Advanced`, once the node has caught up.
     pub fn advanced(&self, snapshot: Arc<Snapshot>) {
+        self.expected.send_if_modified(|batches| {
+            batches.retain(|batch| batch.raises(&snapshot.view));
+            false
+        });
         self.newest.send_modify(|newest| newest.advance(snapshot, &self.fresh));
+    }
+
+    /// Passes on `Output::Expected`.
+    pub fn expect(&self, batch: Arc<Filled>) {
+        self.expected.send_modify(|batches| {
+            batches.push(batch);
+            batches.drain(..batches.len().saturating_sub(EXPECTED_MAX));
+        });
     }
 
     /// Passes on `Output::Rejoined`. The first counts.
@@ -317,6 +347,7 @@ struct Shared {
     /// The highest view that a scan has returned, which may have overtaken `newest`.
     scanned: Mutex<Height>,
     newest: watch::Receiver<Newest>,
+    expected: watch::Receiver<Vec<Arc<Filled>>>,
     halted: Arc<OnceLock<String>>,
     roster: watch::Receiver<Arc<Roster>>,
     in_force: watch::Receiver<Option<Certificate>>,
@@ -508,6 +539,11 @@ impl Handle {
 
     pub(crate) fn newest(&self) -> watch::Receiver<Newest> {
         self.0.newest.clone()
+    }
+
+    /// The batches that the next views will probably hold, the oldest first.
+    pub(crate) fn expected(&self) -> watch::Receiver<Vec<Arc<Filled>>> {
+        self.0.expected.clone()
     }
 
     /// Waits for [`Newest::own_round`].

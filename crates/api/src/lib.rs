@@ -4,7 +4,9 @@
 //! [`Inbox`] yields to the protocol core.
 
 mod account;
+mod ahead;
 mod app;
+mod body;
 mod clock;
 mod connection;
 mod encode;

@@ -119,7 +119,7 @@ pub(crate) async fn overview(
         }
     });
     let chosen = shown.slots().find(|row| newest.is_known() && Some(row.slot) == query.slot);
-    let chosen = chosen.map(|Row { slot, seq, value, equivocated, void }| Slot {
+    let chosen = chosen.map(|Row { slot, seq, value, equivocated, void, .. }| Slot {
         slot,
         seq,
         value: value.map(|value| value.to_vec().into()),

@@ -9,8 +9,8 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use base64_simd::STANDARD as BASE64;
 use serde::Deserialize;
-use stillframe_client::wire::{Answer, Issued, Problem};
-use stillframe_client::{Ack, Proof};
+use stillframe_client::wire::{Answer, CBOR_SEQUENCE, Issued, Problem};
+use stillframe_client::{Ack, Format, Proof};
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::encode;
 use stillframe_core::lattice::{Body, Equivocation};
@@ -18,7 +18,9 @@ use stillframe_core::roster::number_at;
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::ahead::{self, Wish};
 use crate::app::App;
+use crate::body::unbuffered;
 use crate::encode::Preamble;
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
@@ -101,6 +103,9 @@ pub(crate) struct WatchQuery {
     /// The least gap between two views.
     #[param(value_type = Option<u64>, maximum = 600_000, default = 0)]
     interval_ms: Option<Millis<0>>,
+    /// A view may then name the one before it in `since`, and list only the slots that differ.
+    #[serde(default)]
+    changes: bool,
 }
 
 /// Up to 65,536 bytes, under any content type.
@@ -163,21 +168,40 @@ pub(crate) async fn scan(
     State(app): State<Arc<App>>,
     Params(query): Params<ScanQuery>,
     mut demand: Demand,
+    wish: Option<Wish>,
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
-    let (start, limit) = (Instant::now(), query.timeout_ms.0);
-    let scan = timeout(limit, async { demand.scan(&app, &mut None).await });
-    let scanned = match query.since {
-        None => app.prepared.during(&app.handle, reader.format, scan).await,
-        Some(_) => scan.await,
+    let limit = query.timeout_ms.0;
+    let is_large = || ahead::pays_for(&app.handle.newest().borrow().snapshot);
+    if let (Some(wish), None, Format::Cbor) = (wish, query.since, reader.format)
+        && is_large()
+    {
+        let (naming, node) = (demand.naming(demand.round()), app.clone());
+        let scan = async move { fresh_view(&node, &mut demand, limit).await };
+        let items = ahead::answer(app.clone(), reader.account, wish, query.proof, scan);
+        return Ok((naming, unbuffered(CBOR_SEQUENCE, items)));
+    }
+    let scan = fresh_view(&app, &mut demand, limit);
+    let snapshot = match query.since {
+        None => app.prepared.during(&app.handle, reader.format, scan).await?,
+        Some(_) => scan.await?,
     };
+    Ok((demand.naming(snapshot.round()), answer(&app, reader, &query, snapshot, None)))
+}
+
+async fn fresh_view(
+    app: &App,
+    demand: &mut Demand,
+    limit: Duration,
+) -> Result<Arc<Snapshot>, Failure> {
+    let start = Instant::now();
+    let scanned = timeout(limit, demand.scan(app, &mut None)).await;
     app.scans.record(start.elapsed());
     let Ok(snapshot) = scanned else {
         demand.check(limit)?;
-        return Err(late(&app, format!("The scan did not finish in {limit:?}.")).await);
+        return Err(late(app, format!("The scan did not finish in {limit:?}.")).await);
     };
-    let snapshot = snapshot?;
-    Ok((demand.naming(snapshot.round()), answer(&app, reader, &query, snapshot, None)))
+    Ok(snapshot?)
 }
 
 /// Write this node's slot, and read every slot in the view that saves it
@@ -221,7 +245,7 @@ pub(crate) async fn update_then_scan(
     path = "/v1/watch",
     params(WatchQuery),
     responses(
-        (status = 200, description = "An endless stream of whole views, each covering the last",
+        (status = 200, description = "An endless stream of views, each covering the last",
             content(("application/x-ndjson"), ("application/cbor-seq"))),
         (status = "4XX", description = "Refused", body = Problem),
         (status = 503, description = "The node has been retired, or is below the request's floor", body = Problem),
@@ -240,7 +264,10 @@ pub(crate) async fn watch(
         demand.check(limit)?;
     }
     let interval = query.interval_ms.map_or(Duration::ZERO, |gap| gap.0);
-    Ok((demand.naming(demand.round()), reader.follow(app.handle.clone(), interval, demand.round())))
+    Ok((
+        demand.naming(demand.round()),
+        reader.follow(app.handle.clone(), interval, demand.round(), query.changes),
+    ))
 }
 
 async fn save(
@@ -319,6 +346,14 @@ pub(crate) fn proof_of(snapshot: &Snapshot, evidence: &[Equivocation]) -> Proof 
     }
 }
 
+/// What a scan that returns `snapshot` says of it, with the marks that hold now.
+pub(crate) fn describe(app: &App, snapshot: &Arc<Snapshot>, has_proof: bool) -> (Preamble, Shown) {
+    let evidence = app.handle.evidence_for(snapshot);
+    let mut preamble = Preamble::of(snapshot, &app.handle.roster());
+    preamble.proof = has_proof.then(|| proof_of(snapshot, &evidence));
+    (preamble, Shown::new(snapshot.clone(), &evidence))
+}
+
 fn answer(
     app: &App,
     reader: Reader,
@@ -327,12 +362,9 @@ fn answer(
     update: Option<Ack>,
 ) -> Response {
     let since = query.since.map(|id| id.0);
-    let evidence = app.handle.evidence_for(&snapshot);
-    let shown = Shown::new(snapshot.clone(), &evidence);
+    let (mut preamble, shown) = describe(app, &snapshot, query.proof);
     let held = app.sent.exchange(&shown, since);
-    let mut preamble = Preamble::of(&snapshot, &app.handle.roster());
     preamble.since = since.filter(|_| held.is_some()).map(|id| hex::encode(id.0));
     preamble.update = update;
-    preamble.proof = query.proof.then(|| proof_of(&snapshot, &evidence));
     reader.answer(&preamble, shown, held.as_ref(), &app.prepared)
 }

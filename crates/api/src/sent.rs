@@ -9,7 +9,7 @@ use stillframe_core::members::Members;
 
 use crate::shown::{Row, Shown};
 
-/// Costs 8 bytes a slot for each view.
+/// Costs 16 bytes a slot for each view.
 const VIEWS_MAX: usize = 64;
 
 /// The views last sent, by hash.
@@ -19,35 +19,52 @@ pub(crate) struct SentViews(Mutex<VecDeque<(Digest, Held)>>);
 /// What a client that holds one view has.
 #[derive(Clone)]
 pub(crate) struct Held {
-    seqs: Arc<[Seq]>,
+    versions: Arc<[(Seq, [u8; 8])]>,
     /// The slots that any answer with that view has marked.
     marked: Members,
 }
 
 impl Held {
-    /// A slot and seq fix a value (P3). A view's id does not fix its marks, so a slot that has one,
-    /// or may have had, is sent again.
+    pub fn of(shown: &Shown) -> Self {
+        Self { versions: shown.slots().map(|row| version(&row)).collect(), marked: shown.name().2 }
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.versions)
+    }
+
+    /// Whether `shown` can be sent as changes to this view, which it cannot once slots were added.
+    pub fn fits(&self, shown: &Shown) -> bool {
+        self.versions.len() == shown.snapshot.values.len()
+    }
+
+    /// A view's id does not fix its marks, so a slot that has one, or may have had, is sent again.
     pub fn has(&self, row: &Row) -> bool {
-        self.seqs[usize::from(row.slot)] == row.seq
+        self.versions[usize::from(row.slot)] == version(row)
             && !row.equivocated
             && !self.marked.contains(row.slot)
     }
+}
+
+/// A slot and seq fix a value (P3), except at a node that has served from a restored backup and then
+/// rejoined. The start of the digest tells those values apart.
+fn version(row: &Row) -> (Seq, [u8; 8]) {
+    (row.seq, *row.digest.0.first_chunk().expect("a digest is longer"))
 }
 
 impl SentViews {
     /// Remembers `shown`, and returns the view `held`, if it is known.
     pub fn exchange(&self, shown: &Shown, held: Option<Digest>) -> Option<Held> {
         let mut views = self.0.lock().expect("nothing panics under this lock");
-        let (id, slots, marked) = shown.name();
+        let (id, _, marked) = shown.name();
         match views.iter_mut().find(|(known, _)| *known == id) {
             Some((_, sent)) => sent.marked.extend(marked.iter()),
             None => {
-                let seqs = shown.slots().map(|row| row.seq).collect();
-                views.push_front((id, Held { seqs, marked }));
+                views.push_front((id, Held::of(shown)));
                 views.truncate(VIEWS_MAX);
             }
         }
         let (_, held) = views.iter().find(|(known, _)| Some(*known) == held)?;
-        (held.seqs.len() == slots).then(|| held.clone())
+        held.fits(shown).then(|| held.clone())
     }
 }

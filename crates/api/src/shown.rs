@@ -31,7 +31,8 @@ impl Shown {
     pub fn slot(&self, slot: NodeId) -> Row<'_> {
         let (seq, void) = (self.snapshot.view.seq(slot), self.snapshot.is_void(slot));
         let value = self.snapshot.value(slot);
-        Row { slot, seq, value, equivocated: self.equivocators.contains(slot), void }
+        let digest = &self.snapshot.view.0[usize::from(slot)].digest;
+        Row { slot, seq, digest, value, equivocated: self.equivocators.contains(slot), void }
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Row<'_>> {
@@ -44,6 +45,7 @@ impl Shown {
 pub(crate) struct Row<'a> {
     pub slot: NodeId,
     pub seq: Seq,
+    pub digest: &'a Digest,
     pub value: Option<&'a [u8]>,
     pub equivocated: bool,
     pub void: bool,

@@ -4,9 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::FromRequestParts;
-use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::header::ACCEPT;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -17,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::account::{Account, Charge};
+use crate::body::{of_length, unbuffered};
 use crate::encode::{Chunks, Preamble, opening};
 use crate::failure::Failure;
 use crate::handle::{Handle, Newest};
@@ -26,22 +26,14 @@ use crate::shown::Shown;
 
 const JSON_LINES: &str = "application/x-ndjson";
 
-/// Without this, nginx passes on nothing until its buffer is full.
-const UNBUFFERED: (&str, &str) = ("x-accel-buffering", "no");
-
 /// A quiet watch sends a heartbeat this often, so that each end notices when the other is gone.
 const HEARTBEAT_GAP: Duration = Duration::from_secs(5);
-
-/// A slice of an encoded view costs nothing to make, so it is as large as this many chunks.
-const SLICE_CHUNKS: usize = 4;
-/// Loopback's packets are a little under 64 KiB, and a slice that spills into one more is slower.
-const SLICE_SLACK: usize = 512;
 
 /// The client that views go to.
 #[derive(Clone)]
 pub(crate) struct Reader {
     pub format: Format,
-    account: Account,
+    pub account: Account,
 }
 
 impl<S: Sync> FromRequestParts<S> for Reader {
@@ -96,12 +88,19 @@ impl Reader {
             .turn_to_answer()
             .map(|turn| holding((turn, charge), chunks))
             .flatten_stream();
-        ([(CONTENT_LENGTH, length)], respond(self.format.media_type(), chunks)).into_response()
+        of_length(self.format.media_type(), length, chunks)
     }
 
     /// The newest view each time that the reader has taken the last, until the node stops or is retired.
     /// It also ends if the node has caught up, and yet stays below the client's `floor`.
-    pub fn follow(self, handle: Handle, interval: Duration, floor: Round) -> Response {
+    /// With `changes`, a view lists only the slots that differ from the one before.
+    pub fn follow(
+        self,
+        handle: Handle,
+        interval: Duration,
+        floor: Round,
+        changes: bool,
+    ) -> Response {
         if let Err(stopped) = handle.check_membership() {
             return Failure::from(stopped).into_response();
         }
@@ -139,15 +138,24 @@ impl Reader {
                 Err(_quiet) => Some((None, (member, newest, due, sent))),
             }
         };
+        let mut last = None::<(String, Held, Charge)>;
         let send = move |shown: Option<Shown>| match shown {
-            Some(shown) => self
-                .chunks(&Preamble::of(&shown.snapshot, &handle.roster()), shown, None)
-                .1
-                .left_stream(),
+            Some(shown) => {
+                let mut preamble = Preamble::of(&shown.snapshot, &handle.roster());
+                let next = changes.then(|| Held::of(&shown)).map(|held| {
+                    let charge = self.account.charge_bytes(held.bytes());
+                    (preamble.id.clone(), held, charge)
+                });
+                let base =
+                    std::mem::replace(&mut last, next).filter(|(_, held, _)| held.fits(&shown));
+                let (since, held) = base.map(|(id, held, _)| (id, held)).unzip();
+                preamble.since = since;
+                self.chunks(&preamble, shown, held.as_ref()).1.left_stream()
+            }
             None => stream::iter([Bytes::from(vec![heartbeat])]).right_stream(),
         };
         let views = stream::unfold((member, newest, Instant::now(), None), next);
-        ([UNBUFFERED], respond(content_type, views.flat_map(send))).into_response()
+        unbuffered(content_type, views.flat_map(send).map(|chunk| (chunk, false)))
     }
 
     fn slices(&self, encoded: Arc<Encoded>) -> impl Stream<Item = Bytes> + use<> {
@@ -155,7 +163,7 @@ impl Reader {
         let mut rest =
             Bytes::from_owner(Lent { _charge: account.charge_encoded(&encoded), encoded });
         stream::iter(std::iter::from_fn(move || {
-            let size = rest.len().min(SLICE_CHUNKS * (account.chunk_bytes() - SLICE_SLACK));
+            let size = rest.len().min(account.slice_bytes());
             (size > 0).then(|| rest.split_to(size))
         }))
     }
@@ -192,12 +200,4 @@ fn holding<T, S: Stream<Item = Bytes>>(held: T, chunks: S) -> impl Stream<Item =
     chunks.inspect(move |_| {
         let _captured = &held;
     })
-}
-
-fn respond(
-    content_type: &'static str,
-    chunks: impl Stream<Item = Bytes> + Send + 'static,
-) -> Response {
-    let body = Body::from_stream(chunks.map(Ok::<_, Infallible>));
-    ([(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-store")], body).into_response()
 }

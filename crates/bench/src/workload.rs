@@ -32,7 +32,7 @@ pub(crate) struct Workload {
     #[arg(long, value_name = "BYTES", default_value_t = 2048, value_parser = size())]
     pub size: u32,
     /// How scans are fetched
-    #[arg(long, value_enum, default_value_t = Scans::Changed)]
+    #[arg(long, value_enum, default_value_t = Scans::Ahead)]
     pub scans: Scans,
     /// The share of updates that are sent as update-then-scan
     #[arg(long, value_name = "SHARE", default_value_t = 0.01, value_parser = share)]
@@ -73,6 +73,8 @@ pub(crate) enum Values {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Scans {
+    /// As the Rust client does by default: new values arrive while the scan waits for its quorum
+    Ahead,
     /// Only the slots that changed since the client's last view, in CBOR
     Changed,
     /// Every slot, in CBOR

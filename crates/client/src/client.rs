@@ -1,7 +1,9 @@
 //! The calls that a node answers.
 
-use std::sync::Arc;
+mod ahead;
+
 use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,9 +18,10 @@ use tokio::time::{Instant, timeout_at};
 use crate::floors::{FloorKeeping, Floors, floor_folder, named_in};
 use crate::order::Order;
 use crate::sink::Sink;
+use crate::stock::Stock;
 use crate::transport::{Payload, Transport};
 use crate::wire::{
-    Answer, CBOR_SEQUENCE, FLOOR_HEADER, Floor, Issued, JSON, Problem, TIMEOUT_MS_MAX,
+    Answer, CBOR_SEQUENCE, FLOOR_HEADER, Floor, HELD_HEADER, Issued, JSON, Problem, TIMEOUT_MS_MAX,
 };
 use crate::{Ack, Error, Format, Scanner, Status, View, Watch};
 
@@ -37,6 +40,10 @@ pub struct Client {
     transport: Arc<Transport>,
     order: Arc<Order>,
     floors: Arc<Floors>,
+    stock: Arc<Mutex<Arc<Stock>>>,
+    values_ahead: bool,
+    /// The stock's token, in the copy that makes one scan's request.
+    held: Option<HeaderValue>,
     authorization: Option<HeaderValue>,
     timeout: Duration,
     proofs: bool,
@@ -64,6 +71,9 @@ impl Client {
             floors: Arc::new(Floors::new(keeping, &transport.file_name())),
             transport: Arc::new(transport),
             order: Arc::default(),
+            stock: Arc::default(),
+            values_ahead: true,
+            held: None,
             authorization: None,
             timeout,
             proofs: false,
@@ -101,6 +111,17 @@ impl Client {
         Self { format, ..self }
     }
 
+    /// Whether a scan in CBOR is handed its values while the node waits for a quorum, and keeps them
+    /// for the next. It is on by default. Without it scans end later, but those that are far apart move
+    /// fewer bytes, since no value comes in vain.
+    pub fn with_values_ahead(self, values_ahead: bool) -> Self {
+        Self { values_ahead, ..self }
+    }
+
+    pub(crate) fn takes_values_ahead(&self) -> bool {
+        self.values_ahead && self.format == Format::Cbor
+    }
+
     /// The same connection, for one update that the node refuses unless `fence` is above that of
     /// every earlier one. The fence is the round of the caller's newest view.
     pub fn fenced(&self, fence: u64) -> Self {
@@ -129,6 +150,9 @@ impl Client {
 
     /// A view that shows every update acknowledged before the call began.
     pub async fn scan(&self) -> Result<View, Error> {
+        if self.takes_values_ahead() {
+            return self.scan_ahead().await;
+        }
         Ok(self.scan_since(None).await?.view)
     }
 
@@ -170,7 +194,7 @@ impl Client {
     /// Follows the node's newest view, at most once an `interval`. This is not a fresh scan.
     pub async fn watch(&self, interval: Duration) -> Result<Watch, Error> {
         let target = format!(
-            "/v1/watch?interval_ms={}&timeout_ms={}",
+            "/v1/watch?changes=true&interval_ms={}&timeout_ms={}",
             interval.as_millis(),
             self.node_timeout_ms()
         );
@@ -324,6 +348,9 @@ impl Client {
         let mut request = Request::builder().method(method).uri(uri).header(ACCEPT, accept);
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
+        }
+        if let Some(token) = &self.held {
+            request = request.header(HELD_HEADER, token);
         }
         let demand = self.floors.demand();
         if let Some(floors) = demand.header() {

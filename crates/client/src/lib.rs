@@ -8,12 +8,16 @@
 //! # Ok(()) }
 //! ```
 
+mod cbor;
+mod changes;
 mod client;
 mod error;
 mod floors;
+mod items;
 mod order;
 mod scanner;
 mod sink;
+mod stock;
 mod transport;
 mod watch;
 pub mod wire;

@@ -4,14 +4,16 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use http_body_util::BodyExt;
 use hyper::body::{Frame, Incoming};
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
+use crate::changes::Held;
 use crate::floors::Floors;
+use crate::items::Items;
 use crate::wire::{Answer, Floor};
 use crate::{Error, Format, View};
 
@@ -24,7 +26,9 @@ const SILENT_SECONDS_MAX: u32 = 15;
 /// off just stops sending. A watch has a connection of its own, so an unread one holds up nothing.
 pub struct Watch {
     body: Incoming,
-    unread: BytesMut,
+    items: Items,
+    /// The node sends only the slots that differ from this view.
+    last: Option<Held>,
     floors: Arc<Floors>,
     cluster: Option<u128>,
     /// Ticks only while `next` waits, so a reader or a runtime that was busy is not taken for silence.
@@ -36,7 +40,15 @@ impl Watch {
     pub(crate) fn new(body: Incoming, floors: Arc<Floors>, cluster: Option<u128>) -> Self {
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { body, unread: BytesMut::new(), floors, cluster, seconds, silent_seconds: 0 }
+        Self {
+            body,
+            items: Items::default(),
+            last: None,
+            floors,
+            cluster,
+            seconds,
+            silent_seconds: 0,
+        }
     }
 
     /// Waits for a view, and skips to the newest that has arrived. The stream ends only by an
@@ -56,23 +68,26 @@ impl Watch {
     async fn newest(&mut self) -> Result<View, Error> {
         let mut newest = None;
         loop {
-            while let Some(length) = self.item_length()? {
-                if self.unread[0] == CBOR_NULL {
-                    self.unread.advance(length);
-                } else {
-                    newest = Some(self.unread.split_to(length).freeze());
+            while let Some(item) = self.items.next()? {
+                if item[0] != CBOR_NULL {
+                    let answer = Answer::decode(Format::Cbor, &item)?;
+                    let (view, held) = Held::complete(self.last.as_ref(), answer)?;
+                    (newest, self.last) = (Some(view), Some(held));
                 }
             }
-            let frame = match &newest {
+            let frame = match newest {
                 None => self.frame().await?,
-                Some(item) => match tokio::task::unconstrained(self.body.frame()).now_or_never() {
-                    Some(frame @ Some(Ok(_))) => frame,
-                    _ => return Ok(Answer::decode(Format::Cbor, item)?.view),
+                Some(view) => match tokio::task::unconstrained(self.body.frame()).now_or_never() {
+                    Some(frame @ Some(Ok(_))) => {
+                        newest = Some(view);
+                        frame
+                    }
+                    _ => return Ok(view),
                 },
             };
             let frame = frame.ok_or_else(|| Error::Broken("the node has stopped".into()))?;
             let data = frame.map_err(Error::broken)?.into_data().unwrap_or_default();
-            self.unread.extend_from_slice(&data);
+            self.items.push(data);
             self.silent_seconds = 0;
         }
     }
@@ -87,16 +102,6 @@ impl Watch {
                 let message = format!("the node has sent nothing for {SILENT_SECONDS_MAX} s");
                 return Err(Error::TimedOut(message));
             }
-        }
-    }
-
-    /// The length of the first item, if all of it has arrived.
-    fn item_length(&self) -> Result<Option<usize>, Error> {
-        let mut decoder = minicbor::Decoder::new(&self.unread);
-        match decoder.skip() {
-            Ok(()) => Ok(Some(decoder.position())),
-            Err(error) if error.is_end_of_input() => Ok(None),
-            Err(error) => Err(Error::garbled(error)),
         }
     }
 }

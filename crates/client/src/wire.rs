@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::cbor::Item;
 
 pub const JSON: &str = "application/json";
 pub const CBOR: &str = "application/cbor";
@@ -20,6 +21,11 @@ pub const FLOOR_HEADER: &str = "stillframe-floor";
 pub const FLOORS_MAX: usize = 8;
 /// The error code of a node that is below a request's floor.
 pub const BEHIND: &str = "behind";
+
+/// A scan with this header may be handed its values ahead. It has the `held` of an earlier answer, or
+/// [`HOLDS_NOTHING`].
+pub const HELD_HEADER: &str = "stillframe-held";
+pub const HOLDS_NOTHING: &str = "none";
 
 /// A round that a cluster has reached. It is written `CLUSTER.ROUND`, with the cluster in hex.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -293,6 +299,15 @@ pub struct Problem {
     pub message: String,
 }
 
+/// A [`Problem`] that ends an answer whose head has been sent already.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Belated {
+    /// The HTTP status that it would have had.
+    pub status: u16,
+    pub error: String,
+    pub message: String,
+}
+
 /// The answer to a scan.
 #[derive(Debug, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
@@ -311,50 +326,9 @@ impl Answer {
     /// From CBOR, the values share `body`'s memory.
     pub fn decode(format: Format, body: &Bytes) -> Result<Self, Error> {
         match format {
-            Format::Cbor => Self::from_cbor(body),
+            Format::Cbor => Item::decode(body)?.answer(body),
             Format::Json => serde_json::from_slice(body).map_err(Error::garbled),
         }
-    }
-
-    fn from_cbor(body: &Bytes) -> Result<Self, Error> {
-        #[derive(Deserialize)]
-        struct Borrowed<'a> {
-            round: u64,
-            id: String,
-            since: Option<String>,
-            update: Option<Ack>,
-            proof: Option<Proof>,
-            #[serde(default)]
-            retired: Vec<u16>,
-            restarted: Option<u32>,
-            #[serde(borrow)]
-            slots: Vec<BorrowedSlot<'a>>,
-        }
-        #[derive(Deserialize)]
-        struct BorrowedSlot<'a> {
-            slot: u16,
-            seq: u64,
-            value: Option<&'a [u8]>,
-            #[serde(default)]
-            equivocated: bool,
-            #[serde(default)]
-            void: bool,
-        }
-        let mut decoder = minicbor_serde::Deserializer::new(body);
-        let Borrowed { round, id, since, update, proof, retired, restarted, slots } =
-            Borrowed::deserialize(&mut decoder).map_err(Error::garbled)?;
-        if decoder.decoder().position() < body.len() {
-            return Err(Error::garbled("there are more bytes after its end"));
-        }
-        let share = |BorrowedSlot { slot, seq, value, equivocated, void }| Slot {
-            slot,
-            seq,
-            value: value.map(|value| body.slice_ref(value)),
-            equivocated,
-            void,
-        };
-        let slots = slots.into_iter().map(share).collect();
-        Ok(Self { view: View { round, id, proof, retired, restarted, slots }, since, update })
     }
 }
 

@@ -106,6 +106,9 @@ pub enum Output {
     },
     /// A round has ended, and this is where its time went.
     Timed(RoundStages),
+    /// The node has gathered the values of a cut or a seal, which a coming view will probably hold.
+    /// Nothing may rest on that: it only lets a client be sent them early.
+    Expected(Arc<stillframe_kernel::Filled>),
     /// R11 has ended. The node holds a view of this round, which is above all that it showed before it started.
     Rejoined(Round),
     /// The outputs that follow belong to this roster. If it does not list the node's key, the node

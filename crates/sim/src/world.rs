@@ -318,7 +318,7 @@ impl World {
         self.processes[pid].due = false;
         for output in std::mem::take(&mut self.processes[pid].outbox) {
             match &mut self.processes[pid].outputs_left {
-                _ if matches!(output, Output::Timed(_)) => {}
+                _ if matches!(output, Output::Timed(_) | Output::Expected(_)) => {}
                 Some(0) => self.crash(pid),
                 Some(left) => *left -= 1,
                 None => {}
@@ -350,6 +350,7 @@ impl World {
             Output::Send { to, message } => self.send(pid, &to, message),
             // The node finds the result at its next turn. Some never come, as on a busy machine.
             Output::Wake => {}
+            Output::Expected(_) => {}
             Output::Rejoined(round) => self.processes[pid].rejoined_in = Some(round),
             Output::Write(write) => {
                 let (number, bytes) = (write.number, write.record.len());

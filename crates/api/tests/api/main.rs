@@ -1,6 +1,7 @@
 //! The server and the Rust client on real sockets, with each test playing the node's driver.
 
 mod access;
+mod ahead;
 mod fences;
 mod fixture;
 mod floors;

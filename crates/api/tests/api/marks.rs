@@ -54,7 +54,8 @@ async fn a_void_slot_has_a_seq_and_no_value_in_every_kind_of_answer() {
 #[tokio::test]
 async fn a_scanner_drops_a_mark_of_which_the_node_knows_nothing() {
     let mut node = Served::start(4).await;
-    let (scanner, other) = (node.client.scanner(), node.client.clone());
+    let other = node.client.clone().with_values_ahead(false);
+    let scanner = other.scanner();
     let held = refilled(&node.genesis, 8);
     node.inbox.set_evidence(vec![equivocation(2)]);
     assert_eq!(marked(&node.showing(&held, scanner.scan()).await.unwrap()), [2]);

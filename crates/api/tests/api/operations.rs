@@ -63,7 +63,7 @@ async fn since_lists_only_changes_and_falls_back_to_the_whole_view() {
 #[tokio::test]
 async fn a_scanner_returns_every_value_even_when_views_share_a_round() {
     let mut node = Served::start(8).await;
-    let scanner = node.client.scanner();
+    let scanner = node.client.clone().with_values_ahead(false).scanner();
     let mut base = after(&node.genesis, []);
     for step in 0..100 {
         let (a, b) = ((step % 8, random(40)), ((step * 3 + 1) % 8, random(40)));
@@ -238,7 +238,7 @@ async fn a_view_that_was_encoded_ahead_is_sent_only_to_a_scan_that_returns_it() 
     let old = refilled(&node.genesis, 5000);
     let new = after(&old, [(3, random(7))]);
     for format in [Format::Json, Format::Cbor] {
-        let client = node.client.clone().with_format(format);
+        let client = node.client.clone().with_format(format).with_values_ahead(false);
         node.inbox.advanced(old.clone());
         assert_shows(&node.showing(&old, client.scan()).await.unwrap(), &old);
         assert_shows(&node.showing(&new, client.scan()).await.unwrap(), &new);

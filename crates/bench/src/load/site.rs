@@ -33,6 +33,7 @@ pub(super) async fn drive_all(run: &Arc<Run>, sites: &[(Node, Url)]) -> Result<(
         let format = if workload.scans == Scans::Json { Format::Json } else { Format::Cbor };
         let timeout = Duration::from_millis(workload.timeout_ms.into());
         let client = Client::new(url.as_str())?.with_timeout(timeout).with_format(format);
+        let client = client.with_values_ahead(workload.scans == Scans::Ahead);
         let scanner = (workload.scans == Scans::Changed).then(|| client.scanner());
         let site = Arc::new(Site { run: run.clone(), node: *node, client, scanner });
         let stop = || run.stop.clone();

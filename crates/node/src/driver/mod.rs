@@ -165,6 +165,7 @@ impl<P: Machine> Driver<P> {
                     self.requests.inbox.advanced(snapshot)
                 }
                 Output::Advanced { .. } => {}
+                Output::Expected(batch) => self.requests.inbox.expect(batch),
                 Output::Rejoined(round) => self.requests.inbox.rejoined(round),
                 Output::Roster(roster) => self.change_roster(roster),
                 Output::Tidings(tidings) => self.set_tidings(tidings),

@@ -1,0 +1,192 @@
+//! Hands a client values while its scan waits for a quorum, so that the scan's end only names them.
+//!
+//! The node cannot know yet which view the scan will return. It sends what the client lacks of its
+//! newest view, and then of the batches that the next view will probably hold. Those may never be
+//! certified, and a liar may have two values for one seq, so the end names each value by its digest.
+
+mod holdings;
+mod items;
+
+use std::sync::Arc;
+
+use axum::extract::OptionalFromRequestParts;
+use axum::http::request::Parts;
+use futures_util::{FutureExt, Stream, stream};
+use stillframe_client::wire::{HELD_HEADER, HOLDS_NOTHING};
+use stillframe_core::Snapshot;
+use stillframe_core::kernel::Filled;
+use stillframe_core::lattice::{Body, Entry};
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::task::JoinSet;
+
+pub(crate) use self::holdings::Holdings;
+use self::holdings::{Holding, Token};
+use crate::account::{Account, Charge};
+use crate::app::App;
+use crate::body::Part;
+use crate::failure::Failure;
+use crate::handle::Newest;
+use crate::operations::describe;
+
+/// A value that is no longer than a digest goes in the scan's end.
+const INLINE_BYTES_MAX: usize = 32;
+/// About what it adds to a value to hand it over and then name it.
+const NAMING_BYTES: usize = 128;
+/// A view that would gain less goes in one write anyway.
+const GAIN_BYTES_MIN: usize = 48 << 10;
+
+/// Whether a scan of such a view is quicker with its values handed over ahead.
+pub(crate) fn pays_for(snapshot: &Snapshot) -> bool {
+    let gains = snapshot.values.iter().map(|value| value.len().saturating_sub(NAMING_BYTES));
+    gains.sum::<usize>() >= GAIN_BYTES_MIN
+}
+
+/// A client's wish for values ahead, with the token of those that it holds.
+pub(crate) struct Wish(Option<Token>);
+
+impl<S: Sync> OptionalFromRequestParts<S> for Wish {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Option<Self>, Failure> {
+        let Some(held) = parts.headers.get(HELD_HEADER) else { return Ok(None) };
+        let token = (held != HOLDS_NOTHING).then(|| hex::FromHex::from_hex(held)).transpose();
+        let advice = "or the `held` of an earlier answer";
+        let wrong = |_| format!("the {HELD_HEADER} header must be `{HOLDS_NOTHING}`, {advice}");
+        Ok(Some(Self(token.map_err(wrong).map_err(Failure::bad_request)?)))
+    }
+}
+
+/// A scan's view, which is charged for from the moment that it is known.
+type Outcome = Result<(Arc<Snapshot>, Charge), Failure>;
+
+/// The items of the answer to `scan`. Each is made only when the socket can take it.
+pub(crate) fn answer(
+    app: Arc<App>,
+    account: Account,
+    wish: Wish,
+    has_proof: bool,
+    scan: impl Future<Output = Result<Arc<Snapshot>, Failure>> + Send + 'static,
+) -> impl Stream<Item = Part> {
+    let payer = account.clone();
+    let charged = move |snapshot| (Arc::clone(&snapshot), payer.charge_view(&snapshot));
+    let mut scan = Box::pin(scan.map(|outcome| outcome.map(charged)));
+    // The scan must begin before any value is copied. It then runs as a task of its own, or a client
+    // that has stopped reading would keep its view with no charge.
+    let early = (&mut scan).now_or_never();
+    let mut task = JoinSet::new();
+    task.spawn(async move { if let Some(outcome) = early { outcome } else { scan.await } });
+
+    let wait = Wait {
+        task,
+        turn: account.turn_to_guess(),
+        newest: app.handle.newest(),
+        expected: app.handle.expected(),
+    };
+    let taker = Taker { app, account, token: wish.0, has_proof, holding: None };
+    stream::unfold(Some((taker, Stage::Waiting(wait))), |state| async {
+        let (mut taker, stage) = state?;
+        let (item, next) = taker.next_item(stage).await?;
+        Some(((item.into(), next.is_none()), next.map(|stage| (taker, stage))))
+    })
+}
+
+enum Stage {
+    Waiting(Wait),
+    /// The client still lacks values of the view that the scan returns.
+    Ending((Arc<Snapshot>, Charge), Option<OwnedSemaphorePermit>),
+}
+
+/// A scan that has no view yet.
+struct Wait {
+    task: JoinSet<Outcome>,
+    /// Without it nothing is sent ahead, so scans that pile up make no more work than plain ones.
+    turn: Option<OwnedSemaphorePermit>,
+    newest: watch::Receiver<Newest>,
+    expected: watch::Receiver<Vec<Arc<Filled>>>,
+}
+
+/// The client of one scan.
+struct Taker {
+    app: Arc<App>,
+    account: Account,
+    token: Option<Token>,
+    has_proof: bool,
+    /// It is looked up only once the scan has a turn, so that one which waits holds no memory.
+    holding: Option<(Holding, Charge)>,
+}
+
+impl Taker {
+    /// The next item, and the stage that follows unless it is the last.
+    async fn next_item(&mut self, stage: Stage) -> Option<(Vec<u8>, Option<Stage>)> {
+        let (view, turn) = match stage {
+            Stage::Ending(view, turn) => (view, turn),
+            Stage::Waiting(mut wait) => {
+                let ended = loop {
+                    if let Some(ended) = wait.task.try_join_next() {
+                        break ended;
+                    }
+                    if let Some(item) = self.guess(&mut wait) {
+                        return Some((item, Some(Stage::Waiting(wait))));
+                    }
+                    tokio::select! {
+                        biased;
+                        ended = wait.task.join_next() => break ended?,
+                        Ok(()) = wait.expected.changed(), if wait.turn.is_some() => {}
+                        Ok(()) = wait.newest.changed(), if wait.turn.is_some() => {}
+                    }
+                };
+                match (ended.ok()?, wait.turn) {
+                    (Ok(view), None) => (view, self.account.turn_to_answer().await),
+                    (Ok(view), turn) => (view, turn),
+                    (Err(failure), _) => return Some((items::failure(failure), None)),
+                }
+            }
+        };
+        let size = self.account.slice_bytes();
+        let lacking = self.holding().take(values_of(&view.0), size);
+        if lacking.is_empty() {
+            return Some((self.end(&view.0), None));
+        }
+        Some((items::values(&lacking), Some(Stage::Ending(view, turn))))
+    }
+
+    /// Some of the values that the scan is likely to return, if the client lacks any.
+    fn guess(&mut self, wait: &mut Wait) -> Option<Vec<u8>> {
+        wait.turn.as_ref()?;
+        let newest = wait.newest.borrow_and_update().snapshot.clone();
+        let batches = wait.expected.borrow_and_update().clone();
+        let expected = batches.iter().flat_map(|batch| batch.items());
+        let expected = (expected.map(|held| (*held.entry(), Body::split(held.value()).0)))
+            .filter(|(entry, value)| is_named(value) && newest.view.is_raised_by(entry));
+        let size = self.account.slice_bytes();
+        let lacking = self.holding().take_guesses(values_of(&newest).chain(expected), size);
+        (!lacking.is_empty()).then(|| items::values(&lacking))
+    }
+
+    fn holding(&mut self) -> &mut Holding {
+        let look_up = || {
+            let bytes = Holding::bytes_max(self.app.handle.roster().slots());
+            (self.app.holdings.look_up(self.token), self.account.charge_bytes(bytes))
+        };
+        &mut self.holding.get_or_insert_with(look_up).0
+    }
+
+    fn end(&mut self, snapshot: &Arc<Snapshot>) -> Vec<u8> {
+        let (mut preamble, shown) = describe(&self.app, snapshot, self.has_proof);
+        // The client may pass this view as `since` too.
+        self.app.sent.exchange(&shown, None);
+        let holding = std::mem::take(self.holding());
+        preamble.held = Some(hex::encode(self.app.holdings.keep(self.token, holding, snapshot)));
+        items::end(&preamble, &shown)
+    }
+}
+
+fn is_named(value: &[u8]) -> bool {
+    value.len() > INLINE_BYTES_MAX
+}
+
+/// The values that an end with this snapshot names.
+fn values_of(snapshot: &Snapshot) -> impl Iterator<Item = (Entry, &[u8])> {
+    let with_value = |entry: Entry| (entry, snapshot.value(entry.slot).unwrap_or_default());
+    snapshot.view.entries().map(with_value).filter(|(_, value)| is_named(value))
+}

@@ -1,0 +1,129 @@
+//! Remembers which values clients hold, so that none is handed over twice.
+//!
+//! The end of each scan gives the client a token for what it then holds, and its next scan shows
+//! that token. A token that has been forgotten costs only bytes.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, MutexGuard};
+
+use stillframe_core::Snapshot;
+use stillframe_core::lattice::Entry;
+
+use super::items::VALUE_HEAD_BYTES_MAX;
+
+const TOKENS_MAX: usize = 256;
+/// The tokens name at most so many values together, which take 6 MiB.
+const ENTRIES_MAX: usize = 1 << 17;
+/// A client that holds so many values of a slot is sent no more guesses for it. That bounds what a
+/// long wait, or a liar's cuts, can cost.
+const GUESSES_MAX: usize = 4;
+
+pub(super) type Token = [u8; 16];
+
+/// The newest comes first.
+#[derive(Default)]
+pub(crate) struct Holdings(Mutex<VecDeque<Record>>);
+
+struct Record {
+    token: Token,
+    /// The token that its scan had shown.
+    parent: Option<Token>,
+    holding: Holding,
+}
+
+/// The values that one client holds, in the order of their slots.
+#[derive(Clone, Default)]
+pub(super) struct Holding(Vec<Entry>);
+
+impl Holdings {
+    fn records(&self) -> MutexGuard<'_, VecDeque<Record>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+
+    pub(super) fn look_up(&self, token: Option<Token>) -> Holding {
+        let mut records = self.records();
+        let record = records.iter().find(|record| Some(record.token) == token);
+        let (parent, holding) =
+            record.map(|it| (it.parent, it.holding.clone())).unwrap_or_default();
+        // Its client has moved on, so one that scans often pushes no other's token out.
+        records.retain(|record| Some(record.token) != parent);
+        holding
+    }
+
+    /// Notes what a client keeps after a scan that returned `snapshot`: its values, and later ones.
+    pub(super) fn keep(
+        &self,
+        parent: Option<Token>,
+        mut holding: Holding,
+        snapshot: &Snapshot,
+    ) -> Token {
+        holding.0.retain(|held| {
+            let shown = snapshot.view.0.get(usize::from(held.slot));
+            shown.is_some_and(|shown| held.digest == shown.digest || held.seq > shown.seq)
+        });
+        holding.0.shrink_to_fit();
+        let mut token = Token::default();
+        getrandom::fill(&mut token).expect("the operating system has a random source");
+
+        let (mut records, mut entries) = (self.records(), 0);
+        records.push_front(Record { token, parent, holding });
+        records.truncate(TOKENS_MAX);
+        records.retain(|record| {
+            entries += record.holding.0.len();
+            entries <= ENTRIES_MAX
+        });
+        token
+    }
+}
+
+impl Holding {
+    /// About the most memory that one takes during a scan.
+    pub fn bytes_max(slots: usize) -> usize {
+        slots * (GUESSES_MAX + 1) * size_of::<Entry>()
+    }
+
+    /// The first of `values` that the client lacks, as many as fit an item of `size` bytes but at
+    /// least one. They count as held from now on.
+    pub fn take<'a>(
+        &mut self,
+        values: impl Iterator<Item = (Entry, &'a [u8])>,
+        size: usize,
+    ) -> Vec<(Entry, &'a [u8])> {
+        self.take_below(usize::MAX, values, size)
+    }
+
+    /// The same, for values that the scan may not return.
+    pub fn take_guesses<'a>(
+        &mut self,
+        values: impl Iterator<Item = (Entry, &'a [u8])>,
+        size: usize,
+    ) -> Vec<(Entry, &'a [u8])> {
+        self.take_below(GUESSES_MAX, values, size)
+    }
+
+    fn take_below<'a>(
+        &mut self,
+        per_slot_max: usize,
+        values: impl Iterator<Item = (Entry, &'a [u8])>,
+        size: usize,
+    ) -> Vec<(Entry, &'a [u8])> {
+        let (mut taken, mut bytes) = (Vec::<(Entry, &[u8])>::new(), 0);
+        for (entry, value) in values.filter(|(entry, _)| self.wants(entry, per_slot_max)) {
+            bytes += VALUE_HEAD_BYTES_MAX + value.len();
+            // An item's slots rise, so a value that two batches share is not taken from both.
+            if taken.last().is_some_and(|(last, _)| bytes > size || entry.slot <= last.slot) {
+                break;
+            }
+            taken.push((entry, value));
+        }
+        self.0.extend(taken.iter().map(|(entry, _)| entry));
+        self.0.sort_by_key(|entry| entry.slot);
+        taken
+    }
+
+    fn wants(&self, entry: &Entry, per_slot_max: usize) -> bool {
+        let from = self.0.partition_point(|held| held.slot < entry.slot);
+        let mut own = self.0[from..].iter().take_while(|held| held.slot == entry.slot);
+        own.clone().count() < per_slot_max && own.all(|held| held.digest != entry.digest)
+    }
+}

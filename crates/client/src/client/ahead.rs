@@ -1,0 +1,77 @@
+//! A scan whose values arrive while the node waits for its quorum.
+
+use std::sync::{Arc, MutexGuard};
+
+use bytes::Bytes;
+use http::Method;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Incoming};
+use tokio::time::{Instant, timeout_at};
+
+use super::Client;
+use crate::cbor::Item;
+use crate::items::Items;
+use crate::stock::{Intake, Stock};
+use crate::transport::Payload;
+use crate::wire::{Belated, CBOR, Floor};
+use crate::{Error, View};
+
+impl Client {
+    pub(super) async fn scan_ahead(&self) -> Result<View, Error> {
+        let (deadline, demand) = (Instant::now() + self.timeout, self.floors.demand());
+        let stock = self.stock().clone();
+        let asker = Self { held: Some(stock.token()), ..self.clone() };
+        let target = self.scan_target("/v1/scan", None);
+        let (body, named) = asker.open(Method::GET, &target, CBOR, Payload::NONE, deadline).await?;
+
+        // A small view comes whole.
+        let ended = if body.size_hint().exact().is_some() {
+            let bytes = self.read(body, deadline).await?;
+            Some((Item::decode(&bytes)?.answer(&bytes)?.view, Arc::default()))
+        } else {
+            let items = timeout_at(deadline, self.take_items(body, Intake::new(&stock)));
+            items.await.map_err(|_| self.transport.timed_out())??
+        };
+        let (view, stock) = ended.unzip();
+        *self.stock() = stock.unwrap_or_default();
+        let Some(view) = view else {
+            // The node has named a value that this client lacks.
+            let rest = self.clone().with_timeout(deadline - Instant::now());
+            return Ok(rest.scan_since(None).await?.view);
+        };
+        // The answer's head was sent before its round was known.
+        if let Some(named) = named {
+            self.floors.accept(&demand, Floor { round: view.round, ..named })?;
+        }
+        Ok(view)
+    }
+
+    async fn take_items(
+        &self,
+        mut body: Incoming,
+        mut intake: Intake,
+    ) -> Result<Option<(View, Arc<Stock>)>, Error> {
+        let mut items = Items::default();
+        while let Some(frame) = body.frame().await {
+            items.push(frame.map_err(Error::broken)?.into_data().unwrap_or_default());
+            while let Some(bytes) = items.next()? {
+                match Item::decode(&bytes)? {
+                    Item { status: Some(_), .. } => return Err(self.failure_in(&bytes)?),
+                    end @ Item { round: Some(_), .. } => return intake.finish(end, &bytes),
+                    values => intake.add(values, &bytes)?,
+                }
+            }
+        }
+        Err(Error::garbled("it has no end"))
+    }
+
+    fn failure_in(&self, bytes: &Bytes) -> Result<Error, Error> {
+        let Belated { status, error, message } =
+            minicbor_serde::from_slice(bytes).map_err(Error::garbled)?;
+        Ok(Error::Refused { status, message: self.floors.explain(&error, message), code: error })
+    }
+
+    fn stock(&self) -> MutexGuard<'_, Arc<Stock>> {
+        self.stock.lock().expect("nothing panics under this lock")
+    }
+}

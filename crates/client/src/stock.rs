@@ -1,0 +1,141 @@
+//! The values that a node has handed over ahead of its scans' ends.
+//!
+//! Such a value may never be certified. It leaves this module only when an end names it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::HeaderValue;
+
+use crate::cbor::Item;
+use crate::wire::HOLDS_NOTHING;
+use crate::{Error, View};
+
+/// A larger stock is dropped when its scan ends, and the next scan is sent every value.
+const KEPT_BYTES_MAX: usize = 64 << 20;
+/// A correct node has handed over at most five values of a slot at a time, or six after a disaster.
+const PER_SLOT_MAX: u8 = 8;
+/// A value is a slice of the item that brought it. After so many scans it is copied out, or each idle
+/// slot could keep a whole item in memory.
+const SLICED_SCANS_MAX: u8 = 4;
+
+/// What a client holds between scans. It never changes, so scans that overlap can each build on one.
+#[derive(Default)]
+pub(crate) struct Stock {
+    /// The node's name for exactly these values.
+    token: Option<HeaderValue>,
+    /// In the order of their slots.
+    values: Vec<Kept>,
+}
+
+#[derive(Clone)]
+struct Kept {
+    slot: u16,
+    seq: u64,
+    digest: [u8; 32],
+    value: Bytes,
+    scans: u8,
+}
+
+impl Stock {
+    pub fn token(&self) -> HeaderValue {
+        self.token.clone().unwrap_or(HeaderValue::from_static(HOLDS_NOTHING))
+    }
+}
+
+/// What one scan has so far.
+pub(crate) struct Intake {
+    /// In the order of their slots.
+    values: Vec<Kept>,
+    /// How many have come for each slot during this scan.
+    counts: Vec<u8>,
+}
+
+impl Intake {
+    pub fn new(stock: &Stock) -> Self {
+        let aged = |kept: &Kept| {
+            let scans = kept.scans.saturating_add(1);
+            let value = match scans {
+                SLICED_SCANS_MAX => Bytes::copy_from_slice(&kept.value),
+                _ => kept.value.clone(),
+            };
+            Kept { value, scans, ..*kept }
+        };
+        Self { values: stock.values.iter().map(aged).collect(), counts: Vec::new() }
+    }
+
+    /// Takes the values of `item`, which was read from `bytes`.
+    pub fn add(&mut self, item: Item, bytes: &Bytes) -> Result<(), Error> {
+        for handed in item.slots.unwrap_or_default() {
+            let digest = handed.digest.and_then(|digest| digest.try_into().ok());
+            let (digest, value) =
+                digest.zip(handed.value).ok_or_else(|| Error::garbled("it has no round"))?;
+            let (slot, place) = (handed.slot, usize::from(handed.slot));
+            self.counts.resize(self.counts.len().max(place + 1), 0);
+            self.counts[place] += 1;
+            if self.counts[place] > PER_SLOT_MAX {
+                return Err(Error::garbled(format_args!("it has too many values of slot {slot}")));
+            }
+            let value = bytes.slice_ref(value);
+            self.values.push(Kept { slot, seq: handed.seq, digest, value, scans: 0 });
+        }
+        self.values.sort_by_key(|kept| kept.slot);
+        Ok(())
+    }
+
+    /// The view that `end` names, and what to keep for the next scan. `None` if a value is lacking.
+    pub fn finish(mut self, end: Item, bytes: &Bytes) -> Result<Option<(View, Arc<Stock>)>, Error> {
+        let mut view = end.answer(bytes)?.view;
+        let names = end.slots.unwrap_or_default();
+        self.values.retain(|kept| {
+            let place = usize::from(kept.slot);
+            let Some(name) = names.get(place).filter(|name| name.slot == kept.slot) else {
+                return false;
+            };
+            let is_named = name.digest == Some(&kept.digest);
+            if is_named {
+                view.slots[place].value = Some(kept.value.clone());
+            }
+            is_named || kept.seq > name.seq
+        });
+        let mut slots = names.iter().zip(&view.slots);
+        if slots.any(|(name, slot)| name.digest.is_some() && slot.value.is_none()) {
+            return Ok(None);
+        }
+        let size: usize = self.values.iter().map(|kept| size_of::<Kept>() + kept.value.len()).sum();
+        let token = end.held.filter(|_| size <= KEPT_BYTES_MAX).and_then(|it| it.try_into().ok());
+        let stock = token.map(|token| Stock { token: Some(token), values: self.values });
+        Ok(Some((view, Arc::new(stock.unwrap_or_default()))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cbor::ItemSlot;
+
+    /// An item about slot 0, whose digest and value are both `bytes`.
+    fn item(bytes: &Bytes, round: Option<u64>) -> Item<'_> {
+        let value = round.is_none().then_some(&bytes[..]);
+        let slot = ItemSlot { seq: 2, digest: Some(bytes), value, ..ItemSlot::default() };
+        Item { round, id: Some("ab"), held: Some("cd"), slots: Some(vec![slot]), ..Item::default() }
+    }
+
+    #[test]
+    fn an_end_gets_the_value_that_it_names_or_nothing() {
+        let [first, rival, unsent] = [1, 2, 3].map(|byte| Bytes::from(vec![byte; 32]));
+        let mut intake = Intake::new(&Stock::default());
+        intake.add(item(&first, None), &first).unwrap();
+        intake.add(item(&rival, None), &rival).unwrap();
+        let (view, stock) = intake.finish(item(&first, Some(1)), &first).unwrap().unwrap();
+        assert_eq!((&view.slots[0].value, stock.values.len()), (&Some(first), 1));
+        assert!(Intake::new(&stock).finish(item(&unsent, Some(1)), &unsent).unwrap().is_none());
+    }
+
+    #[test]
+    fn a_node_cannot_hand_over_values_without_end() {
+        let (mut intake, value) = (Intake::new(&Stock::default()), Bytes::from(vec![1; 32]));
+        let taken = (0..1000).take_while(|_| intake.add(item(&value, None), &value).is_ok());
+        assert_eq!(taken.count(), usize::from(PER_SLOT_MAX));
+    }
+}
