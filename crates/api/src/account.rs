@@ -157,6 +157,14 @@ impl Account {
         self.charge(Item::Wait)
     }
 
+    pub fn charge_backlog(&self) -> Charge {
+        self.charge(Item::Backlog)
+    }
+
+    pub fn is_held_back(&self) -> bool {
+        self.ledger().is_held_back(self.0.id)
+    }
+
     pub fn charge_turn(&self) -> Charge {
         self.charge(Item::Turn)
     }

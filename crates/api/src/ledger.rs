@@ -72,6 +72,7 @@ struct Balance {
     /// The rights that its requests have had, each once.
     shown: Vec<Rights>,
     waits: usize,
+    backlog: usize,
     chunks: usize,
     is_queued: bool,
     is_greedy: bool,
@@ -85,6 +86,8 @@ struct Balance {
 pub(crate) enum Item {
     /// A request that has no answer yet.
     Wait,
+    /// An update that waits only for room in the driver's queue.
+    Backlog,
     /// A place in the queue for the server's thread, where a connection is not stuck.
     Turn,
     Bytes(usize),
@@ -166,6 +169,7 @@ impl Ledger {
             pause: Duration::ZERO,
             shown: Vec::new(),
             waits: 0,
+            backlog: 0,
             chunks: 0,
             is_queued: false,
             is_greedy: false,
@@ -234,6 +238,11 @@ impl Ledger {
         self.closing_bytes <= CLOSING_BYTES_MAX && self.is_open(id)
     }
 
+    /// Whether a connection must go unread for now, because it sends faster than the driver takes.
+    pub fn is_held_back(&self, id: u64) -> bool {
+        self.held > HELD_BYTES_SOFT / 2 && self.balances.get(&id).is_some_and(|it| it.backlog > 0)
+    }
+
     pub fn is_short(&self) -> bool {
         self.held > HELD_BYTES_SOFT
     }
@@ -248,6 +257,7 @@ impl Ledger {
             }
             match item {
                 Item::Wait => balance.waits += 1,
+                Item::Backlog => balance.backlog += 1,
                 Item::Turn => balance.is_queued = true,
                 Item::Bytes(bytes) => balance.bytes += bytes,
                 Item::Chunk(bytes) => {
@@ -271,6 +281,7 @@ impl Ledger {
             balance.progressed = Instant::now();
             match item {
                 Item::Wait => balance.waits -= 1,
+                Item::Backlog => balance.backlog -= 1,
                 Item::Turn => balance.is_queued = false,
                 Item::Bytes(bytes) => balance.bytes -= bytes,
                 Item::Chunk(bytes) => {

@@ -3,7 +3,7 @@
 use std::io::{IoSlice, Result};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -25,6 +25,9 @@ pub(crate) struct Meter(Arc<Mutex<Reading>>);
 struct Reading {
     ration: usize,
     is_write_blocked: bool,
+    /// Nothing is read in such a turn, and whoever tries is woken once that has ended.
+    is_held_back: bool,
+    reader: Option<Waker>,
     /// Only HTTP/2 has them.
     frames: Option<Frames>,
     charge: Option<(usize, Charge)>,
@@ -49,8 +52,12 @@ impl Meter {
     pub fn turn<T>(&self, account: &Account, requests: usize, work: impl FnOnce() -> T) -> T {
         self.reading().ration =
             if account.is_stranger() { RATION_BYTES_STRANGER } else { RATION_BYTES };
+        self.reading().is_held_back = account.is_held_back();
         let outcome = work();
-        let Reading { ration, is_write_blocked, frames, charge } = &mut *self.reading();
+        let Reading { ration, is_write_blocked, reader, frames, charge, .. } = &mut *self.reading();
+        if let Some(reader) = reader.take_if(|_| !account.is_held_back()) {
+            reader.wake();
+        }
         account.set_greedy(*ration == 0);
         let held = frames.as_mut().map_or(0, |frames| frames.settle(requests, *is_write_blocked))
             + if *is_write_blocked { BLOCKED_BYTES } else { 0 };
@@ -72,6 +79,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<Result<()>> {
         let Self { opening, stream, meter } = self.get_mut();
         let mut reading = meter.reading();
+        if reading.is_held_back {
+            reading.reader = Some(cx.waker().clone());
+            return Poll::Pending;
+        }
         if reading.ration == 0 {
             cx.waker().wake_by_ref();
             return Poll::Pending;

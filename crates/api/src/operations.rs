@@ -279,6 +279,7 @@ async fn save(
 ) -> Result<(Ack, Arc<Snapshot>), Failure> {
     let start = Instant::now();
     let deadline = start + limit;
+    let account = upload.account.clone();
     let arrival = async {
         let (value, turn, charge) = upload.read().await?;
         let position = app.gate.date(rank, &turn)?;
@@ -301,11 +302,12 @@ async fn save(
         demand.check(limit)?;
         return Err(late(app, format!("The update was not saved in {limit:?}.")).await);
     };
+    let backlog = account.charge_backlog();
     let passed = timeout_at(deadline, admitted?.pass(value)).await.map_err(|_| {
         let message = format!("the node's queue stayed full for {limit:?}");
         Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
     })??;
-    drop((turn, charge));
+    drop((turn, charge, backlog));
 
     // From here on the update may take effect, so every failure is a 504.
     let saved = timeout_at(deadline, passed.answer()).await;

@@ -85,7 +85,7 @@ impl TryFrom<String> for ViewId {
 /// An update whose value has not been read yet.
 pub(crate) struct Upload {
     body: Body,
-    account: Account,
+    pub account: Account,
     turn: Turn,
     held: Held,
 }
@@ -131,7 +131,11 @@ impl Upload {
             // A copy, so that the value does not keep the connection's buffer alive.
             let part = frame.into_data().unwrap_or_default();
             let size = value.len() + part.len();
-            value.reserve_exact(size.next_power_of_two() - value.len());
+            let stated = body
+                .size_hint()
+                .upper()
+                .map_or(usize::MAX, |rest| size.saturating_add(rest as usize));
+            value.reserve_exact(size.next_power_of_two().min(stated) - value.len());
             value.extend_from_slice(&part);
             charge = Some(account.charge_bytes(value.capacity()));
         }

@@ -26,6 +26,8 @@ pub(crate) struct Socket {
     account: Account,
     queues: Arc<Mutex<SendQueues>>,
     pause: Option<Pin<Box<Sleep>>>,
+    /// Whether bytes have been read since the last write, which would have acknowledged them.
+    owes_acknowledgment: bool,
 }
 
 impl Socket {
@@ -37,7 +39,7 @@ impl Socket {
         stream.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX).ok();
-        let socket = Self { stream, account, queues, pause: None };
+        let socket = Self { stream, account, queues, pause: None, owes_acknowledgment: false };
         socket.queues().add(socket.stream.as_raw_fd(), socket.account.clone());
         Ok(socket)
     }
@@ -83,7 +85,16 @@ impl Drop for Socket {
 
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<Result<()>> {
-        Pin::new(&mut self.get_mut().stream).poll_read(cx, buffer)
+        let socket = self.get_mut();
+        let read = Pin::new(&mut socket.stream).poll_read(cx, buffer);
+        // A client with Nagle's algorithm on keeps its next bytes until the last are acknowledged, and
+        // the kernel would wait 40 ms for an answer to carry that.
+        if std::mem::replace(&mut socket.owes_acknowledgment, read.is_ready()) && read.is_pending()
+        {
+            #[cfg(target_os = "linux")]
+            socket2::SockRef::from(&socket.stream).set_tcp_quickack(true).ok();
+        }
+        read
     }
 }
 
@@ -106,6 +117,7 @@ impl AsyncWrite for Socket {
             _ => stream.poll_write_vectored(cx, slices),
         })?;
         socket.queues().wrote(socket.stream.as_raw_fd(), length);
+        socket.owes_acknowledgment = false;
         Poll::Ready(Ok(length))
     }
 
@@ -188,6 +200,16 @@ mod tests {
             drop(client);
             timeout(Duration::from_secs(120), close).await.unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn a_socket_that_waits_for_more_stops_delaying_its_acknowledgments() {
+        let (mut socket, mut client) = pair(&Accounts::new(1), &Arc::default()).await;
+        client.write_all(b"head").await.unwrap();
+        socket.read_exact(&mut [0; 4]).await.unwrap();
+        socket2::SockRef::from(&socket.stream).set_tcp_quickack(false).unwrap();
+        assert!(futures_util::FutureExt::now_or_never(socket.read_u8()).is_none());
+        assert!(socket2::SockRef::from(&socket.stream).tcp_quickack().unwrap());
     }
 
     #[tokio::test]

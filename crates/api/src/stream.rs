@@ -117,7 +117,10 @@ impl Reader {
         type State<Gist> = (Handle, watch::Receiver<Newest>, Instant, Option<Gist>);
         let next = move |(member, mut newest, due, sent): State<_>| async move {
             let change = async {
-                sleep_until(due).await;
+                // Even a sleep that is due lasts until the timer's next millisecond.
+                if Instant::now() < due {
+                    sleep_until(due).await;
+                }
                 newest
                     .wait_for(|newest| is_fit(newest) && Some(gist(&newest.shown())) != sent)
                     .await

@@ -2,16 +2,18 @@
 
 mod ahead;
 
+use std::pin::pin;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join;
+use futures_util::future::{Either, join, select};
 use http::header::{ACCEPT, AUTHORIZATION};
 use http::{HeaderValue, Method, Request};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -281,16 +283,26 @@ impl Client {
             let issued = client.read(issued.await?.0, deadline).await?;
             let issued: Issued = serde_json::from_slice(&issued).map_err(Error::garbled)?;
             let keys = client.order_keys(&place.ticket(&issued.ticket)?);
-            timeout_at(deadline, turn.wait()).await.ok();
+            let room = timeout_at(deadline, turn.wait(value.len())).await;
             let left = deadline.saturating_duration_since(Instant::now());
             if left.is_zero() {
                 return Err(client.transport.timed_out());
             }
             let rest = client.with_timeout(left);
             let target = target(&rest) + &keys;
+            let has_left = Arc::<Notify>::default();
+            let body = Payload::noting(value, has_left.clone());
             // The call joins the connection's queue when it is first polled.
-            let call = rest.call_into(method, &target, accept, Payload::of(value), sink);
-            join(call, async { drop(turn) }).await.0.map_err(Error::after_update)
+            let call =
+                join(rest.call_into(method, &target, accept, body, sink), async { drop(turn) });
+            let (outcome, ()) = match select(pin!(call), pin!(has_left.notified())).await {
+                Either::Left((ended, _)) => ended,
+                Either::Right(((), call)) => {
+                    drop(room);
+                    call.await
+                }
+            };
+            outcome.map_err(Error::after_update)
         });
         let ended = task.join_next().await.expect("it has one task");
         ended.map_err(|error| Error::OutcomeUnknown(error.to_string()))?

@@ -4,17 +4,30 @@
 //! after an update began will do for it. So the first answer serves every earlier update that has
 //! none yet.
 //!
-//! Updates also leave in that order, so that their acknowledgments' seqs do not fall.
+//! Updates also leave in that order, so that their acknowledgments' seqs do not fall. Only a few large
+//! values leave at a time: HTTP/2 interleaves bodies, so a node would have to hold a whole backlog in
+//! part before it could take the first.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::Error;
 
-#[derive(Default)]
-pub(crate) struct Order(Mutex<Calls>);
+/// This is far more than a node takes in a round trip.
+const LEAVING_BYTES_MAX: usize = 128 << 10;
+
+pub(crate) struct Order {
+    calls: Mutex<Calls>,
+    leaving: Arc<Semaphore>,
+}
+
+impl Default for Order {
+    fn default() -> Self {
+        Self { calls: Mutex::default(), leaving: Arc::new(Semaphore::new(LEAVING_BYTES_MAX)) }
+    }
+}
 
 #[derive(Default)]
 struct Calls {
@@ -37,25 +50,30 @@ impl Order {
         let step = calls.steps;
         calls.waiting.insert(step);
         let (_own, left) = oneshot::channel();
-        (Place { order: self.clone(), step }, Turn { previous: calls.last.replace(left), _own })
+        let turn = Turn { previous: calls.last.replace(left), leaving: self.leaving.clone(), _own };
+        (Place { order: self.clone(), step }, turn)
     }
 
     fn calls(&self) -> MutexGuard<'_, Calls> {
-        self.0.lock().expect("nothing panics under this lock")
+        self.calls.lock().expect("nothing panics under this lock")
     }
 }
 
 /// Dropping it lets the next update leave.
 pub(crate) struct Turn {
     previous: Option<oneshot::Receiver<()>>,
+    leaving: Arc<Semaphore>,
     _own: oneshot::Sender<()>,
 }
 
 impl Turn {
-    pub async fn wait(&mut self) {
+    /// Waits until a value of so many bytes may leave. Drop the permit once it has.
+    pub async fn wait(&mut self, bytes: usize) -> OwnedSemaphorePermit {
         if let Some(previous) = self.previous.take() {
             previous.await.ok();
         }
+        let room = self.leaving.clone().acquire_many_owned(bytes.min(LEAVING_BYTES_MAX) as u32);
+        room.await.expect("nothing closes the semaphore")
     }
 }
 

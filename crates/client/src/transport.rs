@@ -17,7 +17,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::ring;
@@ -196,13 +196,33 @@ impl Transport {
 /// A request's body. An update's head never ends its request, even if the value is empty: hyper does
 /// not say whether the head of a request that failed has left.
 #[derive(Clone)]
-pub(crate) struct Payload(Option<Bytes>);
+pub(crate) struct Payload(Option<(Bytes, Arc<Notify>)>);
 
 impl Payload {
     pub const NONE: Self = Self(None);
 
     pub fn of(bytes: Bytes) -> Self {
-        Self(Some(bytes))
+        Self::noting(bytes, Arc::default())
+    }
+
+    /// `left` is notified once a connection has written the bytes, or has dropped them.
+    pub fn noting(bytes: Bytes, left: Arc<Notify>) -> Self {
+        Self(Some((bytes, left)))
+    }
+}
+
+/// A body that a connection has taken.
+struct Leaving(Bytes, Arc<Notify>);
+
+impl AsRef<[u8]> for Leaving {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Leaving {
+    fn drop(&mut self) {
+        self.1.notify_one();
     }
 }
 
@@ -214,7 +234,8 @@ impl Body for Payload {
         mut self: Pin<&mut Self>,
         _: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        Poll::Ready(self.0.take().map(|bytes| Ok(Frame::data(bytes))))
+        let leaving = self.0.take().map(|(bytes, left)| Bytes::from_owner(Leaving(bytes, left)));
+        Poll::Ready(leaving.map(|bytes| Ok(Frame::data(bytes))))
     }
 
     fn is_end_stream(&self) -> bool {
@@ -222,7 +243,7 @@ impl Body for Payload {
     }
 
     fn size_hint(&self) -> SizeHint {
-        match self.0.as_ref().map(Bytes::len) {
+        match self.0.as_ref().map(|(bytes, _)| bytes.len()) {
             // A proxy that is told a length of 0 need not wait for the body.
             Some(0) => SizeHint::new(),
             length => SizeHint::with_exact(length.unwrap_or(0) as u64),

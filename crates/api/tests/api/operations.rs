@@ -108,6 +108,29 @@ async fn a_burst_of_updates_arrives_whole_and_in_order() {
     assert!(acks.into_iter().map(|ack| ack.unwrap().seq).eq(0..3000));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn backlogs_of_large_values_wait_for_a_slow_driver_and_are_not_reset() {
+    let (mut node, value) = (Served::start(1).await, random(65_536));
+    let feed = |_| {
+        let client = stillframe_client::Client::new(&node.address.to_string()).unwrap();
+        let (client, value) = (client.with_timeout(Duration::from_secs(120)), value.clone());
+        tokio::spawn(async move { join_all((0..500).map(|_| client.update(value.clone()))).await })
+    };
+    let (feeds, snapshot) = (join_all((0..4).map(feed)), after(&node.genesis, []));
+    let driver = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        while let Some(command) = node.inbox.recv().await {
+            if let Command::Update { request, .. } = command {
+                node.inbox.updated(request, 1, false, snapshot.clone());
+            }
+        }
+    };
+    tokio::select! {
+        feeds = feeds => feeds.into_iter().flat_map(Result::unwrap).for_each(|ack| _ = ack.unwrap()),
+        () = driver => unreachable!("the server runs"),
+    }
+}
+
 #[tokio::test]
 async fn a_late_operation_says_why() {
     let mut node = Served::start(10).await;
