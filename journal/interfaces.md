@@ -16,7 +16,7 @@ The figures are the range of three runs' medians, in ms, with the old and new co
 | A scan by `AsyncClient` | CBOR, decoded as it arrives | 15 to 19, then 6 to 9 | 121 to 136, then 47 to 71 |
 | Its watch | The same | 14 to 20, then 5 to 8 | 165 to 170, then 31 to 34 |
 
-All three commands also widen their pipe to 1 MiB, which was not timed alone.
+All three commands also widen their pipe to 1 MiB, which was not timed alone. A watch does so only for large views: at first it always did, which gave a slow reader 16 times as many old ones.
 
 **What cost the time.** Mostly page faults: each interface held a view two or three times, in fresh memory. Next, serde searched base64 for characters to escape, and msgspec decodes base64 at only 0.6 GB/s.
 

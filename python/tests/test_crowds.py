@@ -86,7 +86,7 @@ async def test_a_backlog_of_updates_with_scans_shares_views_of_its_kind(
 async def test_scans_share_only_a_view_that_was_asked_for_after_them(
     cluster: Cluster, client: AsyncClient
 ) -> None:
-    send, answered, release = client._transport.call, asyncio.Semaphore(0), asyncio.Event()
+    send, answered, release = client._transport.exchange, asyncio.Semaphore(0), asyncio.Event()
 
     async def held(*arguments: Any) -> Any:
         answer = await send(*arguments)
@@ -94,7 +94,7 @@ async def test_scans_share_only_a_view_that_was_asked_for_after_them(
         await release.wait()
         return answer
 
-    vars(client._transport)["call"], paths = held, count_requests(client)
+    vars(client._transport)["exchange"], paths = held, count_requests(client)
     early = await begin(client.scan() for _ in range(CALLS_MAX))
     for _ in early:
         await answered.acquire()

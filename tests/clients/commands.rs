@@ -2,6 +2,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
+use stillframe_client::wire::Answer;
 use stillframe_client::{Ack, View};
 
 use crate::common::{Cluster, until};
@@ -110,6 +111,28 @@ async fn a_stalled_watch_holds_up_nothing_and_skips_to_the_present() {
 
     drop(views);
     cluster.update(0, "to a closed pipe").await;
+    assert!(watch.wait().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_watch_can_print_only_what_changed() {
+    let cluster = Cluster::running(4).await;
+    cluster.update(1, "idle").await;
+    cluster.client(0).scan().await.unwrap();
+    let mut watch = command(&cluster, 0, &["watch", "--json", "--changes", "--count=3"]);
+    let mut watch = watch.stdout(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+    let mut answers = lines.map(|line| serde_json::from_str::<Answer>(&line.unwrap()).unwrap());
+    let mut last = answers.next().unwrap();
+    assert_eq!((last.since, last.view.slots.len()), (None, 4));
+    for (node, value) in [(0, "first"), (2, "second")] {
+        cluster.update(node, value).await;
+        let answer = answers.next().unwrap();
+        assert_eq!(answer.since, Some(last.view.id));
+        let [slot] = &answer.view.slots[..] else { panic!("it printed {answer:?}") };
+        assert_eq!((usize::from(slot.slot), &slot.value), (node, &Some(value.into())));
+        last = answer;
+    }
     assert!(watch.wait().unwrap().success());
 }
 

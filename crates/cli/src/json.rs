@@ -10,21 +10,24 @@ use std::sync::mpsc::{self, Sender};
 
 use anyhow::Result;
 use bytes::Bytes;
-use stillframe_client::{Error, Slot, View};
+use stillframe_client::wire::Answer;
+use stillframe_client::{Error, Slot};
 
 /// A write of this size stays in the cache, and wakes the reader seldom.
 const WRITE_BYTES: usize = 128 << 10;
-#[cfg(target_os = "linux")]
-const PIPE_BYTES: usize = 1 << 20;
+/// The most that Linux lets a pipe hold by default.
+pub const PIPE_BYTES: usize = 1 << 20;
 
 /// Standard output, without the search for line ends that `io::stdout` makes.
 pub fn output() -> io::Result<File> {
-    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    // Through a pipe of the usual 64 KiB, the writer and the reader take turns. This fails if the
-    // output is no pipe.
+    Ok(File::from(io::stdout().as_fd().try_clone_to_owned()?))
+}
+
+/// Through a pipe of the usual 64 KiB, the writer and the reader take turns. This does nothing if
+/// the output is no pipe.
+pub fn widen_pipe() {
     #[cfg(target_os = "linux")]
-    rustix::pipe::fcntl_setpipe_size(&output, PIPE_BYTES).ok();
-    Ok(output)
+    rustix::pipe::fcntl_setpipe_size(io::stdout(), PIPE_BYTES).ok();
 }
 
 /// Prints the node's own JSON while `call` receives it. The inner result is that of printing.
@@ -36,6 +39,7 @@ pub async fn relay(
     let (sender, parts) = mpsc::channel::<Bytes>();
     let printer = std::thread::spawn(move || {
         let mut output = output()?;
+        widen_pipe();
         parts.iter().try_for_each(|part| output.write_all(&part))
     });
     call(sender).await?;
@@ -44,9 +48,9 @@ pub async fn relay(
 
 /// Writes what serde would, and a line end. serde would search the base64 for characters to escape,
 /// which takes longer than all the rest.
-pub fn write_view(output: &mut impl Write, mut view: View) -> Result<()> {
-    let slots = std::mem::take(&mut view.slots);
-    let frame = serde_json::to_string(&view)?;
+pub fn write_answer(output: &mut impl Write, mut answer: Answer) -> Result<()> {
+    let slots = std::mem::take(&mut answer.view.slots);
+    let frame = serde_json::to_string(&answer)?;
     let (opening, closing) = split_after(&frame, r#""slots":["#);
     let mut text = Vec::from(opening);
     for (index, slot) in slots.into_iter().enumerate() {
@@ -73,6 +77,8 @@ fn split_after<'a>(text: &'a str, mark: &str) -> (&'a str, &'a str) {
 
 #[cfg(test)]
 mod tests {
+    use stillframe_client::View;
+
     use super::*;
 
     #[test]
@@ -89,7 +95,8 @@ mod tests {
         for slots in [Vec::new(), slots.collect()] {
             let view = View { id: id.clone(), retired: vec![2], slots, ..View::default() };
             let mut written = Vec::new();
-            write_view(&mut written, view.clone()).unwrap();
+            write_answer(&mut written, Answer { view: view.clone(), since: None, update: None })
+                .unwrap();
             assert_eq!(written, (serde_json::to_string(&view).unwrap() + "\n").as_bytes());
         }
     }

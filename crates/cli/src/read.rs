@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use stillframe_client::Format;
+use stillframe_client::wire::Answer;
+use stillframe_client::{Format, View};
 
 use crate::connection::Connection;
 use crate::{display, json, note, print, print_json};
@@ -59,6 +60,9 @@ pub struct Watch {
     /// Stop after this many views
     #[arg(long, value_name = "N")]
     count: Option<u64>,
+    /// After the first view, print only the slots that differ from the one before
+    #[arg(long, requires = "json")]
+    changes: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -67,17 +71,37 @@ impl Watch {
     pub async fn run(self) -> Result<()> {
         let interval = self.interval_ms.unwrap_or(if self.connection.json { 0 } else { 250 });
         let mut views = self.connection.client()?.watch(Duration::from_millis(interval)).await?;
-        let mut output = json::output()?;
+        let (mut output, mut last) = (json::output()?, None);
         for _ in 0..self.count.unwrap_or(u64::MAX) {
             let view = views.next().await?;
             match display::screen() {
-                _ if self.connection.json => json::write_view(&mut output, view)?,
+                _ if self.connection.json => {
+                    let base = if self.changes { last.replace(view.clone()) } else { None };
+                    let answer = changes_since(base, view);
+                    let values = answer.view.slots.iter().filter_map(|slot| slot.value.as_ref());
+                    // A wide pipe would hold many small views, which a slow reader could not skip.
+                    if values.map(|value| value.len()).sum::<usize>() > json::PIPE_BYTES / 2 {
+                        json::widen_pipe();
+                    }
+                    json::write_answer(&mut output, answer)?;
+                }
                 Some(screen) => print(CLEAR.to_owned() + &display::screenful(&view, screen))?,
                 None => print(display::view(&view, None) + "\n")?,
             }
         }
         Ok(())
     }
+}
+
+/// `view` as a node would answer a scan since `base`. The node's own changes would not do, since a
+/// slow reader skips views.
+fn changes_since(base: Option<View>, mut view: View) -> Answer {
+    let since = base.filter(|base| base.slots.len() == view.slots.len()).map(|base| {
+        let mut earlier = base.slots.iter();
+        view.slots.retain(|slot| earlier.next() != Some(slot) || slot.equivocated);
+        base.id
+    });
+    Answer { view, since, update: None }
 }
 
 #[derive(Debug, clap::Args)]

@@ -15,8 +15,9 @@ from ._floors import named_in
 from ._lanes import Lane
 from ._newest import NewestView
 from ._order import Order
+from ._scans import Scans
 from ._transport import FilePath, Query, Transport
-from ._types import Ack, Answer, Issued, Status, UpdatedAnswer, View
+from ._types import Ack, Issued, Status, UpdatedAnswer, View
 
 VALUE_BYTES_MAX = 65_536
 DEFAULT_URL = "http://127.0.0.1:7400"
@@ -38,6 +39,9 @@ class AsyncClient:
 
     A client accepts no round below one that it has seen. With `save_floors`, it notes each new
     roster in the user's state folder, so that later programs accept no earlier one.
+
+    With `values_ahead`, a scan is handed a large view's values while the node waits for a quorum,
+    and keeps them for the next. Without it scans end later, but no value travels in vain.
     """
 
     def __init__(
@@ -49,10 +53,12 @@ class AsyncClient:
         token_file: FilePath | None = None,
         ca_file: FilePath | None = None,
         save_floors: bool = True,
+        values_ahead: bool = True,
     ) -> None:
         self._transport = Transport(url, token, token_file, ca_file, save_floors)
         self.timeout = timeout
         self._order = Order()
+        self._fetch = Scans(self._transport, values_ahead).fetch
         self._updates, self._scans, self._statuses = Lane(), Lane(), Lane()
         self._last_stamp, self._rising_steps = (0, 0), object()
 
@@ -105,13 +111,8 @@ class AsyncClient:
 
         With an earlier view as `since`, only the slots that differ travel. The result is whole.
         """
-        deadline, query = self._deadline(timeout), _query(proof=proof, since=since)
-
-        async def call() -> View:
-            answer = await self._transport.call(Answer, "GET", "v1/scan", deadline, query)
-            with self._transport.own_errors(deadline.seconds):
-                return answer.whole(since)
-
+        deadline = self._deadline(timeout)
+        call = partial(self._fetch, deadline, _query(proof=proof), since)
         return await self._scans.run(proof, deadline.seconds, call)
 
     async def update_then_scan(
@@ -147,7 +148,8 @@ class AsyncClient:
         if not 0 <= interval <= SECONDS_MAX:
             raise ValueError(f"interval must be 0 to {SECONDS_MAX} s, not {interval}")
         limits = aiohttp.ClientTimeout(connect=self.timeout, sock_read=_WATCH_SILENCE_SECONDS_MAX)
-        query = {
+        query: Query = {
+            "changes": "true",
             "interval_ms": math.ceil(interval * 1000),
             "timeout_ms": node_timeout_ms(min(self.timeout, DEFAULT_TIMEOUT)),
         }

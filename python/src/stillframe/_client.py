@@ -29,6 +29,7 @@ class Client:
         token_file: FilePath | None = None,
         ca_file: FilePath | None = None,
         save_floors: bool = True,
+        values_ahead: bool = True,
     ) -> None:
         self._client = AsyncClient(
             url,
@@ -37,6 +38,7 @@ class Client:
             token_file=token_file,
             ca_file=ca_file,
             save_floors=save_floors,
+            values_ahead=values_ahead,
         )
         self._worker = _Worker(self._client)
         weakref.finalize(self, self._worker.stop)

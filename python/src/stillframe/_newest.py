@@ -6,7 +6,7 @@ from collections.abc import AsyncIterable
 import msgspec
 
 from ._cbor import Views
-from ._types import View
+from ._types import Answer, View
 
 
 class NewestView:
@@ -36,11 +36,12 @@ class NewestView:
         self._reader.cancel()
 
     async def _read(self, chunks: AsyncIterable[bytes]) -> None:
-        views = Views()
+        views, last = Views(), None
         try:
             async for chunk in chunks:
                 for fields in views.feed(chunk):
-                    self._view = msgspec.convert(fields, View)
+                    # The node sends only the slots that differ from its last view.
+                    self._view = last = msgspec.convert(fields, Answer).whole(last)
                     self._news.set()
         except Exception as error:
             self._error = error

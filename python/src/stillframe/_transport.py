@@ -3,8 +3,9 @@
 import math
 import os
 import ssl
-from collections.abc import Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -61,6 +62,19 @@ class Transport:
         query: Query | None = None,
         value: bytes | None = None,
     ) -> T:
+        """An `exchange` whose answer is one item."""
+        return await self.exchange(partial(read_as, answer), method, path, deadline, query, value)
+
+    async def exchange(
+        self,
+        read: Callable[[aiohttp.ClientResponse], Awaitable[T]],
+        method: str,
+        path: str,
+        deadline: Deadline,
+        query: Query | None,
+        value: bytes | None,
+        headers: Mapping[str, str] = {},
+    ) -> T:
         """One request, over by the `deadline`. With a `query`, the node is told of that."""
         seconds = deadline.left()
         patience_ms = node_timeout_ms(seconds)
@@ -69,8 +83,8 @@ class Transport:
             total=seconds, connect=patience_ms / 1000, ceil_threshold=math.inf
         )
         with self.own_errors(deadline.seconds, value):
-            async with await self.open(method, path, limits, query, value) as response:
-                return await _read(response, answer)
+            async with await self.open(method, path, limits, query, value, headers) as response:
+                return await read(response)
 
     async def open(
         self,
@@ -79,6 +93,7 @@ class Transport:
         limits: aiohttp.ClientTimeout,
         query: Query,
         value: bytes | None = None,
+        headers: Mapping[str, str] = {},
     ) -> aiohttp.ClientResponse:
         """A 200 answer, not yet read. Call this, and read it, inside `own_errors`."""
         if self._session is None:
@@ -93,25 +108,40 @@ class Transport:
             method,
             self._url / path,
             params=query,
-            headers=self.floors.headers(),
+            headers={**self.floors.headers(), **headers},
             data=value,
             timeout=limits,
             allow_redirects=False,
             middlewares=() if value is None else (_send_once,),
         )
         if response.status != 200:
-            failure = _failure(response.status, await response.read(), _doubt(value))
-            if failure.code == BEHIND:
-                failure.message += f" {self.floors.advice()}"
-            raise failure
+            try:
+                problem = msgspec.json.decode(await response.read(), type=Problem)
+            except msgspec.DecodeError:
+                # Not the node's word, so its status proves nothing about an update.
+                message = f"HTTP {response.status} from something that is not a Stillframe node"
+                raise _doubt(value)("bad_answer", message) from None
+            raise self.failure(response.status, problem, value)
         try:
-            self._accept(named_in(response.headers), floors, value)
+            self.accept(named_in(response.headers), floors, value)
         except Exception:
             response.close()
             raise
         return response
 
-    def _accept(self, named: Floor | None, floors: Mapping[str, int], value: bytes | None) -> None:
+    def failure(self, status: int, problem: Problem, value: bytes | None = None) -> StillframeError:
+        """What the node's refusal means for a request that sent `value`."""
+        code, message = problem.error, problem.message
+        if code == BEHIND:
+            message += f" {self.floors.advice()}"
+        # Another call takes another ticket.
+        if status in (408, 503) or code == "stale_ticket":
+            return Unavailable(code, message)
+        return (Refused if 400 <= status < 500 else _doubt(value))(code, message)
+
+    def accept(
+        self, named: Floor | None, floors: Mapping[str, int], value: bytes | None = None
+    ) -> None:
         """Takes the round of an answer as the new floor, or refuses it for being below `floors`."""
         if named is None:
             return
@@ -141,7 +171,7 @@ class Transport:
             raise doubt("bad_answer", message) from error
 
 
-async def _read(response: aiohttp.ClientResponse, answer: type[T]) -> T:
+async def read_as(answer: type[T], response: aiohttp.ClientResponse) -> T:
     """A node sends views as CBOR, and all else as JSON."""
     if response.headers.get("Content-Type") != _CBOR:
         return msgspec.json.decode(await response.read(), type=answer)
@@ -176,18 +206,6 @@ def _authorization(token: str | None, token_file: FilePath | None) -> dict[str, 
 def _doubt(value: bytes | None) -> type[StillframeError]:
     """Once an update may have reached the node, only the node can say that it had no effect."""
     return Unavailable if value is None else OutcomeUnknown
-
-
-def _failure(status: int, body: bytes, doubt: type[StillframeError]) -> StillframeError:
-    try:
-        problem = msgspec.json.decode(body, type=Problem)
-    except msgspec.DecodeError:
-        # Not the node's word, so its status proves nothing about an update.
-        return doubt("bad_answer", f"HTTP {status} from something that is not a Stillframe node")
-    # Another call takes another ticket.
-    if status in (408, 503) or problem.error == "stale_ticket":
-        return Unavailable(problem.error, problem.message)
-    return (Refused if 400 <= status < 500 else doubt)(problem.error, problem.message)
 
 
 class _Lost(Exception):

@@ -114,3 +114,9 @@ class Issued(msgspec.Struct):
 class Problem(msgspec.Struct):
     error: str
     message: str
+
+
+class Belated(Problem):
+    """Ends an answer whose head has been sent already."""
+
+    status: int

@@ -1,0 +1,62 @@
+"""The two ways to fetch a scan: with its values handed over ahead, or in one answer."""
+
+from collections.abc import Mapping
+from functools import partial
+
+import aiohttp
+import msgspec
+
+from ._cbor import Views
+from ._deadline import Deadline
+from ._floors import named_in
+from ._stock import Intake, Stock, is_large
+from ._transport import Query, Transport, read_as
+from ._types import Answer, Belated, View
+
+_CBOR_SEQUENCE = "application/cbor-seq"
+
+
+class Scans:
+    def __init__(self, transport: Transport, values_ahead: bool) -> None:
+        self._transport, self._values_ahead = transport, values_ahead
+        self._stock = Stock()
+
+    async def fetch(self, deadline: Deadline, query: Query, since: View | None) -> View:
+        # With values ahead, no value travels twice either, and the scan ends sooner.
+        if self._values_ahead and (since is None or is_large(since)):
+            read = partial(self._read, self._stock, self._transport.floors.known)
+            headers = self._stock.headers()
+            if view := await self._transport.exchange(
+                read, "GET", "v1/scan", deadline, query, None, headers
+            ):
+                return view
+            # The node has named a value that this client lacks.
+        query = query if since is None else {**query, "since": since.id}
+        answer = await self._transport.call(Answer, "GET", "v1/scan", deadline, query)
+        with self._transport.own_errors(deadline.seconds):
+            return answer.whole(since)
+
+    async def _read(
+        self, stock: Stock, floors: Mapping[str, int], response: aiohttp.ClientResponse
+    ) -> View | None:
+        if response.headers.get("Content-Type") != _CBOR_SEQUENCE:
+            self._stock = Stock()
+            return (await read_as(Answer, response)).whole(None)
+        items, intake, end = Views(), Intake(stock), None
+        # The connection can serve again only if the answer is read to its last byte.
+        async for chunk, _ in response.content.iter_chunks():
+            for item in items.feed(chunk):
+                if "status" in item:
+                    problem = msgspec.convert(item, Belated)
+                    raise self._transport.failure(problem.status, problem)
+                if "round" in item:
+                    end = item
+                else:
+                    intake.add(item)
+        if end is None:
+            raise msgspec.DecodeError("it has no end")
+        view, self._stock = intake.finish(end)
+        # The answer's head was sent before its round was known.
+        if view and (named := named_in(response.headers)):
+            self._transport.accept((named[0], view.round), floors)
+        return view
