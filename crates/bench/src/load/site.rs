@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use stillframe_client::{Ack, Client, Error, Format, Scanner, View};
+use stillframe_client::{Ack, Client, Error, FloorKeeping, Format, Scanner, View};
 use stillframe_history::{Cell, Node, Outcome, Scan, Seen, Time, Update, Value};
 use tokio_util::task::TaskTracker;
 use url::Url;
@@ -33,6 +33,8 @@ pub(super) async fn drive_all(run: &Arc<Run>, sites: &[(Node, Url)]) -> Result<(
         let format = if workload.scans == Scans::Json { Format::Json } else { Format::Cbor };
         let timeout = Duration::from_millis(workload.timeout_ms.into());
         let client = Client::new(url.as_str())?.with_timeout(timeout).with_format(format);
+        // With floors, the checker would never see a node go back.
+        let client = client.with_floors(FloorKeeping::Off);
         let client = client.with_values_ahead(workload.scans == Scans::Ahead);
         let scanner = (workload.scans == Scans::Changed).then(|| client.scanner());
         let site = Arc::new(Site { run: run.clone(), node: *node, client, scanner });
