@@ -4,17 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use stillframe_kernel::{Halt, RequestId, Standing, Write};
+pub use stillframe_kernel::{Halt, RequestId, Standing, Time, Write};
 
 use crate::handover::Tidings;
 use crate::lattice::{Equivocation, Round, Seq};
 use crate::members::Members;
 use crate::stages::RoundStages;
 use crate::{Message, NodeId, Roster, Salvage, Snapshot, Unpacked, Unpacking};
-
-/// Time since any fixed moment, on a clock that never steps, and that runs on while the machine
-/// is suspended. Only R17 rests on it.
-pub type Time = Duration;
 
 /// A [`Node`](crate::Node) as a driver sees it. Tests wrap nodes in liars behind this.
 ///

@@ -42,8 +42,6 @@ pub(crate) struct Publisher {
     /// The round and time since which there has been something to sign.
     ready: Option<(Round, Time)>,
     pub gauge: Gauge,
-    /// The driver does not know yet whether this process is the key's only one.
-    pub is_held: bool,
 }
 
 impl Publisher {
@@ -93,11 +91,11 @@ impl Publisher {
     fn may_sign(&self, base: &Base) -> bool {
         // An acknowledgment tells its client that the node no longer counts among the f.
         let votes = matches!(base.kernel.saved_standing(), Standing::Mustered | Standing::Voting);
-        votes && !self.is_held && base.kernel.may_sign()
+        votes && base.kernel.may_sign()
     }
 
     fn sign(&mut self, base: &mut Base, stock: &mut Stock) -> Option<Arc<Held>> {
-        let held = base.kernel.sign_update()?;
+        let held = base.kernel.sign_update(base.cx.now)?;
         (self.last, self.ready) = (Some((held.clone(), base.cx.now)), None);
         stock.wave.note_entry(base, held.entry().seq);
         Some(held)

@@ -1,12 +1,9 @@
 //! Gets the kernel what it needs to come back: answers to its inquiry, shards, and new rounds (R11, R12).
 
-mod overdue;
-
 use std::time::Duration;
 
 use stillframe_kernel::{Code, Standing};
 
-use self::overdue::{Overdue, READY_AFTER};
 use crate::base::Base;
 use crate::context::{doubled, shuffle};
 use crate::crypto::hash_of;
@@ -32,11 +29,6 @@ pub(crate) struct Restart {
     has_waited: bool,
     /// H6: a later roster may be in force, so the disk is not to be trusted.
     pub is_in_doubt: bool,
-    /// R17: until then it counts among the f, since an owner or a scan may still take a forgotten vote for good.
-    /// No start is spared, for no disk can show that it is the newest, or that no life since has mustered.
-    pub ready_at: Time,
-    /// The owner's half of that rule.
-    pub overdue: Overdue,
 }
 
 impl Restart {
@@ -47,9 +39,7 @@ impl Restart {
             inquire_at: now,
             muster_at: now,
             has_waited: false,
-            ready_at: Time::MAX,
             is_in_doubt: false,
-            overdue: Overdue::default(),
         }
     }
 
@@ -61,19 +51,12 @@ impl Restart {
         neighbours: impl FnOnce(&Base) -> Vec<NodeId>,
     ) -> bool {
         if base.kernel.standing() == Standing::Voting {
-            // H11: an earlier life may have voted to hand over.
-            let is_changing = base.kernel.is_wary()
-                || base.kernel.snapshot().round() == base.cx.roster.first_round();
-            self.ready_at = self.ready_at.min(match base.cx.roster.faults() {
-                0 => base.cx.now,
-                _ if is_changing => Time::MAX,
-                _ => base.cx.now + READY_AFTER,
-            });
+            base.kernel.advance_settling(base.cx.now);
             // H12: one that has voted at once still asks for the rounds that pass an earlier life.
             let kernel = &base.kernel;
             return !self.has_waited && kernel.floor().is_some() && !kernel.are_earlier_cuts_dead();
         }
-        (self.has_waited, self.ready_at) = (true, Time::MAX);
+        self.has_waited = true;
         self.inquire(base);
         self.fetch_shards(base, fetcher, neighbours);
         let progress_at =

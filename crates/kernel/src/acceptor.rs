@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::crypto::Digest;
 use crate::lattice::{Ballot, Certificate, Entry, Height, Seq, View, is_last};
-use crate::{Certified, Effect, Held, Kernel, NodeId, Sealed, Snapshot, Subject};
+use crate::{Certified, Held, Kernel, NodeId, Sealed, Snapshot, Subject, Time};
 
 /// The last few views voted for are kept, since a certificate for any of them may yet come. One that
 /// has been forgotten is fetched, or passed by a higher one.
@@ -195,7 +195,7 @@ impl Kernel {
     }
 
     /// R6, R7: votes in the current round for the snapshot joined with every live seal. The share
-    /// comes as an [`Effect`].
+    /// comes as an [`Effect`](crate::Effect).
     pub fn vote(&mut self) -> Result<Ballot, NoVote> {
         let (round, acceptor) = (self.round(), &self.acceptor);
         // A hand-over opens no round, so it is all that the roster's last round can make.
@@ -231,12 +231,13 @@ impl Kernel {
         Ok(ballot)
     }
 
-    /// It takes a pairing.
-    pub fn check_certificate(&mut self, certificate: &Certificate) -> Option<Certified> {
+    /// It takes a pairing. `now` must have been read after the certificate, or its last share, came.
+    pub fn check_certificate(&mut self, now: Time, certificate: &Certificate) -> Option<Certified> {
         let is_valid = certificate.is_valid(&self.roster);
         is_valid.then(|| {
             self.check_disk_against(certificate);
-            Certified { certificate: certificate.clone(), roster: self.roster.digest() }
+            let seen_at = self.dating.sight(now, &certificate.ballot);
+            Certified { certificate: certificate.clone(), roster: self.roster.digest(), seen_at }
         })
     }
 
@@ -265,7 +266,7 @@ impl Kernel {
     }
 
     /// Makes the certified view the snapshot. False if it is no higher, or `contents` are another's.
-    pub fn adopt(&mut self, certified: &Certified, contents: &Contents) -> bool {
+    pub fn adopt(&mut self, now: Time, certified: &Certified, contents: &Contents) -> bool {
         let is_higher = certified.height() > self.snapshot().height();
         let is_ours = certified.roster == self.roster.digest();
         if !is_higher || !is_ours || contents.hash != certified.ballot.view {
@@ -277,12 +278,15 @@ impl Kernel {
             self.catch_up_after_all();
         }
         let (view, values) = (contents.view.clone(), contents.values.clone());
-        self.advance_to(Snapshot { certificate: certified.certificate.clone(), view, values });
+        let snapshot = Snapshot { certificate: certified.certificate.clone(), view, values };
+        self.advance_to(now, snapshot, certified.seen_at);
         self.advance_recovery();
         true
     }
 
-    pub(crate) fn advance_to(&mut self, snapshot: Snapshot) {
+    /// The member has had the certificate of `snapshot` since `seen_at`.
+    pub(crate) fn advance_to(&mut self, now: Time, snapshot: Snapshot, seen_at: Time) {
+        self.dating.note_snapshot(snapshot.height(), seen_at);
         let snapshot = Arc::new(snapshot);
         self.log.note_certified(&self.acceptor, &snapshot);
         self.shards.forget_for(snapshot.round());
@@ -290,11 +294,11 @@ impl Kernel {
         if !self.kept.is_empty() {
             self.kept = self.kept.beyond(&snapshot);
         }
-        self.acceptor.snapshot = snapshot.clone();
+        self.acceptor.snapshot = snapshot;
         self.acceptor.forget();
         self.publish();
-        self.acknowledge_updates();
-        self.effects.push_back(Effect::Advanced(snapshot));
+        self.acknowledge_updates(now);
+        self.announce_snapshot();
     }
 
     /// The entry at this slot and seq in a seal or in the snapshot. With no digest, any one will do.

@@ -17,6 +17,8 @@ impl Kernel {
             equivocations: self.equivocations.clone(),
             acceptor: self.acceptor.clone(),
             recovery: self.recovery.clone(),
+            dating: self.dating.clone(),
+            settled_at: self.settled_at,
             ending: self.ending.clone(),
             overrun: self.overrun.clone(),
             kept: self.kept.clone(),

@@ -2,16 +2,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand_chacha::rand_core::CryptoRng;
 
 use crate::crypto::{SecretKeys, encode};
+use crate::dating::{AnsweredPolls, is_timely};
 use crate::lattice::{Height, Round};
 use crate::members::Members;
 use crate::waiting::Waiting;
-use crate::{Answer, NodeId, RequestId, Roster, Snapshot};
+use crate::{Answer, Dated, NodeId, RequestId, Roster, Snapshot, Time};
 
 /// 96 bits, so that a relay that has stored answers for years still has none for the next scan.
 #[derive(
@@ -27,6 +28,15 @@ impl Nonce {
     }
 }
 
+#[derive(Clone)]
+struct State {
+    /// The last synced vote, if the member may answer.
+    stated: Option<Height>,
+    snapshot: Arc<Snapshot>,
+    /// When the member first had the snapshot's certificate.
+    seen_at: Time,
+}
+
 /// The part of a kernel that the read path needs. Only the kernel changes it.
 pub struct Witness {
     roster: Arc<Roster>,
@@ -35,8 +45,8 @@ pub struct Witness {
     keys: Arc<[[u8; 32]]>,
     /// The nonce of this start, and the number of polls since.
     polls: (Nonce, AtomicU64),
-    /// The last synced vote, if the member may answer, and the snapshot.
-    state: Mutex<(Option<Height>, Arc<Snapshot>)>,
+    state: Mutex<State>,
+    answered_polls: Mutex<AnsweredPolls>,
     /// No certificate from before the first poll that was served has a higher round (H12).
     first_fresh_round: OnceLock<Round>,
 }
@@ -50,8 +60,10 @@ impl Witness {
         snapshot: Arc<Snapshot>,
     ) -> Self {
         let keys = roster.listing().members.iter().map(|it| keys.shared_with(&it.keys)).collect();
-        let (polls, state) = ((nonce, 0.into()), Mutex::new((None, snapshot)));
-        Self { roster, me, keys, polls, state, first_fresh_round: OnceLock::new() }
+        let (polls, state) =
+            ((nonce, 0.into()), Mutex::new(State { stated: None, snapshot, seen_at: Time::ZERO }));
+        let (answered_polls, first_fresh_round) = Default::default();
+        Self { roster, me, keys, polls, state, answered_polls, first_fresh_round }
     }
 
     #[cfg(feature = "lies")]
@@ -60,16 +72,21 @@ impl Witness {
         let polls = (self.polls.0, self.polls.1.load(Ordering::Relaxed).into());
         let (state, first_fresh_round) =
             (Mutex::new(self.state().clone()), self.first_fresh_round.clone());
-        Self { roster, me: self.me, keys, polls, state, first_fresh_round }
+        let answered_polls = Mutex::new(self.answered_polls().clone());
+        Self { roster, me: self.me, keys, polls, state, answered_polls, first_fresh_round }
     }
 
-    fn state(&self) -> std::sync::MutexGuard<'_, (Option<Height>, Arc<Snapshot>)> {
+    fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub(crate) fn publish(&self, stated: Option<Height>, snapshot: Arc<Snapshot>) {
+    pub(crate) fn answered_polls(&self) -> MutexGuard<'_, AnsweredPolls> {
+        self.answered_polls.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn publish(&self, stated: Option<Height>, snapshot: Arc<Snapshot>, seen_at: Time) {
         // The old snapshot is freed outside the lock.
-        let _old = std::mem::replace(&mut *self.state(), (stated, snapshot));
+        let _old = std::mem::replace(&mut *self.state(), State { stated, snapshot, seen_at });
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -77,12 +94,12 @@ impl Witness {
     }
 
     pub fn snapshot(&self) -> Arc<Snapshot> {
-        self.state().1.clone()
+        self.state().snapshot.clone()
     }
 
     /// The last synced vote, if the member may answer.
     pub(crate) fn stated(&self) -> Option<Height> {
-        self.state().0
+        self.state().stated
     }
 
     pub(crate) fn first_fresh_round(&self) -> Option<Round> {
@@ -90,7 +107,7 @@ impl Witness {
     }
 
     pub fn height(&self) -> Height {
-        self.state().1.height()
+        self.state().snapshot.height()
     }
 
     /// R13: the last vote and a tag for each scanner. `None` if the member may not answer, or a
@@ -185,7 +202,16 @@ impl Answers {
 struct Poll {
     nonce: Nonce,
     scans: u64,
+    sent_at: Time,
     answers: Answers,
+}
+
+/// The outcome of a poll that the snapshot is fresh for.
+pub enum Release {
+    /// These scans return that view.
+    Served { nonce: Nonce, view: Dated, scans: Vec<RequestId> },
+    /// R17: the snapshot's certificate came too long after the poll, whose scans now need another.
+    Undated { nonce: Nonce },
 }
 
 /// One member's scans.
@@ -235,10 +261,15 @@ impl Freshness {
     }
 
     /// Begins a poll, which serves every scan that waits now.
-    pub fn begin_poll(&mut self, rng: &mut impl CryptoRng) -> Nonce {
+    pub fn begin_poll(&mut self, now: Time, rng: &mut impl CryptoRng) -> Nonce {
         let nonce = self.witness.next_nonce(Nonce::draw(rng));
         self.polled = self.waiting.last();
-        self.polls.push_back(Poll { nonce, scans: self.polled, answers: Answers::default() });
+        self.polls.push_back(Poll {
+            nonce,
+            scans: self.polled,
+            sent_at: now,
+            answers: Answers::default(),
+        });
         nonce
     }
 
@@ -274,6 +305,9 @@ impl Freshness {
             Vec::new()
         };
         right.iter().for_each(|voter| poll.answers.insert(*voter, voted));
+        if let Some(height) = poll.answers.fresh_from(witness.roster.quorum()) {
+            witness.answered_polls().note(poll.sent_at, height);
+        }
         right
     }
 
@@ -290,14 +324,20 @@ impl Freshness {
         Some(poll.answers.fresh_from(roster.quorum())?.max(Height { round, weight: 0 }))
     }
 
-    /// The newest poll that the snapshot is fresh for, with that snapshot and the scans that may now
-    /// return it.
-    pub fn release(&mut self) -> Option<(Nonce, Arc<Snapshot>, Vec<RequestId>)> {
-        let snapshot = self.witness.snapshot();
+    /// Settles the newest poll that the snapshot is fresh for, if there is one.
+    pub fn release(&mut self) -> Option<Release> {
+        let State { snapshot, seen_at, .. } = self.witness.state().clone();
         let is_fresh =
             |poll: &&Poll| self.lowest_for(poll).is_some_and(|it| it <= snapshot.height());
         let poll = self.polls.iter().rfind(is_fresh)?;
         self.lowest_for(poll).inspect(|it| _ = self.witness.first_fresh_round.set(it.round));
-        Some((poll.nonce, snapshot, self.waiting.take_up_to(poll.scans).into_values().collect()))
+        let is_dated = is_timely(poll.sent_at, seen_at)
+            || self.witness.answered_polls().date(snapshot.height(), seen_at);
+        let (nonce, scans) = (poll.nonce, self.waiting.take_up_to(poll.scans).into_values());
+        if !is_dated {
+            scans.for_each(|request| self.waiting.push(request));
+            return Some(Release::Undated { nonce });
+        }
+        Some(Release::Served { nonce, view: Dated(snapshot), scans: scans.collect() })
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crate::acceptor::Acceptor;
 use crate::crypto::{Digest, SecretKeys};
+use crate::dating::Dating;
 use crate::ending::Ending;
 use crate::lattice::{Certificate, Equivocation, Height, Round, Seq};
 use crate::log::{self, Log, Stored};
@@ -12,7 +13,7 @@ use crate::overrun::Overrun;
 use crate::owner::Owner;
 use crate::recovery::Recovery;
 use crate::voucher::Shards;
-use crate::{Entrance, NodeId, Nonce, Roster, Salvage, Share, Snapshot, Witness, Write};
+use crate::{Entrance, NodeId, Nonce, Roster, Salvage, Share, Snapshot, Time, Witness, Write};
 
 /// The driver's name for a client's request. It must not be used twice in a node's life.
 pub type RequestId = u64;
@@ -30,8 +31,11 @@ pub enum Effect {
         superseded: bool,
         snapshot: Arc<Snapshot>,
     },
-    /// The kernel holds a higher certified view.
-    Advanced(Arc<Snapshot>),
+    /// The kernel holds a higher certified view. Watches get it only if `may_show` (R11, R17).
+    Advanced {
+        snapshot: Arc<Snapshot>,
+        may_show: bool,
+    },
     Halt(Halt),
 }
 
@@ -64,6 +68,9 @@ pub struct Kernel {
     pub(crate) equivocations: BTreeMap<NodeId, Equivocation>,
     pub(crate) acceptor: Acceptor,
     pub(crate) recovery: Recovery,
+    pub(crate) dating: Dating,
+    /// R17: when the member stops counting among the f, once that is known.
+    pub(crate) settled_at: Option<Time>,
     pub(crate) ending: Ending,
     pub(crate) overrun: Overrun,
     /// R16: what an earlier roster, or a rebuild that failed, left beyond the snapshot.
@@ -109,6 +116,8 @@ impl Kernel {
             shards: Shards::new(stored.shards),
             acceptor: Acceptor::new(snapshot, stored.voted, stored.closed_for),
             recovery: Recovery::new(stored.sound, stored.rebuild, stored.best, nonce),
+            dating: Dating::default(),
+            settled_at: None,
             ending: Ending::default(),
             overrun: Overrun::default(),
             kept: stored.kept,
@@ -157,6 +166,7 @@ impl Kernel {
         if is_in_service && hand_over.is_some() && next.served_past_end() == self.served_past_end()
         {
             next.recovery.vote_at_once();
+            next.settled_at = self.settled_at;
         }
         hand_over.into_iter().for_each(|sealed| next.acceptor.begin_with(sealed));
         next.save_entrance(self.saved_standing());
@@ -214,6 +224,6 @@ impl Kernel {
     /// Tells the witness. It must run before a vote leaves, and before a closed member's write.
     pub(crate) fn publish(&self) {
         let stated = self.may_answer().then_some(self.acceptor.stated);
-        self.witness.publish(stated, self.snapshot().clone());
+        self.witness.publish(stated, self.snapshot().clone(), self.dating.seen_at);
     }
 }

@@ -14,6 +14,8 @@
 //! | `convictions` | proofs against owners | whose entries get no vouch |
 //! | `acceptor` | the snapshot, the seals, the last vote | votes |
 //! | `freshness` | nonces and answers | which scans may return which view |
+//! | `dating` | when certificates came and polls left | which views clients may see |
+//! | `settling` | when R11 ended | when the member stops counting among the f |
 //! | `recovery` | the steps of a restart | the floor, the right to vote |
 //! | `ending` | since when it checks every signature | pledges for a successor |
 //! | `overrun` | what it signed under its last roster | proof that it served after that had ended |
@@ -29,6 +31,7 @@ mod choice;
 mod coding;
 mod convictions;
 pub mod crypto;
+mod dating;
 mod doubt;
 mod ending;
 mod freshness;
@@ -42,6 +45,7 @@ mod rebuild;
 mod recovery;
 pub mod roster;
 mod salvage;
+mod settling;
 mod share;
 mod verified;
 mod voucher;
@@ -50,8 +54,9 @@ mod waiting;
 pub use acceptor::{Contents, NoVote};
 pub use choice::{Bid, Decision, Pledge};
 pub use coding::{Code, Shard};
+pub use dating::{DATE_HOLDS_FOR, Dated, Time};
 pub use doubt::Progress;
-pub use freshness::{Freshness, Nonce, Witness};
+pub use freshness::{Freshness, Nonce, Release, Witness};
 pub use kernel::{Effect, Halt, Kernel, RequestId, Storage};
 pub use lattice::{Snapshot, VALUE_BYTES_MAX};
 pub use log::Write;

@@ -258,6 +258,8 @@ impl Sealed {
 pub struct Certified {
     pub(crate) certificate: Certificate,
     pub(crate) roster: Digest,
+    /// When the member first had a certificate of this ballot (R17).
+    pub(crate) seen_at: crate::Time,
 }
 
 impl std::ops::Deref for Certified {

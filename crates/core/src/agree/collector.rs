@@ -151,7 +151,7 @@ fn conclude(base: &mut Base, subject: Subject, sum: MultiSignature) -> Option<Ou
         }
         Subject::Ballot(ballot) => base
             .kernel
-            .check_certificate(&Certificate { ballot, votes: sum })
+            .check_certificate(base.cx.now, &Certificate { ballot, votes: sum })
             .map(Outcome::Certificate),
     }
 }

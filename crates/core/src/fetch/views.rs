@@ -103,7 +103,7 @@ impl Views {
         {
             return false;
         }
-        let Some(certified) = base.kernel.check_certificate(certificate) else {
+        let Some(certified) = base.kernel.check_certificate(base.cx.now, certificate) else {
             base.ban(from);
             return false;
         };
@@ -136,7 +136,7 @@ impl Views {
             Some((certified, base.kernel.contents_of(&Certified::clone(certified).ballot)?))
         };
         if let Some((certified, contents)) = self.ahead.values().rev().find_map(with_contents) {
-            base.kernel.adopt(certified, &contents);
+            base.kernel.adopt(base.cx.now, certified, &contents);
             self.stuck_since = None;
             self.adopt_held(base);
         }
@@ -229,7 +229,7 @@ impl Views {
         {
             let is_quick = self.best(base).ballot.round <= partial.begun_in + QUICK_ROUNDS;
             self.quick_fetches = if is_quick { self.quick_fetches.saturating_add(1) } else { 0 };
-            base.kernel.adopt(&partial.certified, &contents);
+            base.kernel.adopt(base.cx.now, &partial.certified, &contents);
             self.stuck_since = None;
         }
     }
@@ -244,8 +244,9 @@ impl Views {
                     .ahead
                     .get(&certificate.height())
                     .filter(|it| it.ballot == certificate.ballot);
-                let certified =
-                    known.cloned().or_else(|| base.kernel.check_certificate(&certificate));
+                let certified = known
+                    .cloned()
+                    .or_else(|| base.kernel.check_certificate(base.cx.now, &certificate));
                 let Some(certified) = certified.filter(|it| it.ballot.view == view.hash()) else {
                     base.ban(from);
                     return 0;

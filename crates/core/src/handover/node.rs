@@ -62,7 +62,6 @@ impl Node {
             Self::new(Context::new(roster, cx.me, cx.tuning.clone(), cx.entropy(), cx.now), kernel);
         next.base.pace = self.base.pace.clone();
         next.base.pace.round_at = cx.now;
-        next.restart.ready_at = self.restart.ready_at;
         next.vitals = self.vitals.clone();
         next.base.set_hidden(self.base.hidden().clone());
         let proofs = self.base.kernel.equivocations().values().copied().map(Proof::Equivocation);

@@ -39,7 +39,6 @@ pub struct Site {
     /// The last tidings: the progress, and whether any certificate named its roster.
     pub(super) told: Option<(Progress, Option<bool>)>,
     has_dropped_records: bool,
-    holds_updates: bool,
     /// Until the driver has taken the outputs, it still knows these slots by their old keys.
     rekeyed: Members,
     /// How many writes earlier nodes made, and all nodes.
@@ -126,7 +125,6 @@ impl Site {
         let reader = Reader::new(node.board.clone(), me, tuning, node.base.cx.entropy(), now);
         let mut site = Self {
             has_dropped_records: had_records && !node.base.kernel.has_read_records(),
-            holds_updates: false,
             reader: Some(reader),
             choosing: Choosing::resume(&header.choice, &mut node.base.kernel),
             node,
@@ -315,7 +313,7 @@ impl Machine for Site {
     }
 
     fn hold_updates(&mut self, are_held: bool) {
-        self.holds_updates = are_held;
+        self.node.base.kernel.hold_updates(are_held);
     }
 
     fn can_updates_wait(&self) -> bool {
@@ -346,7 +344,6 @@ impl Machine for Site {
         while self.retirement.is_none() {
             let number = self.roster().number();
             self.node.base.cx.now = now;
-            self.node.publisher.is_held = self.holds_updates;
             self.node.advance();
             self.advance_doubt();
             self.advance_choice();

@@ -26,8 +26,7 @@ impl Node {
         if self.base.kernel.awaits_first_poll() {
             self.base.kernel.advance_recovery();
         }
-        self.restart.overdue.advance(&mut self.base, &mut notices);
-        self.showing.advance(&mut self.base, &self.views, &mut notices);
+        self.seek_dates(&mut notices);
         (self.base.pace.trips, notices.abstains) = (notices.trips, !self.can_vote(now));
         for id in notices.abstaining.iter() {
             if self.views.best(&self.base).votes.signers.contains(id) {
@@ -142,7 +141,7 @@ impl Node {
         let (cx, peers, notices) = (&self.base.cx, &self.base.peers, self.board.notices());
         let quorum_heard_ago = self.quorum_heard_at(&notices, now).map(|at| now.saturating_sub(at));
         let standing = self.base.kernel.saved_standing();
-        let settling = standing == Standing::Voting && now < self.restart.ready_at;
+        let settling = standing == Standing::Voting && !self.base.kernel.has_settled(now);
         let is_able = !settling && self.can_vote(now) && self.is_in_touch(&notices, now);
         let abstains = |id: &NodeId| {
             let is_behind = notices.turnout.is_behind(*id, now);

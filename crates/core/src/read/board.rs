@@ -1,11 +1,10 @@
-//! What the read path and the rest of a node tell each other under one roster. All but R17's part is hints.
+//! What the read path and the rest of a node tell each other under one roster. No answer rests on it.
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
-use stillframe_kernel::Witness;
+use stillframe_kernel::{Dated, Witness};
 
-use super::dates::Dates;
 use super::{RoundTrips, gap};
 use crate::census::Census;
 use crate::context::Context;
@@ -13,7 +12,7 @@ use crate::lattice::{Round, Seq};
 use crate::members::Members;
 use crate::message::Request;
 use crate::turnout::Turnout;
-use crate::{NodeId, Snapshot, Time};
+use crate::{NodeId, Time};
 
 /// An answer to a census is late once it has taken this much longer than twice its round trips.
 const CENSUS_SLACK: Duration = Duration::from_millis(100);
@@ -51,9 +50,7 @@ pub(crate) struct Notices {
     pub awaits_view: bool,
     /// R17. From the node: the entry that it needs a scan for. In reply: that entry, and the scan's view.
     pub unconfirmed: Option<Seq>,
-    pub confirmed: Option<(Seq, Arc<Snapshot>)>,
-    /// R17. The node notes its certificates there, and the read path its polls.
-    pub dates: Dates,
+    pub confirmed: Option<(Seq, Dated)>,
     /// From the node: it keeps its snapshot from clients until a poll dates it.
     pub awaits_date: bool,
     /// From the node, until the read path takes it: the kernel needs a scan to learn its floor (H12).

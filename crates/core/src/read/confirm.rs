@@ -1,14 +1,13 @@
-//! Scans again for a view whose certificate may rest on a vote that a restored disk forgot (R17).
+//! The scans that a node makes for its kernel, and for no client (R17, H12).
 
 use super::Board;
-use super::dates::POLL_HOLDS_FOR;
 use super::scanner::Scanner;
 use crate::context::Context;
 use crate::lattice::Seq;
 use crate::{Output, RequestId};
 
 /// The node's own scan, for an update that is overdue. No driver counts so far.
-const OWN: RequestId = RequestId::MAX;
+pub(super) const OWN: RequestId = RequestId::MAX;
 /// Its own scan under a roster that it has just entered (H12).
 const FIRST: RequestId = OWN - 1;
 
@@ -33,27 +32,16 @@ impl Confirmations {
     }
 
     /// What is to go out in place of the scanner's `output`.
-    pub fn sift(
-        &mut self,
-        cx: &Context,
-        board: &Board,
-        scanner: &mut Scanner,
-        output: Output,
-    ) -> Option<Output> {
-        let Output::Scanned { request, snapshot, stages } = output else { return Some(output) };
-        if request == FIRST {
-            return Some(Output::Wake);
+    pub fn sift(&mut self, board: &Board, scanner: &mut Scanner, output: Output) -> Option<Output> {
+        match output {
+            Output::Scanned { request: FIRST, .. } => Some(Output::Wake),
+            Output::Scanned { request: OWN, .. } => {
+                let (view, seq) = (scanner.own_view.take(), self.own.take()?);
+                let mut notices = board.notices();
+                notices.confirmed = notices.unconfirmed.take_if(|it| *it == seq).zip(view);
+                Some(Output::Wake)
+            }
+            output => Some(output),
         }
-        let is_late = stages.polling + stages.awaiting_view > POLL_HOLDS_FOR;
-        if is_late && !board.notices().dates.is_dated(&snapshot.certificate.ballot) {
-            scanner.handle_scan(cx.now.saturating_sub(stages.queued), request);
-            return None;
-        }
-        if request == OWN {
-            let (seq, mut notices) = (self.own.take()?, board.notices());
-            notices.confirmed = notices.unconfirmed.take_if(|it| *it == seq).zip(Some(snapshot));
-            return Some(Output::Wake);
-        }
-        Some(Output::Scanned { request, snapshot, stages })
     }
 }

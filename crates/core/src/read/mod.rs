@@ -9,7 +9,6 @@
 mod board;
 mod choice;
 mod confirm;
-mod dates;
 mod hub;
 mod intake;
 mod pings;

@@ -149,7 +149,7 @@ impl Reader {
             scanner.advance(&mut self.cx, &self.board, &self.rota, trips);
             let has_acted = self.cx.outputs.len() > outputs;
             for output in self.cx.outputs.split_off(outputs) {
-                let output = self.confirmations.sift(&self.cx, &self.board, scanner, output);
+                let output = self.confirmations.sift(&self.board, scanner, output);
                 self.cx.outputs.extend(output);
             }
             let (me, beat) = (self.cx.me, self.rota.beat(&self.cx));

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use stillframe_kernel::Freshness;
+use stillframe_kernel::{DATE_HOLDS_FOR, Dated, Freshness, Release};
 
 use super::choice::Choice;
-use super::dates::POLL_HOLDS_FOR;
+use super::confirm::OWN;
 use super::hub::POLLS_PER_SECOND_MAX;
 use super::poll::Poll;
 use super::rota::Rota;
@@ -63,6 +63,8 @@ pub(super) struct Scanner {
     /// The polls for which this node is its own hub, by block.
     pub own_asks: Vec<(usize, Request)>,
     served: u64,
+    /// What the node's own scan has returned, until it is taken.
+    pub own_view: Option<Dated>,
 }
 
 impl Scanner {
@@ -87,6 +89,7 @@ impl Scanner {
             thorough_until: Time::ZERO,
             own_asks: Vec::new(),
             served: 0,
+            own_view: None,
         }
     }
 
@@ -143,9 +146,8 @@ impl Scanner {
         notices.note_report(cx, (from, poll.sent_at), &heard, &ids(&report.abstaining));
         notices.census.note_report(cx, from, &report);
         let fresh_from = self.freshness.fresh_from(*nonce);
-        if let Some(height) = fresh_from {
-            notices.dates.note_poll(poll.sent_at, height);
-            cx.outputs.extend(notices.awaits_date.then_some(Output::Wake));
+        if fresh_from.is_some() && notices.awaits_date {
+            cx.outputs.push_back(Output::Wake);
         }
         if poll.quorum_at.is_none() && fresh_from.is_some() {
             poll.quorum_at = Some(cx.now);
@@ -247,13 +249,19 @@ impl Scanner {
         if self.polls.iter().all(|poll| poll.is_served || poll.quorum_at.is_none()) {
             return;
         }
-        let Some((nonce, snapshot, scans)) = self.freshness.release() else { return };
+        let Some(release) = self.freshness.release() else { return };
+        let (Release::Served { nonce, .. } | Release::Undated { nonce }) = release;
         let at =
             self.polls.iter().position(|poll| poll.request.nonce == nonce).expect("both have it");
         self.polls.range_mut(..=at).for_each(|poll| poll.is_served = true);
         let (sent_at, quorum_at) =
             (self.polls[at].sent_at, self.polls[at].quorum_at.unwrap_or(cx.now));
         self.served += 1;
+        let Release::Served { view, scans, .. } = release else { return };
+        if scans.contains(&OWN) {
+            self.own_view = Some(view.clone());
+        }
+        let snapshot = view.snapshot();
         for request in scans {
             let stages = ScanStages {
                 queued: sent_at.saturating_sub(self.begun_at.remove(&request).unwrap_or(sent_at)),
@@ -289,7 +297,7 @@ impl Scanner {
         }
         let is_census = cx.now >= self.census_at;
         let request = Request {
-            nonce: self.freshness.begin_poll(&mut cx.rng),
+            nonce: self.freshness.begin_poll(cx.now, &mut cx.rng),
             singly: cx.now < self.singly_until,
             thorough: is_census || cx.now < self.thorough_until,
             idle,
@@ -322,7 +330,7 @@ impl Scanner {
     fn needs_date(&self, cx: &mut Context) -> bool {
         let answered = self.polls.back().filter(|poll| poll.quorum_at.is_some());
         self.polls.len() < KEPT_MAX
-            && answered.is_some_and(|poll| cx.is_due(poll.sent_at + POLL_HOLDS_FOR / 2))
+            && answered.is_some_and(|poll| cx.is_due(poll.sent_at + DATE_HOLDS_FOR / 2))
     }
 
     /// Sends a poll to `count` hubs of each of `blocks`.

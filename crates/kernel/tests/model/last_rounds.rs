@@ -14,10 +14,10 @@ const LAST: Round = (1 << 36) - 1;
 fn no_seq_of_the_next_roster_is_signed() {
     let mut member = Member::voting(OWNER, LAST_WITH_A_SEQ - 1);
     member.kernel.handle_update(1, vec![1].into());
-    let void = member.kernel.sign_update().unwrap().entry().seq + 1;
+    let void = member.kernel.sign_update(world::NOW).unwrap().entry().seq + 1;
     assert_eq!((number_at(void), number_at(void + 1)), (0, 1));
     member.reach(LAST_WITH_A_SEQ);
-    assert!(member.kernel.sign_update().is_none());
+    assert!(member.kernel.sign_update(world::NOW).is_none());
 }
 
 #[test]

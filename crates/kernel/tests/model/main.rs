@@ -7,6 +7,7 @@
 mod cluster;
 mod convictions;
 mod copies;
+mod dates;
 mod last_rounds;
 mod member;
 mod misuse;

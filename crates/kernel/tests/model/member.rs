@@ -96,7 +96,7 @@ impl Member {
                     let is_shown = shown.is_some_and(|it| u64::from(*it) >= request);
                     ensure(is_shown, "P1: an update was acknowledged by a view without it")?;
                 }
-                Effect::Advanced(snapshot) => {
+                Effect::Advanced { snapshot, .. } => {
                     let is_whole = snapshot.view.hash() == snapshot.certificate.ballot.view
                         && snapshot.values == world::contents(&snapshot.view).values();
                     ensure(is_whole, "P3: a snapshot has values that were not certified")?;
@@ -129,8 +129,9 @@ impl Member {
         // A certificate that names the member could only make it distrust an old disk.
         let is_sure = self.kernel.standing() == Standing::Voting && self.kernel.floor().is_some();
         let absent = if is_sure { OWNER } else { self.slot };
-        let certified = self.kernel.check_certificate(&world::certificate(ballot, absent));
-        certified.inspect(|it| _ = self.kernel.adopt(it, &world::contents(view)));
+        let certified =
+            self.kernel.check_certificate(world::NOW, &world::certificate(ballot, absent));
+        certified.inspect(|it| _ = self.kernel.adopt(world::NOW, it, &world::contents(view)));
     }
 
     /// `None` is the liar, which says that it has never voted. An answer that is only for a muster

@@ -46,8 +46,9 @@ fn a_signature_counts_only_under_the_roster_that_checked_it() {
 fn a_certificate_counts_only_under_the_roster_that_checked_it() {
     let view = view_of(&[]);
     let ballot = ballot_for(world::roster(1).first_round() + 1, &view, None);
-    let certified = entered().kernel.check_certificate(&world::certificate(ballot, OWNER)).unwrap();
-    assert!(!Member::voting(1, 4).kernel.adopt(&certified, &world::contents(&view)));
+    let certified =
+        entered().kernel.check_certificate(world::NOW, &world::certificate(ballot, OWNER)).unwrap();
+    assert!(!Member::voting(1, 4).kernel.adopt(world::NOW, &certified, &world::contents(&view)));
 }
 
 #[test]
@@ -97,7 +98,7 @@ fn no_two_polls_have_one_nonce() {
     let member = Member::voting(OWNER, 4);
     let next_life = member.restart_on(member.disk.clone());
     let poll = |member: &Member| {
-        Freshness::new(member.kernel.witness().clone()).begin_poll(&mut world::rng())
+        Freshness::new(member.kernel.witness().clone()).begin_poll(world::NOW, &mut world::rng())
     };
     let nonces = std::collections::BTreeSet::from([poll(&member), poll(&member), poll(&next_life)]);
     assert_eq!(nonces.len(), 3);
@@ -170,7 +171,7 @@ fn a_process_that_has_not_seen_its_roster_answer_does_not_vote_on_a_hand_over() 
 fn a_view_that_is_passed_over_harms_neither_the_disk_nor_the_owner() {
     let mut member = Member::voting(OWNER, 4);
     member.kernel.handle_update(1, vec![1].into());
-    let own = *member.kernel.sign_update().unwrap().entry();
+    let own = *member.kernel.sign_update(world::NOW).unwrap().entry();
     let other = entry(LIAR, own.seq, 1);
     for (round, entries) in [(5, &[own][..]), (9, &[other]), (10, &[own, other])] {
         let view = view_of(entries);
@@ -190,4 +191,14 @@ fn a_member_that_holds_a_bid_vouches_for_no_unsigned_entry() {
     member.kernel.grow_wary();
     assert_eq!(member.kernel.vouch(&cut, &guess), Err(NoVouch::Never));
     assert_eq!(member.kernel.vouch(&cut, &signed), Ok(()));
+}
+
+#[test]
+fn held_updates_are_not_signed() {
+    let mut kernel = Member::voting(OWNER, 4).kernel;
+    kernel.handle_update(1, vec![1].into());
+    for are_held in [true, false] {
+        kernel.hold_updates(are_held);
+        assert_eq!(kernel.sign_update(world::NOW).is_none(), are_held);
+    }
 }

@@ -29,7 +29,7 @@ impl Member {
     /// Has the other three answer a poll. Says whether the snapshot is fresh for it.
     fn poll(&mut self, voted: Height) -> bool {
         let mut scans = Freshness::new(self.kernel.witness().clone());
-        let nonce = scans.begin_poll(&mut world::rng());
+        let nonce = scans.begin_poll(world::NOW, &mut world::rng());
         for slot in 1..4 {
             let tag = world::start(1, slot, Vec::new(), 0).witness().forge_tag(OWNER, nonce, voted);
             assert_eq!(scans.take_tags(nonce, voted, &[slot], &[tag]), [slot]);
@@ -41,7 +41,7 @@ impl Member {
 
     fn sign(&mut self, value: u8) -> Option<Entry> {
         self.kernel.handle_update(value.into(), vec![value].into());
-        self.kernel.sign_update().map(|held| *held.entry())
+        self.kernel.sign_update(world::NOW).map(|held| *held.entry())
     }
 }
 
@@ -119,6 +119,9 @@ fn a_vote_that_the_process_did_not_cast_shows_it() {
 
     let mut member = Member::voting(OWNER, 4);
     member.enter(&entrance());
-    member.kernel.check_certificate(&world::certificate(ballot(2, &view_with(&[])), LIAR)).unwrap();
+    member
+        .kernel
+        .check_certificate(world::NOW, &world::certificate(ballot(2, &view_with(&[])), LIAR))
+        .unwrap();
     assert_eq!((member.kernel.served_past_end(), member.kernel.may_vote()), (Some(0), false));
 }

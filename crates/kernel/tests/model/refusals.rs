@@ -5,7 +5,8 @@ use stillframe_kernel::lattice::{
     Ballot, Certificate, Cut, Entry, Height, Round, Seq, View, seq_of,
 };
 use stillframe_kernel::{
-    Answer, Entrance, Filled, Freshness, Held, NoVote, NoVouch, NodeId, Quorate, Sealed, Standing,
+    Answer, Entrance, Filled, Freshness, Held, NoVote, NoVouch, NodeId, Quorate, Release, Sealed,
+    Standing,
 };
 
 use crate::member::{Disk, Member};
@@ -170,15 +171,22 @@ fn a_certificate_needs_a_true_quorum_and_its_own_view_and_is_no_hand_over() {
     let (mut member, view) = (Member::voting(OWNER, 4), view_of(&[entry(LIAR, 14, 1)]));
     let good = world::certificate(ballot_for(5, &view, None), OWNER);
     let forged = Certificate { ballot: ballot_for(6, &view, None), ..good.clone() };
-    assert!(member.kernel.check_certificate(&forged).is_none());
+    assert!(member.kernel.check_certificate(world::NOW, &forged).is_none());
     let hand_over = ballot_for(5, &view, Some(world::roster(1).digest()));
-    assert!(member.kernel.check_certificate(&world::certificate(hand_over, OWNER)).is_none());
+    assert!(
+        member
+            .kernel
+            .check_certificate(world::NOW, &world::certificate(hand_over, OWNER))
+            .is_none()
+    );
     assert!(!Certificate { ballot: hand_over, ..good.clone() }.is_hand_over_to(world::roster(1)));
-    let (certified, rival) =
-        (member.kernel.check_certificate(&good).unwrap(), view_of(&[entry(LIAR, 14, 2)]));
-    assert!(!member.kernel.adopt(&certified, &world::contents(&rival)));
+    let (certified, rival) = (
+        member.kernel.check_certificate(world::NOW, &good).unwrap(),
+        view_of(&[entry(LIAR, 14, 2)]),
+    );
+    assert!(!member.kernel.adopt(world::NOW, &certified, &world::contents(&rival)));
     assert!(world::hand_over(hand_over, &rival).is_none());
-    assert!(member.kernel.adopt(&certified, &world::contents(&view)));
+    assert!(member.kernel.adopt(world::NOW, &certified, &world::contents(&view)));
 }
 
 #[test]
@@ -207,8 +215,8 @@ fn a_change_needs_the_operators_signature() {
 fn a_tag_counts_only_for_its_voter_nonce_and_height() {
     let mut scans = Freshness::new(Member::voting(OWNER, 4).kernel.witness().clone());
     let (earlier, nonce, voted) = (
-        scans.begin_poll(&mut world::rng()),
-        scans.begin_poll(&mut world::rng()),
+        scans.begin_poll(world::NOW, &mut world::rng()),
+        scans.begin_poll(world::NOW, &mut world::rng()),
         Height { round: 4, weight: 0 },
     );
     let tag = |slot, nonce| {
@@ -229,14 +237,14 @@ fn a_tag_counts_only_for_its_voter_nonce_and_height() {
 fn a_poll_serves_no_later_scan() {
     let mut scans = Freshness::new(Member::voting(OWNER, 4).kernel.witness().clone());
     scans.handle_scan(1);
-    let nonce = scans.begin_poll(&mut world::rng());
+    let nonce = scans.begin_poll(world::NOW, &mut world::rng());
     scans.handle_scan(2);
     for slot in 1..4 {
         let (voted, tags) =
             Member::voting(slot, 4).kernel.witness().answer(&[(OWNER, nonce)]).unwrap();
         scans.take_tags(nonce, voted, &[slot], &tags);
     }
-    assert_eq!(scans.release().unwrap().2, [1]);
+    assert!(matches!(scans.release(), Some(Release::Served { scans, .. }) if scans == [1]));
 }
 
 #[test]
@@ -253,7 +261,10 @@ fn an_answer_to_an_earlier_life_is_ignored() {
 fn a_vote_that_the_disk_does_not_remember_ends_a_muster() {
     let mut member = Member::born(0, OWNER);
     member.muster();
-    member.kernel.check_certificate(&world::certificate(ballot_for(1, &View::empty(4), None), 1));
+    member.kernel.check_certificate(
+        world::NOW,
+        &world::certificate(ballot_for(1, &View::empty(4), None), 1),
+    );
     assert_eq!((member.kernel.standing(), member.stated()), (Standing::Blank, None));
 }
 

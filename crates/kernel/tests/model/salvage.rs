@@ -239,7 +239,7 @@ fn no_scan_returns_a_view_that_only_the_operator_has_signed() {
     let kernel = begin(OWNER);
     let mut scans = Freshness::new(kernel.witness().clone());
     scans.handle_scan(1);
-    let nonce = scans.begin_poll(&mut world::rng());
+    let nonce = scans.begin_poll(world::NOW, &mut world::rng());
     for slot in 0..4 {
         let tag = begin(slot).witness().forge_tag(OWNER, nonce, kernel.voted());
         assert_eq!(scans.take_tags(nonce, kernel.voted(), &[slot], &[tag]), [slot]);

@@ -229,7 +229,7 @@ impl Table {
             scanner.adopt(*ballot, view);
             let mut scans = Freshness::new(scanner.kernel.witness().clone());
             scans.handle_scan(1);
-            let nonce = scans.begin_poll(&mut world::rng());
+            let nonce = scans.begin_poll(world::NOW, &mut world::rng());
             for (slot, voted) in answers.into_iter().chain([(LIAR, Height::default())]) {
                 let voter = world::start(number, slot, Vec::new(), 0);
                 let tag = voter.witness().forge_tag(OWNER, nonce, voted);
@@ -288,7 +288,9 @@ impl Table {
             }
             Input::Sign(value) => {
                 kernel.handle_update(value.into(), vec![value].into());
-                outputs.extend(kernel.sign_update().map(|held| Output::Signed(*held.entry())));
+                outputs.extend(
+                    kernel.sign_update(world::NOW).map(|held| Output::Signed(*held.entry())),
+                );
             }
             Input::Sync => member.sync(),
             Input::Checkpoint => kernel.checkpoint(),

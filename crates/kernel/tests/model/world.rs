@@ -12,7 +12,7 @@ use stillframe_kernel::lattice::{
 use stillframe_kernel::roster::{Edit, Member, number_at};
 use stillframe_kernel::{
     Contents, Filled, HandOver, Held, Kernel, NodeId, Nonce, Quorate, Roster, Sealed, Storage,
-    Subject,
+    Subject, Time,
 };
 
 pub const OWNER: NodeId = 0;
@@ -21,6 +21,9 @@ pub const REPLACED: NodeId = 2;
 pub const LIAR: NodeId = 3;
 /// Every value is one byte. The owner's updates count up from 1, and it never signs this one.
 pub const FORGED: u8 = 0;
+
+/// Time stands still in every search but that of `dates`.
+pub const NOW: Time = Time::ZERO;
 
 static ROSTERS: LazyLock<[Arc<Roster>; 2]> = LazyLock::new(|| {
     let first = Roster::stand_in(4, 1).0;

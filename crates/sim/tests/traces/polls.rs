@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
-use stillframe_core::kernel::{Freshness, Kernel, Storage, Witness};
+use stillframe_core::kernel::{Freshness, Kernel, Release, Storage, Time, Witness};
 use stillframe_core::lattice::Height;
 use stillframe_core::message::{Nonce, Read, Report, Tags};
 use stillframe_core::{Message, NodeId};
@@ -197,13 +197,13 @@ fn a_voter_that_is_named_twice_in_a_sum_of_tags() {
     let world = World::new(Setup::new(4));
     let (mut freshness, never) = (Freshness::new(witness(&world, 1)), Height::default());
     freshness.handle_scan(7);
-    let nonce = freshness.begin_poll(&mut ChaCha20Rng::from_seed([0; 32]));
+    let nonce = freshness.begin_poll(Time::ZERO, &mut ChaCha20Rng::from_seed([0; 32]));
     assert!(freshness.take_tags(nonce, never, &[0, 0, 2, 2, 3, 3], &[0]).is_empty());
     assert!(freshness.take_tags(nonce, never, &[0, 2, 3], &[]).is_empty());
     assert!(freshness.release().is_none());
     let sum = true_tags(&world, &[0, 2, 3], nonce, never, false);
     assert_eq!(freshness.take_tags(nonce, never, &[0, 2, 3], &sum), [0, 2, 3]);
-    assert_eq!(freshness.release().unwrap().2, [7]);
+    assert!(matches!(freshness.release(), Some(Release::Served { scans, .. }) if scans == [7]));
 }
 
 #[test]
@@ -211,10 +211,10 @@ fn answers_to_a_poll_that_began_before_the_scan() {
     let world = World::new(Setup::new(4));
     let (mut freshness, never) = (Freshness::new(witness(&world, 1)), Height::default());
     freshness.handle_scan(7);
-    let nonce = freshness.begin_poll(&mut ChaCha20Rng::from_seed([0; 32]));
+    let nonce = freshness.begin_poll(Time::ZERO, &mut ChaCha20Rng::from_seed([0; 32]));
     freshness.handle_scan(8);
     freshness.take_tags(nonce, never, &[0, 2], &true_tags(&world, &[0, 2], nonce, never, true));
     assert!(freshness.release().is_none(), "two are no quorum");
     freshness.take_tags(nonce, never, &[3], &true_tags(&world, &[3], nonce, never, true));
-    assert_eq!(freshness.release().unwrap().2, [7]);
+    assert!(matches!(freshness.release(), Some(Release::Served { scans, .. }) if scans == [7]));
 }
