@@ -27,20 +27,11 @@ pub(crate) struct Restart {
     muster_at: Time,
     /// It has had to catch up under this roster.
     has_waited: bool,
-    /// H6: a later roster may be in force, so the disk is not to be trusted.
-    pub is_in_doubt: bool,
 }
 
 impl Restart {
     pub fn new(now: Time) -> Self {
-        Self {
-            started_at: now,
-            inquiries: 0,
-            inquire_at: now,
-            muster_at: now,
-            has_waited: false,
-            is_in_doubt: false,
-        }
+        Self { started_at: now, inquiries: 0, inquire_at: now, muster_at: now, has_waited: false }
     }
 
     /// Says whether the node needs the current round to end.
@@ -63,7 +54,7 @@ impl Restart {
             if base.kernel.floor().is_some() { base.pace.round_at } else { self.started_at };
         let stalled_at = progress_at + MUSTER_AFTER + base.pace.patience();
         if base.kernel.standing() == Standing::CatchingUp
-            && !self.is_in_doubt
+            && !base.kernel.is_in_doubt()
             && base.cx.is_due(stalled_at.max(self.muster_at))
         {
             self.muster_at = base.cx.after(base.pace.step() / 2);

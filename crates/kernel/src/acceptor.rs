@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::crypto::Digest;
-use crate::lattice::{Ballot, Certificate, Entry, Height, Seq, View, is_last};
+use crate::lattice::{Ballot, Certificate, Entry, Height, Round, Seq, View, is_last};
 use crate::{Certified, Held, Kernel, NodeId, Sealed, Snapshot, Subject, Time};
 
 /// The last few views voted for are kept, since a certificate for any of them may yet come. One that
@@ -93,6 +93,8 @@ pub(crate) struct Acceptor {
     pub last_ballot: Option<Ballot>,
     earlier: VecDeque<Arc<Contents>>,
     pub closed_for: Option<Digest>,
+    /// The highest round of a certificate that it has checked.
+    pub checked_round: Round,
 }
 
 impl Acceptor {
@@ -107,6 +109,7 @@ impl Acceptor {
             last_ballot: None,
             earlier: VecDeque::new(),
             closed_for,
+            checked_round: 0,
         }
     }
 
@@ -236,6 +239,7 @@ impl Kernel {
         let is_valid = certificate.is_valid(&self.roster);
         is_valid.then(|| {
             self.check_disk_against(certificate);
+            self.acceptor.checked_round = certificate.ballot.round.max(self.acceptor.checked_round);
             let seen_at = self.dating.sight(now, &certificate.ballot);
             Certified { certificate: certificate.clone(), roster: self.roster.digest(), seen_at }
         })

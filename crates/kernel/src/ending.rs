@@ -1,17 +1,18 @@
-//! What a member does before its roster may close: it pledges for a successor (H5), and lets the cuts
-//! that it vouched for unchecked die first (H10).
+//! Lets the cuts that a member vouched for unchecked die before it commits to a successor (H10).
 
 use std::collections::BTreeMap;
 
-use crate::Kernel;
-use crate::crypto::{Digest, MultiSignature, Rank, Statement};
+use crate::crypto::Digest;
 use crate::lattice::{LIVE_ROUNDS, Round};
+use crate::{Kernel, NodeId};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Ending {
     pub is_wary: bool,
     /// The batches that it vouched for unchecked and has seen no valid seal of, each with its last cut's round.
     pub unchecked: BTreeMap<Digest, Round>,
+    /// The successor that each voter has said that it has closed for (H1).
+    pub closed: BTreeMap<NodeId, Digest>,
 }
 
 impl Ending {
@@ -27,12 +28,13 @@ fn is_dead(cut: Round, certified: Round) -> bool {
 }
 
 impl Kernel {
-    /// H10: it holds a bid, so from now on it vouches only for entries whose signatures it has checked.
-    /// After a start with a stored bid, call this before the first vouch.
+    /// Acts as if it held a bid, for a model check that leaves the choice out.
+    #[cfg(feature = "lies")]
     pub fn grow_wary(&mut self) {
         self.ending.is_wary = true;
     }
 
+    /// H10: it holds a bid, so it vouches only for entries whose signatures it has checked.
     pub fn is_wary(&self) -> bool {
         self.ending.is_wary
     }
@@ -40,7 +42,7 @@ impl Kernel {
     /// H10: whether every cut that this member, in any life, vouched for unchecked is valid or dead. One
     /// that has closed knows of a decision, which took as much.
     pub fn may_commit(&self) -> bool {
-        let Ending { is_wary, unchecked } = &self.ending;
+        let Ending { is_wary, unchecked, .. } = &self.ending;
         self.closed_for().is_some()
             || *is_wary && self.are_earlier_cuts_dead() && unchecked.is_empty()
     }
@@ -48,16 +50,5 @@ impl Kernel {
     /// H10: whether every cut that an earlier life can have vouched for is dead.
     pub fn are_earlier_cuts_dead(&self) -> bool {
         self.floor().is_some_and(|floor| is_dead(floor - 1, self.snapshot().round()))
-    }
-
-    /// H5: its backing for a bid. That is no vote.
-    pub fn back(&self, rank: Rank) -> MultiSignature {
-        self.keys.sign_share(self.me, Statement::Back(rank).topic(&self.roster))
-    }
-
-    /// H5: its commitment to a bid, unless H10 makes it wait.
-    pub fn commit(&self, rank: Rank) -> Option<MultiSignature> {
-        let topic = Statement::Commit(rank).topic(&self.roster);
-        self.may_commit().then(|| self.keys.sign_share(self.me, topic))
     }
 }

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use crate::acceptor::Acceptor;
-use crate::crypto::{Digest, SecretKeys};
+use crate::choice::Choosing;
+use crate::crypto::SecretKeys;
 use crate::dating::Dating;
+use crate::doubt::Doubt;
 use crate::ending::Ending;
 use crate::lattice::{Certificate, Equivocation, Height, Round, Seq};
-use crate::log::{self, Log, Stored};
+use crate::log::{self, Header, Log, Stored};
+use crate::naming::Claims;
 use crate::overrun::Overrun;
 use crate::owner::Owner;
 use crate::recovery::Recovery;
@@ -52,9 +55,6 @@ pub enum Halt {
 pub struct Storage {
     /// The store's last checkpoint and all that follows. None if it is empty or damaged.
     pub records: Vec<Vec<u8>>,
-    /// The digest of the roster that the member has closed for (H1). Disk format 2 kept it outside
-    /// the records.
-    pub closed_for: Option<Digest>,
     /// The store is rewritten once it has grown by this much.
     pub checkpoint_after_bytes: u64,
 }
@@ -71,6 +71,10 @@ pub struct Kernel {
     pub(crate) dating: Dating,
     /// R17: when the member stops counting among the f, once that is known.
     pub(crate) settled_at: Option<Time>,
+    pub(crate) header: Header,
+    pub(crate) choosing: Choosing,
+    pub(crate) doubt: Option<Doubt>,
+    pub(crate) claims: Claims,
     pub(crate) ending: Ending,
     pub(crate) overrun: Overrun,
     /// R16: what an earlier roster, or a rebuild that failed, left beyond the snapshot.
@@ -86,17 +90,37 @@ impl Kernel {
         log::first_record()
     }
 
-    /// `nonce` must be fresh at every start.
+    /// A kernel under `roster` itself, whatever a folder says. A node uses [`Kernel::open`].
+    #[cfg(feature = "lies")]
     pub fn new(
         roster: Arc<Roster>,
         me: NodeId,
         keys: SecretKeys,
+        mut storage: Storage,
+        nonce: Nonce,
+    ) -> Self {
+        let header =
+            Header::take_from(&mut storage.records).filter(|it| it.changes == roster.changes());
+        let header = header.unwrap_or_else(|| Header::under(&roster));
+        Self::read(roster, me, keys, header, storage, nonce)
+    }
+
+    /// `header` is the last of those that were taken off the records.
+    pub(crate) fn read(
+        roster: Arc<Roster>,
+        me: NodeId,
+        keys: SecretKeys,
+        header: Header,
         storage: Storage,
         nonce: Nonce,
     ) -> Self {
         let mut stored = log::recover(&roster, me, storage.records);
-        stored.closed_for = stored.closed_for.or(storage.closed_for);
-        Self::resume(roster, me, keys, stored, storage.checkpoint_after_bytes, nonce)
+        // Disk format 2 kept the closing only in the header.
+        stored.closed_for = stored.closed_for.or(header.next.as_ref().map(|it| it.change.digest()));
+        let resumed = Self::resume(roster, me, keys, stored, storage.checkpoint_after_bytes, nonce);
+        let mut kernel = Self { header, ..resumed };
+        kernel.resume_choice();
+        kernel
     }
 
     fn resume(
@@ -118,6 +142,10 @@ impl Kernel {
             recovery: Recovery::new(stored.sound, stored.rebuild, stored.best, nonce),
             dating: Dating::default(),
             settled_at: None,
+            header: Header::default(),
+            choosing: Choosing::default(),
+            doubt: None,
+            claims: Claims::default(),
             ending: Ending::default(),
             overrun: Overrun::default(),
             kept: stored.kept,
@@ -131,21 +159,23 @@ impl Kernel {
 
     /// The kernel that this process goes on with under `roster`, a later one that lists its key (H3).
     /// It takes on the updates that wait, the store, and what that held (R16). Its first write is a
-    /// checkpoint, and is number 1.
+    /// checkpoint.
     ///
     /// # Panics
     /// If `entrance` is not to `roster`, or this kernel has retired.
     pub fn succeed(&mut self, roster: Arc<Roster>, entrance: &Entrance, nonce: Nonce) -> Self {
         assert!(roster.number() > self.roster.number(), "rosters only go forward");
         assert!(!self.recovery.is_retired, "a member has one kernel under each roster");
-        let hand_over = match entrance {
-            Entrance::HandOver(hand_over) => Some(hand_over.sealed(&roster)),
+        let (proof, hand_over) = match entrance {
+            Entrance::HandOver(hand_over) => {
+                (hand_over.certificate(), Some(hand_over.sealed(&roster)))
+            }
             Entrance::Certificate(certificate) => {
                 assert!(
-                    certificate.is_made_under(&roster),
+                    certificate.is_made_under(&roster) && self.is_borne_out(&roster, certificate),
                     "the roster is not shown to be in force"
                 );
-                None
+                (certificate, None)
             }
         };
         self.retire();
@@ -159,6 +189,9 @@ impl Kernel {
         let mut next = Self::resume(roster, self.me, keys, stored, after_bytes, nonce);
         self.equivocations.values().for_each(|proof| _ = next.convict(*proof));
         next.overrun = self.overrun_on_leaving(&next.roster, entrance);
+        next.header = Header { proof: Some(proof.clone()), ..Header::under(&next.roster) };
+        (next.doubt, next.claims.folder) = (self.doubt.take(), self.claims.folder.take());
+        next.log.written = self.log.written;
         next.owner = self.owner.take_updates();
         // A process that has seen a roster answer began before any later one did, unless that whole
         // quorum was restored. So it votes at once, but takes its floor only from a poll (H12).
@@ -180,16 +213,9 @@ impl Kernel {
         self.publish();
     }
 
-    /// H1: from now on it answers no scan, and votes only to hand over to that roster. It must not be
-    /// rebuilding.
-    pub fn close(&mut self, successor: Digest) {
-        self.acceptor.closed_for.get_or_insert(successor);
-        self.publish();
-        self.save_state();
-    }
-
-    pub fn closed_for(&self) -> Option<Digest> {
-        self.acceptor.closed_for
+    /// The hand-over or the certificate on which the member entered this roster.
+    pub fn entered_on(&self) -> Option<&Certificate> {
+        self.header.proof.as_ref()
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {

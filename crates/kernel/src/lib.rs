@@ -1,10 +1,10 @@
 //! The numbered rules of `docs/protocol.md`, and the keys. Every answer that a client gets depends on
 //! this crate, and on no other part of the protocol.
 //!
-//! [`Kernel`] is one member under one roster. It has no clock and sends nothing: its caller decides
-//! what to try and when, and may be wrong in any way without harm to an answer. The caller is trusted
-//! for four things only: it gives a kernel the records that were stored, and a nonce that is fresh,
-//! it calls a write synced only when it is, and it keeps the times of R17.
+//! [`Kernel`] is one member under one roster. It sends nothing and reads no clock: its caller decides
+//! what to try and when, and may be wrong about that without harm to an answer. The caller is trusted
+//! only to pass things on unchanged: the time, a fresh nonce, the folder and its records, which writes
+//! are synced, clients' requests, what the transport has found out, and all that the kernel gives out.
 //!
 //! | Module | Holds | Gives |
 //! |---|---|---|
@@ -17,7 +17,13 @@
 //! | `dating` | when certificates came and polls left | which views clients may see |
 //! | `settling` | when R11 ended | when the member stops counting among the f |
 //! | `recovery` | the steps of a restart | the floor, the right to vote |
-//! | `ending` | since when it checks every signature | pledges for a successor |
+//! | `opening` | nothing | the roster that a process starts under |
+//! | `doubt` | what others say of later rosters | whether the member may muster |
+//! | `choice` | the best bid | pledges for a successor |
+//! | `ending` | since when it checks every signature | when it may commit |
+//! | `closing` | the successor | an end to answers, on proof of a decision |
+//! | `naming` | who speaks for a later roster | whether an old certificate shows it in force |
+//! | `restart` | nothing | the record with which a site begins again after a disaster |
 //! | `overrun` | what it signed under its last roster | proof that it served after that had ended |
 //! | `salvage` | what no later view on disk covers | all that a restart can begin from |
 //! | `log` | write numbers | records. It alone releases a share, once that is synced |
@@ -28,6 +34,7 @@ mod acceptor;
 #[cfg(feature = "lies")]
 mod branch;
 mod choice;
+mod closing;
 mod coding;
 mod convictions;
 pub mod crypto;
@@ -39,10 +46,13 @@ mod kernel;
 pub mod lattice;
 mod log;
 pub mod members;
+mod naming;
+mod opening;
 mod overrun;
 mod owner;
 mod rebuild;
 mod recovery;
+mod restart;
 pub mod roster;
 mod salvage;
 mod settling;
@@ -52,7 +62,7 @@ mod voucher;
 mod waiting;
 
 pub use acceptor::{Contents, NoVote};
-pub use choice::{Bid, Decision, Pledge};
+pub use choice::{Bid, Decision, NotTaken, Pledge};
 pub use coding::{Code, Shard};
 pub use dating::{DATE_HOLDS_FOR, Dated, Time};
 pub use doubt::Progress;
@@ -60,7 +70,9 @@ pub use freshness::{Freshness, Nonce, Release, Witness};
 pub use kernel::{Effect, Halt, Kernel, RequestId, Storage};
 pub use lattice::{Snapshot, VALUE_BYTES_MAX};
 pub use log::Write;
+pub use opening::{Fate, Listed, RosterProof};
 pub use recovery::{Answer, Standing};
+pub use restart::{RestartError, restart_edit, restart_record, unused_restart};
 pub use roster::{NodeId, Roster};
 pub use salvage::Salvage;
 pub use share::{Share, Subject};

@@ -14,7 +14,7 @@ use socket2::{Domain, Socket, Type};
 use stillframe_api::Clock;
 use stillframe_config::keys::random;
 use stillframe_config::{Config, read_proof};
-use stillframe_core::handover::Listed;
+use stillframe_core::handover::{Listed, Note};
 use stillframe_core::nat::Router;
 use stillframe_core::roster::Edit;
 use stillframe_core::{Machine, Reader, Roster, Site, Time};
@@ -106,7 +106,11 @@ fn serve<P: Machine + Send>(
     };
     let is_damaged = remains.is_some();
     let Config { roster, fate, me, keys, tuning, api, peer_listen, .. } = config.clone();
-    let listed = Listed { roster: roster.clone(), fate, proof: read_proof(&config.folder) };
+    let listed = Listed {
+        roster: roster.clone(),
+        fate,
+        proof: read_proof(&config.folder).and_then(Note::into_proof),
+    };
     if records.is_empty() {
         check_not_half_of_a_pair(&config, &listed)?;
     }

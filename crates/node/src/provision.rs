@@ -14,7 +14,7 @@ use stillframe_config::{
     replace_text, write_roster,
 };
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
-use stillframe_core::handover::{RestartError, restart_record};
+use stillframe_core::handover::{Note, RestartError, restart_record};
 use stillframe_core::roster::{Listing, Member, most_faults};
 use stillframe_core::{Node, Roster, Salvage};
 use stillframe_kernel::Kernel;
@@ -116,7 +116,12 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
         Held::Nothing | Held::Damaged(..) => Vec::new(),
     };
     let usage = Usage::of(folder, &config.keys);
-    let cause = match restart_record(roster, from, records, read_proof(folder)) {
+    let cause = match restart_record(
+        roster,
+        from,
+        records,
+        read_proof(folder).and_then(Note::into_proof),
+    ) {
         Ok(_) if usage.has_begun(roster)? => return Ok(false),
         Ok(record) => {
             match held {

@@ -60,7 +60,7 @@ impl Disk {
 
     /// The round of the durable checkpoint's snapshot.
     pub fn checkpoint_round(&self) -> Option<Round> {
-        Some(stillframe_core::Site::stated_in(self.durable.first()?)?.1.round)
+        Some(stillframe_core::kernel::Kernel::stated_in(self.durable.first()?)?.1.round)
     }
 
     /// The last vote in the durable records.
@@ -69,7 +69,7 @@ impl Disk {
             self.durable
                 .iter()
                 .rev()
-                .find_map(|record| stillframe_core::Site::stated_in(record))?
+                .find_map(|record| stillframe_core::kernel::Kernel::stated_in(record))?
                 .0,
         )
     }

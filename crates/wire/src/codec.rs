@@ -2,11 +2,11 @@
 
 use stillframe_kernel::{Roster, crypto};
 
-use crate::Message;
 use crate::message::MessageKind;
 use crate::nat::NatKind;
 use crate::note::NoteKind;
 use crate::read::ReadKind;
+use crate::{Message, Note};
 
 /// No message of any version begins with this byte, so a transport can mark its own frames with it.
 pub const NO_KIND: u8 = 0xff;
@@ -32,12 +32,22 @@ impl Message {
         crypto::encode(self)
     }
 
-    /// Refuses malformed input and leftover bytes.
+    /// Refuses malformed input, leftover bytes, and the notes in which a node's own transport says
+    /// whom it has met. The kernel believes those, so no peer must be able to send one.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        borsh::from_slice(bytes).map_err(|error| match is_of_unknown_kind(bytes) {
-            true => DecodeError::UnknownKind,
-            false => DecodeError::Malformed(error),
-        })
+        let message =
+            borsh::from_slice(bytes).map_err(|error| match is_of_unknown_kind(bytes) {
+                true => DecodeError::UnknownKind,
+                false => DecodeError::Malformed(error),
+            })?;
+        if let Self::Handover(note) = &message
+            && matches!(**note, Note::Met(..) | Note::Shown(..))
+        {
+            return Err(DecodeError::Malformed(std::io::Error::other(
+                "no peer may send that note",
+            )));
+        }
+        Ok(message)
     }
 }
 
@@ -59,7 +69,7 @@ fn is_of_unknown_kind(bytes: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Nat, Note, Read};
+    use crate::{Nat, Read};
 
     #[test]
     fn a_message_begins_with_the_number_of_its_kind() {
@@ -93,6 +103,12 @@ mod tests {
         for bytes in malformed {
             assert!(matches!(Message::decode(bytes), Err(DecodeError::Malformed(_))), "{bytes:?}");
         }
+    }
+
+    #[test]
+    fn no_peer_can_say_whom_a_node_has_met() {
+        let met = Message::from(Note::Met([1; 32], Default::default()));
+        assert!(matches!(Message::decode(&met.encode()), Err(DecodeError::Malformed(_))));
     }
 
     #[test]

@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use stillframe_kernel::crypto::{Digest, Rank};
+use stillframe_kernel::crypto::{Digest, Rank, Signature};
 use stillframe_kernel::lattice::{Certificate, Seq, View};
 use stillframe_kernel::roster::{SignedChange, SigningKey};
-use stillframe_kernel::{Bid, Decision, NodeId, Pledge, Progress};
+use stillframe_kernel::{Bid, Decision, NodeId, Pledge, Progress, RosterProof};
 use strum::{EnumDiscriminants, FromRepr};
 
 use crate::Lane;
@@ -51,17 +51,19 @@ pub enum Note {
     Met(SigningKey, Progress) = 9,
     /// Earlier changes, for which a [`Note::InForce`] that is still to come has no room.
     Changes(Vec<SignedChange>) = 10,
-    /// A [`Note::InForce`] whose certificate names no roster, with a hand-over that does (H9).
-    HandedOver {
+    /// A [`Note::InForce`] whose certificate names no roster, with what the sender has to show which
+    /// roster made it: a hand-over to that one, and its own signature on having entered it (H9).
+    Unnamed {
         changes: Vec<SignedChange>,
         proof: Certificate,
-        hand_over: Box<Certificate>,
+        hand_over: Option<Box<Certificate>>,
+        word: Option<Signature>,
     } = 11,
     /// A [`Note::InForce`] from the holder of this key, who may be no member yet (H7). Only a driver
     /// submits one, as a note from its own node.
     Shown(SigningKey, Vec<SignedChange>, Certificate) = 12,
     /// The sender has closed for the roster with this digest, and has no decision to show (H1).
-    Closed(Digest) = 13,
+    Closed(Digest, Signature) = 13,
     /// The recipient has said that it holds a bid, and the sender has none (H11).
     WantBid = 14,
     /// Follows the sender's requests for values, up to the one with this number, in their lane.
@@ -71,6 +73,12 @@ pub enum Note {
 }
 
 impl Note {
+    /// What a [`Note::InForce`] holds.
+    pub fn into_proof(self) -> Option<RosterProof> {
+        let Self::InForce { changes, proof } = self else { return None };
+        Some(RosterProof { changes, certificate: proof })
+    }
+
     /// The change that it puts forward as the next.
     pub fn next(&self) -> Option<&SignedChange> {
         match self {

@@ -165,10 +165,9 @@ mod tests {
                 share
             };
             let mut cx = Context::new(roster.clone(), 0, Tuning::default(), [liars; 32], now);
-            let storage =
-                Storage { records: Vec::new(), closed_for: None, checkpoint_after_bytes: 0 };
+            let storage = Storage { records: Vec::new(), checkpoint_after_bytes: 0 };
             let nonce = Nonce::draw(&mut cx.rng);
-            let kernel = Kernel::new(roster.clone(), 0, keys[0].clone(), storage, nonce);
+            let kernel = Kernel::open(&roster.clone().into(), 0, keys[0].clone(), storage, nonce);
             let (mut base, mut tally) = (Base::new(cx, kernel), Tally::new(subject));
             tally.begin_search(&mut base, (0..7).map(share).collect());
             while tally.is_searching() {

@@ -84,7 +84,7 @@ impl Site {
     }
 
     pub(super) fn advance_campaign(&mut self) {
-        let Some(best) = self.choosing.best else { return };
+        let Some(best) = self.kernel().best_rank() else { return };
         // A higher bid for the same change is no reason to begin again, or liars could keep making them.
         if self.choosing.campaign.take_if(|it| it.rank.successor != best.successor).is_some()
             && self.choosing.is_submitter
@@ -94,7 +94,7 @@ impl Site {
         self.count_pledges();
         let ask_at = self.choosing.ask_at.unwrap_or_else(|| self.next_ask_at());
         self.choosing.ask_at = Some(ask_at);
-        if self.may_choose() && self.node.base.cx.is_due(ask_at) {
+        if self.kernel().may_choose() && self.node.base.cx.is_due(ask_at) {
             self.ask_for_pledges();
             self.choosing.ask_at = Some(self.next_ask_at());
         }
@@ -118,7 +118,7 @@ impl Site {
     }
 
     fn begin_campaign(&mut self, climbs: u32) -> Option<Campaign> {
-        let (bid, rank) = (self.header.choice.best.clone()?, self.choosing.best?);
+        let (bid, rank) = (self.kernel().best_bid().cloned()?, self.kernel().best_rank()?);
         // No one commits at level 0.
         let wait = doubled(self.pledge_wait(), climbs.saturating_sub(1), CLIMB_WAIT_MAX);
         let climb_at = self.node.base.cx.after(if rank.level == 0 { Duration::ZERO } else { wait });
@@ -149,8 +149,8 @@ impl Site {
         if missing.contains(&self.node.base.cx.me) {
             self.on_want_pledge(self.node.base.cx.me, campaign.rank);
         }
-        if let Some(successor) = self.node.base.kernel.closed_for() {
-            self.send(missing.clone(), Note::Closed(successor));
+        if let Some((successor, word)) = self.kernel().word_of_closing() {
+            self.send(missing.clone(), Note::Closed(successor, word));
         }
         self.send(missing, Note::WantPledge(campaign.rank));
         self.choosing.campaign = Some(campaign);
@@ -158,7 +158,7 @@ impl Site {
 
     /// How long every correct voter may take to get the best bid, save it and answer.
     fn pledge_wait(&self) -> Duration {
-        let bytes = borsh::object_length(&self.header.choice.best).unwrap_or_default();
+        let bytes = borsh::object_length(&self.kernel().best_bid()).unwrap_or_default();
         let to_all = self.node.base.cx.time_for(bytes * self.roster().voters().len());
         self.node.base.pace.patience() + to_all
     }

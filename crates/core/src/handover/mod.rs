@@ -1,4 +1,4 @@
-//! Moves a site from one roster to the next. The rules (H1 to H9) are in `docs/roster.md`.
+//! Moves a site from one roster to the next. The kernel holds the rules, which are in `docs/roster.md`.
 //!
 //! The members first **choose** one of the changes that the operator has signed, and serve meanwhile.
 //! A voter that sees the decision **closes**: from then on it answers no scan, and votes only to
@@ -10,19 +10,17 @@ mod campaign;
 mod choice;
 mod doubt;
 mod fetch;
-mod header;
-mod listed;
 mod news;
 mod node;
-mod restart;
 mod site;
 mod tidings;
 mod turns;
 
 pub use crate::crypto::Rank;
-pub use listed::{Fate, Listed};
-pub use restart::{RestartError, restart_edit, restart_record, unused_restart};
 pub use site::Site;
-pub use stillframe_kernel::{Bid, Decision, Pledge, Progress};
+pub use stillframe_kernel::{
+    Bid, Decision, Fate, Listed, Pledge, Progress, RestartError, restart_edit, restart_record,
+    unused_restart,
+};
 pub use stillframe_wire::{Enclosed, Note};
 pub use tidings::Tidings;

@@ -1,17 +1,16 @@
 //! Spreads word of the next roster, and brings up to date whoever is under an old one.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::node::Whole;
 use super::site::Ground;
-use super::{Bid, Decision, Note, Site};
-use crate::crypto::Digest;
+use super::{Bid, Note, Site};
+use crate::crypto::{Digest, Signature};
 use crate::fetch::CHUNK_BYTES;
 use crate::lattice::Certificate;
-use crate::roster::{SignedChange, SigningKey};
-use crate::{Message, NodeId, Roster, Time};
+use crate::roster::SignedChange;
+use crate::{Message, NodeId, Time};
 
 /// A peer is sent, and has checked, at most one note of a kind in this time.
 pub(super) const NOTE_GAP: Duration = Duration::from_millis(20);
@@ -32,16 +31,12 @@ pub(super) enum Favour {
 
 #[derive(Default)]
 pub(super) struct News {
-    /// The last later roster that was built, since parsing its keys takes time.
-    built: Option<Arc<Roster>>,
     /// Messages of the next roster, from peers that reached it a moment sooner.
     early: VecDeque<(NodeId, Message)>,
     /// Checked changes of later rosters, by digest. Only the operator can add to them.
     later: BTreeMap<Digest, SignedChange>,
     /// How far each peer has been sent a history that takes several notes.
     told_up_to: BTreeMap<NodeId, u32>,
-    /// The roster that each listed key has said is in force, by a certificate that names none (H9).
-    claims: BTreeMap<SigningKey, Digest>,
     allowed_at: BTreeMap<(NodeId, Favour), Time>,
     pub gossip_at: Time,
 }
@@ -92,10 +87,10 @@ impl Site {
         match note {
             Note::InForce { changes, proof } if is_own => self.on_proof(None, &changes, proof),
             Note::Shown(key, changes, proof) if is_own => self.on_proof(Some(key), &changes, proof),
-            Note::Met(key, progress) => {
-                self.doubt.iter_mut().filter(|_| is_own).for_each(|it| it.hear(key, progress));
+            Note::Met(key, progress) if is_own => {
+                self.node.base.kernel.hear_progress(key, progress)
             }
-            Note::Shown(..) => {}
+            Note::Met(..) | Note::Shown(..) => {}
             Note::Behind(theirs) => self.tell(from, theirs),
             Note::WantValues { view, seqs, first, bytes } => {
                 self.on_want_values(from, view, &seqs, first, bytes)
@@ -107,12 +102,12 @@ impl Site {
             Note::Bid(bid) => self.on_bid(from, bid),
             Note::WantBid => self.show_choice(from),
             Note::WantPledge(rank) => self.on_want_pledge(from, rank),
-            Note::Closed(successor) => self.on_closed(from, successor),
+            Note::Closed(successor, word) => self.on_closed(from, successor, &word),
             Note::Pledge(pledge) => self.on_pledge(from, pledge),
             Note::Chosen(next, decision) => self.on_chosen(from, next, decision),
-            Note::InForce { changes, proof } => self.on_in_force(from, &changes, proof, None),
-            Note::HandedOver { changes, proof, hand_over } => {
-                self.on_in_force(from, &changes, proof, Some(&hand_over))
+            Note::InForce { changes, proof } => self.on_in_force(from, &changes, proof, None, None),
+            Note::Unnamed { changes, proof, hand_over, word } => {
+                self.on_in_force(from, &changes, proof, hand_over, word)
             }
             Note::Values { view, slots } => self.on_values(from, view, slots),
             Note::Receipt(number) => self.fetch.on_receipt(from, number),
@@ -127,7 +122,7 @@ impl Site {
         }
         self.ask(from);
         let is_small = borsh::object_length(&message).is_ok_and(|bytes| bytes <= EARLY_BYTES_MAX);
-        if theirs == number + 1 && self.header.next.is_some() && is_small {
+        if theirs == number + 1 && self.kernel().closing_change().is_some() && is_small {
             if self.news.early.len() == EARLY_MAX {
                 self.news.early.pop_front();
             }
@@ -165,7 +160,7 @@ impl Site {
     pub(super) fn hand_over(&self) -> Option<Whole> {
         match &self.retirement {
             Some(retirement) => retirement.hand_over.clone(),
-            None => self.node.held_hand_over(self.header.proof.as_ref()),
+            None => self.node.held_hand_over(),
         }
     }
 
@@ -187,35 +182,19 @@ impl Site {
             let changes = rest[..fitting.count().max(1)].to_vec();
             self.charge(peer, Favour::Tell, &changes);
             let is_unnamed = proof.ballot.successor.is_none() && !proof.ballot.names(&roster);
-            let leads_there = |it: &&Certificate| it.ballot.successor == Some(roster.digest());
-            let hand_over = self.header.proof.as_ref().filter(leads_there).filter(|_| is_unnamed);
             if changes.len() < rest.len() {
                 self.news.told_up_to.insert(peer, first + changes.len() as u32);
                 self.send(vec![peer], Note::Changes(changes));
-            } else if let Some(hand_over) = hand_over.cloned().map(Box::new) {
-                self.send(vec![peer], Note::HandedOver { changes, proof, hand_over });
+            } else if is_unnamed {
+                let leads_there = |it: &&Certificate| it.ballot.successor == Some(roster.digest());
+                let hand_over =
+                    self.kernel().entered_on().filter(leads_there).cloned().map(Box::new);
+                let word = self.kernel().word_of_entry();
+                self.send(vec![peer], Note::Unnamed { changes, proof, hand_over, word });
             } else {
                 self.send(vec![peer], Note::InForce { changes, proof });
             }
         }
-    }
-
-    /// The roster that `changes` make of the current one, if they are valid.
-    pub(super) fn build(&mut self, changes: &[SignedChange]) -> Option<Arc<Roster>> {
-        let number = self.roster().number() as usize;
-        if self.news.built.as_ref().is_none_or(|built| built.changes()[number..] != *changes) {
-            self.news.built = Some(Arc::new(self.roster().follow(changes).ok()?));
-        }
-        self.news.built.clone()
-    }
-
-    /// H1. The node must be open, or closed for `next` already, and not be rebuilding its lock.
-    pub(super) fn close_for(&mut self, next: SignedChange, decision: Option<Decision>) {
-        self.news.gossip_at = self.node.base.cx.now + self.node.base.pace.step();
-        self.collect_outputs();
-        self.node.base.kernel.close(next.change.digest());
-        (self.header.next, self.header.choice.decision) = (Some(next), decision);
-        self.is_header_new = true;
     }
 
     /// Those of `changes` that are past the current roster, after the known ones that lead to them.
@@ -239,7 +218,7 @@ impl Site {
             return;
         }
         self.charge(from, Favour::CheckChanges, &changes);
-        match self.build(&changes) {
+        match self.node.base.kernel.follow(&changes) {
             Some(_) => {
                 self.news.later.extend(changes.into_iter().map(|it| (it.change.digest(), it)))
             }
@@ -252,7 +231,8 @@ impl Site {
         from: NodeId,
         changes: &[SignedChange],
         proof: Certificate,
-        hand_over: Option<&Certificate>,
+        hand_over: Option<Box<Certificate>>,
+        word: Option<Signature>,
     ) {
         let number = self.roster().number();
         let changes = &self.lead_up_to(changes)[..];
@@ -263,45 +243,37 @@ impl Site {
         if !self.allows(from, Favour::CheckProof) {
             return;
         }
-        let Some(roster) = self.build(changes) else { return self.node.base.ban(from) };
+        let Some(roster) = self.node.base.kernel.follow(changes) else {
+            return self.node.base.ban(from);
+        };
         if proof.is_made_under(&roster) {
-            let key = self.roster().listing().members[usize::from(from)].keys.signing;
-            let is_handed_over = || hand_over.is_some_and(|it| it.is_hand_over_to(&roster));
-            if proof.ballot.names(&roster) || is_handed_over() || self.is_borne_out(key, &roster) {
+            let kernel = &mut self.node.base.kernel;
+            hand_over.inspect(|it| kernel.hear_of_hand_over(&roster, it));
+            word.inspect(|it| kernel.hear_entered(from, &roster, it));
+            if kernel.is_borne_out(&roster, &proof) {
                 self.enter(roster, Ground::Certificate(from, proof));
             }
         } else if self.fetch.knows(&proof, &roster) || proof.is_hand_over_to(&roster) {
-            self.on_hand_over(from, roster, proof);
+            self.on_hand_over(from, roster, proof.clone());
             if let [next] = changes
                 && self.roster().number() == number
                 && self.retirement.is_none()
-                && self.header.next.is_none()
-                && !self.node.base.kernel.is_rebuilding()
             {
                 // Its sender may never supply it, and then the rest must make another.
-                self.close_for(next.clone(), None);
+                self.node.base.kernel.close_on_hand_over(next, &proof);
             }
         } else {
             self.node.base.ban(from);
         }
     }
 
-    /// H9: whether a certificate that names no roster is of `roster`, as `key` says, and of no rival.
-    /// A fleet that has only such may need this node to make a better one.
-    pub(super) fn is_borne_out(&mut self, key: SigningKey, roster: &Roster) -> bool {
-        if roster.voters().iter().flat_map(|id| roster.keys(id)).any(|keys| keys.signing == key) {
-            self.news.claims.insert(key, roster.digest());
-        }
-        let claims = self.news.claims.values().filter(|it| **it == roster.digest());
-        claims.count() > roster.faults().max(self.roster().faults())
-            || self.node.base.kernel.closed_for() == Some(roster.digest())
-    }
-
     pub(super) fn advance_news(&mut self) {
-        let Some(next) = self.header.next.clone() else { return self.node.hand_over = None };
+        let Some(next) = self.kernel().closing_change().cloned() else {
+            return self.node.hand_over = None;
+        };
         if let Some((from, certificate)) = self.node.hand_over.take()
             && let Some(contents) = self.node.base.kernel.contents_of(&certificate.ballot)
-            && let Some(roster) = self.build(std::slice::from_ref(&next))
+            && let Some(roster) = self.node.base.kernel.follow(std::slice::from_ref(&next))
         {
             match certificate.is_hand_over_to(&roster) {
                 true => self.enter(roster, Ground::HandOver(Whole { certificate, contents })),

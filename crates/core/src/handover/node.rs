@@ -24,14 +24,8 @@ impl Node {
         (best.ballot.round > self.base.cx.roster.first_round()).then_some(best)
     }
 
-    /// Whether the node has voted under this roster, or seen a quorum do so.
-    pub(super) fn has_begun(&self) -> bool {
-        self.certificate().is_some()
-            || self.base.kernel.voted().round > self.base.cx.roster.first_round()
-    }
-
     /// A hand-over to this roster whose values it holds, while the roster has no certificate.
-    pub(super) fn held_hand_over(&self, entered_on: Option<&Certificate>) -> Option<Whole> {
+    pub(super) fn held_hand_over(&self) -> Option<Whole> {
         let empty = View::empty(self.base.cx.roster.previous()?.slots());
         let held = self.base.kernel.seals().iter().find_map(|sealed| {
             let Warrant::HandOver { ballot, .. } = *sealed.warrant() else { return None };
@@ -44,8 +38,11 @@ impl Node {
             })
         });
         held.or_else(|| {
-            let certificate =
-                entered_on.filter(|it| it.ballot.successor.is_some() && it.ballot.weight == 0)?;
+            let certificate = self
+                .base
+                .kernel
+                .entered_on()
+                .filter(|it| it.ballot.successor.is_some() && it.ballot.weight == 0)?;
             Some(Whole {
                 certificate: certificate.clone(),
                 contents: Contents::gather(empty, |_| None).ok()?,

@@ -4,18 +4,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stillframe_kernel::{Entrance, HandOver, Kernel, Nonce, Progress, Storage};
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+use stillframe_kernel::{Entrance, HandOver, Kernel, Listed, Nonce, Progress, Storage};
 
-use super::choice::{Choice, Choosing};
-use super::doubt::Doubt;
+use super::choice::Choosing;
 use super::fetch::Fetch;
-use super::header::Header;
-use super::listed::Listed;
 use super::news::News;
 use super::node::Whole;
 use crate::context::Context;
 use crate::crypto::SecretKeys;
-use crate::io::Write;
 use crate::lattice::Certificate;
 use crate::members::Members;
 use crate::message::{Lane, Nat};
@@ -29,21 +27,17 @@ pub struct Site {
     pub(super) node: Node,
     /// Unless the driver has taken it, to run it on a thread of its own.
     reader: Option<Reader>,
-    pub(super) header: Header,
-    pub(super) is_header_new: bool,
     pub(super) choosing: Choosing,
     pub(super) news: News,
     pub(super) fetch: Fetch,
     pub(super) retirement: Option<Retirement>,
-    pub(super) doubt: Option<Doubt>,
+    /// When a node in doubt next calls on those from whom it has not heard.
+    pub(super) ask_witnesses_at: Option<Time>,
     /// The last tidings: the progress, and whether any certificate named its roster.
     pub(super) told: Option<(Progress, Option<bool>)>,
     has_dropped_records: bool,
     /// Until the driver has taken the outputs, it still knows these slots by their old keys.
     rekeyed: Members,
-    /// How many writes earlier nodes made, and all nodes.
-    writes_before: u64,
-    writes: u64,
     outputs: VecDeque<Output>,
 }
 
@@ -72,72 +66,31 @@ impl Site {
         me: NodeId,
         keys: SecretKeys,
         tuning: Tuning,
-        mut records: Vec<Vec<u8>>,
+        records: Vec<Vec<u8>>,
         entropy: [u8; 32],
         now: Time,
     ) -> Self {
-        let folder = folder.into();
-        let listed = folder.roster.clone();
-        let (public, had_records) = (keys.public(), !records.is_empty());
-        let header = Header::take_from(&mut records).unwrap_or_else(|| {
-            // Records with no header have never left the roster in which their key arrived.
-            let arrival = listed.arrival_of(&public).filter(|_| !records.is_empty());
-            let number = arrival.unwrap_or_else(|| folder.awaited_by(&public).number());
-            let changes = listed.changes()[..number as usize].to_vec();
-            Header { changes, ..Header::default() }
-        });
-        let start = |roster: Arc<Roster>, records, closed_for| {
-            let mut cx = Context::new(roster.clone(), me, tuning.clone(), entropy, now);
-            let checkpoint_after_bytes = tuning.checkpoint_after_bytes;
-            let storage = Storage { records, closed_for, checkpoint_after_bytes };
-            let kernel = Kernel::new(roster, me, keys.clone(), storage, Nonce::draw(&mut cx.rng));
-            Node::new(cx, kernel)
-        };
-        let closed_for = header.next.as_ref().map(|next| next.change.digest());
-        let stored = header.roster(&listed).filter(|stored| stored.keys(me) == Some(&public));
-        // If only an earlier file put the store under its roster, the present one counts instead.
-        let resumed = stored.map(|stored| start(stored, records, closed_for)).filter(|node| {
-            let (roster, kernel) = (&node.base.cx.roster, &node.base.kernel);
-            let held = header.proof.iter().chain(kernel.stored_certificate());
-            let is_proven = (held.chain(node.certificate()))
-                .any(|it| it.ballot.names(roster) || it.ballot.successor == Some(roster.digest()));
-            // A restart may have been called off, and an old certificate may be a rival's (H9).
-            let is_entered = header.proof.is_some() || node.has_begun();
-            listed.descends_from(roster) || is_entered && (is_proven || !folder.rules_out(roster))
-        });
-        let (mut node, mut header) = match resumed {
-            Some(node) => (node, header),
-            None => {
-                let awaited = folder.awaited_by(&public);
-                (start(awaited.clone(), Vec::new(), None), Header::under(&awaited))
-            }
-        };
-        let roster = node.base.cx.roster.clone();
-        // A bid that was taken under a wrong file would look like a lie to the other members.
-        if header.choice.best.iter().any(|bid| bid.next.change.previous != roster.digest()) {
-            header.choice = Choice::default();
-        }
-        let mut outputs = VecDeque::new();
-        outputs
-            .extend((roster.digest() != listed.digest()).then(|| Output::Roster(roster.clone())));
-        let doubt = (folder.submitted() > roster.number()).then(|| Doubt::new(&folder));
-        node.restart.is_in_doubt = doubt.is_some();
+        let (folder, had_records) = (folder.into(), !records.is_empty());
+        let storage = Storage { records, checkpoint_after_bytes: tuning.checkpoint_after_bytes };
+        let mut rng = ChaCha20Rng::from_seed(entropy);
+        let kernel = Kernel::open(&folder, me, keys, storage, Nonce::draw(&mut rng));
+        let roster = kernel.witness().roster().clone();
+        let cx = Context { rng, ..Context::new(roster.clone(), me, tuning.clone(), entropy, now) };
+        let mut node = Node::new(cx, kernel);
+        let is_listed = roster.digest() == folder.roster.digest();
+        let outputs = VecDeque::from_iter((!is_listed).then_some(Output::Roster(roster)));
         let reader = Reader::new(node.board.clone(), me, tuning, node.base.cx.entropy(), now);
         let mut site = Self {
             has_dropped_records: had_records && !node.base.kernel.has_read_records(),
             reader: Some(reader),
-            choosing: Choosing::resume(&header.choice, &mut node.base.kernel),
+            choosing: Choosing::default(),
             node,
-            header,
-            is_header_new: false,
             news: News::default(),
             fetch: Fetch::default(),
             retirement: None,
-            doubt,
+            ask_witnesses_at: None,
             told: None,
             rekeyed: Members::default(),
-            writes_before: 0,
-            writes: 0,
             outputs,
         };
         site.follow_folder(folder);
@@ -146,13 +99,8 @@ impl Site {
 
     /// Keeps for a salvage, and for nothing else, what the intact `records` of a damaged store hold.
     /// `listed` is the last roster in the folder's file.
-    pub fn keep_remains(&mut self, listed: &Arc<Roster>, mut records: Vec<Vec<u8>>) {
-        let own = &self.roster().listing().members[usize::from(self.node.base.cx.me)].keys;
-        let roster = match Header::take_from(&mut records) {
-            Some(header) => header.roster(listed),
-            None => listed.arrival_of(own).and_then(|number| listed.earlier(number)).map(Arc::new),
-        };
-        roster.inspect(|roster| self.node.base.kernel.keep_remains(roster, records));
+    pub fn keep_remains(&mut self, listed: &Arc<Roster>, records: Vec<Vec<u8>>) {
+        self.node.base.kernel.keep_remains(listed, records);
     }
 
     /// Whether the records given to [`Site::new`] were of no use, so that it began as on an empty
@@ -170,22 +118,12 @@ impl Site {
         self.reader.take().expect("a site has one reader")
     }
 
-    /// The heights of the last vote and of the snapshot in a stored record, if it has them.
-    #[cfg(feature = "lies")]
-    pub fn stated_in(record: &[u8]) -> Option<(crate::lattice::Height, crate::lattice::Height)> {
-        let mut records = vec![record.to_vec()];
-        Header::take_from(&mut records);
-        Kernel::stated_in(records.first()?)
-    }
-
     pub fn roster(&self) -> &Arc<Roster> {
         &self.node.base.cx.roster
     }
 
-    /// Whether this process has seen a roster answer a scan. If so it began before any later
-    /// roster did, and no earlier process can have signed anything under those (H3).
-    pub(super) fn has_seen_service(&self) -> bool {
-        self.node.base.kernel.floor().is_some()
+    pub(super) fn kernel(&self) -> &Kernel {
+        &self.node.base.kernel
     }
 
     /// Leaves the current roster for `roster`, a later one.
@@ -204,11 +142,11 @@ impl Site {
             return;
         }
 
-        let (mut node, proof) = match ground {
+        let node = match ground {
             Ground::HandOver(Whole { certificate, contents }) => {
-                let hand_over = HandOver::check(&roster, certificate.clone(), contents);
+                let hand_over = HandOver::check(&roster, certificate, contents);
                 let entrance = Entrance::HandOver(hand_over.expect("it was checked when it came"));
-                (self.node.succeed(roster.clone(), &entrance), certificate)
+                self.node.succeed(roster.clone(), &entrance)
             }
             Ground::Certificate(from, certificate) => {
                 let entrance = Entrance::Certificate(certificate.clone());
@@ -216,24 +154,21 @@ impl Site {
                 // A retired member can show it, and cannot be asked for its view.
                 let holder = if roster.voters().contains(from) { from } else { me };
                 node.views.handle_certificate(&mut node.base, holder, &certificate);
-                (node, certificate)
+                node
             }
         };
-        node.restart.is_in_doubt = self.doubt.is_some();
-        self.doubt.iter_mut().for_each(Doubt::weigh_again);
         self.outputs.push_back(Output::Wake);
         let old = self.node.base.cx.roster.clone();
         self.rekeyed.extend(old.peers().iter().filter(|id| old.keys(*id) != roster.keys(*id)));
-        self.header = Header { proof: Some(proof), ..Header::under(&roster) };
         self.choosing = Choosing::default();
-        (self.node, self.writes_before) = (node, self.writes);
+        self.node = node;
         for (from, message) in self.news.begin_again() {
             self.handle_message(now, from, message);
         }
     }
 
-    /// Call this before the node or the header is changed.
-    pub(super) fn collect_outputs(&mut self) {
+    /// Call this before the node is replaced.
+    fn collect_outputs(&mut self) {
         while let Some(output) = self.take_output() {
             self.outputs.push_back(output);
         }
@@ -244,13 +179,6 @@ impl Site {
         Some(match self.node.base.cx.outputs.pop_front()? {
             Output::Send { to, message } => {
                 Output::Send { to, message: message.under(self.roster().number()) }
-            }
-            Output::Write(mut write) => {
-                if std::mem::take(&mut self.is_header_new) || write.checkpoint {
-                    self.header.put_before(&mut write.record);
-                }
-                self.writes = self.writes_before + write.number;
-                Output::Write(Write { number: self.writes, ..write })
             }
             output => output,
         })
@@ -335,9 +263,7 @@ impl Machine for Site {
 
     fn handle_synced(&mut self, now: Time, number: u64) {
         self.node.base.cx.now = now;
-        if number > self.writes_before {
-            self.node.handle_synced(number - self.writes_before);
-        }
+        self.node.handle_synced(number);
     }
 
     fn advance(&mut self, now: Time) {

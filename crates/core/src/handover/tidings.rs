@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::news::Favour;
 use super::site::Ground;
-use super::{Note, Progress, Site};
+use super::{Listed, Note, Progress, Site};
 use crate::lattice::Certificate;
 use crate::roster::{SignedChange, SigningKey};
 use crate::{Output, Roster};
@@ -33,16 +33,10 @@ impl Tidings {
 }
 
 impl Site {
-    /// A site that only its file has put under a roster has gone nowhere yet.
-    pub(super) fn progress(&self) -> Progress {
-        let number = self.roster().number();
+    fn progress(&self) -> Progress {
         match &self.retirement {
             Some(retirement) => Progress::entered(retirement.roster.number()),
-            None if self.header.next.is_some() => Progress::closed(number),
-            None if self.header.proof.is_some() || self.node.has_begun() => {
-                Progress::entered(number)
-            }
-            None => Progress::default(),
+            None => self.kernel().progress(),
         }
     }
 
@@ -67,15 +61,25 @@ impl Site {
     }
 
     /// The later roster that `changes` lead to, if a quorum of its keys made `proof`.
-    pub(super) fn made_by(
-        &mut self,
-        changes: &[SignedChange],
-        proof: &Certificate,
-    ) -> Option<Arc<Roster>> {
+    fn made_by(&mut self, changes: &[SignedChange], proof: &Certificate) -> Option<Arc<Roster>> {
         let number = self.roster().number();
         let changes = &changes[changes.partition_point(|it| it.change.number <= number)..];
         changes.first()?;
-        self.build(changes).filter(|roster| proof.is_made_under(roster))
+        self.node.base.kernel.follow(changes).filter(|roster| proof.is_made_under(roster))
+    }
+
+    /// Leaves the store's roster, if the folder shows that a later one is in force.
+    pub(super) fn follow_folder(&mut self, folder: Listed) {
+        let changes = folder.roster.changes().get(..folder.fate.in_force() as usize);
+        let in_file = changes.zip(folder.fate.certificate.as_ref());
+        let in_proof = folder.proof.as_ref().map(|it| (&it.changes[..], &it.certificate));
+        for (changes, proof) in in_file.into_iter().chain(in_proof) {
+            if let Some(roster) = self.made_by(changes, proof)
+                && self.kernel().is_borne_out(&roster, proof)
+            {
+                self.enter(roster, Ground::Certificate(self.node.base.cx.me, proof.clone()));
+            }
+        }
     }
 
     /// Anyone may have brought this, so a false one is no member's fault.
@@ -92,9 +96,8 @@ impl Site {
             return;
         }
         let Some(roster) = self.made_by(changes, &proof) else { return };
-        if !proof.ballot.names(&roster)
-            && !bearer.is_some_and(|key| self.is_borne_out(key, &roster))
-        {
+        bearer.inspect(|key| self.node.base.kernel.hear_visitor(*key, &roster));
+        if !self.kernel().is_borne_out(&roster, &proof) {
             return;
         }
         match &mut self.retirement {

@@ -25,6 +25,10 @@ pub enum Statement<'a> {
     Vouch(&'a Cut) = 9,
     /// A voter puts its name to its share on this topic, so that a bad one convicts it. Ed25519.
     Share(Digest, &'a [u8; 96]) = 10,
+    /// A voter has closed for the roster with this digest (H1). Ed25519.
+    Closed(Digest) = 11,
+    /// A voter has entered the roster with this digest (H9). Ed25519.
+    Entered(Digest) = 12,
     /// An owner has granted the reservation whose receipt has this hash. Ed25519.
     Receipt(Digest) = 20,
 }

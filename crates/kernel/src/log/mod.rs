@@ -4,10 +4,12 @@
 //! Those leave out the values of coded batches: each voucher has stored one shard of those instead.
 
 mod format2;
+mod header;
 mod reader;
 mod record;
 mod writer;
 
+pub(crate) use header::Header;
 pub(crate) use reader::{Stored, recover};
 pub(crate) use record::{CodedBatch, StoredSeal, first_record};
 pub(crate) use writer::Log;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::Header;
 use super::record::{Record, State, Trust};
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Coding, Entry, Height, View};
@@ -53,9 +54,11 @@ pub(crate) fn recover(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Sto
 impl crate::Kernel {
     /// The heights of the last vote and of the snapshot in a record, if it has them.
     pub fn stated_in(record: &[u8]) -> Option<(Height, Height)> {
+        let mut records = vec![record.to_vec()];
+        Header::take_from(&mut records);
         let (Record::State(state)
         | Record::Checkpoint(state, _)
-        | Record::CheckpointAndKept(state, ..)) = borsh::from_slice(record).ok()?
+        | Record::CheckpointAndKept(state, ..)) = borsh::from_slice(records.first()?).ok()?
         else {
             return None;
         };

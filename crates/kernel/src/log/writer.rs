@@ -41,8 +41,11 @@ pub(crate) struct Log {
     pub checkpoint_after_bytes: u64,
     /// It differs from member to member, so that a quorum never rewrites its stores at once.
     sixty_fourths_more: u64,
-    written: u64,
+    /// The number of the last write. It goes on rising from one roster to the next.
+    pub written: u64,
     began_as_copy: bool,
+    /// The header has changed since it was last written.
+    is_header_new: bool,
     /// The store belongs to the kernel of a later roster.
     is_given_up: bool,
     /// The number of each write that is not known to be synced, and the last vote then.
@@ -161,6 +164,7 @@ impl Kernel {
         while let Some((_, voted)) = self.log.unsynced.pop_front_if(|(write, _)| *write <= number) {
             self.acceptor.stated = self.acceptor.stated.max(voted);
         }
+        self.note_saved_bids();
         // R10: scans are told of a vote before anyone can count it.
         self.publish();
         while let Some((_, share)) = self.log.held.pop_front_if(|(write, _)| *write <= number) {
@@ -190,6 +194,12 @@ impl Kernel {
             self.save_state();
         }
         self.write(false, &Record::Shard(coding, shard))
+    }
+
+    /// Writes the header, with the state.
+    pub(crate) fn save_header(&mut self) -> u64 {
+        self.log.is_header_new = true;
+        self.save_state()
     }
 
     /// Replaces the whole store.
@@ -237,11 +247,14 @@ impl Kernel {
     }
 
     fn write(&mut self, checkpoint: bool, record: &Record) -> u64 {
-        let (log, record) = (&mut self.log, encode(record));
+        let (log, mut record) = (&mut self.log, encode(record));
         if checkpoint {
             (log.appended_bytes, log.checkpoint_bytes) = (0, record.len() as u64);
         } else {
             log.appended_bytes += record.len().next_multiple_of(BLOCK_BYTES) as u64;
+        }
+        if std::mem::take(&mut log.is_header_new) || checkpoint {
+            self.header.put_before(&mut record);
         }
         log.written += 1;
         log.unsynced.push_back((log.written, self.acceptor.voted));

@@ -9,6 +9,7 @@ use crate::crypto::Digest;
 /// The Ed25519 key by which a member's connections are known.
 pub type SigningKey = [u8; 32];
 
+#[derive(Clone)]
 pub struct Past {
     /// The numbers of the rosters that list each key.
     pub tenures: BTreeMap<SigningKey, Range<u32>>,
@@ -16,6 +17,7 @@ pub struct Past {
     pub sizes: Vec<Size>,
 }
 
+#[derive(Clone)]
 pub struct Size {
     pub digest: Digest,
     pub faults: usize,

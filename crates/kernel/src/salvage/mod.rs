@@ -210,7 +210,7 @@ fn items_of(snapshot: &Snapshot) -> impl Iterator<Item = Arc<Held>> {
 impl Kernel {
     /// R16: stores what the intact `records` of a damaged store hold, which was under `roster`. It
     /// takes no standing and no vote from them. Call it only on a kernel that began with no records.
-    pub fn keep_remains(&mut self, roster: &Roster, records: Vec<Vec<u8>>) {
+    pub(crate) fn keep_remains_under(&mut self, roster: &Roster, records: Vec<Vec<u8>>) {
         let Stored { mut kept, rebuild, .. } = recover(roster, self.me, records);
         rebuild.inspect(|rebuild| kept.extend(&rebuild.progress.salvage));
         if !kept.needed().is_empty() {

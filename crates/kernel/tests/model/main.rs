@@ -4,10 +4,12 @@
 //! correct shares make a quorum. `steps` has what the adversary can do, `promises` what must hold,
 //! and `searches` the bounds. `refusals`, `misuse` and `salvage` try single calls that no search makes.
 
+mod choices;
 mod cluster;
 mod convictions;
 mod copies;
 mod dates;
+mod doubts;
 mod last_rounds;
 mod member;
 mod misuse;
@@ -18,5 +20,6 @@ mod salvage;
 mod search;
 mod searches;
 mod steps;
+mod successors;
 mod table;
 mod world;

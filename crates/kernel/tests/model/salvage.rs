@@ -51,7 +51,7 @@ fn assert_gives(salvage: &Salvage, round: Round, entries: &[Entry]) {
 
 fn by_certificate(view: &View) -> Entrance {
     let ballot = ballot_for(world::roster(1).first_round() + 9, view, None);
-    Entrance::Certificate(world::certificate(ballot, OWNER))
+    Entrance::Certificate(world::certificate(ballot.under(world::roster(1)), OWNER))
 }
 
 #[test]
@@ -233,7 +233,7 @@ fn no_scan_returns_a_view_that_only_the_operator_has_signed() {
     let roster = Arc::new(world::roster(0).follow(&[signed]).unwrap());
     let begin = |slot| {
         let records = vec![Kernel::restart_record(&roster, &contents).unwrap()];
-        let storage = Storage { records, closed_for: None, checkpoint_after_bytes: 1 << 40 };
+        let storage = Storage { records, checkpoint_after_bytes: 1 << 40 };
         Kernel::new(roster.clone(), slot, world::keys(slot, 0).clone(), storage, Nonce([0; 12]))
     };
     let kernel = begin(OWNER);

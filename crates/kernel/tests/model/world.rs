@@ -11,8 +11,8 @@ use stillframe_kernel::lattice::{
 };
 use stillframe_kernel::roster::{Edit, Member, number_at};
 use stillframe_kernel::{
-    Contents, Filled, HandOver, Held, Kernel, NodeId, Nonce, Quorate, Roster, Sealed, Storage,
-    Subject, Time,
+    Contents, Filled, HandOver, Held, Kernel, Listed, NodeId, Nonce, Quorate, Roster, Sealed,
+    Storage, Subject, Time,
 };
 
 pub const OWNER: NodeId = 0;
@@ -29,9 +29,8 @@ static ROSTERS: LazyLock<[Arc<Roster>; 2]> = LazyLock::new(|| {
     let first = Roster::stand_in(4, 1).0;
     let old = first.listing().members[usize::from(REPLACED)].clone();
     let new = Member { keys: keys(REPLACED, 1).public(), ..old };
-    let change = first.propose(vec![Edit::Replace(REPLACED, new)]);
-    let next = first.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap();
-    [first.into(), next.into()]
+    let next = changed(&first, vec![Edit::Replace(REPLACED, new)]);
+    [first.into(), next]
 });
 
 static KEYS: LazyLock<Vec<SecretKeys>> = LazyLock::new(|| {
@@ -43,6 +42,20 @@ static LIARS: LazyLock<[Kernel; 2]> = LazyLock::new(|| [0, 1].map(|it| start(it,
 
 pub fn roster(number: u32) -> &'static Arc<Roster> {
     &ROSTERS[number as usize]
+}
+
+/// What the operator's `edits` make of `roster`.
+pub fn changed(roster: &Roster, edits: Vec<Edit>) -> Arc<Roster> {
+    let change = roster.propose(edits).sign(&SecretKeys::from_seed(&[0; 32]));
+    roster.follow(&[change]).unwrap().into()
+}
+
+/// Three successors of roster 0 that have its keys, in the order in which their bids rank.
+pub fn rivals() -> [Arc<Roster>; 3] {
+    let operator = |seed| Edit::Operator(SecretKeys::from_seed(&[seed; 32]).public().signing);
+    let mut rivals = [1, 2, 3].map(|seed| changed(roster(0), vec![operator(seed)]));
+    rivals.sort_by_key(|it| it.digest());
+    rivals
 }
 
 pub fn roster_at(round: Round) -> &'static Arc<Roster> {
@@ -60,9 +73,15 @@ pub fn liar(number: u32) -> &'static Kernel {
 
 /// It writes a checkpoint only when a rule, or the caller, asks for one.
 pub fn start(number: u32, slot: NodeId, records: Vec<Vec<u8>>, life: u8) -> Kernel {
-    let storage = Storage { records, closed_for: None, checkpoint_after_bytes: 1 << 40 };
+    let storage = Storage { records, checkpoint_after_bytes: 1 << 40 };
     let keys = keys(slot, number).clone();
     Kernel::new(roster(number).clone(), slot, keys, storage, Nonce([life; 12]))
+}
+
+/// A founder's kernel, as a node with that folder starts it.
+pub fn open(folder: &Listed, slot: NodeId, records: Vec<Vec<u8>>) -> Kernel {
+    let storage = Storage { records, checkpoint_after_bytes: 1 << 40 };
+    Kernel::open(folder, slot, keys(slot, 0).clone(), storage, Nonce::default())
 }
 
 /// It is the same every time.

@@ -227,7 +227,7 @@ fn it_makes_no_hand_over_that_lacks_later_updates() {
     let next = script.sign(&script.roster, &[]).unwrap();
     script.block(Verdict::Drop, move |_, to, message| match message {
         Message::Handover(note) => match **note {
-            Note::Chosen(..) | Note::Closed(_) => to == b || to == z,
+            Note::Chosen(..) | Note::Closed(..) => to == b || to == z,
             Note::Pledge(_) => to != y,
             _ => false,
         },

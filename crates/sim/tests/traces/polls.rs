@@ -15,7 +15,7 @@ use crate::script::{Mode, Script, cluster, ids, sent_by};
 
 /// What makes and checks tags with that member's keys.
 pub fn witness(world: &World, pid: Pid) -> Arc<Witness> {
-    let storage = Storage { records: Vec::new(), closed_for: None, checkpoint_after_bytes: 0 };
+    let storage = Storage { records: Vec::new(), checkpoint_after_bytes: 0 };
     let (roster, keys) = (world.roster.clone(), world.keys[pid].clone());
     Kernel::new(roster, pid as NodeId, keys, storage, Nonce::default()).witness().clone()
 }

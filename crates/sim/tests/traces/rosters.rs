@@ -256,6 +256,13 @@ fn shown_in_force(script: &Script, roster: &Roster, named: Option<&Roster>) -> N
     Note::InForce { changes: roster.changes().to_vec(), proof }
 }
 
+/// The same note, with `teller`'s signature on having entered `roster`.
+fn on_the_word_of(script: &Script, teller: usize, roster: &Roster, shown: Note) -> Message {
+    let Note::InForce { changes, proof } = shown else { unreachable!() };
+    let word = script.keys[teller].sign(Statement::Entered(roster.digest()).topic(roster));
+    Note::Unnamed { changes, proof, hand_over: None, word: Some(word) }.into()
+}
+
 #[test]
 fn a_certificate_puts_no_rival_of_its_roster_in_force() {
     let (mut script, [b, x, y, z]) = cluster();
@@ -276,7 +283,10 @@ fn a_certificate_puts_no_rival_of_its_roster_in_force() {
         // As a visitor brings it, and then as a member does.
         script.hand_note(z, lie.clone());
         script.wait(ms(100));
-        script.send(b, &[z as NodeId], lie.into());
+        script.send(b, &[z as NodeId], lie.clone().into());
+        script.wait(ms(100));
+        let signed = on_the_word_of(&script, b, &rival, lie);
+        script.send(b, &[z as NodeId], signed);
         script.wait(ms(100));
         assert!(is_under(&script, z, 0));
     }
@@ -289,10 +299,11 @@ fn a_certificate_puts_no_rival_of_its_roster_in_force() {
 fn a_certificate_that_names_no_roster_is_followed_on_the_word_of_more_than_f() {
     let (mut script, [b, x, _, z]) = cluster();
     let next = renewal(&script);
-    let word = Message::from(shown_in_force(&script, &next, None));
+    let shown = shown_in_force(&script, &next, None);
     script.block(Verdict::Drop, move |from, _, _| from == z);
     for (teller, number) in [(b, 0), (b, 0), (x, 1)] {
-        script.send(teller, &[z as NodeId], word.clone());
+        let word = on_the_word_of(&script, teller, &next, shown.clone());
+        script.send(teller, &[z as NodeId], word);
         script.wait(ms(100));
         assert!(is_under(&script, z, number));
     }
@@ -335,7 +346,7 @@ fn a_certificate_that_names_no_roster_is_followed_on_one_members_hand_over() {
     script.block(Verdict::Drop, move |from, _, _| from == z);
     for (teller, roster, number) in [(b, rival, 0), (x, next, 1)] {
         let (changes, proof) = (roster.changes().to_vec(), proof.clone());
-        let word = Note::HandedOver { changes, proof, hand_over: hand_over.clone() };
+        let word = Note::Unnamed { changes, proof, hand_over: Some(hand_over.clone()), word: None };
         script.send(teller, &[z as NodeId], word.into());
         script.wait(ms(100));
         assert!(is_under(&script, z, number));
@@ -347,7 +358,7 @@ fn a_folders_proof_that_names_no_roster_is_followed_unless_the_file_has_a_rival(
     let (script, [.., z]) = cluster();
     let [one, other] = rivals(&script);
     let start = |file: &Arc<Roster>, named| {
-        let proof = Some(shown_in_force(&script, &one, named));
+        let proof = shown_in_force(&script, &one, named).into_proof();
         let records = script.processes[z].disk.durable.iter().map(|it| it.to_vec()).collect();
         let (keys, tuning) = (script.keys[z].clone(), script.setup.tuning.clone());
         let folder = Listed { proof, ..file.clone().into() };

@@ -1,22 +1,22 @@
-//! What a site keeps on disk beside its node's records. It goes in front of each checkpoint, and
-//! of the records that the node writes as it takes a bid or closes.
+//! What a member keeps on disk about rosters. It goes in front of each checkpoint, and
+//! of the records that it writes as it takes a bid or closes.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::choice::Choice;
 use crate::Roster;
+use crate::choice::Choice;
 use crate::crypto::encode;
 use crate::lattice::Certificate;
 use crate::roster::SignedChange;
 
-/// No record of a node begins with either of these. The second says that a [`Choice`] follows the header.
+/// No record begins with either of these. The second says that a [`Choice`] follows the header.
 const MARK: u8 = 0xff;
 const MARK_WITH_CHOICE: u8 = 0xfe;
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Header {
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Header {
     /// They lead to the roster that the records belong to.
     pub changes: Vec<SignedChange>,
     /// What that roster was entered on.

@@ -1,13 +1,10 @@
 //! Puts a stopped site under a roster that begins from the operator's choice of view (H8).
 
-use stillframe_kernel::Kernel;
-
-use super::Note;
-use super::header::Header;
 use crate::crypto::Digest;
 use crate::lattice::Certificate;
+use crate::log::Header;
 use crate::roster::Edit;
-use crate::{Roster, Salvage};
+use crate::{Kernel, Roster, RosterProof, Salvage};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum RestartError {
@@ -31,12 +28,12 @@ pub fn restart_record(
     listed: &Roster,
     from: &Salvage,
     mut records: Vec<Vec<u8>>,
-    proof: Option<Note>,
+    proof: Option<RosterProof>,
 ) -> Result<Vec<u8>, RestartError> {
     let restart = Certificate::restart(listed).ok_or(RestartError::NoRestart)?;
     let stored = Header::take_from(&mut records).unwrap_or_default();
     let mut entered = vec![stored.changes];
-    if let Some(Note::InForce { changes, .. }) = proof {
+    if let Some(RosterProof { changes, .. }) = proof {
         entered.push(changes);
     }
     for changes in entered {

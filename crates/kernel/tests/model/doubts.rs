@@ -1,0 +1,81 @@
+//! H6: a founder starts on a disk of the first roster, and its folder lists two later ones.
+//!
+//! The search gives a real kernel every mix of what the other six members can say, or leave unsaid.
+
+use std::sync::Arc;
+
+use stillframe_kernel::crypto::SecretKeys;
+use stillframe_kernel::roster::{self, Edit};
+use stillframe_kernel::{NodeId, Progress, Roster};
+
+use crate::member::Member;
+use crate::refusals::entrance;
+use crate::world::{self, LIAR, OWNER};
+
+const MEMBERS: usize = 7;
+
+fn grown(roster: &Roster, slots: &[NodeId]) -> Arc<Roster> {
+    let add = |slot: &NodeId| {
+        let (keys, address) = (SecretKeys::stand_in(*slot, 0).public(), format!("member-{slot}:1"));
+        Edit::Add(roster::Member { keys, address, region: String::new() })
+    };
+    world::changed(roster, slots.iter().map(add).collect())
+}
+
+/// Whether `later` can have a certificate, if any f of its members understate how far they have gone.
+fn may_be_in_force(later: &Roster, said: [Option<Progress>; MEMBERS]) -> bool {
+    let mut faulty = (0..1u8 << MEMBERS).filter(|it| it.count_ones() as usize == later.faults());
+    faulty.any(|faulty| {
+        let has_quorum = |roster: &Roster, reached| {
+            let may_have = |id: &NodeId| {
+                faulty >> id & 1 == 1 || said[usize::from(*id)].is_none_or(|it| it >= reached)
+            };
+            roster.voters().iter().filter(may_have).count() >= roster.quorum()
+        };
+        has_quorum(world::roster(0), Progress::closed(0))
+            && has_quorum(later, Progress::entered(later.number()))
+    })
+}
+
+#[test]
+fn a_disk_musters_exactly_when_no_later_roster_can_be_in_force() {
+    let six = grown(world::roster(0), &[4, 5]);
+    let seven = grown(&six, &[6]);
+    assert_eq!([six.faults(), seven.faults()], [1, 2]);
+    let mut founder = Member::born(0, OWNER);
+    founder.kernel = world::open(&seven.clone().into(), OWNER, founder.disk.1.clone());
+    [1, LIAR].into_iter().for_each(|from| founder.hear_from(from, Default::default(), &[], false));
+
+    let words =
+        [Progress::default(), Progress::closed(0), Progress::entered(1), Progress::entered(2)];
+    let (mixes, mut musters) = ((words.len() + 1).pow(MEMBERS as u32 - 1), 0);
+    for mix in 0..mixes {
+        let (mut kernel, mut said, mut rest) =
+            (founder.kernel.fork(), [Some(words[0]); MEMBERS], mix);
+        for (word, member) in said.iter_mut().zip(&seven.listing().members).skip(1) {
+            (*word, rest) =
+                (words.get(rest % (words.len() + 1)).copied(), rest / (words.len() + 1));
+            word.inspect(|progress| kernel.hear_progress(member.keys.signing, *progress));
+        }
+        kernel.weigh_doubt();
+        let is_safe = !may_be_in_force(&six, said) && !may_be_in_force(&seven, said);
+        assert_eq!(kernel.muster(), is_safe, "H6: after {said:?}");
+        musters += usize::from(is_safe);
+    }
+    assert!((1..mixes).contains(&musters));
+}
+
+#[test]
+fn a_member_states_how_far_it_has_gone_before_it_votes_and_after_a_restart() {
+    let mut member = Member::voting(OWNER, 4);
+    let assert_states = |member: &mut Member, progress| {
+        assert_eq!(member.kernel.progress(), progress);
+        member.flush();
+        assert_eq!(member.restart_on(member.disk.clone()).kernel.progress(), progress);
+    };
+    assert_states(&mut member, Progress::entered(0));
+    member.kernel.close(world::roster(1).digest());
+    assert_states(&mut member, Progress::closed(0));
+    member.enter(&entrance());
+    assert_states(&mut member, Progress::entered(1));
+}
