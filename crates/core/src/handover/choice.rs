@@ -80,7 +80,9 @@ impl Site {
     }
 
     pub(super) fn on_closed(&mut self, from: NodeId, successor: Digest, word: &Signature) {
-        if self.node.base.kernel.hear_closed(from, successor, word).is_err() {
+        // The note names no roster, so a true one that is late fails the check too.
+        let is_current = self.kernel().best_rank().is_some_and(|it| it.successor == successor);
+        if self.node.base.kernel.hear_closed(from, successor, word).is_err() && is_current {
             self.node.base.ban(from);
         }
     }
