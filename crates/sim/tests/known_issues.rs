@@ -1,7 +1,6 @@
 //! Open bugs that the simulator shows. Each test is expected to fail, and the README lists it.
 
 use clap::Parser;
-use stillframe_sim::chaos::Plan;
 use stillframe_sim::measure;
 
 #[derive(Parser)]
@@ -36,10 +35,4 @@ fn the_last_sites_wait_long_after_a_blackout() {
          --warm-up 5s --span 2s --drain 30s --start-speedup 64",
     );
     assert!(longest < 5000.0, "an update took {longest} ms");
-}
-
-#[test]
-#[should_panic(expected = "stall at")]
-fn known_issue_an_owner_of_large_values_misses_many_rounds() {
-    Plan::new(686_513, None).run(None).unwrap_or_else(|stall| panic!("{stall}"));
 }

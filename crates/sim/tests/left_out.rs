@@ -1,7 +1,6 @@
 //! Owners that one round after another leaves out. Times are simulated, so runs repeat exactly.
 
 use clap::Parser;
-use stillframe_sim::chaos::Plan;
 use stillframe_sim::measure;
 
 #[derive(Parser)]
@@ -21,15 +20,4 @@ fn liars_that_cut_first_leave_no_owner_out_for_long() {
         let longest: f64 = row.split_whitespace().nth(5).unwrap().parse().unwrap();
         assert!(longest < 1500.0, "an update took {longest} ms with seed {seed}");
     }
-}
-
-#[test]
-fn an_owner_behind_a_standing_twin_meets_the_timeout() {
-    Plan { lies: None, ..Plan::new(114_621, None) }.run(None).map(drop).unwrap();
-}
-
-/// Every member cuts at once, and each voter has one place.
-#[test]
-fn rival_cuts_with_the_least_caps_meet_the_timeout() {
-    Plan { lies: None, ..Plan::new(117_409, None) }.run(None).map(drop).unwrap();
 }

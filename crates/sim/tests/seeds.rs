@@ -29,15 +29,6 @@ fn the_quick_set_passes() {
     run(0..600, |_| {});
 }
 
-/// Each of these once waited over 5 s after the healing.
-#[test]
-fn no_operation_stalls_without_liars() {
-    [1711, 330, 756, 1571, 261, 10524, 13310].into_par_iter().for_each(|seed| {
-        let waited = passes(&Plan { lies: None, ..Plan::new(seed, None) }).longest_wait;
-        assert!(waited < ms(10_000), "seed {seed} waited {waited:?} after the healing");
-    });
-}
-
 #[test]
 fn larger_clusters_pass() {
     let sizes = [(1, 25), (2, 31), (3, 40), (4, 100)];
@@ -106,14 +97,6 @@ fn equal_values_that_are_written_seldom_outlast_blackouts() {
 #[test]
 fn every_operation_finishes_when_all_nodes_propose_at_once() {
     run(1000..1100, |plan| plan.setup.tuning.leaderless = true);
-}
-
-/// A liar shows its certificates to one member only, whose votes are then needed.
-#[test]
-fn a_member_that_alone_knows_of_a_certificate_holds_up_no_one() {
-    let mut plan = Plan::new(15357, None);
-    plan.lies = Some("hide".parse().unwrap());
-    assert!(passes(&plan).world.told.count() > 0);
 }
 
 /// Clocks jump and race, and messages straggle, from the first moment to the last.

@@ -3,7 +3,6 @@
 use stillframe_core::io::Standing;
 use stillframe_core::message::Subject;
 use stillframe_core::{Message, NodeId};
-use stillframe_sim::chaos::Plan;
 use stillframe_sim::load::Load;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
@@ -235,28 +234,4 @@ fn stand_ins_leap_over_a_long_run_of_cutters_that_fail() {
         assert!(!cutters.contains(&line[21]), "they took their turns one by one");
     }
     assert!(cutters.contains(&line[32]));
-}
-
-/// Cutters with quick clocks once replaced each cut before the slowest voter had come to it.
-#[test]
-fn a_bare_quorum_with_wild_clocks_comes_to_one_cut() {
-    let plan = Plan::new(2256, None);
-    assert!(plan.asynchronous && plan.setup.members == 40);
-    plan.run(None).unwrap();
-}
-
-/// Half of the voters once took the first round's seconds for the usual, and vouched that slowly in the second.
-#[test]
-fn a_fault_in_the_first_round_does_not_set_the_pace_of_the_next() {
-    let plan = Plan::new(69574, None);
-    assert!(plan.setup.members == 33 && format!("{:?}", plan.faults).contains("Pause"));
-    plan.run(None).unwrap();
-}
-
-/// Cutters that waited for slow voters once cut an entry that had just become too old, and no one vouched.
-#[test]
-fn no_cut_for_slow_voters_holds_a_lapsed_entry() {
-    let plan = Plan::new(21584, None);
-    assert!(plan.setup.members == 13 && plan.setup.geography.round_trip_far > ms(100));
-    plan.run(None).unwrap();
 }

@@ -54,11 +54,16 @@ pub fn cluster_with(tuning: Tuning) -> (Script, [Pid; 4]) {
 }
 
 impl Script {
-    /// All vote, and nothing is under way. Set `TRACE=1` to see what happens.
+    /// Set `TRACE=1` to see what happens.
+    pub fn unstarted(setup: Setup) -> Self {
+        let mut world = World::new(setup);
+        world.trace = std::env::var_os("TRACE").map(|_| Default::default());
+        Self { world, liars: Vec::new(), plot: Arc::default() }
+    }
+
+    /// All vote, and nothing is under way.
     pub fn settled(setup: Setup) -> Self {
-        let (all, world) = (0..setup.members - setup.spare, World::new(setup));
-        let mut script = Self { world, liars: Vec::new(), plot: Arc::default() };
-        script.trace = std::env::var_os("TRACE").map(|_| Default::default());
+        let (all, mut script) = (0..setup.members - setup.spare, Self::unstarted(setup));
         script.start_all();
         script.until("all vote", |world| all.clone().all(|pid| is(world, pid, Standing::Voting)));
         script.wait(ms(200));
