@@ -88,7 +88,7 @@ class Update:
 class View:
     clock: int
     node: int
-    kind: str  # scan, since, cbor, proof, update-then-scan or watch
+    kind: str  # scan, since, cbor, ahead, proof, update-then-scan or watch
     start: int  # For a watch, when the stream began.
     end: int
     own_seq: int  # For update-then-scan, the acknowledged seq.

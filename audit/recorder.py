@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from .ahead import Stock
 from .record import NO_ANSWER, VOID, Entry, Writer, digest, now
 from .values import LIMIT, Values
 from .wire import LOST, Address, Http1, Http2, Pool, cbor
@@ -39,6 +40,7 @@ class Load:
     scans: float = 5
     watch_ms: int = 200  # Or 0 for no watch.
     proofs: Path | None = None
+    padding: int = 0  # Bytes added to each value.
 
 
 class Client:
@@ -47,11 +49,12 @@ class Client:
     def __init__(self, slot: int, key: int, address: Address, recorder: "Recorder") -> None:
         self.slot, self.key, self.pool, self.recorder = slot, key, Pool(address), recorder
         self.out, self.load, self.rng = recorder.out, recorder.load, recorder.rng
-        self.values = Values(self.rng)
+        self.values = Values(self.rng, self.load.padding)
         self.pipe: Http2 | None = None
         self.lane = self.round = 0
         self.held: tuple[str, list[Entry]] | None = None
         self.held_since = 0  # When the request for that view began.
+        self.stock = Stock()
         # For each of the node's processes, its first ticket and when that had come.
         self.runs: dict[str, tuple[str, int]] = {}
         self.accused: set[tuple[int, str]] = set()
@@ -91,7 +94,8 @@ class Client:
 
     def view(
         self, kind: str, start: int, end: int, answer: Any, held: tuple[str, list[Entry]] | None
-    ) -> None:
+    ) -> tuple[str, list[Entry]]:
+        """Records an answer that may leave out the slots of `held`, and returns its id and all its slots."""
         listed: dict[int, Entry] = {}
         for item in answer["slots"]:
             seq, value = item["seq"], item["value"]
@@ -99,7 +103,7 @@ class Client:
                 raise ValueError("a null value must go with seq 0 or a void slot")
             if item.get("void") and seq % 2 == 0:  # Earlier releases gave values odd seqs too.
                 raise ValueError("a void slot must have an odd seq")
-            if value is not None and kind != "cbor":
+            if value is not None and kind not in ("cbor", "ahead"):
                 value = base64.b64decode(value, validate=True)
             listed[item["slot"]] = (seq, VOID * (seq > 0) if value is None else digest(value))
             if item.get("equivocated"):
@@ -125,24 +129,32 @@ class Client:
             self.held, self.round = (answer["id"], entries), answer["round"]
             self.held_since = start
             self.scanned, self.scan_first = max(self.scanned, start), False
+        return answer["id"], entries
 
     async def scan(self) -> None:
-        kind = self.rng.choices(["scan", "since", "cbor", "proof"], [3, 4, 2, 1])[0]
+        kind = self.rng.choices(["scan", "since", "cbor", "proof", "ahead"], [3, 4, 2, 1, 3])[0]
         held = self.held if kind == "since" else None
         path = f"/v1/scan?{self.timeout()}" + (f"&since={held[0]}" if held else "")
         path += "&proof=true" * (kind == "proof")
         with contextlib.suppress(*LOST):
             async with self.pool.connection(MAX_WAIT) as connection:
-                start = now()
-                accept = "Accept: application/cbor\r\n" * (kind == "cbor")
-                status, body = await connection.request("GET", path, extra=accept)
+                start, stock = now(), self.stock
+                extra = "Accept: application/cbor\r\n" * (kind in ("cbor", "ahead"))
+                extra += f"Stillframe-Held: {stock.token}\r\n" * (kind == "ahead")
+                status, body = await connection.request("GET", path, extra=extra)
             end = now()
             with self.parsing(body):
                 if 400 <= status < 500:
                     raise ValueError(f"status {status} for a sound scan")
                 if status != 200:
                     return self.error(status, body)
-                answer = cbor(body)[0] if kind == "cbor" else json.loads(body)
+                if kind == "ahead":
+                    answer, self.stock = stock.read(body)
+                    if "error" in answer:
+                        return self.error(answer["status"], json.dumps(answer).encode())
+                    kind = kind if "held" in answer else "cbor"  # A small view comes whole.
+                else:
+                    answer = cbor(body)[0] if kind == "cbor" else json.loads(body)
                 self.view(kind, start, end, answer, held)
                 if kind == "proof" and self.load.proofs and answer["round"]:
                     (self.load.proofs / f"{self.slot}-{self.rng.randrange(PROOFS_KEPT)}.json").write_bytes(
@@ -291,13 +303,15 @@ class Client:
         """Follows the stream until it ends. Now and then it is a slow reader."""
         with contextlib.suppress(*LOST):
             async with self.pool.connection(None) as connection:
-                start, pending = now(), b""
-                status = await connection.begin("GET", f"/v1/watch?interval_ms={self.load.watch_ms}")
+                start, pending, held = now(), b"", None
+                changes = "&changes=true" * (self.rng.random() < 0.5)
+                status = await connection.begin("GET", f"/v1/watch?interval_ms={self.load.watch_ms}{changes}")
                 async for chunk in connection.chunks():
                     *lines, pending = (pending + chunk).split(b"\n")
                     for line in filter(None, lines if status == 200 else []):
                         with self.parsing(line):
-                            self.view("watch", start, now(), json.loads(line), None)
+                            shown = self.view("watch", start, now(), json.loads(line), held)
+                            held = shown if changes else None
                         if self.rng.random() < 0.01:
                             await asyncio.sleep(2)
 

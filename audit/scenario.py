@@ -20,6 +20,7 @@ from .recorder import Load, Recorder
 # Turns on, at small sizes, the paths that large fleets use.
 FLEET_PATHS = ["tuning.code_from_bytes=0", "tuning.checkpoint_after_bytes=200000"]
 ONE_ORDER = "tuning.cutter_rounds=1000000000"
+LARGE_VIEW_BYTES = 80_000
 RELAYS_FROM = 13  # Smaller clusters have no hubs or relays, which some lies need.
 
 
@@ -32,6 +33,7 @@ class Scenario:
     liars: int = 0
     cuts: bool = True
     changes: bool = False  # Change the roster between the other faults.
+    large: bool = False  # Views are so large that scans are handed their values ahead.
     plant: bool = False  # Also test the checker, on this run's record.
     only: tuple[str, ...] = ()  # Faults to use, in place of all that fit.
     one_order: bool = False  # The cutter and collectors never change, so a fault that is aimed at them lasts.
@@ -42,7 +44,7 @@ class Scenario:
 
     def __str__(self) -> str:
         lies = f"-{self.liars}-{self.lie}" * bool(self.liars)
-        flags = "-fleet-paths" * self.fleet_paths + "-changes" * self.changes
+        flags = "-fleet-paths" * self.fleet_paths + "-changes" * self.changes + "-large" * self.large
         flags += "-one-order" * self.one_order + "-upgraded" * bool(self.previous) + "-half" * self.mixed
         flags += f"-{self.round_trip_ms}ms" * (self.round_trip_ms is not None)
         flags += "".join(f"-{name}" for name in self.only)
@@ -164,7 +166,8 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     (proofs := folder / "proofs").mkdir()
     out = record.Writer(folder / "record")
     share = min(1, 16 / scenario.nodes)  # One Python process must keep up with all the answers.
-    load = Load(20 * share, 5 * share, int(100 * scenario.nodes / 4), proofs)
+    padding = LARGE_VIEW_BYTES // scenario.nodes * scenario.large
+    load = Load(20 * share, 5 * share, int(100 * scenario.nodes / 4), proofs, padding)
     addresses = {node: fleet.address(node) for node in fleet.sites}
     recorder = Recorder(out, addresses, load, random.Random(f"load {scenario}"))
     faults = Changes(fleet, recorder, liars, random.Random(f"faults {scenario}"))
@@ -183,6 +186,8 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     is_proven = any(what != "shunned" and node not in liars for node, _, what in history.accusations)
     if passed and "succession" in scenario.only and "equivocate" in scenario.lie and not is_proven:
         return False, f"{report}\nbut no equivocator was named, so no proof had to spread"
+    if passed and scenario.large and not any(view.kind == "ahead" for view in history.views):
+        return False, f"{report}\nbut no scan was handed values ahead"
     if passed and scenario.nodes >= RELAYS_FROM:
         if liars and not told:
             return False, f"{report}\nbut no lie was told"

@@ -10,8 +10,8 @@ LIMIT = 65536
 class Values:
     """Unique but for the empty one. Runs of like values let a node send differences."""
 
-    def __init__(self, rng: random.Random) -> None:
-        self.rng = rng
+    def __init__(self, rng: random.Random, padding: int) -> None:
+        self.rng, self.padding = rng, bytes(padding)
         self.fields = {f"cell_{i}": rng.randrange(10**6) / 100 for i in range(100)}
         self.blob = bytearray(rng.randbytes(3000))
         self.style = self.telemetry
@@ -19,7 +19,7 @@ class Values:
     def next(self) -> bytes:
         if self.rng.random() < 0.1:
             self.style = self.rng.choice([self.telemetry, self.edited, self.noise])
-        return b"" if self.rng.random() < 0.005 else self.style()
+        return b"" if self.rng.random() < 0.005 else (self.style() + self.padding)[:LIMIT]
 
     def telemetry(self) -> bytes:
         for name in self.rng.sample(list(self.fields), 10):
