@@ -1,0 +1,70 @@
+//! What a caller asks of its site, and what it is told.
+
+use crate::Amount;
+
+pub type CallId = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Request {
+    /// `is_repeatable` says that the caller chose the claim's id.
+    Reserve { amount: Amount, is_repeatable: bool },
+    /// Lowers a claim to `keep`. It names what stays and not what goes, so that a repeat frees no more.
+    GiveBack { keep: Amount },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Outcome {
+    /// It rests on the view of the last [`Desk::advance`](crate::Desk::advance).
+    Granted,
+    Refused(Refusal),
+    /// The claim is saved at this amount.
+    Kept(Amount),
+    /// The id is that of a claim for this other amount.
+    OtherAmount(Amount),
+    /// There is no such claim to give back.
+    Unknown,
+    /// The site cannot list one more id.
+    Full,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Refusal {
+    #[error("the pool has less than that left in this period")]
+    Limit,
+    #[error("this site's rating has less than that left in this period")]
+    Rating,
+    #[error("this site no longer lists this period, so it counts at its full rating there")]
+    Dropped,
+    #[error(
+        "a new key or a disaster has put this period in doubt. The operator can name the first that \
+         is free of it, with `stillframe roster settle`"
+    )]
+    InDoubt,
+    #[error("this site's key has been misused, so its claims are unknown: replace the key")]
+    Lying,
+    #[error("other claims had neither won nor stepped back when the time ran out")]
+    Contested,
+    #[error("the claim with this id has been given back")]
+    GivenBack,
+    #[error(
+        "it does not fit now, but the node may have granted it before it restarted, so it still \
+         counts. Give it back unless it was sold"
+    )]
+    Unsure,
+}
+
+impl Refusal {
+    /// Its name for programs.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Limit => "limit",
+            Self::Rating => "rating",
+            Self::Dropped => "dropped",
+            Self::InDoubt => "in_doubt",
+            Self::Lying => "lying",
+            Self::Contested => "contested",
+            Self::GivenBack => "given_back",
+            Self::Unsure => "unsure",
+        }
+    }
+}

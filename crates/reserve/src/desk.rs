@@ -1,0 +1,269 @@
+//! One site's calls: what to save, and when to grant or refuse.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use stillframe_kernel::NodeId;
+use stillframe_kernel::lattice::{Body, Round};
+use stillframe_kernel::roster::pools::Pool;
+
+use crate::claims::{Claim, Claims, Stage};
+use crate::queue::{Plan, STALE_ROUNDS, age};
+use crate::{Basis, CallId, Name, Outcome, Period, Refusal, Request, Seen, Tally};
+
+/// Numbers a desk's writes, from 1.
+pub type Edition = u64;
+
+/// The calls that wait for one claim.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Case {
+    reserving: Vec<CallId>,
+    giving_back: Vec<CallId>,
+    /// Every write from this one on has the claim as it is now.
+    from: Edition,
+    is_hurried: bool,
+}
+
+/// The only writer of one slot's claims, for the life of one process.
+///
+/// Give it events, call [`Desk::advance`] with the highest view at hand, and then drain
+/// [`Desk::poll_answer`] and [`Desk::poll_write`]. The caller is trusted to pass writes to the node in
+/// order, and never to give a view below one that has acknowledged a write.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Desk {
+    me: NodeId,
+    claims: Claims,
+    /// Its slot was void or garbled, so it cannot know what it has been granted.
+    is_lost: bool,
+    arrivals: VecDeque<(CallId, Name, Request)>,
+    cases: BTreeMap<Name, Case>,
+    written: Edition,
+    saved: Edition,
+    is_changed: bool,
+    answers: VecDeque<(CallId, Outcome)>,
+}
+
+impl Desk {
+    /// `fresh` is a scan that began after the process did.
+    pub fn open(me: NodeId, fresh: &Seen) -> Self {
+        let claims = fresh.claims(me).cloned().map(Claims::inherited);
+        let (is_lost, claims) = (claims.is_none(), claims.unwrap_or_default());
+        let (arrivals, cases, written, saved, is_changed, answers) = Default::default();
+        Self { me, claims, is_lost, arrivals, cases, written, saved, is_changed, answers }
+    }
+
+    pub fn handle_call(&mut self, call: CallId, name: Name, request: Request) {
+        self.arrivals.push_back((call, name, request));
+    }
+
+    /// The caller would now rather be refused than wait for rivals.
+    pub fn hurry(&mut self, name: Name) {
+        self.cases.entry(name).and_modify(|case| case.is_hurried = true);
+    }
+
+    /// The caller has gone. An undecided claim that nobody else waits for is withdrawn.
+    pub fn cancel(&mut self, call: CallId, name: Name) {
+        self.arrivals.retain(|(it, ..)| *it != call);
+        let Some(case) = self.cases.get_mut(&name) else { return };
+        case.reserving.retain(|it| *it != call);
+        case.giving_back.retain(|it| *it != call);
+        if case.reserving.is_empty() && case.giving_back.is_empty() {
+            self.close(name, Outcome::Refused(Refusal::Contested));
+        }
+    }
+
+    /// The node has acknowledged that write.
+    pub fn handle_saved(&mut self, edition: Edition) {
+        self.saved = self.saved.max(edition);
+    }
+
+    /// Asks for a write if calls wait for nothing but a newer view, which an idle fleet never makes.
+    pub fn nudge(&mut self) {
+        self.is_changed |= !self.cases.is_empty() && self.saved == self.written;
+    }
+
+    /// An update for the node.
+    pub fn poll_write(&mut self) -> Option<(Edition, Bytes)> {
+        std::mem::take(&mut self.is_changed).then(|| {
+            self.written += 1;
+            (self.written, Body::setting_claims(&self.claims.encode()))
+        })
+    }
+
+    pub fn poll_answer(&mut self) -> Option<(CallId, Outcome)> {
+        self.answers.pop_front()
+    }
+
+    pub fn advance(&mut self, seen: &Seen) {
+        let saved = self.cases.iter().filter(|(_, case)| case.from <= self.saved);
+        let saved = Vec::from_iter(saved.map(|(name, _)| *name));
+        by_period(seen, &saved, |pool, names| self.decide(seen, pool, names));
+
+        let mut new = BTreeSet::new();
+        while let Some((call, name, request)) = self.arrivals.front().copied() {
+            let is_new = self.claims.find(name).is_none();
+            match self.admit(call, name, request, seen.round) {
+                // The calls before it may make room.
+                Err(Outcome::Full) if !self.cases.is_empty() => break,
+                Err(outcome) => self.answers.push_back((call, outcome)),
+                Ok(()) => new.extend(is_new.then_some(name)),
+            }
+            self.arrivals.pop_front();
+        }
+        by_period(seen, &Vec::from_iter(new), |pool, names| {
+            let plan = self.plan(seen, pool, names[0].period);
+            names
+                .iter()
+                .for_each(|name| self.step(*name, plan.ahead.contains(&name.tag), seen.round));
+        });
+    }
+
+    /// An error is the call's answer, and has had no effect.
+    fn admit(
+        &mut self,
+        call: CallId,
+        name: Name,
+        request: Request,
+        round: Round,
+    ) -> Result<(), Outcome> {
+        if self.is_lost {
+            return Err(Outcome::Refused(Refusal::Lying));
+        }
+        if self.claims.has_dropped(name.pool, name.period) {
+            return Err(Outcome::Refused(Refusal::Dropped));
+        }
+        let mut is_lowered = false;
+        match (request, self.claims.find(name)) {
+            (Request::Reserve { amount, .. }, Some(claim)) => {
+                if claim.amount != amount && claim.stage != Stage::GivenBack {
+                    return Err(Outcome::OtherAmount(claim.amount));
+                }
+                claim.is_repeatable = true;
+            }
+            (Request::Reserve { amount, is_repeatable }, None) => {
+                let claim =
+                    Claim { tag: name.tag, amount, stage: Stage::Waiting(round), is_repeatable };
+                let may_go = |pool, period| !has_case(&self.cases, pool, period);
+                self.claims = self.claims.with(name, claim, may_go).ok_or(Outcome::Full)?;
+            }
+            (Request::GiveBack { keep }, Some(claim)) => {
+                is_lowered = keep < claim.amount;
+                if is_lowered {
+                    claim.amount = if claim.since().is_some() { 0 } else { keep };
+                    claim.stage = Stage::GivenBack;
+                }
+            }
+            (Request::GiveBack { .. }, None) => return Err(Outcome::Unknown),
+        }
+        let case = self.cases.entry(name).or_default();
+        match request {
+            Request::Reserve { .. } => case.reserving.push(call),
+            Request::GiveBack { .. } => case.giving_back.push(call),
+        }
+        // A stream of repeats must not keep the first call from its answer.
+        if case.from == 0 || is_lowered {
+            (case.from, self.is_changed) = (self.written + 1, true);
+        }
+        Ok(())
+    }
+
+    /// `names` are of one period, and each has been saved as it is now.
+    fn decide(&mut self, seen: &Seen, pool: &Pool, names: &[Name]) {
+        let (me, period) = (self.me, names[0].period);
+        let (tally, plan) = (Tally::of(seen, pool, period), self.plan(seen, pool, period));
+        let (has_room, mut has_granted) = (tally.has_room_at(me), false);
+        for &name in names {
+            let Some(claim) = self.claims.find(name) else {
+                // It was added to the period's sum while its caller gave it back.
+                self.close(name, Outcome::Unknown);
+                continue;
+            };
+            let is_shown = tally.shows(me, name, claim.amount);
+            if has_room && is_shown || tally.shows_granted(me, name, claim.amount) {
+                has_granted |=
+                    std::mem::replace(&mut claim.stage, Stage::Granted) != Stage::Granted;
+                self.close(name, Outcome::Granted);
+                continue;
+            }
+            let is_asked = matches!(claim.stage, Stage::Asked(_));
+            match refusal(&tally, &plan, me, claim, self.cases[&name].is_hurried) {
+                // It steps back first, so that its amount is free by the time its caller hears.
+                Some(_) if is_asked => self.step(name, false, seen.round),
+                Some(refusal) => self.close(name, Outcome::Refused(refusal)),
+                None => self.step(name, plan.ahead.contains(&name.tag), seen.round),
+            }
+        }
+        // Only a grant pushes an older period out, so no number of refusals does.
+        if has_granted {
+            let may_go = |it| it != period && !has_case(&self.cases, pool.number, it);
+            self.claims.trim(pool.number, usize::from(pool.terms.periods) - 1, may_go);
+            self.is_changed = true;
+        }
+    }
+
+    /// The site knows its own claims better than the view does.
+    fn plan(&self, seen: &Seen, pool: &Pool, period: Period) -> Plan {
+        let claims = |slot| if slot == self.me { Some(&self.claims) } else { seen.claims(slot) };
+        Plan::of(&Tally::by(seen.roster.slots(), claims, pool, period), self.me, seen.round)
+    }
+
+    /// Has an undecided claim go ahead, or step back.
+    fn step(&mut self, name: Name, is_ahead: bool, round: Round) {
+        if let Some((claim, case)) = self.claims.find(name).zip(self.cases.get_mut(&name))
+            && let Some(since) = claim.since()
+            && claim.counts() != is_ahead
+        {
+            let since = if age(since, round) < STALE_ROUNDS { since } else { round };
+            claim.stage = if is_ahead { Stage::Asked(since) } else { Stage::Waiting(since) };
+            (case.from, self.is_changed) = (self.written + 1, true);
+        }
+    }
+
+    /// Answers all who wait for the claim, and withdraws it if it is undecided (P3).
+    fn close(&mut self, name: Name, outcome: Outcome) {
+        let Case { reserving, giving_back, .. } = self.cases.remove(&name).unwrap_or_default();
+        let claim = self.claims.find(name).copied();
+        let kept = claim.map_or(Outcome::Unknown, |claim| Outcome::Kept(claim.amount));
+        self.answers.extend(reserving.into_iter().map(|call| (call, outcome)));
+        self.answers.extend(giving_back.into_iter().map(|call| (call, kept)));
+        if claim.is_some_and(|claim| claim.since().is_some()) {
+            self.claims.withdraw(name);
+            self.is_changed = true;
+        }
+    }
+}
+
+/// Why a claim that this view does not grant should wait no longer.
+fn refusal(
+    tally: &Tally,
+    plan: &Plan,
+    me: NodeId,
+    claim: &Claim,
+    is_hurried: bool,
+) -> Option<Refusal> {
+    let basis = tally.count(me).map(|own| own.basis);
+    let is_over = plan.own_room.is_none() || plan.pool_room.is_none();
+    match claim.stage {
+        Stage::GivenBack => Some(Refusal::GivenBack),
+        _ if tally.is_lost || basis == Some(Basis::InDoubt) => Some(Refusal::InDoubt),
+        _ if basis == Some(Basis::Lying) => Some(Refusal::Lying),
+        Stage::Granted | Stage::Unsure => (is_over || is_hurried).then_some(Refusal::Unsure),
+        _ if plan.own_room < Some(claim.amount) => Some(Refusal::Rating),
+        _ if plan.pool_room < Some(claim.amount) => Some(Refusal::Limit),
+        _ => is_hurried.then_some(Refusal::Contested),
+    }
+}
+
+/// Calls `each` with the sorted `names` of each period. A pool that is newer than the view waits.
+fn by_period(seen: &Seen, names: &[Name], mut each: impl FnMut(&Pool, &[Name])) {
+    for names in names.chunk_by(|a, b| (a.pool, a.period) == (b.pool, b.period)) {
+        if let Some(pool) = seen.roster.pools().all().get(usize::from(names[0].pool)) {
+            each(pool, names);
+        }
+    }
+}
+
+fn has_case(cases: &BTreeMap<Name, Case>, pool: u16, period: Period) -> bool {
+    let [first, last] = [0, u8::MAX].map(|byte| Name { pool, period, tag: [byte; 8] });
+    cases.range(first..=last).next().is_some()
+}

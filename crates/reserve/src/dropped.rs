@@ -1,0 +1,46 @@
+//! The periods that a site no longer lists, in which it counts at its full rating (P4).
+
+use serde::{Deserialize, Serialize};
+
+use crate::Period;
+
+pub(crate) const SPANS_MAX: usize = 16;
+
+/// A few spans in rising order, each with its first and last period. They cover every period that
+/// was dropped, and may cover others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Dropped(pub Vec<(Period, Period)>);
+
+impl Dropped {
+    pub fn contains(&self, period: Period) -> bool {
+        self.0.iter().any(|(first, last)| (*first..=*last).contains(&period))
+    }
+
+    /// `listed` are the periods that the site still lists.
+    pub fn add(&mut self, period: Period, listed: &[Period]) {
+        self.0.push((period, period));
+        self.0.sort_unstable();
+        self.0.dedup_by(|next, span| {
+            let touches = next.0 <= span.1.saturating_add(1);
+            span.1 = if touches { span.1.max(next.1) } else { span.1 };
+            touches
+        });
+        if self.0.len() > SPANS_MAX {
+            self.close_a_gap(listed);
+        }
+    }
+
+    /// The gap between the site's past and a wild period holds all its future, and must stay open.
+    /// So this spares gaps in which the site is selling, and takes the one whose ends have the least
+    /// ratio: wild periods are far apart, but not beside their own size.
+    fn close_a_gap(&mut self, listed: &[Period]) {
+        let cost = |at: &usize| {
+            let (low, high) = (self.0[at - 1].1, self.0[*at].0);
+            let is_in_use = listed.iter().any(|period| (low..high).contains(period));
+            (is_in_use, (u128::from(high) << 64) / (u128::from(low) + 1))
+        };
+        if let Some(at) = (1..self.0.len()).min_by_key(cost) {
+            self.0[at - 1].1 = self.0.remove(at).1;
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Reservations: a site saves a claim, and grants it only if a view that shows it has room for all.
+//!
+//! `docs/reservations.md` has the numbered rules and the argument. Nothing here has a clock or does
+//! I/O, and all that it needs of a node is an update and a scan.
+//!
+//! | Module | Job | Rules |
+//! |---|---|---|
+//! | `claims`, `dropped` | What one site lists, within a bounded size | P4 |
+//! | `seen` | Every site's claims in one view | |
+//! | `tally` | What each site counts for in one period, and whether that fits | P2, P4, P5 |
+//! | `queue` | Which of several rivals goes first. It cannot change what is safe | |
+//! | `desk`, `call` | One site's calls: when to write, to grant and to refuse | P2, P3 |
+//! | `receipt` | What a site signs for a grant | |
+//!
+//! The kernel carries claims from one entry to the next (P1), and works out the doubts (P5).
+
+#![cfg_attr(not(test), deny(clippy::unwrap_used))]
+
+mod call;
+mod claims;
+mod desk;
+mod dropped;
+mod queue;
+mod receipt;
+mod seen;
+mod tally;
+
+pub use call::{CallId, Outcome, Refusal, Request};
+pub use claims::{CLAIMS_A_PERIOD_MAX, Name};
+pub use desk::{Desk, Edition};
+pub use queue::{PATIENCE_ROUNDS, STALE_ROUNDS};
+pub use receipt::{Flaw, Grant, Receipt};
+pub use seen::Seen;
+pub use stillframe_kernel::roster::pools::{Amount, Period};
+pub use tally::{Basis, Count, Tally};

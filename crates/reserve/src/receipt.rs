@@ -1,0 +1,142 @@
+//! What a site signs for a grant: the claim, its own time, and the claims in the view that it rested on.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use stillframe_kernel::crypto::{Digest, SecretKeys, Signature, Statement, hash_of};
+use stillframe_kernel::lattice::{Body, Certificate, Version, View};
+use stillframe_kernel::roster::number_at;
+use stillframe_kernel::{NodeId, Roster, Snapshot};
+
+use crate::{Amount, Name, Period, Seen, Tally};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    pub slot: NodeId,
+    pub pool: String,
+    pub period: Period,
+    pub amount: Amount,
+    pub id: String,
+    /// By the site's clock, since 1970. Nothing rests on it.
+    pub time_ms: u64,
+}
+
+/// Proves the claims of a slot whose digest does not show that it has none.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Opening {
+    Tail {
+        value: Digest,
+        tail: Bytes,
+    },
+    /// A bare value whose digest happens to look like that of one with claims.
+    Bare(Bytes),
+}
+
+impl Opening {
+    fn of(body: &Bytes) -> Self {
+        match Body::split(body) {
+            (_, []) => Self::Bare(body.clone()),
+            (value, tail) => Self::Tail { value: Digest::plain(value), tail: body.slice_ref(tail) },
+        }
+    }
+
+    fn open(&self, digest: Digest) -> Option<Body<'_>> {
+        match self {
+            Self::Bare(body) => (Digest::of(body) == digest).then(|| Body::of(body)),
+            // With no tail, any digest would pass for that of a bare value.
+            Self::Tail { tail, .. } if tail.is_empty() => None,
+            Self::Tail { value, tail } => {
+                (Body::digest(*value, tail) == digest).then(|| Body::of(tail))
+            }
+        }
+    }
+}
+
+/// Saved receipts have this encoding, so another takes a new variant.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Ground {
+    /// Every slot's version, and in their order the openings that they need.
+    Whole(View, Vec<Opening>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    ground: Ground,
+    pub certificate: Certificate,
+    /// The digest of the view's roster, which covers its pools.
+    roster: Digest,
+    pub grant: Grant,
+    signature: Signature,
+}
+
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+pub enum Flaw {
+    #[error("it was made under roster number {0}, and this roster is earlier")]
+    LaterRoster(u32),
+    #[error("it comes from another cluster, or from another roster number {0}")]
+    OtherRoster(u32),
+    #[error("the key of slot {0} did not sign it")]
+    NotSigned(NodeId),
+    #[error("no quorum certified the claims that it lists")]
+    NotCertified,
+    #[error("site {0} did sign it, but the view that it names does not allow that grant")]
+    NoRoom(NodeId),
+}
+
+impl Receipt {
+    /// `roster` is that of `snapshot`.
+    pub fn sign(grant: Grant, roster: &Roster, snapshot: &Snapshot, keys: &SecretKeys) -> Self {
+        let bodies = snapshot.view.0.iter().zip(&snapshot.values);
+        let marked = bodies.filter(|(version, _)| Body::may_have_tail(version.digest));
+        let ground =
+            Ground::Whole(snapshot.view.clone(), marked.map(|it| Opening::of(it.1)).collect());
+        let certificate = snapshot.certificate.clone();
+        let unsigned =
+            Self { ground, certificate, roster: roster.digest(), grant, signature: [0; 64] };
+        Self { signature: keys.sign(unsigned.topic(roster)), ..unsigned }
+    }
+
+    /// The ballot binds the view, and the view every claim.
+    fn topic(&self, roster: &Roster) -> Digest {
+        let hash = hash_of("receipt", &(self.roster, &self.certificate.ballot, &self.grant));
+        Statement::Receipt(hash).topic(roster)
+    }
+
+    /// What the site saw, if it signed this and the rule allowed it to. `newest` is the receipt's
+    /// roster, or a later one.
+    pub fn check(&self, newest: &Roster) -> Result<Seen, Flaw> {
+        let (Grant { slot, period, amount, .. }, round) =
+            (self.grant.clone(), self.certificate.ballot.round);
+        let number = number_at(round);
+        let roster = Arc::new(newest.earlier(number).ok_or(Flaw::LaterRoster(number))?);
+        if roster.digest() != self.roster {
+            return Err(Flaw::OtherRoster(number));
+        }
+        if !roster.is_signed(roster.owners(), slot, self.topic(&roster), &self.signature) {
+            return Err(Flaw::NotSigned(slot));
+        }
+        let seen = self.certified_claims(&roster).ok_or(Flaw::NotCertified)?;
+        let pool = roster.pools().named(&self.grant.pool).ok_or(Flaw::NoRoom(slot))?;
+        let (tally, name) =
+            (Tally::of(&seen, pool, period), Name::new(slot, pool.number, period, &self.grant.id));
+        let is_allowed = tally.has_room_at(slot) && tally.shows(slot, name, amount)
+            || tally.shows_granted(slot, name, amount);
+        is_allowed.then_some(seen).ok_or(Flaw::NoRoom(slot))
+    }
+
+    fn certified_claims(&self, roster: &Arc<Roster>) -> Option<Seen> {
+        let (Ground::Whole(view, openings), ballot) = (&self.ground, self.certificate.ballot);
+        (self.certificate.is_made_under(roster) && view.hash() == ballot.view).then_some(())?;
+        let (mut seen, mut openings) = (Seen::new(roster.clone(), ballot.round)?, openings.iter());
+        for (slot, &Version { seq, digest }) in (0..).zip(&view.0) {
+            let body = match digest {
+                Digest::VOID => None,
+                _ if Body::may_have_tail(digest) => Some(openings.next()?.open(digest)?),
+                _ => Some(Body::default()),
+            };
+            seen.read(slot, seq, body, None);
+        }
+        openings.next().is_none().then_some(seen)
+    }
+}

@@ -1,0 +1,81 @@
+//! Every site's claims in one certified view.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stillframe_kernel::lattice::{Body, Round, Seq};
+use stillframe_kernel::roster::number_at;
+use stillframe_kernel::{NodeId, Roster, Snapshot};
+
+use crate::claims::Claims;
+
+/// One slot's claims as they were signed, and what they mean.
+struct Listing {
+    bytes: Vec<u8>,
+    is_of_earlier_key: bool,
+    /// `None` if they cannot be believed.
+    claims: Option<Claims>,
+}
+
+#[derive(Clone)]
+pub struct Seen {
+    pub roster: Arc<Roster>,
+    pub round: Round,
+    /// A slot that is not here was not read.
+    slots: BTreeMap<NodeId, Arc<Listing>>,
+}
+
+impl Seen {
+    /// A view of `round` of which no slot has been read yet. `None` unless `roster` is that round's.
+    pub fn new(roster: Arc<Roster>, round: Round) -> Option<Self> {
+        (number_at(round) == roster.number()).then(|| Self {
+            roster,
+            round,
+            slots: BTreeMap::new(),
+        })
+    }
+
+    /// `earlier` saves decoding the claims that have not changed.
+    pub fn of(roster: Arc<Roster>, snapshot: &Snapshot, earlier: Option<&Self>) -> Option<Self> {
+        (snapshot.view.hash() == snapshot.certificate.ballot.view).then_some(())?;
+        let mut seen = Self::new(roster, snapshot.round())?;
+        for (slot, seq, _) in snapshot.slots() {
+            let body = (!snapshot.is_void(slot)).then(|| Body::of(snapshot.body(slot)));
+            seen.read(slot, seq, body, earlier);
+        }
+        Some(seen)
+    }
+
+    /// Takes in one slot. A void one has no body.
+    pub fn read(&mut self, slot: NodeId, seq: Seq, body: Option<Body>, earlier: Option<&Self>) {
+        let is_of_earlier_key = self.roster.pools().is_of_earlier_key(slot, seq)
+            || body.is_some_and(|body| body.is_of_earlier_key);
+        if body.is_none() && !is_of_earlier_key {
+            return self.disbelieve(slot);
+        }
+        let bytes = body.unwrap_or_default().claims;
+        let is_same = |it: &&Arc<Listing>| {
+            it.claims.is_some() && it.is_of_earlier_key == is_of_earlier_key && it.bytes == bytes
+        };
+        let known = earlier.and_then(|it| it.slots.get(&slot)).filter(is_same).cloned();
+        let listing = known.unwrap_or_else(|| {
+            let claims = match is_of_earlier_key {
+                true => Some(Claims::decode_of_earlier_key(bytes)),
+                false => Claims::decode(bytes),
+            };
+            Arc::new(Listing { bytes: bytes.into(), is_of_earlier_key, claims })
+        });
+        self.slots.insert(slot, listing);
+    }
+
+    /// The slot's key has been caught lying, so its site counts at its full rating.
+    pub fn disbelieve(&mut self, slot: NodeId) {
+        let listing = Listing { bytes: Vec::new(), is_of_earlier_key: false, claims: None };
+        self.slots.insert(slot, Arc::new(listing));
+    }
+
+    /// `None` if they were not read, or cannot be believed.
+    pub(crate) fn claims(&self, slot: NodeId) -> Option<&Claims> {
+        self.slots.get(&slot)?.claims.as_ref()
+    }
+}

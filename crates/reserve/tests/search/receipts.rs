@@ -1,0 +1,95 @@
+//! Receipts, with real signatures.
+
+use bytes::Bytes;
+use stillframe_kernel::crypto::{Digest, SecretKeys, Statement, encode};
+use stillframe_kernel::lattice::{Ballot, Body, Certificate, Version, View};
+use stillframe_kernel::roster::{Listing, Member};
+use stillframe_kernel::{Roster, Snapshot};
+use stillframe_reserve::{Flaw, Grant, Receipt};
+
+use crate::world::{Step, World};
+use crate::{reserve, terms};
+
+fn keys(slot: u8) -> SecretKeys {
+    SecretKeys::from_seed(&[slot; 32])
+}
+
+fn roster() -> Roster {
+    let member =
+        |slot| Member { keys: keys(slot).public(), address: String::new(), region: String::new() };
+    let listing = Listing {
+        members: (0..3).map(member).collect(),
+        ..Roster::stand_in(3, 1).0.listing().clone()
+    };
+    let roster = Roster::new(listing, Some(keys(9).public().signing)).unwrap();
+    roster.with_pools(vec![terms()], &keys(9)).unwrap()
+}
+
+/// The body of a site that has asked for `amount`, and seen no rival.
+fn asking(site: u16, amount: u64) -> Bytes {
+    let mut world = World::new(3, terms());
+    for step in
+        [Step::Telemetry(site), reserve(site, 1, 0, amount), Step::Sign(site), Step::Certify(site)]
+    {
+        world.take(0, &step).unwrap();
+    }
+    world.view.slots[usize::from(site)].1.clone().unwrap()
+}
+
+fn certified(values: Vec<Bytes>) -> Snapshot {
+    let view = View(values.iter().map(|it| Version { seq: 4, digest: Digest::of(it) }).collect());
+    let (roster, ballot) = (roster(), Ballot::new(1, view.hash(), view.weight(), None));
+    let votes =
+        [0, 1, 2].map(|it| keys(it).share(it.into(), Statement::Vote(&ballot).topic(&roster)));
+    Snapshot {
+        certificate: Certificate { ballot, votes: roster.add_up(votes.iter()) },
+        view,
+        values,
+    }
+}
+
+fn receipt(snapshot: &Snapshot, amount: u64) -> Receipt {
+    let grant =
+        Grant { slot: 0, pool: "line".into(), period: 1, amount, id: "0".into(), time_ms: 5 };
+    Receipt::sign(grant, &roster(), snapshot, &keys(0))
+}
+
+#[test]
+fn a_receipt_holds_no_value_and_is_void_with_any_bit_changed() {
+    let values = (0u32..).map(|it| Bytes::from(it.to_string()));
+    let lookalike = values.into_iter().find(|it| Body::may_have_tail(Digest::of(it))).unwrap();
+    let (roster, receipt) =
+        (roster(), receipt(&certified(vec![asking(0, 6), asking(1, 4), lookalike]), 6));
+    assert!(receipt.check(&roster).is_ok());
+    let bytes = encode(&receipt);
+    assert!(!bytes.windows(9).any(|it| it == b"telemetry"));
+    for at in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[at] ^= 1 << (at % 8);
+        let passes =
+            borsh::from_slice::<Receipt>(&changed).is_ok_and(|it| it.check(&roster).is_ok());
+        assert!(!passes, "byte {at}");
+    }
+}
+
+#[test]
+fn a_site_cannot_prove_a_grant_that_the_rule_forbids() {
+    let mut snapshot = certified(vec![asking(0, 6), asking(1, 5), "idle".into()]);
+    for amount in [6, 5] {
+        assert_eq!(receipt(&snapshot, amount).check(&roster()).err(), Some(Flaw::NoRoom(0)));
+    }
+    snapshot.values[1] = "no claims".into();
+    assert_eq!(receipt(&snapshot, 6).check(&roster()).err(), Some(Flaw::NotCertified));
+}
+
+#[test]
+fn a_rivals_digest_does_not_pass_for_that_of_a_bare_value() {
+    let snapshot = certified(vec![asking(0, 6), asking(1, 5), "idle".into()]);
+    let (value, tail) = Body::split(&snapshot.values[1]);
+    let opening = encode(&(Digest::plain(value), tail));
+    let mut bytes = encode(&receipt(&snapshot, 6));
+    let at = bytes.windows(opening.len()).position(|it| it == opening).unwrap();
+    bytes.splice(at..at + opening.len(), encode(&(snapshot.view.0[1].digest, &b""[..])));
+    let forged: Receipt = borsh::from_slice(&bytes).unwrap();
+    assert_eq!(forged.check(&roster()).err(), Some(Flaw::NotCertified));
+}

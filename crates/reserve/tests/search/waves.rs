@@ -1,0 +1,275 @@
+//! Longer stories, in which all sites' writes are saved together, one wave after another.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use stillframe_kernel::NodeId;
+use stillframe_kernel::lattice::Body;
+use stillframe_kernel::roster::pools::Terms;
+use stillframe_reserve::Outcome::{self, Granted, Kept, Refused};
+use stillframe_reserve::{CLAIMS_A_PERIOD_MAX, Refusal, Request};
+
+use crate::world::Change::{Disaster, Limit, Rating, Rekey, Retire, Settle};
+use crate::world::Step::{self, Age, Change, Crash, Die, Steal, Telemetry};
+use crate::world::{Call, World};
+use crate::{LIMIT, RATING, give_back, reserve, terms};
+
+pub struct Fleet {
+    world: World,
+    steps: u64,
+}
+
+impl Fleet {
+    pub fn new(sites: usize, terms: Terms) -> Self {
+        Self { world: World::new(sites, terms), steps: 0 }
+    }
+
+    fn take(&mut self, step: Step) -> u64 {
+        self.steps += 1;
+        if self.world.allows(&step) {
+            self.world.take(self.steps, &step).unwrap();
+        }
+        self.steps
+    }
+
+    /// One acknowledgment's time.
+    fn wave(&mut self) {
+        self.take(Age(1));
+        for stage in [Step::Sign, Step::Certify, Step::Look, Step::Hear] {
+            for (id, step) in self.world.ids().map(|id| (id, stage(id))) {
+                let looks = step == Step::Look(id) && self.world.allows(&Telemetry(id));
+                if looks || self.world.due(id).as_ref() == Some(&step) {
+                    self.world.take(0, &step).unwrap();
+                }
+            }
+        }
+    }
+
+    /// How many waves it took until every call had ended.
+    fn finish(&mut self) -> usize {
+        let mut waves = 0;
+        while self.world.calls.values().any(|(_, outcome)| outcome.is_none()) {
+            self.wave();
+            waves += 1;
+            assert!(waves < 100, "a call never ends");
+        }
+        self.wave();
+        waves
+    }
+
+    pub fn call(&mut self, step: Step) -> Outcome {
+        let number = self.take(step);
+        self.finish();
+        self.world.calls.remove(&number).unwrap().1.unwrap()
+    }
+
+    pub fn body(&self, site: NodeId) -> Option<Bytes> {
+        self.world.view.slots[usize::from(site)].1.clone()
+    }
+
+    fn free(&self, period: u64) -> u64 {
+        self.world.view.free(period)
+    }
+}
+
+#[test]
+fn an_uncontested_call_takes_one_acknowledgment() {
+    let mut fleet = Fleet::new(3, terms());
+    for (site, amount) in [(0, 3), (1, 3), (2, 4)] {
+        fleet.take(reserve(site, 1, 0, amount));
+    }
+    assert_eq!((fleet.finish(), fleet.free(1)), (1, 0));
+}
+
+#[test]
+fn all_at_once_end_within_five_acknowledgments_and_no_refused_amount_fits() {
+    let mut rng = fastrand::Rng::with_seed(38);
+    for _ in 0..300 {
+        let sites = rng.u16(2..40);
+        let mut fleet = Fleet::new(sites.into(), Terms::new("line", 1000, 600));
+        let (period, most) = (rng.u64(..), rng.u64(50..=600));
+        // Calls that are made at once can fall on both sides of a wave.
+        let late = rng.u16(..sites);
+        for site in 0..sites {
+            (site == late).then(|| fleet.wave());
+            fleet.take(reserve(site, period, 0, rng.u64(1..=most)));
+        }
+        let waves = fleet.finish();
+        assert!(waves <= 4, "{waves} waves, and one to wait for the first");
+        for (call, outcome) in fleet.world.calls.values() {
+            let Request::Reserve { amount, .. } = call.request else { unreachable!() };
+            assert!(*outcome == Some(Granted) || amount > fleet.free(period));
+        }
+    }
+}
+
+#[test]
+fn every_site_wins_its_share_of_contests() {
+    let mut fleet = Fleet::new(4, terms());
+    let mut wins = [0; 4];
+    for period in 0..200 {
+        (0..4).for_each(|site| _ = fleet.take(reserve(site, period, 0, 6)));
+        fleet.finish();
+        (0..4).for_each(|it| {
+            wins[usize::from(it)] += fleet.world.sold(period, |site| site == it) / 6
+        });
+    }
+    assert!(wins.iter().sum::<u64>() == 200 && wins.iter().all(|it| *it >= 25), "{wins:?}");
+}
+
+/// What a site shows whose claim is undecided, and so young that it never grows stale.
+fn undecided(site: NodeId, amount: u64) -> Option<Bytes> {
+    let mut fleet = Fleet::new(6, Terms::new("line", 1 << 50, 1 << 50));
+    fleet.take(Age(1 << 30));
+    fleet.take(reserve(site, 1, 0, amount));
+    fleet.wave();
+    fleet.body(site)
+}
+
+#[test]
+fn liars_that_never_step_back_keep_back_their_claims_and_no_more() {
+    let mut fleet = Fleet::new(6, terms());
+    fleet.take(Steal(4, undecided(4, 3)));
+    fleet.take(Steal(5, undecided(5, 2)));
+    (0..4).for_each(|site| _ = fleet.take(reserve(site, 1, 0, 5)));
+    while fleet.world.sold(1, |_| true) == 0 {
+        fleet.wave();
+        assert!(fleet.steps < 30, "nobody is granted the 5 that the liars leave");
+    }
+}
+
+#[test]
+fn a_liar_keeps_back_its_rating_and_no_more() {
+    for body in [undecided(2, 1 << 40), Some(Body::setting_claims(b"\xff")), None] {
+        let mut fleet = Fleet::new(3, terms());
+        fleet.take(Steal(2, body));
+        assert_eq!(fleet.free(1), LIMIT - RATING);
+        assert_eq!(fleet.call(reserve(0, 1, 0, LIMIT - RATING)), Granted);
+    }
+}
+
+#[test]
+fn a_dead_sites_claim_counts_and_nobody_waits_for_it_for_ever() {
+    let mut fleet = Fleet::new(3, terms());
+    fleet.take(reserve(0, 1, 0, 6));
+    fleet.wave();
+    fleet.take(Die(0));
+    assert_eq!(fleet.call(reserve(1, 1, 0, 5)), Refused(Refusal::Limit));
+    assert_eq!(fleet.call(reserve(1, 1, 1, 4)), Granted);
+}
+
+#[test]
+fn a_caller_that_gives_up_frees_its_claim() {
+    let mut fleet = Fleet::new(3, terms());
+    for step in [reserve(0, 1, 0, 6), Step::Sign(0), Step::Certify(0)] {
+        fleet.take(step);
+    }
+    assert_eq!(fleet.free(1), 4);
+    fleet.take(Step::Cancel(0));
+    (0..2).for_each(|_| fleet.wave());
+    assert_eq!(fleet.free(1), LIMIT);
+}
+
+#[test]
+fn a_repeat_gets_the_same_answer_until_the_claim_is_given_back() {
+    let mut fleet = Fleet::new(3, terms());
+    fleet.take(reserve(0, 1, 7, 6));
+    fleet.wave();
+    for _ in 0..2 {
+        fleet.take(Crash(0));
+        assert_eq!((fleet.call(reserve(0, 1, 7, 6)), fleet.free(1)), (Granted, 4));
+    }
+    assert_eq!(fleet.call(reserve(0, 1, 7, 5)), Outcome::OtherAmount(6));
+    assert_eq!(fleet.call(give_back(0, 1, 8, 0)), Outcome::Unknown);
+    for keep in [2, 2, 5] {
+        assert_eq!((fleet.call(give_back(0, 1, 7, keep)), fleet.free(1)), (Kept(2), 8));
+    }
+    assert_eq!(fleet.call(reserve(0, 1, 7, 6)), Refused(Refusal::GivenBack));
+}
+
+#[test]
+fn no_number_of_wild_periods_stops_a_site_or_frees_a_sale() {
+    const NOW: u64 = 2_000_000;
+    let mut rng = fastrand::Rng::with_seed(38);
+    let kinds: [Box<dyn FnMut(u64) -> u64>; 6] = [
+        Box::new(|count| count * 7),
+        Box::new(|count| u64::MAX - count * 3),
+        Box::new(|count| NOW * 900_000 + count * 1234),
+        Box::new(|count| (count + 3) * 1_000_000),
+        Box::new(|count| NOW + 35_040 + count * 2),
+        Box::new(move |_| rng.u64(..)),
+    ];
+    for mut wild in kinds {
+        let mut fleet = Fleet::new(3, Terms { periods: 8, ..terms() });
+        let periods = (0..50).map(|it| NOW - 150 + 3 * it).chain((0..300).map(&mut wild));
+        let mut sold = BTreeSet::new();
+        for period in periods.chain((0..100).map(|it| NOW + 2 * it)) {
+            let is_granted = fleet.call(reserve(0, period, 0, 5)) == Granted;
+            assert!(is_granted || period.abs_diff(NOW) > 200, "period {period}");
+            sold.insert(period);
+        }
+        assert!(sold.iter().all(|period| fleet.free(*period) <= 5));
+        assert_eq!(fleet.call(reserve(0, NOW, 1, 1)), Refused(Refusal::Dropped));
+    }
+}
+
+#[test]
+fn refusals_push_no_period_out() {
+    let mut fleet = Fleet::new(3, Terms { periods: 1, ..terms() });
+    assert_eq!(fleet.call(reserve(0, 1, 0, 1)), Granted);
+    for period in 2..10 {
+        assert_eq!(fleet.call(reserve(0, period, 0, RATING + 1)), Refused(Refusal::Rating));
+    }
+    assert_eq!(fleet.free(1), LIMIT - 1);
+}
+
+#[test]
+fn claims_stay_within_their_size_and_lose_no_amount() {
+    let mut fleet = Fleet::new(2, Terms::new("line", 1 << 50, 1 << 50));
+    let most = CLAIMS_A_PERIOD_MAX as u32;
+    for id in 0..3 * most {
+        let request = Request::Reserve { amount: 1, is_repeatable: false };
+        fleet.take(Step::Call(Call { site: 0, period: 1, id, request }));
+    }
+    fleet.finish();
+    assert_eq!(fleet.free(1), (1 << 50) - u64::from(3 * most));
+    for period in 2..5 {
+        (0..most).for_each(|id| assert_eq!(fleet.call(reserve(0, period, id, 1000)), Granted));
+        assert_eq!(fleet.call(reserve(0, period, most, 1000)), Outcome::Full);
+        assert_eq!(fleet.call(reserve(0, period, 0, 1000)), Granted);
+    }
+    assert_eq!(fleet.free(2), 0);
+}
+
+#[test]
+fn a_new_key_sells_again_whatever_a_thief_left() {
+    let mut thief = Fleet::new(3, Terms { periods: 1, ..terms() });
+    (1..9).for_each(|period| _ = thief.call(reserve(0, period, 0, 1)));
+    for left in [thief.body(0), Some(Body::setting_claims(b"\xff")), None] {
+        let mut fleet = Fleet::new(3, terms());
+        for step in [Steal(0, left), Change(Rekey(0), Some(2)), Telemetry(0)] {
+            fleet.take(step);
+        }
+        fleet.wave();
+        fleet.take(Crash(0));
+        assert_eq!([fleet.free(1), fleet.free(2)], [LIMIT - RATING, LIMIT]);
+        assert_eq!(fleet.call(reserve(0, 1, 0, 1)), Refused(Refusal::InDoubt));
+        assert_eq!(fleet.call(reserve(0, 2, 0, RATING)), Granted);
+    }
+}
+
+#[test]
+fn each_doubt_lasts_until_the_period_that_the_operator_names() {
+    for (change, in_doubt, after) in [(Retire(2), 4, 10), (Disaster, 0, 10), (Limit(20), 10, 20)] {
+        let mut fleet = Fleet::new(3, terms());
+        fleet.take(Change(change, None));
+        // This word is only about its own change.
+        fleet.take(Change(Rating(RATING), Some(0)));
+        assert_eq!(fleet.free(u64::MAX), in_doubt);
+        for period in [1 << 40, 5, 9] {
+            fleet.take(Change(Settle, Some(period)));
+        }
+        assert_eq!([fleet.free(4), fleet.free(5)], [in_doubt, after]);
+        assert_eq!(fleet.call(reserve(0, 5, 0, RATING)), Granted);
+    }
+}
