@@ -1,8 +1,9 @@
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from harness import Cluster
+from harness import WITH_POOL, Cluster
 
 import stillframe
 
@@ -18,6 +19,19 @@ def state(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     with Cluster(tmp_path / "cluster", 4).serving() as cluster:
         yield cluster
+
+
+@pytest.fixture
+def market(tmp_path: Path) -> Iterator[Cluster]:
+    """A cluster that has a pool."""
+    with Cluster(tmp_path / "cluster", 4, *WITH_POOL).serving() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def sites(market: Cluster) -> Iterator[list[stillframe.Client]]:
+    with ExitStack() as stack:
+        yield [stack.enter_context(market.client(node)) for node in market.nodes]
 
 
 @pytest.fixture

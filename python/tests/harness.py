@@ -20,6 +20,8 @@ import stillframe
 PATIENCE = 120.0
 # The first of each block of ports, below those that outgoing connections get.
 BLOCKS = range(24_000, 27_000, 25)
+LINE_KW, SITE_KW = 1000, 600
+WITH_POOL = f"--pool=line={LINE_KW}", f"--rating={SITE_KW}"
 
 
 def wait_for(what: str, condition: Callable[[], object], seconds: float = PATIENCE) -> None:
@@ -80,7 +82,7 @@ class Processes:
 
 
 class Cluster(Processes):
-    def __init__(self, folder: Path, size: int) -> None:
+    def __init__(self, folder: Path, size: int, *flags: str) -> None:
         self.program = os.environ["STILLFRAME"]
         super().__init__(
             lambda node: subprocess.Popen([self.program, "node", f"--dir={self.home(node)}"])
@@ -91,7 +93,7 @@ class Cluster(Processes):
         self.port = ports[0]
         self.urls = [f"http://127.0.0.1:{port}" for port in ports[:size]]
         place = [f"--dir={folder}", f"--api-port={ports[0]}", f"--peer-port={ports[size]}"]
-        subprocess.run([self.program, "init", f"--nodes={size}", *place], check=True)
+        subprocess.run([self.program, "init", f"--nodes={size}", *place, *flags], check=True)
 
     def home(self, node: int) -> Path:
         return self.folder / f"node-{node}"
@@ -99,16 +101,17 @@ class Cluster(Processes):
     def client(self, node: int) -> stillframe.Client:
         return stillframe.Client(self.urls[node], timeout=PATIENCE)
 
-    def rekey(self, node: int) -> None:
+    def change(self, via: int, *words: str) -> None:
+        """Signs a change of the roster, and submits it to that node."""
+        submit = ["submit", f"--node={self.urls[via]}", f"--timeout-ms={int(PATIENCE * 1000)}"]
+        for command in words, submit:
+            subprocess.run([self.program, "roster", *command], cwd=self.folder, check=True)
+
+    def rekey(self, node: int, *flags: str) -> None:
         """Follows "Replace a key" in docs/roster.md, by way of another node."""
         new, roster = self.folder / "new", self.folder / "roster.toml"
-        wait_ms = int(PATIENCE * 1000)
-        for command in [
-            ["keygen", f"--dir={new}"],
-            ["roster", "rekey", str(node), f"--key={new}/public.key"],
-            ["roster", "submit", f"--node={self.urls[node - 1]}", f"--timeout-ms={wait_ms}"],
-        ]:
-            subprocess.run([self.program, *command], cwd=self.folder, check=True)
+        subprocess.run([self.program, "keygen", f"--dir={new}"], check=True)
+        self.change(node - 1, "rekey", str(node), f"--key={new}/public.key", *flags)
         with self.killed(node):
             shutil.copy(roster, new)
             shutil.copy(self.home(node) / "node.toml", new)
@@ -117,7 +120,7 @@ class Cluster(Processes):
         with self.client(node) as client:
             wait_until_ready(client)
 
-    def restart(self, saved: stillframe.View) -> None:
+    def restart(self, saved: stillframe.View, *flags: str) -> None:
         """Every site loses its data, and follows "Restart after a disaster" in docs/roster.md."""
         (self.folder / "saved.json").write_bytes(saved.to_json())
 
@@ -126,7 +129,7 @@ class Cluster(Processes):
             subprocess.run(command, cwd=self.folder, check=True)
 
         with self.killed(*self.nodes):
-            roster("restart")
+            roster("restart", *flags)
             for home in map(self.home, self.nodes):
                 shutil.rmtree(home / "data")
                 shutil.copy(self.folder / "roster.toml", home)

@@ -8,6 +8,7 @@ use stillframe_config::hosts::{Host, places};
 use stillframe_config::{ApiSettings, OPERATOR_KEY_FILE};
 use stillframe_node::provision::create_cluster;
 
+use super::pools::FirstPools;
 use super::{
     CLUSTER_DIR_DEFAULT, PEER_PORT_DEFAULT, advise_on_operator_key, describe, port, read_hosts,
 };
@@ -25,6 +26,8 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     ports: Ports,
+    #[command(flatten)]
+    pools: FirstPools,
 }
 
 #[derive(clap::Args)]
@@ -40,20 +43,26 @@ pub struct Ports {
 pub fn run(args: &Args) -> Result<()> {
     let dir = args.dir.display();
     if let Some(path) = &args.hosts {
-        create(&args.dir, &read_hosts(path)?, &args.ports)?;
+        create(&args.dir, &read_hosts(path)?, &args.ports, &args.pools)?;
         advise_on_operator_key(&args.dir.join(OPERATOR_KEY_FILE));
         say!("Copy each folder to the host that {dir}/nodes.csv names, and there run:");
         say!("  stillframe first-start --dir FOLDER     # once, and never from a start script");
         say!("  stillframe node --dir FOLDER");
     } else {
-        create(&args.dir, &[Host::loopback(args.nodes.unwrap_or_default())], &args.ports)?;
+        create(
+            &args.dir,
+            &[Host::loopback(args.nodes.unwrap_or_default())],
+            &args.ports,
+            &args.pools,
+        )?;
         say!("Start it with: stillframe up --dir {dir}");
     }
     Ok(())
 }
 
-pub fn create(dir: &Path, hosts: &[Host], ports: &Ports) -> Result<()> {
-    let roster = create_cluster(dir, &places(hosts, ports.peer_port)?, ports.api_port)?;
+pub fn create(dir: &Path, hosts: &[Host], ports: &Ports, pools: &FirstPools) -> Result<()> {
+    let roster =
+        create_cluster(dir, &places(hosts, ports.peer_port)?, ports.api_port, pools.terms()?)?;
     say!("{} now holds {}.", dir.display(), describe(&roster));
     Ok(())
 }

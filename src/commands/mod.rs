@@ -5,6 +5,7 @@ pub mod init;
 pub mod keygen;
 pub mod node;
 mod owner;
+mod pools;
 pub mod roster;
 pub mod trust_copy;
 pub mod up;

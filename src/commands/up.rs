@@ -29,6 +29,8 @@ pub struct Args {
     demo: bool,
     #[command(flatten, next_help_heading = "Ports of a new cluster")]
     ports: init::Ports,
+    #[command(flatten, next_help_heading = "Pools of a new cluster")]
+    pools: super::pools::FirstPools,
 }
 
 /// Each task waits for one node's process, and kills it if dropped.
@@ -68,9 +70,10 @@ fn prepare(args: &Args) -> Result<(Vec<usize>, Vec<String>)> {
     let roster = args.dir.join(ROSTER_FILE);
     if !roster.exists() {
         let hosts = [Host::loopback(args.nodes.unwrap_or(NODES_DEFAULT))];
-        init::create(&args.dir, &hosts, &args.ports)?;
+        init::create(&args.dir, &hosts, &args.ports, &args.pools)?;
     }
     let roster = read_roster(&roster)?;
+    args.pools.check_against(&roster)?;
     let slots: Vec<_> = roster.peers().iter().map(usize::from).collect();
     let count = slots.len();
     ensure!(

@@ -1,6 +1,6 @@
 //! The routes, and the state that they share.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
@@ -22,6 +22,7 @@ use crate::failure::Failure;
 use crate::gate::Gate;
 use crate::prepared::Prepared;
 use crate::probe::{Probe, probe};
+use crate::reserve::{self, Clerk};
 use crate::sent::SentViews;
 use crate::waits::Waits;
 use crate::{Handle, guard, monitor, operations, page, roster, status};
@@ -35,6 +36,7 @@ pub(crate) struct App {
     pub cluster: u128,
     pub gate: Gate,
     pub holdings: Holdings,
+    pub clerk: OnceLock<Clerk>,
     pub prepared: Prepared,
     pub probe: Probe,
     pub sent: SentViews,
@@ -72,6 +74,9 @@ pub(crate) fn router(handle: Handle) -> Router {
         .routes(routes!(operations::scan))
         .routes(routes!(operations::update_then_scan))
         .routes(routes!(operations::watch))
+        .routes(routes!(reserve::reserve))
+        .routes(routes!(reserve::give_back))
+        .routes(routes!(reserve::free))
         .routes(routes!(roster::submit))
         .routes(routes!(roster::salvage))
         .routes(routes!(monitor::status))
@@ -86,6 +91,7 @@ pub(crate) fn router(handle: Handle) -> Router {
     let app = Arc::new(App {
         cluster: u128::from_be_bytes(handle.roster().listing().cluster),
         gate: Gate::new(handle.clone()),
+        clerk: OnceLock::new(),
         handle,
         holdings: Holdings::default(),
         prepared: Prepared::default(),

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use stillframe_core::crypto::PublicKeys;
+use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::kernel::Filled;
 use stillframe_core::lattice::{Body, Certificate, Equivocation, Height, Round, Seq};
 use stillframe_core::members::Members;
@@ -132,6 +132,7 @@ pub fn channel(
     let handle = Handle(Arc::new(Shared {
         slot,
         keys,
+        secret_keys: OnceLock::new(),
         listed,
         outbox,
         bell,
@@ -335,6 +336,7 @@ pub struct Handle(Arc<Shared>);
 struct Shared {
     slot: NodeId,
     keys: Option<PublicKeys>,
+    secret_keys: OnceLock<SecretKeys>,
     /// The number of the last roster in the file that the node started with.
     listed: u32,
     outbox: mpsc::UnboundedSender<Letter>,
@@ -531,6 +533,15 @@ impl Handle {
 
     pub(crate) fn check_membership(&self) -> Result<(), Stopped> {
         self.retirement().map_or(Ok(()), |why| Err(Stopped(why)))
+    }
+
+    /// Lets the server sign the receipts of reservations.
+    pub fn set_secret_keys(&self, keys: SecretKeys) {
+        self.0.secret_keys.get_or_init(|| keys);
+    }
+
+    pub(crate) fn secret_keys(&self) -> Option<&SecretKeys> {
+        self.0.secret_keys.get()
     }
 
     pub(crate) fn slot(&self) -> NodeId {

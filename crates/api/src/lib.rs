@@ -29,6 +29,7 @@ mod prepared;
 mod probe;
 mod queues;
 mod request;
+mod reserve;
 mod roster;
 mod sent;
 mod server;

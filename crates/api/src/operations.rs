@@ -328,7 +328,7 @@ async fn save(
     }
 }
 
-async fn late(app: &App, what: String) -> Failure {
+pub(crate) async fn late(app: &App, what: String) -> Failure {
     let (code, why) = match timeout(DIAGNOSIS_WAIT, app.status()).await {
         Ok(Ok(status)) => diagnosis(&status),
         _ => ("timeout", "The node is too busy to say why: check its processor and log.".into()),

@@ -7,6 +7,8 @@ mod connection;
 mod display;
 mod json;
 mod read;
+mod receipt;
+mod reserve;
 mod saved;
 mod update;
 mod verify;
@@ -48,9 +50,15 @@ pub enum ClientCommand {
     Scan(read::Scan),
     /// Follow a node's newest view, which is not a fresh scan
     Watch(read::Watch),
+    /// Claim an amount of a pool for one period. It exits with status 4 unless that is granted
+    Reserve(reserve::Reserve),
+    /// Free what has not been sold of a claim
+    GiveBack(reserve::GiveBack),
+    /// Read what is free in one period of a pool
+    Free(reserve::Free),
     /// Explain the state of a node and its cluster
     Status(read::Status),
-    /// Check a saved scan against the roster, offline
+    /// Check a saved scan or receipt against the roster, offline
     Verify(verify::Verify),
 }
 
@@ -60,16 +68,21 @@ pub async fn run(command: ClientCommand) -> Result<()> {
         ClientCommand::Update(update) => update.run().await,
         ClientCommand::Scan(scan) => until_output_closes(scan.run().await),
         ClientCommand::Watch(watch) => until_output_closes(watch.run().await),
+        ClientCommand::Reserve(reserve) => reserve.run().await,
+        ClientCommand::GiveBack(give_back) => give_back.run().await,
+        ClientCommand::Free(free) => until_output_closes(free.run().await),
         ClientCommand::Status(status) => status.run().await,
         ClientCommand::Verify(verify) => verify.run(),
     }
 }
 
-/// 3 if an update may have taken effect in spite of `error`, and otherwise 1.
+/// 3 if an update may have taken effect in spite of `error`, 4 if a claim was not granted, and
+/// otherwise 1.
 pub fn exit_code(error: &anyhow::Error) -> ExitCode {
     match error.downcast_ref() {
         Some(stillframe_client::Error::OutcomeUnknown(_)) => ExitCode::from(3),
         _ if error.is::<update::Effect>() => ExitCode::from(3),
+        _ if error.is::<reserve::NotGranted>() => ExitCode::from(4),
         _ => ExitCode::FAILURE,
     }
 }

@@ -13,11 +13,12 @@ use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{self, Body, Certificate, Entry, Equivocation, Version};
 
-use crate::{print, print_json};
+use crate::{print, print_json, receipt};
 
 #[derive(Debug, clap::Args)]
 pub struct Verify {
-    /// What `stillframe scan --proof` printed, or the body of a scan with proof=true
+    /// What `stillframe scan --proof` or `reserve --json` printed, or the same answer over HTTP
+    #[arg(value_name = "SAVED")]
     scan: PathBuf,
     /// The cluster's roster, from a source that you trust
     #[arg(long, value_name = "FILE")]
@@ -30,7 +31,14 @@ pub struct Verify {
 impl Verify {
     pub fn run(self) -> Result<()> {
         let name = self.scan.display();
-        let view = read(&self.scan)?;
+        let saved = load(&self.scan)?;
+        let text = encoding_rs::UTF_8.decode(&saved).0;
+        if receipt::is_one(&text) {
+            let explained = receipt::explain(&text, &stillframe_config::read_roster(&self.roster)?);
+            let (words, json) = explained.with_context(|| format!("{name} is NOT verified"))?;
+            return if self.json { print_json(&json) } else { print(words) };
+        }
+        let view = scan_in(saved, &self.scan)?;
         let roster = stillframe_config::read_roster(&self.roster)?;
         // Its shards have no signatures, and can hold anything.
         ensure!(
@@ -70,9 +78,15 @@ pub(crate) fn earlier_for(view: &View, roster: &Roster) -> Option<Roster> {
 }
 
 pub(crate) fn read(path: &Path) -> Result<View> {
-    let name = path.display();
-    let saved = std::fs::read(path).with_context(|| format!("cannot read {name}"))?;
-    parse(saved.into()).with_context(|| format!("{name} is not a saved scan"))
+    scan_in(load(path)?, path)
+}
+
+fn load(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn scan_in(saved: Vec<u8>, path: &Path) -> Result<View> {
+    parse(saved.into()).with_context(|| format!("{} is not a saved scan", path.display()))
 }
 
 /// Every key that an answer has. A client skips others, but in a file they are text that nobody signed.

@@ -1,6 +1,7 @@
 //! The calls that a node answers.
 
 mod ahead;
+mod reserving;
 
 use std::pin::pin;
 use std::sync::mpsc::Sender;

@@ -15,6 +15,7 @@ use stillframe_config::{
 };
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{Note, RestartError, restart_record};
+use stillframe_core::roster::pools::Terms;
 use stillframe_core::roster::{Listing, Member, most_faults};
 use stillframe_core::{Node, Roster, Salvage};
 use stillframe_kernel::Kernel;
@@ -159,7 +160,12 @@ fn assemble_as(cluster: [u8; 16], members: Vec<Member>, operator: &SecretKeys) -
 
 /// Makes a whole cluster in `dir`: its roster and operator key, a folder for each node, and `nodes.csv`, which says
 /// where each folder belongs.
-pub fn create_cluster(dir: &Path, places: &[Place], api_port: u16) -> Result<Roster> {
+pub fn create_cluster(
+    dir: &Path,
+    places: &[Place],
+    api_port: u16,
+    pools: Vec<Terms>,
+) -> Result<Roster> {
     let apis = places.iter().map(|place| place.api(api_port)).collect::<Result<Vec<_>>>()?;
     let peers: HashSet<_> = places.iter().map(|at| (&at.address.host, at.address.port)).collect();
     let mut table = String::from("folder,host,peer_port,api\n");
@@ -189,18 +195,24 @@ pub fn create_cluster(dir: &Path, places: &[Place], api_port: u16) -> Result<Ros
     }
     stage.fill(|dir| {
         replace_text(&dir.join(TABLE_FILE), &table)?;
-        create_members(dir, places, apis)
+        create_members(dir, places, apis, pools)
     })
 }
 
-fn create_members(dir: &Path, places: &[Place], apis: Vec<SocketAddr>) -> Result<Roster> {
+fn create_members(
+    dir: &Path,
+    places: &[Place],
+    apis: Vec<SocketAddr>,
+    pools: Vec<Terms>,
+) -> Result<Roster> {
     let folders: Vec<_> = (0..places.len()).map(|slot| Folder::of(dir, slot)).collect();
     let (roster_path, key_path) = (dir.join(ROSTER_FILE), dir.join(OPERATOR_KEY_FILE));
     let cluster = random();
     let keys = folders.iter().zip(apis).map(|(folder, api)| create_in(cluster, folder, api));
     let members = places.iter().zip(keys).map(|(place, keys)| Ok(place.member(keys?)));
     let members = members.collect::<Result<_>>()?;
-    let roster = assemble_as(cluster, members, &create_secret(&key_path)?)?;
+    let operator = create_secret(&key_path)?;
+    let roster = assemble_as(cluster, members, &operator)?.with_pools(pools, &operator)?;
     write_roster(&roster_path, &roster)?;
     for folder in &folders {
         // Some file systems have no links.

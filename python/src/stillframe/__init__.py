@@ -9,6 +9,7 @@ with stillframe.Client("http://127.0.0.1:7400") as node:
 from ._async_client import VALUE_BYTES_MAX, AsyncClient
 from ._client import Client
 from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
+from ._pools import Holder, Reservation, Room
 from ._types import Ack, NewKey, Proof, Slot, Status, View
 
 __all__ = [
@@ -16,10 +17,13 @@ __all__ = [
     "Ack",
     "AsyncClient",
     "Client",
+    "Holder",
     "NewKey",
     "OutcomeUnknown",
     "Proof",
     "Refused",
+    "Reservation",
+    "Room",
     "Slot",
     "Status",
     "StillframeError",

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Self, TypeVar
 
 import aiohttp
+import msgspec
 from msgspec.structs import replace
 
 from ._deadline import SECONDS_MAX, Deadline, node_timeout_ms
@@ -15,6 +16,7 @@ from ._floors import named_in
 from ._lanes import Lane
 from ._newest import NewestView
 from ._order import Order
+from ._pools import Kept, Reservation, Room
 from ._scans import Scans
 from ._transport import FilePath, Query, Transport
 from ._types import Ack, Issued, Status, UpdatedAnswer, View
@@ -60,6 +62,7 @@ class AsyncClient:
         self._order = Order()
         self._fetch = Scans(self._transport, values_ahead).fetch
         self._updates, self._scans, self._statuses = Lane(), Lane(), Lane()
+        self._claims, self._rooms = Lane(), Lane()
         self._last_stamp, self._rising_steps = (0, 0), object()
 
     async def __aenter__(self) -> Self:
@@ -170,11 +173,51 @@ class AsyncClient:
                         floor = floors.known.get(cluster, 0)
         raise Unavailable("stopped", "the node ended the watch, because it is stopping or behind")
 
+    async def reserve(
+        self,
+        pool: str,
+        period: int,
+        amount: int,
+        *,
+        id: str | None = None,
+        receipt: bool = True,
+        timeout: float | None = None,
+    ) -> Reservation:
+        """Asks for `amount` of a pool. The answer is true only if that is granted.
+
+        What correct sites are granted for one period never adds up to more than the pool's limit.
+        Calls with the same pool, period and `id` are one claim, so repeat after `OutcomeUnknown`.
+        """
+        claim = {"pool": pool, "period": period, "amount": amount, "id": id, "receipt": receipt}
+        return await self._post(Reservation, "v1/reserve", claim, timeout)
+
+    async def give_back(
+        self, pool: str, period: int, id: str, *, keep: int = 0, timeout: float | None = None
+    ) -> int:
+        """Frees all but `keep` of a claim, and returns what it still holds. It is safe to repeat.
+
+        Sell no more than `keep` from the moment that it is called, even if it raises.
+        """
+        request = {"pool": pool, "period": period, "id": id, "keep": keep}
+        return (await self._post(Kept, "v1/give-back", request, timeout)).kept
+
+    async def free(self, pool: str, period: int, *, timeout: float | None = None) -> Room:
+        """Reads what is free in one period of a pool, and who holds the rest."""
+        deadline = self._deadline(timeout)
+        query: Query = {"pool": pool, "period": period}
+        call = partial(self._transport.call, Room, "GET", "v1/free", deadline, query)
+        return await self._rooms.run((pool, period), deadline.seconds, call)
+
     async def status(self, *, timeout: float | None = None) -> Status:
         """Asks the node which slot it owns and how it is doing. This needs no quorum."""
         deadline = self._deadline(timeout)
         call = partial(self._transport.call, Status, "GET", "v1/status", deadline)
         return await self._statuses.run(None, deadline.seconds, call)
+
+    async def _post(self, answer: type[T], path: str, request: object, timeout: float | None) -> T:
+        deadline, body = self._deadline(timeout), msgspec.json.encode(request)
+        call = partial(self._transport.call, answer, "POST", path, deadline, {}, body)
+        return await self._claims.run(object(), deadline.seconds, call)
 
     async def _write(
         self,

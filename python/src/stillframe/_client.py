@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable, Generator
 from typing import Self, TypeVar
 
 from ._async_client import DEFAULT_TIMEOUT, DEFAULT_URL, AsyncClient, Stamp, Value
+from ._pools import Reservation, Room
 from ._transport import FilePath
 from ._types import Ack, Status, View
 
@@ -98,6 +99,35 @@ class Client:
         views = self._client.watch(interval=interval)
         while True:
             yield self._worker.run(views.__anext__)
+
+    def reserve(
+        self,
+        pool: str,
+        period: int,
+        amount: int,
+        *,
+        id: str | None = None,
+        receipt: bool = True,
+        timeout: float | None = None,
+    ) -> Reservation:
+        """Asks for `amount` of a pool, for one period. See `AsyncClient.reserve`."""
+        return self._worker.run(
+            lambda: self._client.reserve(
+                pool, period, amount, id=id, receipt=receipt, timeout=timeout
+            )
+        )
+
+    def give_back(
+        self, pool: str, period: int, id: str, *, keep: int = 0, timeout: float | None = None
+    ) -> int:
+        """Frees all but `keep` of a claim. See `AsyncClient.give_back`."""
+        return self._worker.run(
+            lambda: self._client.give_back(pool, period, id, keep=keep, timeout=timeout)
+        )
+
+    def free(self, pool: str, period: int, *, timeout: float | None = None) -> Room:
+        """Reads what is free in one period of a pool, and who holds the rest."""
+        return self._worker.run(lambda: self._client.free(pool, period, timeout=timeout))
 
     def status(self, *, timeout: float | None = None) -> Status:
         """Asks the node which slot it owns and how it is doing."""

@@ -15,6 +15,7 @@ use super::Operator;
 use super::restart::{Choice, Views};
 use super::signed::Signed;
 use super::sites::{Sites, outline, outline_operator};
+use crate::commands::pools::{self, FreeFrom, NewTerms};
 
 const LEFT_OUT: &str = "LEFT OUT";
 
@@ -42,6 +43,8 @@ pub enum Command {
         #[arg(required = true, value_name = "SLOT")]
         slots: Vec<NodeId>,
         #[command(flatten)]
+        word: FreeFrom,
+        #[command(flatten)]
         signing: Signing,
     },
     /// Give a slot a new key, and shut the old one out
@@ -50,6 +53,8 @@ pub enum Command {
         /// The new public.key
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
+        #[command(flatten)]
+        word: FreeFrom,
         /// A new address as well
         #[arg(long, value_name = "HOST:PORT")]
         address: Option<Address>,
@@ -68,6 +73,22 @@ pub enum Command {
         #[command(flatten)]
         signing: Signing,
     },
+    /// Make a pool that sites reserve from, or change its limit or ratings
+    Pool {
+        #[command(flatten)]
+        terms: NewTerms,
+        #[command(flatten)]
+        word: FreeFrom,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Name the first period that is free of every doubt that earlier changes have cast on pools
+    Settle {
+        #[command(flatten)]
+        word: FreeFrom,
+        #[command(flatten)]
+        signing: Signing,
+    },
     /// Replace the operator's key
     Operator {
         /// The new secret key. It is made here, unless the file exists
@@ -80,6 +101,8 @@ pub enum Command {
     Restart {
         #[command(flatten)]
         views: Views,
+        #[command(flatten)]
+        word: FreeFrom,
         #[command(flatten)]
         signing: Signing,
     },
@@ -99,6 +122,8 @@ pub fn run(command: &Command) -> Result<()> {
     | Command::Retire { signing, .. }
     | Command::Rekey { signing, .. }
     | Command::Move { signing, .. }
+    | Command::Pool { signing, .. }
+    | Command::Settle { signing, .. }
     | Command::Operator { signing, .. }
     | Command::Restart { signing, .. }) = command;
     let (path, key_path) = (&signing.operator.file.roster, signing.operator.key_path());
@@ -213,7 +238,13 @@ fn edits(
         ensure!(new != *old, "slot {slot} is already {}", outline(old));
         Ok(vec![Edit::Replace(slot, new)])
     };
-    match command {
+    let edits: Result<Vec<Edit>> = match command {
+        Command::Pool { terms, word, .. } => Ok(vec![terms.edit(roster, word)?]),
+        Command::Settle { word, .. } => {
+            let edits = word.edits(roster, 0)?;
+            ensure!(!edits.is_empty(), "give --free-from, for a roster that has a pool");
+            Ok(edits)
+        }
         Command::Add { key: Some(key), address: Some(address), region, .. } => {
             let (keys, region) = (keys::read_public(key)?, choose_region(roster, region)?);
             Ok(vec![Edit::Add(Member { keys, address: address.to_string(), region })])
@@ -253,7 +284,15 @@ fn edits(
                 views.choose(roster, listed, fate)?;
             Ok(vec![edit])
         }
-    }
+    };
+    let (Command::Retire { word, .. }
+    | Command::Rekey { word, .. }
+    | Command::Pool { word, .. }
+    | Command::Restart { word, .. }) = command
+    else {
+        return edits;
+    };
+    Ok([edits?, word.edits(roster, roster.number() + 1)?].concat())
 }
 
 /// It takes the secret, so that no cluster is handed to a key that nobody holds.
@@ -295,6 +334,7 @@ fn summary(old: &Roster, new: &Roster, remarks: &str) -> String {
         };
         text += &format!("  slot {slot} {line}\n");
     }
+    text += &pools::describe(new, Some(old));
     let figures = |roster: &Roster| [roster.voters().len(), roster.quorum(), roster.faults()];
     let names = ["Members", "Quorum", "May fail or lie (f)"];
     for ((name, old), new) in names.iter().zip(figures(old)).zip(figures(new)) {

@@ -8,6 +8,7 @@ use stillframe_config::{OPERATOR_KEY_FILE, ROSTER_FILE, keys, write_roster};
 use stillframe_node::provision::assemble;
 
 use super::sites::Sites;
+use crate::commands::pools::FirstPools;
 use crate::commands::{advise_on_operator_key, describe};
 
 #[derive(clap::Args)]
@@ -18,13 +19,16 @@ pub struct Args {
     /// The file to make. The operator's key is made beside it, unless it is there already
     #[arg(long, default_value = ROSTER_FILE, value_name = "FILE")]
     out: PathBuf,
+    #[command(flatten)]
+    pools: FirstPools,
 }
 
-pub fn run(Args { sites, out }: &Args) -> Result<()> {
+pub fn run(Args { sites, out, pools }: &Args) -> Result<()> {
     let (members, key_path) = (sites.read()?, out.with_file_name(OPERATOR_KEY_FILE));
     ensure!(!out.exists(), "{} exists, and will not be overwritten", out.display());
     let load = if key_path.exists() { keys::read_secret } else { keys::create_secret };
-    let roster = assemble(members, &load(&key_path)?)?;
+    let (pools, operator) = (pools.terms()?, load(&key_path)?);
+    let roster = assemble(members, &operator)?.with_pools(pools, &operator)?;
     write_roster(out, &roster)?;
     say!("{} describes {}.", out.display(), describe(&roster));
     say!("Put a copy in every node's folder, as {ROSTER_FILE}.");

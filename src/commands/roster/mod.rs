@@ -38,7 +38,7 @@ enum Command {
     Salvage(stillframe_cli::Connection),
     /// Put a stopped site under the restart in its roster.toml, in place of its data
     Begin(restart::Begin),
-    /// List the members of a roster file's newest roster
+    /// List the members and pools of a roster file's newest roster
     Show(File),
 }
 
@@ -96,6 +96,7 @@ fn show(file: &File) -> Result<()> {
         let what = roster.keys(slot).map_or("retired".into(), |_| sites::outline(member));
         text += &format!("  slot {slot}: {what}\n");
     }
+    text += &super::pools::describe(&roster, None);
     text.extend(
         roster.operator().map(|key| format!("Operator: {}\n", sites::outline_operator(key))),
     );

@@ -1,0 +1,299 @@
+//! Reserve, give back, and read what is free.
+
+mod clerk;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use base64_simd::STANDARD as BASE64;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use stillframe_client::pools::{
+    Claim, GiveBack, Holder, ID_CHARACTERS_MAX, Kept, Reservation, Room,
+};
+use stillframe_client::wire::{BEHIND, Problem};
+use stillframe_core::Roster;
+use stillframe_core::crypto::encode;
+use stillframe_core::roster::pools::Pool;
+use stillframe_reserve::{
+    CLAIMS_A_PERIOD_MAX, Grant, Name, Outcome, Period, Receipt, Request, Tally,
+};
+use tokio::time::{Instant, timeout_at};
+use utoipa::IntoParams;
+
+pub(crate) use self::clerk::Clerk;
+use self::clerk::Sight;
+use crate::app::App;
+use crate::failure::Failure;
+use crate::floor::{Demand, Naming};
+use crate::operations::{default_timeout, late};
+use crate::request::{Millis, Params, Upload};
+
+/// A call that still waits for rivals after this much of its time is refused, so that it ends with
+/// an answer and not with an unknown outcome.
+const CONTEST_SHARE: f64 = 0.75;
+/// An error names no more pools than this.
+const POOLS_NAMED_MAX: usize = 10;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct CallQuery {
+    /// How long to wait.
+    #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
+    timeout_ms: Millis<1>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct FreeQuery {
+    pool: String,
+    period: u64,
+    /// How long to wait.
+    #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
+    timeout_ms: Millis<1>,
+}
+
+/// Reserve an amount of a pool, for one period
+#[utoipa::path(
+    post,
+    path = "/v1/reserve",
+    params(CallQuery),
+    request_body = Claim,
+    responses(
+        (status = 200, description = "Granted or not", body = Reservation),
+        (status = "4XX", description = "Refused, with no effect", body = Problem),
+        (status = 503, description = "Refused, with no effect", body = Problem),
+        (status = 504, description = "Not granted, but it may count: repeat it by its id", body = Problem),
+    )
+)]
+pub(crate) async fn reserve(
+    State(app): State<Arc<App>>,
+    Params(query): Params<CallQuery>,
+    demand: Demand,
+    upload: Upload,
+) -> Result<(Naming, Json<Reservation>), Failure> {
+    let mut visit = Visit::new(&app, demand, query.timeout_ms.0);
+    let Claim { pool, period, amount, id, receipt } = visit.read(upload).await?;
+    if amount == 0 {
+        return Err(Failure::bad_request("an amount must be above 0"));
+    }
+    let request = Request::Reserve { amount, is_repeatable: id.is_some() };
+    let draw = || format!("{:016x}", getrandom::u64().expect("the system has random numbers"));
+    let (slot, id) = (app.handle.slot(), id.unwrap_or_else(draw));
+    let (outcome, sight) = visit.call(&pool, period, &id, request).await?;
+    let refusal = if let Outcome::Refused(refusal) = outcome { Some(refusal) } else { None };
+    let keys = app.handle.secret_keys().filter(|_| receipt && refusal.is_none());
+    let receipt = keys.map(|keys| {
+        let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let grant = Grant { slot, pool: pool.clone(), period, amount, id: id.clone(), time_ms };
+        BASE64.encode_to_string(encode(&Receipt::sign(
+            grant,
+            &sight.seen.roster,
+            &sight.snapshot,
+            keys,
+        )))
+    });
+    let (reason, message) = refusal.map(|it| (it.code().into(), it.to_string())).unzip();
+    let granted = outcome == Outcome::Granted;
+    let answer = Reservation { granted, slot, pool, period, amount, id, reason, message, receipt };
+    Ok((visit.demand.naming(sight.seen.round), Json(answer)))
+}
+
+/// Give back what has not been sold of a claim
+#[utoipa::path(
+    post,
+    path = "/v1/give-back",
+    params(CallQuery),
+    request_body = GiveBack,
+    responses(
+        (status = 200, description = "Saved", body = Kept),
+        (status = "4XX", description = "Refused, with no effect", body = Problem),
+        (status = 503, description = "Refused, with no effect", body = Problem),
+        (status = 504, description = "It may still take effect, and is safe to repeat", body = Problem),
+    )
+)]
+pub(crate) async fn give_back(
+    State(app): State<Arc<App>>,
+    Params(query): Params<CallQuery>,
+    demand: Demand,
+    upload: Upload,
+) -> Result<(Naming, Json<Kept>), Failure> {
+    let mut visit = Visit::new(&app, demand, query.timeout_ms.0);
+    let GiveBack { pool, period, id, keep } = visit.read(upload).await?;
+    match visit.call(&pool, period, &id, Request::GiveBack { keep }).await? {
+        (Outcome::Kept(kept), sight) => {
+            Ok((visit.demand.naming(sight.seen.round), Json(Kept { kept })))
+        }
+        (Outcome::Refused(why), _) => Err(Failure::new(StatusCode::CONFLICT, why.code(), why)),
+        _ => Err(unknown_claim()),
+    }
+}
+
+/// Read what is free in one period of a pool
+#[utoipa::path(
+    get,
+    path = "/v1/free",
+    params(FreeQuery),
+    responses(
+        (status = 200, description = "What a fresh scan shows", body = Room),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = "5XX", description = "No fresh view could be had", body = Problem),
+    )
+)]
+pub(crate) async fn free(
+    State(app): State<Arc<App>>,
+    Params(query): Params<FreeQuery>,
+    demand: Demand,
+) -> Result<(Naming, Json<Room>), Failure> {
+    let mut visit = Visit::new(&app, demand, query.timeout_ms.0);
+    let Sight { seen, .. } = visit.scan().await?;
+    let tally = Tally::of(&seen, pool_in(&seen.roster, &query.pool)?, query.period);
+    let own =
+        tally.count(app.handle.slot()).map_or(0, |own| own.rating.saturating_sub(own.amount()));
+    let holders = tally.counts.iter().filter(|it| it.amount() > 0);
+    let sites = holders.map(|it| Holder {
+        slot: it.slot,
+        amount: it.amount(),
+        basis: it.basis.code().into(),
+    });
+    let room = Room {
+        round: seen.round,
+        limit: tally.limit,
+        free: tally.free(),
+        available: tally.free().min(own),
+        lost: tally.is_lost,
+        sites: sites.collect(),
+    };
+    Ok((visit.demand.naming(seen.round), Json(room)))
+}
+
+/// One request, with its deadline and its floor.
+struct Visit<'a> {
+    app: &'a App,
+    demand: Demand,
+    start: Instant,
+    limit: Duration,
+}
+
+impl<'a> Visit<'a> {
+    fn new(app: &'a App, demand: Demand, limit: Duration) -> Self {
+        Self { app, demand, start: Instant::now(), limit }
+    }
+
+    /// The body as JSON, whatever its content type: `curl -d` names another.
+    async fn read<T: DeserializeOwned>(&self, upload: Upload) -> Result<T, Failure> {
+        let (body, ..) =
+            timeout_at(self.start + self.limit, upload.read()).await.map_err(|_| {
+                let message = format!("the request's body did not arrive in {:?}", self.limit);
+                Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
+            })??;
+        let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
+        let wrong = |fault: &dyn std::fmt::Display| {
+            Failure::bad_request(format!("the body is not the JSON that this call takes: {fault}"))
+        };
+        let mut json = serde_json::Deserializer::from_slice(text);
+        let request = serde_path_to_error::deserialize(&mut json).map_err(|it| wrong(&it))?;
+        json.end().map(|()| request).map_err(|it| wrong(&it))
+    }
+
+    async fn scan(&mut self) -> Result<Sight, Failure> {
+        let (app, deadline) = (self.app, self.start + self.limit);
+        let Ok(fresh) = timeout_at(deadline, self.demand.scan(app, &mut None)).await else {
+            self.demand.check(self.limit)?;
+            return Err(late(app, format!("No scan finished in {:?}.", self.limit)).await);
+        };
+        Sight::of(&app.handle, fresh?, None).ok_or_else(|| {
+            Failure::new(StatusCode::SERVICE_UNAVAILABLE, BEHIND, "the node is changing its roster")
+        })
+    }
+
+    /// A grant, a refusal, or what is kept.
+    async fn call(
+        &mut self,
+        pool: &str,
+        period: Period,
+        id: &str,
+        request: Request,
+    ) -> Result<(Outcome, Arc<Sight>), Failure> {
+        let Self { app, start, limit, .. } = *self;
+        if !(1..=ID_CHARACTERS_MAX).contains(&id.chars().count()) {
+            return Err(Failure::bad_request(format!(
+                "an id has 1 to {ID_CHARACTERS_MAX} characters"
+            )));
+        }
+        app.handle.check_membership()?;
+        // The node may be behind its client, or behind the change that made the pool.
+        if app.handle.highest_round() < self.demand.round()
+            || app.handle.roster().pools().named(pool).is_none()
+        {
+            self.scan().await?;
+        }
+        let name =
+            Name::new(app.handle.slot(), pool_in(&app.handle.roster(), pool)?.number, period, id);
+        let clerk = match app.clerk.get() {
+            Some(clerk) => clerk,
+            None => {
+                let fresh = self.scan().await?;
+                app.clerk.get_or_init(|| Clerk::start(app.handle.clone(), fresh))
+            }
+        };
+        let answer = async {
+            let mut call = clerk.call(name, request).await;
+            if let Ok(answer) =
+                timeout_at(start + limit.mul_f64(CONTEST_SHARE), &mut call.answer).await
+            {
+                return answer;
+            }
+            call.hurry();
+            (&mut call.answer).await
+        };
+        match timeout_at(start + limit, answer).await {
+            Ok(Ok((Outcome::Unknown, _))) => Err(unknown_claim()),
+            Ok(Ok((Outcome::OtherAmount(other), _))) => {
+                let message =
+                    format!("this id is that of a claim for {other}: give a new claim a new id");
+                Err(Failure::new(StatusCode::CONFLICT, "id_reused", message))
+            }
+            Ok(Ok((Outcome::Full, _))) => {
+                let message = format!(
+                    "the site has no room to list this claim. It keeps at most {CLAIMS_A_PERIOD_MAX} \
+                     ids in a period: make fewer and larger claims, or leave out the id"
+                );
+                Err(Failure::new(StatusCode::CONFLICT, "too_many_claims", message))
+            }
+            Ok(Ok(answer)) => Ok(answer),
+            Ok(Err(_)) => {
+                let message = "the call may still take effect, but the node has stopped";
+                Err(Failure::new(StatusCode::GATEWAY_TIMEOUT, "stopped", message))
+            }
+            Err(_) => {
+                let what =
+                    format!("The call did not end in {limit:?}. Repeat it with the id {id:?}.");
+                Err(late(app, what).await)
+            }
+        }
+    }
+}
+
+fn unknown_claim() -> Failure {
+    let message = "this site lists no claim with that id in that pool and period";
+    Failure::new(StatusCode::NOT_FOUND, "unknown_claim", message)
+}
+
+fn pool_in<'a>(roster: &'a Roster, name: &str) -> Result<&'a Pool, Failure> {
+    roster.pools().named(name).ok_or_else(|| {
+        let known = roster.pools().all().iter().take(POOLS_NAMED_MAX).map(|it| &it.terms.name);
+        let message = format!(
+            "the roster has no such pool, but has {:?}. `stillframe roster pool` makes one",
+            Vec::from_iter(known)
+        );
+        Failure::new(StatusCode::NOT_FOUND, "unknown_pool", message)
+    })
+}

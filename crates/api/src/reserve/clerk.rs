@@ -1,0 +1,161 @@
+//! The task that joins a site's [`Desk`] to its node's updates and views.
+//!
+//! It starts at the first call, so a fleet that reserves nothing pays nothing.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, OptionFuture};
+use stillframe_core::Snapshot;
+use stillframe_core::roster::number_at;
+use stillframe_reserve::{CallId, Desk, Edition, Name, Outcome, Request, Seen};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use crate::Handle;
+use crate::handle::Stopped;
+
+/// Further calls wait their turn.
+const CALLS_MAX: usize = 4096;
+/// While no quorum answers, a new write takes the place of the last from here on.
+const WRITES_MAX: usize = 64;
+
+/// A view, and the claims in it.
+pub(super) struct Sight {
+    pub snapshot: Arc<Snapshot>,
+    pub seen: Seen,
+}
+
+impl Sight {
+    /// `None` if the view has overtaken the driver's word of its roster.
+    pub fn of(handle: &Handle, snapshot: Arc<Snapshot>, earlier: Option<&Self>) -> Option<Self> {
+        let (mut roster, number) = (handle.roster(), number_at(snapshot.round()));
+        if roster.number() > number {
+            roster = Arc::new(roster.earlier(number)?);
+        }
+        let mut seen = Seen::of(roster, &snapshot, earlier.map(|it| &it.seen))?;
+        handle.evidence_for(&snapshot).iter().for_each(|proof| seen.disbelieve(proof.0.entry.slot));
+        Some(Self { snapshot, seen })
+    }
+}
+
+type Answer = (Outcome, Arc<Sight>);
+
+enum Letter {
+    Call(Request, oneshot::Sender<Answer>, OwnedSemaphorePermit),
+    Hurry,
+    Cancel,
+}
+
+/// The server's end.
+pub(crate) struct Clerk {
+    letters: mpsc::UnboundedSender<(CallId, Name, Letter)>,
+    places: Arc<Semaphore>,
+    next_call: AtomicU64,
+}
+
+impl Clerk {
+    /// `fresh` is a scan.
+    pub(super) fn start(handle: Handle, fresh: Sight) -> Self {
+        let (letters, inbox) = mpsc::unbounded_channel();
+        tokio::spawn(async move { handle.while_member(run(&handle, fresh, inbox)).await });
+        Self { letters, places: Arc::new(Semaphore::new(CALLS_MAX)), next_call: AtomicU64::new(0) }
+    }
+
+    /// The call has no effect until this returns.
+    pub(super) async fn call(&self, name: Name, request: Request) -> Call<'_> {
+        let place = self.places.clone().acquire_owned().await.expect("nothing closes it");
+        let (id, (reply, answer)) =
+            (self.next_call.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+        let call = Call { clerk: self, id, name, answer };
+        call.send(Letter::Call(request, reply, place));
+        call
+    }
+}
+
+/// Dropping it unanswered cancels it.
+pub(super) struct Call<'a> {
+    clerk: &'a Clerk,
+    id: CallId,
+    name: Name,
+    /// It fails if the node has stopped.
+    pub answer: oneshot::Receiver<Answer>,
+}
+
+impl Call<'_> {
+    pub fn hurry(&self) {
+        self.send(Letter::Hurry);
+    }
+
+    fn send(&self, letter: Letter) {
+        self.clerk.letters.send((self.id, self.name, letter)).ok();
+    }
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        if !self.answer.is_terminated() {
+            self.send(Letter::Cancel);
+        }
+    }
+}
+
+type Write<'a> = BoxFuture<'a, Result<(Edition, Arc<Snapshot>), Stopped>>;
+
+async fn run(
+    handle: &Handle,
+    fresh: Sight,
+    mut inbox: mpsc::UnboundedReceiver<(CallId, Name, Letter)>,
+) -> Result<(), Stopped> {
+    let (mut desk, mut highest) = (Desk::open(handle.slot(), &fresh.seen), fresh.snapshot.clone());
+    let (mut sight, mut newest) = (Arc::new(fresh), handle.newest());
+    let (mut replies, mut letters, mut writes) =
+        (HashMap::new(), Vec::new(), VecDeque::<Write>::new());
+    let mut saved = 0;
+    loop {
+        tokio::select! {
+            count = inbox.recv_many(&mut letters, CALLS_MAX) => if count == 0 { return Ok(()) },
+            Some(write) = OptionFuture::from(writes.front_mut()) => {
+                let snapshot;
+                (saved, snapshot) = write?;
+                highest = std::cmp::max_by_key(highest, snapshot, |it| it.height());
+                writes.pop_front();
+            }
+            Ok(()) = newest.changed(), if !replies.is_empty() => {}
+        }
+        for (call, name, letter) in letters.drain(..) {
+            match letter {
+                Letter::Call(request, reply, place) => {
+                    replies.insert(call, (reply, place));
+                    desk.handle_call(call, name, request);
+                }
+                Letter::Hurry => desk.hurry(name),
+                Letter::Cancel => {
+                    replies.remove(&call);
+                    desk.cancel(call, name);
+                }
+            }
+        }
+        if let Some(shown) = Some(newest.borrow_and_update()).filter(|it| it.is_known()) {
+            highest = std::cmp::max_by_key(highest, shown.snapshot.clone(), |it| it.height());
+        }
+        if highest.height() > sight.snapshot.height() {
+            sight = Sight::of(handle, highest.clone(), Some(&sight)).map_or(sight, Arc::new);
+        }
+        // P2: the desk must not take a view from before a write for one from after it.
+        if sight.snapshot.height() == highest.height() {
+            desk.handle_saved(saved);
+        }
+        desk.advance(&sight.seen);
+        while let Some((call, outcome)) = desk.poll_answer() {
+            replies.remove(&call).map(|(reply, _place)| reply.send((outcome, sight.clone())));
+        }
+        desk.nudge();
+        if let Some((edition, update)) = desk.poll_write() {
+            let answer = handle.write(update).await?.answer();
+            writes.truncate(WRITES_MAX - 1);
+            writes.push_back(async move { Ok((edition, answer.await?.snapshot)) }.boxed());
+        }
+    }
+}

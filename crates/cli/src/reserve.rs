@@ -1,0 +1,119 @@
+//! `stillframe reserve`, `give-back` and `free`.
+
+use anyhow::{Context, Result};
+use stillframe_client::pools::{Claim, Kept};
+
+use crate::connection::Connection;
+use crate::update::Effect;
+use crate::{print, print_json};
+
+/// The node's reason. It has an exit status of its own, so that a script can tell it from a failure.
+#[derive(Debug, thiserror::Error)]
+#[error("not granted: {0}")]
+pub struct NotGranted(String);
+
+#[derive(Debug, clap::Args)]
+struct Place {
+    /// The pool's name
+    #[arg(long)]
+    pool: String,
+    /// The period's number
+    #[arg(long)]
+    period: u64,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Reserve {
+    #[command(flatten)]
+    place: Place,
+    /// How much to claim
+    #[arg(long)]
+    amount: u64,
+    /// Names the claim, so that the command is safe to repeat
+    #[arg(long)]
+    id: Option<String>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Reserve {
+    pub async fn run(self) -> Result<()> {
+        let Self { place: Place { pool, period }, amount, id, connection } = self;
+        let claim = Claim { pool, period, amount, id, receipt: connection.json };
+        let answer = connection.client()?.reserve(&claim).await?;
+        let (pool, id) = (&answer.pool, &answer.id);
+        let printed = match (connection.json, answer.granted) {
+            (true, _) => print_json(&answer),
+            (false, true) => print(format!(
+                "Granted: {amount} of pool {pool} for period {period}, with the id {id:?}.\n"
+            )),
+            (false, false) => Ok(()),
+        };
+        anyhow::ensure!(answer.granted, NotGranted(answer.message.unwrap_or_default()));
+        printed.context(Effect::Unreported)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct GiveBack {
+    #[command(flatten)]
+    place: Place,
+    /// The claim's id
+    #[arg(long)]
+    id: String,
+    /// How much of it has been sold
+    #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
+    keep: u64,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl GiveBack {
+    pub async fn run(self) -> Result<()> {
+        let Self { place: Place { pool, period }, id, keep, connection } = self;
+        let kept = connection.client()?.give_back(&pool, period, &id, keep).await?;
+        let printed = match connection.json {
+            true => print_json(&Kept { kept }),
+            false => print(format!("The claim {id:?} now holds {kept}.\n")),
+        };
+        printed.context(Effect::Unreported)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Free {
+    #[command(flatten)]
+    place: Place,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Free {
+    pub async fn run(self) -> Result<()> {
+        let Self { place: Place { pool, period }, connection } = self;
+        let room = connection.client()?.free(&pool, period).await?;
+        if connection.json {
+            return print_json(&room);
+        }
+        let mut text = format!(
+            "Pool {pool} has {} of {} free for period {period}. This site could claim {}.\n",
+            room.free, room.limit, room.available
+        );
+        if room.lost {
+            text += "A restart after a disaster may have lost claims on this period.\n";
+        }
+        text.extend(room.sites.iter().map(|it| holder(it.slot, it.amount, &it.basis)));
+        print(text)
+    }
+}
+
+/// A line that says what one site counts for, and why.
+pub(crate) fn holder(slot: u16, amount: u64, basis: &str) -> String {
+    let why = match basis {
+        "claimed" => return format!("  site {slot} claims {amount}\n"),
+        "dropped" => "it no longer lists this period",
+        "in_doubt" => "its key was replaced or retired",
+        _ => "its slot cannot be believed",
+    };
+    format!("  site {slot} counts at its full rating of {amount}, since {why}\n")
+}

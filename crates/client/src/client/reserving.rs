@@ -1,0 +1,51 @@
+//! The calls on pools.
+
+use http::Method;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::pools::{Claim, GiveBack, Kept, Reservation, Room};
+use crate::transport::Payload;
+use crate::wire::JSON;
+use crate::{Client, Error};
+
+impl Client {
+    /// Asks for an amount of a pool. What correct sites are granted for one period never adds up to
+    /// more than the pool's limit. After [`Error::OutcomeUnknown`], repeat a claim that has an id.
+    pub async fn reserve(&self, claim: &Claim) -> Result<Reservation, Error> {
+        self.post("/v1/reserve", claim).await
+    }
+
+    /// Frees all but `keep` of a claim, and returns what it still holds. It is safe to repeat. Sell no
+    /// more than `keep` from the moment that it is called, whatever it returns.
+    pub async fn give_back(
+        &self,
+        pool: &str,
+        period: u64,
+        id: &str,
+        keep: u64,
+    ) -> Result<u64, Error> {
+        let request = GiveBack { pool: pool.into(), period, id: id.into(), keep };
+        self.post("/v1/give-back", &request).await.map(|Kept { kept }| kept)
+    }
+
+    /// What is free in one period of a pool, and who holds the rest.
+    pub async fn free(&self, pool: &str, period: u64) -> Result<Room, Error> {
+        let pool = String::from_iter(form_urlencoded::byte_serialize(pool.as_bytes()));
+        let target =
+            format!("/v1/free?pool={pool}&period={period}&timeout_ms={}", self.node_timeout_ms());
+        serde_json::from_slice(&self.get(&target).await?).map_err(Error::garbled)
+    }
+
+    async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        request: &impl Serialize,
+    ) -> Result<T, Error> {
+        let target = format!("{path}?timeout_ms={}", self.node_timeout_ms());
+        let body = Payload::of(serde_json::to_vec(request).expect("a request is JSON").into());
+        let answer = self.call(Method::POST, &target, JSON, body).await;
+        let answer = answer.and_then(|body| serde_json::from_slice(&body).map_err(Error::garbled));
+        answer.map_err(Error::after_update)
+    }
+}

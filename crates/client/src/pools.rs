@@ -1,0 +1,137 @@
+//! What the HTTP API sends about reservations.
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// Asks for an amount of a pool, for one period.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Claim {
+    pub pool: String,
+    /// Any number, as long as all sites give the same one to the same span of time.
+    pub period: u64,
+    #[cfg_attr(feature = "utoipa", schema(minimum = 1))]
+    pub amount: u64,
+    /// Calls to one site with the same pool, period and id are one claim. Without an id, each call
+    /// is a new one.
+    #[serde(default, deserialize_with = "optional_id", skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "utoipa", schema(min_length = 1, max_length = 200))]
+    pub id: Option<String>,
+    /// Whether a grant comes with its receipt, which holds every site's claims.
+    #[serde(default = "yes")]
+    pub receipt: bool,
+}
+
+pub const ID_CHARACTERS_MAX: usize = 200;
+
+impl Claim {
+    pub fn new(pool: &str, period: u64, amount: u64) -> Self {
+        Self { pool: pool.into(), period, amount, id: None, receipt: true }
+    }
+
+    /// The same claim, which is safe to repeat.
+    pub fn with_id(self, id: impl ToString) -> Self {
+        Self { id: Some(id.to_string()), ..self }
+    }
+}
+
+fn yes() -> bool {
+    true
+}
+
+/// Many programs number their bids.
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "an id is text or a whole number")]
+enum Id {
+    Text(String),
+    Number(u64),
+}
+
+impl From<Id> for String {
+    fn from(id: Id) -> Self {
+        match id {
+            Id::Text(text) => text,
+            Id::Number(number) => number.to_string(),
+        }
+    }
+}
+
+fn id<'a, D: Deserializer<'a>>(from: D) -> Result<String, D::Error> {
+    Id::deserialize(from).map(Into::into)
+}
+
+fn optional_id<'a, D: Deserializer<'a>>(from: D) -> Result<Option<String>, D::Error> {
+    Ok(Option::<Id>::deserialize(from)?.map(Into::into))
+}
+
+/// The answer to a [`Claim`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+#[must_use = "sell only if `granted` is true"]
+pub struct Reservation {
+    /// The site may sell the amount.
+    pub granted: bool,
+    pub slot: u16,
+    pub pool: String,
+    pub period: u64,
+    pub amount: u64,
+    /// The caller's, or else one that the node drew. Giving back takes it.
+    pub id: String,
+    /// Why it was not granted, as a code that `docs/reservations.md` lists.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// The same in words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+    /// What the site signed for a grant, in base64. `stillframe verify` checks the saved answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<String>,
+}
+
+/// Lowers a claim. It is safe to repeat, since it names what stays.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct GiveBack {
+    pub pool: String,
+    pub period: u64,
+    #[serde(deserialize_with = "id")]
+    #[cfg_attr(feature = "utoipa", schema(min_length = 1, max_length = 200))]
+    pub id: String,
+    /// What has been sold of it.
+    #[serde(default)]
+    pub keep: u64,
+}
+
+/// The answer to a [`GiveBack`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Kept {
+    /// What the claim still holds. It never rises.
+    pub kept: u64,
+}
+
+/// One period of a pool, in a fresh scan. Only a reservation keeps it so.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Room {
+    pub round: u64,
+    pub limit: u64,
+    /// What no site counts for.
+    pub free: u64,
+    /// The part of that which this site's rating lets it claim.
+    pub available: u64,
+    /// A restart after a disaster may have lost claims on the period, so nothing is free.
+    pub lost: bool,
+    /// Each site that counts for anything.
+    pub sites: Vec<Holder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Holder {
+    pub slot: u16,
+    pub amount: u64,
+    /// `claimed`, or why it counts at its full rating: `dropped`, `in_doubt` or `lying`.
+    pub basis: String,
+}

@@ -1,0 +1,165 @@
+//! Pools on the command line: those of a new cluster, changes to them, and their doubts in words.
+
+use anyhow::{Context, Result, ensure};
+use stillframe_core::roster::Edit;
+use stillframe_core::roster::pools::{Amount, Cause, Period, Pool, PoolEdit, Terms};
+use stillframe_core::{NodeId, Roster};
+
+/// The pools of a new cluster.
+#[derive(clap::Args)]
+pub struct FirstPools {
+    /// A pool that every site may reserve from, and the most that all get in one period
+    #[arg(long = "pool", value_name = "NAME=LIMIT", value_parser = pair::<String>, requires = "rating")]
+    pools: Vec<(String, Amount)>,
+    /// The most that one site gets of each pool in one period
+    #[arg(long, value_name = "AMOUNT", requires = "pools")]
+    rating: Option<Amount>,
+}
+
+impl FirstPools {
+    pub fn terms(&self) -> Result<Vec<Terms>> {
+        let terms = |(name, limit): &(String, Amount)| {
+            let terms = Terms::new(name, *limit, self.rating.unwrap_or_default());
+            Ok(terms.check().map(|()| terms)?)
+        };
+        self.pools.iter().map(terms).collect()
+    }
+
+    /// Refuses pools that an existing cluster lacks, which would otherwise be ignored.
+    pub fn check_against(&self, roster: &Roster) -> Result<()> {
+        for Terms { name, limit, rating, .. } in self.terms()? {
+            let held = roster.pools().named(&name).map(|it| (it.terms.limit, it.terms.rating));
+            ensure!(
+                held == Some((limit, rating)),
+                "this cluster has no pool {name} with that limit and rating: leave out --pool and \
+                 --rating, and use `stillframe roster pool`"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn pair<K: std::str::FromStr>(text: &str) -> Result<(K, Amount), &'static str> {
+    let parse =
+        |(key, amount): (&str, &str)| key.trim().parse().ok().zip(amount.trim().parse().ok());
+    text.split_once('=').and_then(parse).ok_or("give both parts, with = and then a whole number")
+}
+
+#[derive(clap::Args)]
+pub struct NewTerms {
+    name: String,
+    /// The most that all sites get in one period. 0 closes the pool
+    #[arg(long, value_name = "AMOUNT")]
+    limit: Option<Amount>,
+    /// The most that one site gets, unless it has a rating of its own
+    #[arg(long, value_name = "AMOUNT")]
+    rating: Option<Amount>,
+    /// Gives sites ratings of their own. 0 leaves a site out of the pool
+    #[arg(long = "site", value_name = "SLOT=RATING", value_delimiter = ',', value_parser = pair::<NodeId>)]
+    sites: Vec<(NodeId, Amount)>,
+    /// How many periods each site lists, before it counts in full in the oldest [default: 100]
+    #[arg(long, value_name = "COUNT")]
+    periods: Option<u16>,
+}
+
+impl NewTerms {
+    /// What is not given stays as it is.
+    pub fn edit(&self, roster: &Roster, word: &FreeFrom) -> Result<Edit> {
+        let old = match roster.pools().named(&self.name) {
+            Some(pool) => pool.terms.clone(),
+            None => {
+                let rating = self.rating.or(self.sites.first().map(|_| 0));
+                let (limit, rating) = self.limit.zip(rating).with_context(|| {
+                    format!(
+                        "there is no pool {} yet: give --limit, and --rating or --site",
+                        self.name
+                    )
+                })?;
+                Terms::new(&self.name, limit, rating)
+            }
+        };
+        for (slot, _) in &self.sites {
+            ensure!(usize::from(*slot) < roster.slots(), "there is no slot {slot}");
+        }
+        let terms = Terms {
+            name: self.name.clone(),
+            limit: self.limit.unwrap_or(old.limit),
+            rating: self.rating.unwrap_or(old.rating),
+            ratings: old.ratings.into_iter().chain(self.sites.iter().copied()).collect(),
+            periods: self.periods.unwrap_or(old.periods),
+        };
+        ensure!(
+            terms.limit <= old.limit || word.period_for(&self.name).is_some(),
+            "a higher limit holds only from a period that you name: give --free-from"
+        );
+        Ok(Edit::Pool(PoolEdit::Set(terms)))
+    }
+}
+
+/// The operator's word that ends a doubt.
+#[derive(clap::Args)]
+pub struct FreeFrom {
+    /// The first period that is free of doubt, in one pool or in all: nothing may have been granted
+    /// for it, or for a later one, before the change
+    #[arg(long, value_name = "[POOL=]PERIOD", value_parser = pool_and_period)]
+    free_from: Vec<(Option<String>, Period)>,
+}
+
+fn pool_and_period(text: &str) -> Result<(Option<String>, Period), &'static str> {
+    let (pool, period) = text.split_once('=').map_or((None, text), |(pool, it)| (Some(pool), it));
+    // TOML has no larger integer.
+    let period = period.trim().parse().ok().filter(|period| i64::try_from(*period).is_ok());
+    Ok((pool.map(|it| it.trim().into()), period.ok_or("a period is a whole number below 2^63")?))
+}
+
+impl FreeFrom {
+    fn period_for(&self, pool: &str) -> Option<Period> {
+        let latest =
+            |name| self.free_from.iter().filter(|it| it.0.as_deref() == name).map(|it| it.1).max();
+        latest(Some(pool)).or(latest(None))
+    }
+
+    /// The edits that end the doubts which roster number `since` and later ones have cast.
+    pub fn edits(&self, roster: &Roster, since: u32) -> Result<Vec<Edit>> {
+        for name in self.free_from.iter().flat_map(|(name, _)| name) {
+            ensure!(roster.pools().named(name).is_some(), "there is no pool {name} to be in doubt");
+        }
+        let edit = |pool: &Pool| {
+            let (period, pool) = (self.period_for(&pool.terms.name)?, pool.terms.name.clone());
+            Some(Edit::Pool(PoolEdit::FreeFrom { pool, period, since }))
+        };
+        Ok(roster.pools().all().iter().filter_map(edit).collect())
+    }
+}
+
+/// Lines on each pool of `roster` that is not as it was `earlier`.
+pub fn describe(roster: &Roster, earlier: Option<&Roster>) -> String {
+    let mut text = String::new();
+    for pool in roster.pools().all() {
+        let Terms { name, limit, rating, ratings, periods } = &pool.terms;
+        let was = earlier.and_then(|it| it.pools().named(name));
+        if was == Some(pool) {
+            continue;
+        }
+        text += &format!("Pool {name}: limit {limit}, rating {rating}, {periods} periods listed\n");
+        text.extend(
+            ratings.iter().map(|(slot, it)| format!("  slot {slot} has a rating of {it}\n")),
+        );
+        let is_news = |it: &&_| was.is_none_or(|was| !was.doubts.contains(it));
+        for doubt in pool.doubts.iter().filter(|it| it.free_from.is_none() || is_news(it)) {
+            let what = match &doubt.cause {
+                Cause::Disaster => "nothing is granted".into(),
+                Cause::Key(slot) => format!("slot {slot} counts at its full rating"),
+                Cause::Limit(earlier) => format!("the limit is at most {earlier}"),
+                Cause::Ratings(_) => "sites count for up to their earlier ratings".into(),
+            };
+            let when = doubt.free_from.map_or(
+                "in EVERY period, until `stillframe roster settle` names the first that is free"
+                    .into(),
+                |period| format!("before period {period}"),
+            );
+            text += &format!("  Since roster {}, {what} {when}\n", doubt.roster);
+        }
+    }
+    text
+}
