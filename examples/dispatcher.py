@@ -1,10 +1,10 @@
 """Sites that sell power over one shared line, and never sell more than it carries.
 
-    stillframe up --nodes 4 &
+    stillframe up --nodes 4 --pool line=1000 --rating 600 &
     python examples/dispatcher.py http://127.0.0.1:740{0,1,2,3}
 
 This runs the agent of agent.py at each node, with a made-up battery and made-up bids. Add --naive
-to see what goes wrong without claims.
+to see what goes wrong when sites only look.
 """
 
 import argparse
@@ -14,24 +14,23 @@ import random
 import sys
 import time
 from collections import Counter
+from contextlib import suppress
 
 import msgspec
 
 import stillframe
-from agent import Agent, log, ticks
-from fleet import LINE_KW
+from agent import POOL, Agent, log, ticks
 
 TALLY_SECONDS = 5
 
 
 class NaiveAgent(Agent):
-    """Looks, sells and then tells the others. Two that look at once sell the same power."""
+    """Sells if it sees room, whatever its claim then gets. Two that look at once both sell."""
 
     async def reserve(self, period: int, kw: int) -> bool:
-        claim = self.sold.plus(period, kw)
-        if not self.fleet.fits(self.slot, claim, await self.node.scan()):
+        if (await self.node.free(POOL, period)).available < kw:
             return False
-        self.sold = claim
+        await super().reserve(period, kw)
         return True
 
 
@@ -41,56 +40,63 @@ class Battery:
     def __init__(self) -> None:
         self.volts = {f"cell_{cell:03}_v": 3.3001 for cell in range(100)}
 
-    def read(self) -> dict[str, float]:
+    def read(self) -> bytes:
         for cell in random.sample(list(self.volts), 10):
             self.volts[cell] = round(random.uniform(3.2, 3.4), 4)
-        return self.volts
+        return msgspec.json.encode(self.volts)
 
 
-async def take_bids(agent: Agent, sold: Counter[int]) -> None:
-    """Prints each sale, and adds its kW to `sold`."""
+async def take_bids(
+    agent: Agent, status: stillframe.Status, seconds: float, sold: Counter[int]
+) -> None:
+    """Prints each sale, and adds its kW to `sold`. A period lasts that many `seconds`."""
 
     async def bid() -> None:
-        period, kw = int(time.time() / agent.period_seconds), random.randrange(50, 301)
+        period, kw = int(time.time() / seconds), random.randrange(50, 301)
         if await agent.reserve(period, kw):
             # A real site commits the power to the grid here.
             sold[period] += kw
-            sale = {"site": agent.slot, "period": period, "kw": kw}
+            sale = {"site": status.slot, "period": period, "kw": kw}
             sys.stdout.write(msgspec.json.encode(sale).decode() + "\n")
             sys.stdout.flush()
 
     while True:
-        # The fleet gets 20 bids a period. The random pause also parts sites whose claims collided.
-        sites = len(agent.fleet.view.slots)
-        await asyncio.sleep(random.uniform(0, agent.period_seconds * sites / 10))
+        # The fleet gets 20 bids a period.
+        await asyncio.sleep(random.uniform(0, seconds * status.members / 10))
         await agent.attempt(bid)
 
 
-async def log_tallies(agent: Agent) -> None:
+async def log_tallies(agent: Agent, site: int) -> None:
     while True:
         agent.tally.clear()
         await asyncio.sleep(TALLY_SECONDS)
         tally = msgspec.json.encode(agent.tally, order="sorted").decode()
-        log.info("site %d: in %d s: %s", agent.slot, TALLY_SECONDS, tally)
+        log.info("site %d: in %d s: %s", site, TALLY_SECONDS, tally)
 
 
-async def trade(url: str, options: argparse.Namespace, sold: Counter[int]) -> None:
+async def trade(
+    url: str, options: argparse.Namespace, sold: Counter[int], limits: list[int]
+) -> None:
     async with stillframe.AsyncClient(url, timeout=options.timeout) as node:
-        agent = options.kind(node, Battery().read, options.period)
+        agent = options.kind(node, Battery().read)
         async for _ in ticks(5):
-            if await agent.attempt(agent.open):
+            with suppress(stillframe.Unavailable):
+                status = await node.status()
+                limits.append((await node.free(POOL, int(time.time() / options.period))).limit)
                 break
         async with asyncio.TaskGroup() as tasks:
-            for job in (agent.run(), take_bids(agent, sold), log_tallies(agent)):
-                tasks.create_task(job)
+            tasks.create_task(agent.run())
+            tasks.create_task(take_bids(agent, status, options.period, sold))
+            tasks.create_task(log_tallies(agent, status.slot))
 
 
-async def trade_at_all(options: argparse.Namespace) -> Counter[int]:
-    sold: Counter[int] = Counter()
+async def trade_at_all(options: argparse.Namespace) -> tuple[Counter[int], int]:
+    """The kW sold in each period, and the line's limit."""
+    sold, limits = Counter[int](), [0]
     try:
         async with asyncio.timeout(options.seconds), asyncio.TaskGroup() as sites:
             for url in options.nodes:
-                sites.create_task(trade(url, options, sold))
+                sites.create_task(trade(url, options, sold, limits))
     except* TimeoutError:
         pass
     except* stillframe.Refused as refusals:
@@ -98,7 +104,7 @@ async def trade_at_all(options: argparse.Namespace) -> Counter[int]:
         while isinstance(cause, ExceptionGroup):
             cause = cause.exceptions[0]
         sys.exit(f"Refused: {cause}")
-    return sold
+    return sold, max(limits)
 
 
 def main() -> int:
@@ -113,12 +119,10 @@ def main() -> int:
     )  # fmt: skip
     logging.basicConfig(level=logging.INFO, format="%(message)s")
 
-    sold = asyncio.run(trade_at_all(parser.parse_args()))
-    oversold = sum(kw > LINE_KW for kw in sold.values())
+    sold, limit = asyncio.run(trade_at_all(parser.parse_args()))
+    oversold = sum(kw > limit for kw in sold.values())
     peak = max(sold.values(), default=0)
-    summary = (
-        f"{oversold} of {len(sold)} periods oversold. The most sold was {peak} of {LINE_KW} kW."
-    )
+    summary = f"{oversold} of {len(sold)} periods oversold. The most sold was {peak} of {limit} kW."
     print(summary, file=sys.stderr)
     return 1 if oversold or not sold else 0
 

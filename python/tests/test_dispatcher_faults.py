@@ -10,18 +10,19 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import dispatcher
 import pytest
-from fleet import LINE_KW
-from harness import PATIENCE, Cluster, Processes, wait_for, wait_until_ready
+from harness import LINE_KW, SITE_KW, WITH_POOL, Cluster, Processes, wait_for, wait_until_ready
 
 import stillframe
 
 SITES = 10
 FAULTS = 3
 TIMEOUT = 1.0
+PERIOD_SECONDS = 0.5
 # As many as the machine can carry at the full rates.
 AGENTS = int(os.environ.get("AGENTS", min(max(len(os.sched_getaffinity(0)) // 2, 4), 16)))
 EXAMPLE = [os.environ.get("EXAMPLE_PYTHON", sys.executable), dispatcher.__file__]
@@ -32,7 +33,7 @@ class Market(Processes):
 
     def __init__(self, cluster: Cluster, folder: Path, flags: list[str]) -> None:
         self.ledger, self.log = folder / "sales", folder / "log"
-        timing = ["--seconds=inf", "--period=0.5", f"--timeout={TIMEOUT}"]
+        timing = ["--seconds=inf", f"--period={PERIOD_SECONDS}", f"--timeout={TIMEOUT}"]
 
         def launch(site: int) -> subprocess.Popen[bytes]:
             command = [*EXAMPLE, cluster.urls[site], *timing, *flags]
@@ -47,10 +48,6 @@ class Market(Processes):
     def kw_by_period(self) -> Counter[int]:
         return sum((Counter({sale["period"]: sale["kw"]}) for sale in self.sales()), Counter())
 
-    def wait_for_state(self, observer: int, site: int, state: str) -> None:
-        line = rf"site {observer}: site {site} is (\w+)\n"
-        wait_for(state, lambda: re.findall(line, self.log.read_text())[-1:] == [state])
-
     def wait_for_sales(self, *sites: int) -> None:
         """Until five more sales are made, with one by each of `sites`."""
         old = len(self.sales())
@@ -64,7 +61,7 @@ class Market(Processes):
 
 @contextmanager
 def trading(folder: Path, *flags: str, sites: int = SITES) -> Iterator[tuple[Cluster, Market]]:
-    with Cluster(folder / "cluster", sites).serving() as cluster:
+    with Cluster(folder / "cluster", sites, *WITH_POOL).serving() as cluster:
         market = Market(cluster, folder, list(flags))
         try:
             market.start(*cluster.nodes)
@@ -75,6 +72,16 @@ def trading(folder: Path, *flags: str, sites: int = SITES) -> Iterator[tuple[Clu
             assert not re.search("Refused|Traceback", market.log.read_text())
         finally:
             market.kill_all()
+
+
+def period_in(seconds: float) -> int:
+    return int((time.time() + seconds) / PERIOD_SECONDS)
+
+
+def rekey(cluster: Cluster, site: int) -> None:
+    """Once the old key is shut out, it can have sold nothing for a period that has yet to begin."""
+    cluster.rekey(site)
+    cluster.change(site, "settle", f"--free-from={period_in(PERIOD_SECONDS)}")
 
 
 def go_through_faults(cluster: Cluster, market: Market) -> None:
@@ -144,9 +151,8 @@ def test_every_site_sells_through_kills_a_blackout_and_a_new_key(tmp_path: Path)
             (cluster.paused, last),
             (market.killed, last),
         ]:
-            market.wait_for_state(AGENTS // 2, victims[0], "live")
             with fault(*victims):
-                market.wait_for_state(AGENTS // 2, victims[0], "silent")
+                time.sleep(2 * TIMEOUT)
                 market.wait_for_sales()
             market.wait_for_sales(*victims)
 
@@ -155,17 +161,24 @@ def test_every_site_sells_through_kills_a_blackout_and_a_new_key(tmp_path: Path)
             time.sleep(1.5 * TIMEOUT)
         market.wait_for_sales(*cluster.nodes)
 
-        # A thief leaves a claim for the far future, and the largest fence.
+        # A thief leaves claims for the far future, more than a site lists.
         with market.killed(0), cluster.client(0) as thief:
-            thief.update(json.dumps({"period": 10**15, "kw": 600, "time": 1e15}))
+            assert all(thief.reserve("line", 10**15 + 2 * it, SITE_KW) for it in range(120))
             with pytest.raises(stillframe.Refused):
                 thief.update("", fence=2**63 - 1)
-            cluster.rekey(0)
-        cluster.rekey(1)
+            rekey(cluster, 0)
+        rekey(cluster, 1)
         market.wait_for_sales(*cluster.nodes)
     sold = market.kw_by_period()
     print(f"{len(market.sales())} sales in {len(sold)} periods, at most {max(sold.values())} kW")
     assert 0.9 * LINE_KW < max(sold.values()) <= LINE_KW
+
+
+def is_doubted(cluster: Cluster, observer: int, site: int) -> bool:
+    with cluster.client(observer) as node:
+        return (site, SITE_KW) in [
+            (it.slot, it.amount) for it in node.free("line", period_in(600)).sites
+        ]
 
 
 def test_a_proven_liar_is_noticed_and_sells_again_with_a_new_key(tmp_path: Path) -> None:
@@ -181,38 +194,28 @@ def test_a_proven_liar_is_noticed_and_sells_again_with_a_new_key(tmp_path: Path)
                 wait_until_ready(thief)
                 thief.update('{"period": 0, "kw": 0}', timeout=TIMEOUT)
             for site in honest:
-                market.wait_for_state(site, liar, "lying")
+                wait_for("the proof", partial(is_doubted, cluster, site, liar))
             market.wait_for_sales(*honest)
-            cluster.rekey(liar)
-        market.wait_for_state(honest[0], liar, "live")
+            rekey(cluster, liar)
+        assert not is_doubted(cluster, honest[0], liar)
         market.wait_for_sales(*cluster.nodes)
     assert max(market.kw_by_period().values()) <= LINE_KW
 
 
-def test_an_agent_that_has_been_replaced_stops(cluster: Cluster) -> None:
-    command = [*EXAMPLE, cluster.urls[0], "--seconds=inf"]
-    old = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-
-    def takes_over(new: stillframe.Client) -> bool:
-        """An opening that one of the agent's updates overtakes has no effect, and begins again."""
+def test_two_agents_at_each_node_share_its_rating(tmp_path: Path) -> None:
+    with trading(tmp_path, sites=4) as (cluster, market):
+        second = Market(cluster, tmp_path, [])
         try:
-            new.update("", stamp=(new.scan().slots[0].seq, 0))
-        except stillframe.Unavailable as error:
-            if error.code != "stale_ticket":
-                raise
-            return False
-        return True
-
-    with old, cluster.client(0) as new:
-        try:
-            assert old.stdout
-            assert old.stdout.readline()
-            wait_for("the takeover", lambda: takes_over(new))
-            log = old.communicate(timeout=PATIENCE)[1]
+            second.start(*cluster.nodes)
+            for _ in range(5):
+                market.wait_for_sales(*cluster.nodes)
+            with market.killed(*cluster.nodes):
+                market.wait_for_sales(*cluster.nodes)
         finally:
-            old.kill()
-    assert old.returncode == 1
-    assert log.splitlines()[-1].endswith("another program writes this slot")
+            second.kill_all()
+    assert max(market.kw_by_period().values()) <= LINE_KW
+    by_site = (Counter({(it["site"], it["period"]): it["kw"]}) for it in market.sales())
+    assert max(sum(by_site, Counter[tuple[int, int]]()).values()) <= SITE_KW
 
 
 def test_the_naive_dispatcher_oversells(tmp_path: Path) -> None:
@@ -220,7 +223,7 @@ def test_the_naive_dispatcher_oversells(tmp_path: Path) -> None:
         wait_for("an oversale", lambda: max(market.kw_by_period().values()) > LINE_KW)
 
 
-def test_the_example_runs_as_documented(cluster: Cluster) -> None:
-    run = subprocess.run([*EXAMPLE, *cluster.urls, "--seconds=3"], capture_output=True, text=True)
+def test_the_example_runs_as_documented(market: Cluster) -> None:
+    run = subprocess.run([*EXAMPLE, *market.urls, "--seconds=3"], capture_output=True, text=True)
     assert run.returncode == 0, run.stderr
     assert run.stderr.splitlines()[-1].startswith("0 of ")

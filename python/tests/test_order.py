@@ -11,11 +11,9 @@ import shutil
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-import msgspec
 import pytest
 from agent import Agent
-from fleet import LINE_KW, SITE_KW, Report
-from harness import PATIENCE, Cluster, wait_until_ready
+from harness import LINE_KW, PATIENCE, SITE_KW, Cluster, wait_until_ready
 from unruly import Unruly
 
 from stillframe import AsyncClient, OutcomeUnknown, Refused, Unavailable
@@ -146,72 +144,58 @@ async def test_nothing_begun_before_an_acknowledged_update_takes_effect(
             await check()
 
 
-async def test_a_slot_never_falls_below_its_sales(cluster: Cluster) -> None:
-    choices, sold = random.Random(4), 0
-    agent: Agent
+async def test_a_slot_never_falls_below_its_sales(market: Cluster) -> None:
+    choices, sold, bids = random.Random(4), 0, map(str, itertools.count())
     async with (
-        Unruly(cluster.port, b"telemetry", 4) as path,
+        Unruly(market.port, b"line", 4) as path,
         AsyncClient(path.url, timeout=PATIENCE) as client,
-        AsyncClient(cluster.urls[1], timeout=PATIENCE) as other,
+        AsyncClient(market.urls[1], timeout=PATIENCE) as other,
     ):
-
-        async def opened(node: AsyncClient) -> Agent:
-            agent = Agent(node, lambda: None, 1, lambda: PERIOD)
-            while not await agent.attempt(agent.open):
-                pass
-            return agent
 
         async def sell() -> None:
             nonlocal sold
-            is_sold = await agent.reserve(PERIOD, 1)
+            bid = next(bids)
+            is_sold = bool(await client.reserve("line", PERIOD, 2, id=bid))
             sold += is_sold
+            if is_sold and choices.random() < 0.5:
+                await client.give_back("line", PERIOD, bid, keep=1)
 
         async def act() -> None:
-            nonlocal agent
-            if choices.random() < 0.15:
-                agent = await opened(client)
+            agent = Agent(client, lambda: b"the line's telemetry")
             await asyncio.gather(*map(agent.attempt, [agent.publish, sell, agent.publish]))
 
         async def check() -> None:
-            value = (await other.scan()).slots[0].value
-            assert msgspec.json.decode(value or b"", type=Report).kw >= sold
+            assert (await other.free("line", PERIOD)).free <= LINE_KW - sold
 
         path.is_calm = True
-        agent = await opened(client)
-        assert await agent.reserve(PERIOD, 400)
+        assert await client.reserve("line", PERIOD, 400)
         sold, path.is_calm = 400, False
-        await torment(cluster, path, act, check)
-        assert await agent.reserve(PERIOD, 1)
-        assert not await (await opened(other)).reserve(PERIOD, min(SITE_KW, LINE_KW - sold))
+        await torment(market, path, act, check)
+        assert await client.reserve("line", PERIOD, 1)
+        assert not await other.reserve("line", PERIOD, min(SITE_KW, LINE_KW - sold))
+
+
+async def take_over(node: AsyncClient, seq: int) -> int:
+    return (await node.update("opening", stamp=(seq, 0), keep=True)).seq
 
 
 @pytest.mark.parametrize("wipe", [False, True])
-async def test_only_the_latest_agent_goes_on_after_a_restart(cluster: Cluster, wipe: bool) -> None:
+async def test_only_the_latest_writer_goes_on_after_a_restart(cluster: Cluster, wipe: bool) -> None:
     async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
-        old, new = (Agent(node, lambda: None, 1, lambda: PERIOD) for _ in range(2))
-        await old.open()
-        await new.open()
-        assert await new.reserve(PERIOD, 500)
+        old, new = [await take_over(node, (await node.scan()).slots[0].seq) for _ in range(2)]
+        await node.update("new", stamp=(new, 1))
         await asyncio.to_thread(restart, cluster, wipe)
-        with pytest.raises(Refused, match="another program"):
-            await old.publish()
-        assert msgspec.json.decode((await node.scan()).slots[0].value or b"", type=Report).kw == 500
-        assert await new.reserve(PERIOD, 100)
+        with pytest.raises(Refused):
+            await node.update("old", stamp=(old, 2))
+        own = (await node.scan()).slots[0]
+        assert own.value == b"new"
+        await node.update("newer", stamp=(await take_over(node, own.seq), 1))
 
 
-async def test_of_two_agents_that_open_at_once_one_is_refused(cluster: Cluster) -> None:
-    async def work(agent: Agent) -> None:
-        await agent.open()
-        await agent.run()
-
+async def test_of_two_writers_that_open_at_once_one_is_refused(cluster: Cluster) -> None:
     async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
-        pair = [asyncio.create_task(work(Agent(node, lambda: None, 1))) for _ in range(2)]
-        ended, [running] = await asyncio.wait(
-            pair, timeout=PATIENCE, return_when=asyncio.FIRST_COMPLETED
-        )
-        assert "another program" in repr(ended.pop().exception())
-        running.cancel()
-        await asyncio.wait([running])
+        pair = await asyncio.gather(take_over(node, 0), take_over(node, 0), return_exceptions=True)
+        assert {type(outcome) for outcome in pair} == {int, Refused}
 
 
 async def test_independent_clients_of_one_node_all_finish(cluster: Cluster) -> None:
