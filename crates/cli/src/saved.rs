@@ -35,7 +35,8 @@ impl Saved {
             None => certificate_of(&view, earlier_for(&view, roster).as_ref().unwrap_or(roster))?,
         };
         let values = bodies(&view)?.into_iter().map(Option::unwrap_or_default).collect();
-        let snapshot = Arc::new(Snapshot { certificate, view: versions(&view)?, values });
+        let snapshot =
+            Arc::new(Snapshot { certificate, view: versions(&view)?, values, part: None });
         let beyond = proof.and_then(|proof| proof.beyond.as_ref());
         let salvage = (beyond.map(|text| BASE64.decode_to_vec(text)).transpose().ok())
             .and_then(|beyond| Salvage::decode(roster, snapshot.clone(), beyond.as_deref()))

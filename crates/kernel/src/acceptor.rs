@@ -282,7 +282,8 @@ impl Kernel {
             self.catch_up_after_all();
         }
         let (view, values) = (contents.view.clone(), contents.values.clone());
-        let snapshot = Snapshot { certificate: certified.certificate.clone(), view, values };
+        let snapshot =
+            Snapshot { certificate: certified.certificate.clone(), view, values, part: None };
         self.advance_to(now, snapshot, certified.seen_at);
         self.advance_recovery();
         true

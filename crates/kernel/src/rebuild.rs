@@ -156,7 +156,12 @@ impl Rebuild {
         let (mut view, certificate) = (self.view.clone(), self.target.clone());
         held.view.entries().for_each(|entry| _ = view.join(&entry));
         (view.hash() == certificate.ballot.view).then_some(())?;
-        Some(Snapshot { certificate, values: view.values(|it| self.find(held, it)).ok()?, view })
+        Some(Snapshot {
+            certificate,
+            values: view.values(|it| self.find(held, it)).ok()?,
+            view,
+            part: None,
+        })
     }
 
     /// The snapshot that the member had, if that is above `held`, and its lock. `None` if the records

@@ -4,6 +4,7 @@ mod batch;
 mod body;
 mod certificate;
 mod entry;
+mod path;
 mod seal;
 mod view;
 
@@ -11,8 +12,9 @@ pub use batch::{Batch, Places};
 pub use body::{BODY_BYTES_MAX, Body, CLAIMS_BYTES_MAX, Draft};
 pub use certificate::{Ballot, Certificate, Height};
 pub use entry::{Entry, Equivocation, Published, SignedEntry, VALUE_BYTES_MAX};
+pub use path::{Path, ViewTree};
 pub use seal::{Coding, Cut, LIVE_ROUNDS, Seal, Warrant};
-pub use view::{Snapshot, Version, View};
+pub use view::{Part, Snapshot, Version, View};
 
 use crate::roster::{first_round_at, number_at};
 

@@ -1,10 +1,13 @@
 //! One version of every slot.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{Body, Certificate, Entry, Round, Seq};
+use super::{Body, Certificate, Entry, Path, Round, Seq};
 use crate::crypto::{Digest, hash_of};
+use crate::members::Members;
 use crate::{NodeId, Roster};
 
 /// A slot that was never written has seq 0 and a digest of zeros.
@@ -94,6 +97,15 @@ pub struct Snapshot {
     pub view: View,
     /// One [`Body`] a slot; empty for a slot that is void or was never written.
     pub values: Vec<Bytes>,
+    /// Set if it has only some of the slots. The others then look unwritten, and must not be shown.
+    pub part: Option<Arc<Part>>,
+}
+
+/// Some slots of a view, and what proves them under the view's hash.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    pub slots: Members,
+    pub path: Path,
 }
 
 impl Snapshot {
@@ -103,7 +115,13 @@ impl Snapshot {
             certificate: Certificate::genesis(roster),
             view: View::empty(roster.slots()),
             values: vec![Bytes::new(); roster.slots()],
+            part: None,
         }
+    }
+
+    /// Whether it has the chosen slots, or every slot if there is no choice.
+    pub fn has(&self, chosen: Option<&Members>) -> bool {
+        self.part.as_ref().is_none_or(|part| chosen.is_some_and(|it| it.is_subset(&part.slots)))
     }
 
     pub fn round(&self) -> Round {

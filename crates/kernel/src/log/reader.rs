@@ -112,7 +112,8 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
     {
         return None;
     }
-    let snapshot = Snapshot { certificate, values: view.values(find).ok()?, view: view.clone() };
+    let snapshot =
+        Snapshot { certificate, values: view.values(find).ok()?, view: view.clone(), part: None };
     let (kept, mut whole) = (Salvage::unpack(kept, find)?, whole_in(roster, &states, find));
     states.iter().flat_map(|state| &state.entries).for_each(|entry| _ = view.join(entry));
     let coded = states.iter_mut().flat_map(|state| std::mem::take(&mut state.coded)).collect();
@@ -143,7 +144,7 @@ fn whole_in(roster: &Roster, states: &[State], find: impl Fn(&Entry) -> Option<B
     states[..=last].iter().for_each(|state| join(&mut view, state));
     let mut whole = match view.values(&find) {
         Ok(values) if view.hash() == certificate.ballot.view => {
-            Arc::new(Snapshot { certificate, view, values }).into()
+            Arc::new(Snapshot { certificate, view, values, part: None }).into()
         }
         _ => Salvage::default(),
     };

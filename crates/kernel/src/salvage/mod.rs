@@ -157,7 +157,12 @@ impl Salvage {
     /// It checks no signature. `None` if a view lacks a value.
     pub(crate) fn unpack(packed: Packed, find: impl Fn(&Entry) -> Option<Bytes>) -> Option<Self> {
         let views = packed.views.into_iter().map(|(certificate, view)| {
-            Some(Arc::new(Snapshot { certificate, values: view.values(&find).ok()?, view }))
+            Some(Arc::new(Snapshot {
+                certificate,
+                values: view.values(&find).ok()?,
+                view,
+                part: None,
+            }))
         });
         // No roster has this digest, so no kernel can take such a seal in.
         let seal = |(number, stored): (u32, StoredSeal)| {

@@ -181,7 +181,7 @@ impl Watch {
         if last.is_some_and(|last| Arc::ptr_eq(&last, snapshot)) {
             return;
         }
-        let Snapshot { certificate, view, values } = &**snapshot;
+        let Snapshot { certificate, view, values, .. } = &**snapshot;
         let ballot = certificate.ballot;
         if !certificate.is_valid(&self.roster)
             || (ballot.view, ballot.weight) != (view.hash(), view.weight())
