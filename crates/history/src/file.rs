@@ -1,13 +1,14 @@
 //! The history on disk: a header, then columns of differences as varints, compressed with zstd.
 //!
-//! A view is stored as its difference from the one before. When values are named by a counter,
+//! A view is stored as its difference from the last whole one. When values are named by a counter,
 //! that is a few bits a slot.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Cell, History, Machine, Outcome, Scan, Seen, Update, ViewId};
+use crate::history::{Cell, History, Machine, Node, Outcome, Scan, Seen, Update, ViewId};
 
 const HEADER: &[u8; 21] = b"stillframe history 1\n";
 const ZSTD_LEVEL: i32 = 9;
@@ -72,6 +73,9 @@ struct Columns {
     round: Column,
     view: Column,
     own_seq: Column,
+    /// The slots of each part, by its view's number. They follow the rest, one after another.
+    #[serde(skip)]
+    chosen: BTreeMap<usize, Vec<Node>>,
 }
 
 impl History {
@@ -83,9 +87,9 @@ impl History {
             ..Columns::default()
         };
         let mut before: &[Cell] = &[];
-        for cells in &self.views {
-            columns.put_view(cells, before);
-            before = cells;
+        for view in &self.views {
+            columns.put_view(&view.cells, before);
+            before = if view.chosen.is_none() { &view.cells } else { before };
         }
         for machine in &self.machines {
             columns.machines.push((machine.updates.len() as u64, machine.scans.len() as u64));
@@ -96,6 +100,13 @@ impl History {
         let mut encoder = zstd::Encoder::new(out, ZSTD_LEVEL)?;
         encoder.include_checksum(true)?;
         encoder.write_all(&postcard::to_stdvec(&columns).map_err(io::Error::other)?)?;
+        for (number, view) in self.views.iter().enumerate() {
+            if let Some(chosen) = &view.chosen {
+                encoder.write_all(
+                    &postcard::to_stdvec(&(number, chosen)).map_err(io::Error::other)?,
+                )?;
+            }
+        }
         encoder.finish()?.flush()
     }
 
@@ -106,7 +117,14 @@ impl History {
             return Err(FileError::Header);
         }
         let bytes = zstd::decode_all(input).map_err(|_| FileError::Damaged)?;
-        let columns: Columns = postcard::from_bytes(&bytes).map_err(|_| FileError::Damaged)?;
+        let damaged = |_| FileError::Damaged;
+        let (mut columns, mut rest): (Columns, _) =
+            postcard::take_from_bytes(&bytes).map_err(damaged)?;
+        while !rest.is_empty() {
+            let ((number, chosen), after) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            columns.chosen.insert(number, chosen);
+            rest = after;
+        }
         columns.into_history()
     }
 }
@@ -114,10 +132,15 @@ impl History {
 impl Columns {
     fn into_history(mut self) -> Result<History, FileError> {
         let mut history = History::for_owners(self.slots, self.owners.drain(..));
-        let mut cells = Vec::new();
-        for length in std::mem::take(&mut self.view_lengths) {
-            cells = self.take_view(length, &cells)?;
-            history.view(&cells);
+        let mut before = Vec::new();
+        for (number, length) in std::mem::take(&mut self.view_lengths).into_iter().enumerate() {
+            let (cells, chosen) = (self.take_view(length, &before)?, self.chosen.remove(&number));
+            history.store(chosen.as_deref(), &cells);
+            match chosen {
+                Some(chosen) if chosen.len() != cells.len() => return Err(FileError::Damaged),
+                Some(_) => {}
+                None => before = cells,
+            }
         }
         history.inherited = self.inherited.drain(..).map(ViewId).collect();
         history.machines.clear();

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use indexmap::IndexSet;
+use indexmap::{Equivalent, IndexSet};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
-/// A node, and the slot that it owns.
+/// A node, and the slot that it owns. An observer's number is that of no slot.
 pub type Node = u32;
 pub type Seq = u64;
 
@@ -33,9 +33,27 @@ impl Cell {
     pub const VOID: Value = Value::MAX;
 }
 
-/// A view stored by [`History::view`]. It means nothing in another history.
+/// A view stored by [`History::view`] or [`History::part`]. It means nothing in another history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ViewId(pub(crate) u32);
+
+/// Every slot of a view, or some.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Stored {
+    /// The slot of each cell, unless there is one for every slot.
+    pub chosen: Option<Box<[Node]>>,
+    pub cells: Box<[Cell]>,
+}
+
+/// Finds a [`Stored`] without a copy. It must hash alike.
+#[derive(Hash)]
+struct Sought<'a>(Option<&'a [Node]>, &'a [Cell]);
+
+impl Equivalent<Stored> for Sought<'_> {
+    fn equivalent(&self, stored: &Stored) -> bool {
+        self.0 == stored.chosen.as_deref() && self.1 == &*stored.cells
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Update {
@@ -93,7 +111,7 @@ pub struct History {
     pub(crate) slots: u32,
     /// The nodes all of whose updates are recorded.
     pub(crate) owners: BTreeSet<Node>,
-    pub(crate) views: IndexSet<Box<[Cell]>, Xxh3DefaultBuilder>,
+    pub(crate) views: IndexSet<Stored, Xxh3DefaultBuilder>,
     /// Views that show what slots held before recording began.
     pub(crate) inherited: Vec<ViewId>,
     /// Never empty. Recording adds to the first, and merging adds the rest.
@@ -127,8 +145,19 @@ impl History {
 
     /// Stores a view, unless it is here already.
     pub fn view(&mut self, cells: &[Cell]) -> ViewId {
-        let index = self.views.get_index_of(cells);
-        ViewId(index.unwrap_or_else(|| self.views.insert_full(cells.into()).0) as u32)
+        self.store(None, cells)
+    }
+
+    /// The same for what a scan of chosen slots returned, in the order of the slots.
+    pub fn part(&mut self, cells: &[(Node, Cell)]) -> ViewId {
+        let (chosen, cells): (Vec<_>, Vec<_>) = cells.iter().copied().unzip();
+        self.store(Some(&chosen), &cells)
+    }
+
+    pub(crate) fn store(&mut self, chosen: Option<&[Node]>, cells: &[Cell]) -> ViewId {
+        let index = self.views.get_index_of(&Sought(chosen, cells));
+        let new = || Stored { chosen: chosen.map(Into::into), cells: cells.into() };
+        ViewId(index.unwrap_or_else(|| self.views.insert_full(new()).0) as u32)
     }
 
     /// Notes that the values in `view` may date from before this history. Any other value in a
@@ -157,7 +186,11 @@ impl History {
             return Err(MergeError::Owner(node));
         }
         self.owners.extend(other.owners);
-        let ids: Vec<ViewId> = other.views.iter().map(|cells| self.view(cells)).collect();
+        let ids: Vec<ViewId> = other
+            .views
+            .iter()
+            .map(|view| self.store(view.chosen.as_deref(), &view.cells))
+            .collect();
         self.inherited.extend(other.inherited.iter().map(|view| ids[view.0 as usize]));
         for mut machine in other.machines {
             for seen in machine.scans.iter_mut().filter_map(|scan| scan.seen.as_mut()) {
@@ -172,8 +205,27 @@ impl History {
         self.slots
     }
 
+    /// One for each slot, or for each that was [`chosen`](Self::chosen).
     pub fn cells(&self, view: ViewId) -> &[Cell] {
-        &self.views[view.0 as usize]
+        &self.views[view.0 as usize].cells
+    }
+
+    /// The slots of a [`part`](Self::part), or `None` for a whole view.
+    pub fn chosen(&self, view: ViewId) -> Option<&[Node]> {
+        self.views[view.0 as usize].chosen.as_deref()
+    }
+
+    /// Each cell with its slot.
+    pub fn listed(&self, view: ViewId) -> impl Iterator<Item = (Node, Cell)> {
+        let chosen = self.chosen(view);
+        let slot = move |place: usize| chosen.map_or(place as Node, |chosen| chosen[place]);
+        self.cells(view).iter().enumerate().map(move |(place, cell)| (slot(place), *cell))
+    }
+
+    /// `None` if the view does not list that slot.
+    pub fn cell(&self, view: ViewId, slot: Node) -> Option<Cell> {
+        let place = self.chosen(view).map_or(Ok(slot as usize), |it| it.binary_search(&slot));
+        self.cells(view).get(place.ok()?).copied()
     }
 
     pub fn updates(&self) -> impl Iterator<Item = &Update> {

@@ -61,10 +61,10 @@ pub fn porcupine(history: &History, assumptions: &Assumptions, limit: Duration) 
     let written: std::collections::HashSet<(Node, Value)> =
         history.updates().map(|update| (update.node, update.value)).collect();
     let read = |view: ViewId| {
-        let slots = history.owners.iter().filter(|slot| correct(**slot));
+        let is_listed = |slot: &Node| history.chosen(view).is_none_or(|it| it.contains(slot));
+        let slots = history.owners.iter().filter(|slot| correct(**slot) && is_listed(slot));
         let value = |&slot: &Node| {
-            let value_in =
-                |view: ViewId| history.cells(view).get(slot as usize).filter(|c| c.seq > 0);
+            let value_in = |view: ViewId| history.cell(view, slot).filter(|c| c.seq > 0);
             let inherited = |value| {
                 !written.contains(&(slot, value))
                     && history

@@ -16,21 +16,27 @@ struct Shape {
     rounds: u64,
     /// Updates may overlap at one node, be superseded, be signed again, or fail.
     rich: bool,
+    /// Most scans choose some slots.
+    parts: bool,
 }
 
-const PLAIN: Shape = Shape { slots: 3, rounds: 6, rich: false };
-const RICH: Shape = Shape { slots: 2, rounds: 6, rich: true };
+const PLAIN: Shape = Shape { slots: 3, rounds: 6, rich: false, parts: false };
+const RICH: Shape = Shape { slots: 2, rounds: 6, rich: true, parts: false };
+const PLAIN_PARTS: Shape = Shape { parts: true, ..PLAIN };
+const RICH_PARTS: Shape = Shape { parts: true, ..RICH };
 
 /// What an ideal store told its clients. Round r takes effect at time 100 r.
 struct Run {
     slots: u32,
     updates: Vec<Update>,
     scans: Vec<(Scan, Vec<Cell>)>,
+    /// For the first scans, a bit for each slot that it chose. 0 is a whole scan.
+    choices: Vec<u32>,
 }
 
 impl Run {
-    fn new(Shape { slots, rounds, rich }: Shape, random: &mut Rng) -> Self {
-        let mut run = Self { slots, updates: Vec::new(), scans: Vec::new() };
+    fn new(Shape { slots, rounds, rich, parts }: Shape, random: &mut Rng) -> Self {
+        let mut run = Self { slots, updates: Vec::new(), scans: Vec::new(), choices: Vec::new() };
         let mut view = vec![Cell::EMPTY; slots as usize];
         let reach = if rich { 100 } else { 49 };
         for round in 1..=rounds {
@@ -58,6 +64,7 @@ impl Run {
                 let (start, end) = (now + 99 - random.u64(0..200), now + random.u64(99..200));
                 let scan = Scan { node: random.u32(0..slots), start, end, seen: None };
                 run.scans.push((scan, view.clone()));
+                run.choices.extend(parts.then(|| random.u32(..1 << slots)));
             }
         }
         run
@@ -96,9 +103,17 @@ impl Run {
     fn history(&self) -> History {
         let mut history = History::new(self.slots);
         self.updates.iter().for_each(|update| history.record_update(*update));
-        for (scan, cells) in &self.scans {
-            let round = cells.iter().map(|cell| cell.seq).sum();
-            let seen = Some(Seen { round, view: history.view(cells), own_seq: 0 });
+        for (number, (scan, cells)) in self.scans.iter().enumerate() {
+            // Porcupine knows no rounds, and one would give away what a part leaves out.
+            let round = cells.iter().map(|cell| cell.seq).filter(|_| self.choices.is_empty()).sum();
+            let view = match self.choices.get(number) {
+                None | Some(0) => history.view(cells),
+                Some(bits) => {
+                    let all = (0..).zip(cells.iter().copied());
+                    history.part(&Vec::from_iter(all.filter(|(slot, _)| bits >> slot & 1 == 1)))
+                }
+            };
+            let seen = Some(Seen { round, view, own_seq: 0 });
             history.record_scan(Scan { seen, ..*scan });
         }
         history
@@ -116,7 +131,7 @@ impl Run {
 #[test]
 fn both_pass_every_lawful_history() {
     for seed in 0..SEEDS {
-        for shape in [PLAIN, RICH] {
+        for shape in [PLAIN, RICH, PLAIN_PARTS, RICH_PARTS] {
             assert_eq!(
                 Run::new(shape, &mut Rng::with_seed(seed)).verdicts(),
                 (true, true),
@@ -129,10 +144,14 @@ fn both_pass_every_lawful_history() {
 /// Where each node's updates follow one another, seqs add nothing to linearizability.
 #[test]
 fn both_agree_on_damaged_plain_histories() {
+    [PLAIN, PLAIN_PARTS].into_iter().for_each(both_agree);
+}
+
+fn both_agree(shape: Shape) {
     let mut rejected = 0;
     for seed in 0..SEEDS {
         let mut random = Rng::with_seed(seed);
-        let mut run = Run::new(PLAIN, &mut random);
+        let mut run = Run::new(shape, &mut random);
         run.damage_a_scan(&mut random);
         let (ours, theirs) = run.verdicts();
         assert_eq!(ours, theirs, "seed {seed}");
@@ -144,10 +163,14 @@ fn both_agree_on_damaged_plain_histories() {
 /// The checker may be stricter, since it also holds the store to its seqs.
 #[test]
 fn the_checker_rejects_all_that_porcupine_rejects() {
+    [RICH, RICH_PARTS].into_iter().for_each(rejects_as_much);
+}
+
+fn rejects_as_much(shape: Shape) {
     let mut rejected = 0;
     for seed in 0..4 * SEEDS {
         let mut random = Rng::with_seed(seed);
-        let mut run = Run::new(RICH, &mut random);
+        let mut run = Run::new(shape, &mut random);
         for _ in 0..random.u8(1..3) {
             if random.bool() {
                 run.damage_a_scan(&mut random);
@@ -177,6 +200,8 @@ fn a_file_reads_back_whole_or_not_at_all() {
     history.record_scan(Scan { node: 1, start: u64::MAX, end: 0, seen: None });
     let odd = history.view(&[Cell { seq: u64::MAX, value: 1 << 63 }]);
     history.inherit(odd);
+    history.part(&[(1, Cell { seq: u64::MAX, value: 1 << 63 })]);
+    history.view(&[Cell { seq: 9, value: 9 }]);
     history.merge(History::for_owners(2, [])).unwrap();
 
     let file = file(&history);

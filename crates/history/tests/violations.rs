@@ -55,6 +55,15 @@ impl Story {
         self
     }
 
+    /// A scan at an observer, of slots whose values equal their seqs.
+    fn part(mut self, [start, end]: [Time; 2], round: u64, seqs: &[(Node, u64)]) -> Self {
+        let cells =
+            Vec::from_iter(seqs.iter().map(|&(slot, seq)| (slot, Cell { seq, value: seq })));
+        let seen = Some(Seen { round, view: self.0.part(&cells), own_seq: 0 });
+        self.0.record_scan(Scan { node: 16_384, start, end, seen });
+        self
+    }
+
     fn kinds_under(&self, assumptions: &Assumptions) -> Vec<Kind> {
         check(&self.0, assumptions).violations.into_keys().collect()
     }
@@ -254,4 +263,34 @@ fn a_slot_whose_updates_are_missing_is_reported_as_unchecked() {
     let verdict = check(&story.0, &Assumptions::default());
     assert!(verdict.passed());
     assert_eq!((verdict.unrecorded_slots.as_slice(), verdict.unchecked().len()), (&[1][..], 1));
+}
+
+/// Three slots, each written once during the whole story.
+fn three_writes() -> Story {
+    (0..3).fold(Story(History::new(3)), |story, node| story.update(node, [0, 99], 4, saved(4)))
+}
+
+#[test]
+fn parts_that_suit_each_other_in_pairs_must_also_suit_one_chain() {
+    let two = three_writes().part([1, 9], 1, &[(0, 4), (1, 0)]).part([1, 9], 1, &[(1, 4), (2, 0)]);
+    assert_eq!(two.clone().part([1, 9], 1, &[(0, 4), (2, 0)]).kinds(), []);
+    assert_eq!(two.part([1, 9], 1, &[(0, 0), (2, 4)]).kinds(), [Incomparable]);
+}
+
+#[test]
+fn a_whole_view_orders_parts_that_share_no_slot() {
+    let base = three_writes().scan_with(0, [1, 90], &[(4, 4), EMPTY, EMPTY], 2, 0);
+    let base = || base.clone().part([1, 9], 2, &[(1, 4)]);
+    assert_eq!(base().part([9, 20], 2, &[(0, 0)]).kinds(), []);
+    assert_eq!(base().part([10, 20], 2, &[(0, 0)]).kinds(), [Backward]);
+    assert_eq!(base().part([9, 20], 3, &[(0, 0)]).kinds(), [RoundOrder]);
+}
+
+#[test]
+fn a_part_is_held_to_the_updates_of_its_slots() {
+    assert_eq!(three_writes().part([100, 101], 1, &[(2, 0)]).kinds(), [LostUpdate]);
+    assert_eq!(three_writes().part([1, 9], 1, &[(2, 6)]).kinds(), [Forged]);
+    assert_eq!(three_writes().part([1, 9], 1, &[(3, 0)]).kinds(), [Malformed]);
+    let early = story().update(0, [5, 9], 4, saved(4)).part([1, 4], 1, &[(0, 4)]);
+    assert_eq!(early.kinds(), [FutureUpdate]);
 }

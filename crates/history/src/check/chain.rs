@@ -1,4 +1,4 @@
-//! The views that scans returned, as one rising chain (P2, P3 and the promise about rounds).
+//! The whole views that scans returned, as one rising chain (P2, P3 and the promise about rounds).
 
 use super::{Kind, Verdict};
 use crate::history::{Cell, History, Node, Scan, Seen, ViewId};
@@ -23,6 +23,8 @@ impl Chain {
     ) -> Option<Self> {
         let mut returned: Vec<(&Scan, Seen)> =
             scans.filter_map(|scan| Some((scan, scan.seen?))).collect();
+        check_own_updates(history, &returned, verdict);
+        returned.retain(|(_, seen)| history.chosen(seen.view).is_none());
         let mut witnesses = vec![None; history.views.len()];
         for &(scan, seen) in &returned {
             witnesses[seen.view.0 as usize].get_or_insert((seen.view, scan));
@@ -58,9 +60,12 @@ impl Chain {
         if !sound {
             return None;
         }
-        check_own_updates(history, &returned, verdict);
         chain.check_rounds(&mut returned, verdict);
         Some(chain)
+    }
+
+    pub fn len(&self) -> usize {
+        self.length
     }
 
     pub fn rank(&self, view: ViewId) -> Rank {
@@ -124,7 +129,7 @@ fn check_covers(
 /// An update-then-scan shows its own update.
 fn check_own_updates(history: &History, returned: &[(&Scan, Seen)], verdict: &mut Verdict) {
     for (scan, seen) in returned {
-        let own = history.cells(seen.view).get(scan.node as usize);
+        let own = history.cell(seen.view, scan.node);
         if own.is_some_and(|cell| cell.seq < seen.own_seq) {
             verdict.add(Kind::LostUpdate, || format!("{scan} lacks its own seq {}", seen.own_seq));
         }

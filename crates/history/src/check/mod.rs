@@ -5,9 +5,12 @@
 //!    owner's updates.
 //! 3. Every operation now has a place in the chain. [`order`] checks that one which ended before
 //!    another began has no later place.
+//! 4. Scans of chosen slots have no such place. If there are any, [`parts`] looks for an order of all.
 
 mod chain;
+mod graph;
 mod order;
+mod parts;
 mod slot;
 mod verdict;
 
@@ -16,7 +19,7 @@ use std::ops::Range;
 
 pub use verdict::{Kind, Verdict, Violation};
 
-use crate::history::{History, Node, Time, Update};
+use crate::history::{History, Node, Scan, Time, Update};
 use chain::Chain;
 use order::Placed;
 
@@ -64,17 +67,20 @@ pub fn check(history: &History, assumptions: &Assumptions) -> Verdict {
     };
     check_finished(history, assumptions, &mut verdict);
 
-    let scans = history.scans().filter(|scan| correct(scan.node));
-    let Some(chain) = Chain::build(history, scans, &mut verdict) else { return verdict };
+    let scans = || history.scans().filter(|scan| correct(scan.node));
+    let Some(chain) = Chain::build(history, scans(), &mut verdict) else { return verdict };
+    let Some(shown) = parts::gather(history, scans(), &chain, &mut verdict) else { return verdict };
+    let is_whole = |scan: &&Scan| scan.seen.is_some_and(|seen| history.chosen(seen.view).is_none());
 
     let placed: Vec<Vec<Placed>> = (history.machines.iter())
         .map(|machine| {
             let scans = machine.scans.iter().filter(|scan| correct(scan.node));
-            scans.filter_map(|scan| Placed::scan(scan, &chain)).collect()
+            scans.filter(is_whole).filter_map(|scan| Placed::scan(scan, &chain)).collect()
         })
         .collect();
-    let placed = place_updates(history, assumptions, &chain, placed, &mut verdict);
+    let placed = place_updates(history, assumptions, (&chain, &shown), placed, &mut verdict);
     order::check(placed, assumptions.clock_error, &mut verdict);
+    parts::check(history, assumptions, (&chain, &shown), &mut verdict);
     verdict
 }
 
@@ -82,7 +88,7 @@ pub fn check(history: &History, assumptions: &Assumptions) -> Verdict {
 fn place_updates<'a>(
     history: &'a History,
     assumptions: &Assumptions,
-    chain: &Chain,
+    seen: (&Chain, &parts::Shown),
     mut placed: Vec<Vec<Placed<'a>>>,
     verdict: &mut Verdict,
 ) -> Vec<Vec<Placed<'a>>> {
@@ -97,7 +103,7 @@ fn place_updates<'a>(
         }
     }
     for (slot, (machine, updates)) in owners {
-        placed[machine].extend(slot::check(history, slot, &updates, chain, verdict));
+        placed[machine].extend(slot::check(history, slot, &updates, seen, verdict));
     }
     placed
 }

@@ -13,7 +13,7 @@ use crate::history::{Scan, Time, Update};
 type Place = usize;
 
 #[derive(Clone, Copy)]
-enum Operation<'a> {
+pub(super) enum Operation<'a> {
     Update(&'a Update),
     Scan(&'a Scan),
 }
@@ -91,7 +91,7 @@ fn sweep<'a, 'b: 'a>(
     }
 }
 
-fn classify(before: Operation, after: Operation) -> Kind {
+pub(super) fn classify(before: Operation, after: Operation) -> Kind {
     match (before, after) {
         (Operation::Update(_), Operation::Scan(_)) => Kind::LostUpdate,
         (Operation::Update(_), Operation::Update(_)) => Kind::UpdatesReordered,

@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::chain::Chain;
 use super::order::Placed;
+use super::parts::Shown;
 use super::{Kind, Verdict};
 use crate::history::{Cell, History, Node, Outcome, Seq, Time, Update, Value};
 
@@ -24,7 +25,7 @@ pub(super) fn check<'a>(
     history: &History,
     slot: Node,
     updates: &[&'a Update],
-    chain: &Chain,
+    (chain, shown): (&Chain, &Shown),
     verdict: &mut Verdict,
 ) -> Vec<Placed<'a>> {
     let mut by_value: HashMap<Value, &Update> = HashMap::with_capacity(updates.len());
@@ -35,11 +36,11 @@ pub(super) fn check<'a>(
         }
     }
     let inherited: HashSet<Value> = (history.inherited.iter())
-        .filter_map(|&view| history.cells(view).get(slot as usize))
+        .filter_map(|&view| history.cell(view, slot))
         .filter_map(|cell| (cell.seq > 0).then_some(cell.value))
         .collect();
 
-    let known = gather(slot, updates, chain, verdict);
+    let known = gather(updates, &shown[slot as usize], verdict);
     check_values(slot, &known, &by_value, &inherited, verdict);
     check_acknowledgments(updates, verdict);
 
@@ -57,13 +58,12 @@ pub(super) fn check<'a>(
 
 /// Collects what views and acknowledgments say about each seq. They must agree (P3).
 fn gather<'a>(
-    slot: Node,
     updates: &[&'a Update],
-    chain: &Chain,
+    shown: &BTreeMap<Seq, Value>,
     verdict: &mut Verdict,
 ) -> BTreeMap<Seq, Known<'a>> {
-    let mut known: BTreeMap<Seq, Known> = (chain.steps(slot).iter())
-        .map(|(cell, _)| (cell.seq, Known { value: Some(cell.value), superseded: Vec::new() }))
+    let mut known: BTreeMap<Seq, Known> = (shown.iter())
+        .map(|(seq, value)| (*seq, Known { value: Some(*value), superseded: Vec::new() }))
         .collect();
     for &update in updates {
         let Outcome::Saved { seq, superseded } = update.outcome else { continue };

@@ -59,7 +59,7 @@ pub struct Verdict {
     pub operations: u64,
     /// Those of them that failed, with an excuse.
     pub excused: u64,
-    /// Distinct views that correct nodes returned.
+    /// Distinct whole views that correct nodes returned.
     pub views: usize,
     /// Correct owners whose updates are not in the history, so that nothing vouches for the
     /// values in their slots.
