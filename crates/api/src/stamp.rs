@@ -153,8 +153,23 @@ impl Inherited {
     /// `seq` in `round`. Other seqs of earlier rosters may be those of updates that were lost.
     pub fn is_shown_by(&self, scanned: Seq, round: Round, seq: Seq) -> bool {
         self.lowest().is_some_and(|(first, lowest)| {
-            let is_of_this_past = scanned >= first || [lowest, seq].contains(&scanned);
+            // The node may still hold a view from before a disaster.
+            let is_present = scanned == seq && first == first_round_at(round);
+            let is_of_this_past = scanned >= first || scanned == lowest || is_present;
             first >= first_round_at(round) && scanned >= lowest && is_of_this_past
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_view_from_before_a_disaster_lets_no_scan_of_a_lost_update_open() {
+        let inherited = Inherited::default();
+        inherited.note(1 << 36, 10);
+        assert!(inherited.is_shown_by(10, 8, 20));
+        assert!(!inherited.is_shown_by(20, 8, 20));
     }
 }
