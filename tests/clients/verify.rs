@@ -109,3 +109,36 @@ async fn only_a_view_that_a_quorum_of_this_roster_signed_is_verified() {
     printed(signed_by(3, &voided));
     assert_fails(&signed_by(2, &|_| ()), 1, "2 signers, and a quorum is 3");
 }
+
+/// 26 slots are the fewest whose hash is a tree, and the last of them lies in both its halves.
+#[tokio::test]
+async fn chosen_slots_are_verified_without_the_others() {
+    let cluster = Cluster::running(26).await;
+    tokio::join!(cluster.update(1, "1 MW"), cluster.update(2, "2 MW"), cluster.update(25, "3 MW"));
+    let scan = |slots| {
+        printed(command(&cluster, 2, &["scan", "--proof", "--slots", slots]).output().unwrap())
+    };
+    for slots in ["0-1", "25", "1,25", "0-25"] {
+        let said = printed(verify(&cluster, scan(slots).as_bytes()));
+        assert!(said.starts_with("Verified") && said.contains(&format!("({slots})")), "{said}");
+    }
+    let saved = scan("0-1");
+    assert!(!saved.contains(&BASE64.encode_to_string("2 MW")));
+    let fails = |cause, change: fn(&mut View)| {
+        let mut view = serde_json::from_str(&saved).unwrap();
+        change(&mut view);
+        assert_fails(&verify(&cluster, &serde_json::to_vec(&view).unwrap()), 1, cause);
+    };
+    fails("not the ones that were certified", |view| view.slots[1].value = Some("9 MW".into()));
+    fails("not the ones that were certified", |view| view.slots[1].seq += 2);
+    fails("not the ones that were certified", |view| {
+        (view.slots[1].slot, view.chosen) = (2, "0,2".parse().ok());
+    });
+    fails("not the ones that were certified", |view| {
+        view.slots.push(stillframe_client::Slot { slot: 2, ..Default::default() });
+        view.chosen = "0-2".parse().ok();
+    });
+    fails("not the chosen ones", |view| view.slots.truncate(1));
+    fails("this roster has 26", |view| view.chosen = None);
+    fails("path is missing", |view| view.proof.as_mut().unwrap().path = None);
+}

@@ -24,9 +24,11 @@ use self::holdings::{Holding, Token};
 use crate::account::{Account, Charge};
 use crate::app::App;
 use crate::body::Part;
+use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::handle::Newest;
 use crate::operations::describe;
+use crate::shown::{Row, Shown};
 
 /// A value that is no longer than a digest goes in the scan's end.
 const INLINE_BYTES_MAX: usize = 32;
@@ -36,9 +38,12 @@ const NAMING_BYTES: usize = 128;
 const GAIN_BYTES_MIN: usize = 48 << 10;
 
 /// Whether a scan of such a view is quicker with its values handed over ahead.
-pub(crate) fn pays_for(snapshot: &Snapshot) -> bool {
-    let gains = snapshot.values.iter().map(|value| value.len().saturating_sub(NAMING_BYTES));
-    gains.sum::<usize>() >= GAIN_BYTES_MIN
+pub(crate) fn pays_for(shown: &Shown) -> bool {
+    let mut gain = 0;
+    values_of(shown).any(|(_, value)| {
+        gain += value.len().saturating_sub(NAMING_BYTES);
+        gain >= GAIN_BYTES_MIN
+    })
 }
 
 /// A client's wish for values ahead, with the token of those that it holds.
@@ -64,6 +69,7 @@ pub(crate) fn answer(
     app: Arc<App>,
     account: Account,
     wish: Wish,
+    chosen: Chosen,
     has_proof: bool,
     scan: impl Future<Output = Result<Arc<Snapshot>, Failure>> + Send + 'static,
 ) -> impl Stream<Item = Part> {
@@ -82,7 +88,7 @@ pub(crate) fn answer(
         newest: app.handle.newest(),
         expected: app.handle.expected(),
     };
-    let taker = Taker { app, account, token: wish.0, has_proof, holding: None };
+    let taker = Taker { app, account, token: wish.0, chosen, has_proof, holding: None };
     stream::unfold(Some((taker, Stage::Waiting(wait))), |state| async {
         let (mut taker, stage) = state?;
         let (item, next) = taker.next_item(stage).await?;
@@ -110,6 +116,7 @@ struct Taker {
     app: Arc<App>,
     account: Account,
     token: Option<Token>,
+    chosen: Chosen,
     has_proof: bool,
     /// It is looked up only once the scan has a turn, so that one which waits holds no memory.
     holding: Option<(Holding, Charge)>,
@@ -143,7 +150,8 @@ impl Taker {
             }
         };
         let size = self.account.slice_bytes();
-        let lacking = self.holding().take(values_of(&view.0), size);
+        let shown = Shown::new(view.0.clone(), &[]).only(&self.chosen);
+        let lacking = self.holding().take(values_of(&shown), size);
         if lacking.is_empty() {
             return Some((self.end(&view.0), None));
         }
@@ -153,11 +161,12 @@ impl Taker {
     /// Some of the values that the scan is likely to return, if the client lacks any.
     fn guess(&mut self, wait: &mut Wait) -> Option<Vec<u8>> {
         wait.turn.as_ref()?;
-        let newest = wait.newest.borrow_and_update().snapshot.clone();
+        let newest = wait.newest.borrow_and_update().shown().only(&self.chosen);
         let batches = wait.expected.borrow_and_update().clone();
         let expected = batches.iter().flat_map(|batch| batch.items());
         let expected = (expected.map(|held| (*held.entry(), Body::split(held.value()).0)))
-            .filter(|(entry, value)| is_named(value) && newest.view.is_raised_by(entry));
+            .filter(|(entry, _)| chosen::has(&newest.chosen, entry.slot))
+            .filter(|(entry, value)| is_named(value) && newest.snapshot.view.is_raised_by(entry));
         let size = self.account.slice_bytes();
         let lacking = self.holding().take_guesses(values_of(&newest).chain(expected), size);
         (!lacking.is_empty()).then(|| items::values(&lacking))
@@ -172,11 +181,11 @@ impl Taker {
     }
 
     fn end(&mut self, snapshot: &Arc<Snapshot>) -> Vec<u8> {
-        let (mut preamble, shown) = describe(&self.app, snapshot, self.has_proof);
+        let (mut preamble, shown) = describe(&self.app, snapshot, &self.chosen, self.has_proof);
         // The client may pass this view as `since` too.
         self.app.sent.exchange(&shown, None);
         let holding = std::mem::take(self.holding());
-        preamble.held = Some(hex::encode(self.app.holdings.keep(self.token, holding, snapshot)));
+        preamble.held = Some(hex::encode(self.app.holdings.keep(self.token, holding, &shown)));
         items::end(&preamble, &shown)
     }
 }
@@ -185,8 +194,9 @@ fn is_named(value: &[u8]) -> bool {
     value.len() > INLINE_BYTES_MAX
 }
 
-/// The values that an end with this snapshot names.
-fn values_of(snapshot: &Snapshot) -> impl Iterator<Item = (Entry, &[u8])> {
-    let with_value = |entry: Entry| (entry, snapshot.value(entry.slot).unwrap_or_default());
-    snapshot.view.entries().map(with_value).filter(|(_, value)| is_named(value))
+/// The values that an end with these slots names.
+fn values_of(shown: &Shown) -> impl Iterator<Item = (Entry, &[u8])> {
+    shown.slots().filter_map(|Row { slot, seq, digest, value, .. }| {
+        Some((Entry { slot, seq, digest: *digest }, value.filter(|value| is_named(value))?))
+    })
 }

@@ -17,6 +17,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::ahead::Holdings;
+use crate::chosen::Paths;
 use crate::clock::since_boot;
 use crate::failure::Failure;
 use crate::gate::Gate;
@@ -37,6 +38,7 @@ pub(crate) struct App {
     pub gate: Gate,
     pub holdings: Holdings,
     pub clerk: OnceLock<Clerk>,
+    pub paths: Paths,
     pub prepared: Prepared,
     pub probe: Probe,
     pub sent: SentViews,
@@ -94,6 +96,7 @@ pub(crate) fn router(handle: Handle) -> Router {
         clerk: OnceLock::new(),
         handle,
         holdings: Holdings::default(),
+        paths: Paths::default(),
         prepared: Prepared::default(),
         probe: Probe::default(),
         sent: SentViews::default(),

@@ -6,9 +6,9 @@
 use base64_simd::STANDARD as BASE64;
 use bytes::Bytes;
 use serde::Serialize;
-use stillframe_client::{Ack, Format, Proof};
+use stillframe_client::{Ack, Choice, Format, Proof};
 use stillframe_core::roster::number_at;
-use stillframe_core::{NodeId, Roster, Snapshot};
+use stillframe_core::{NodeId, Roster};
 
 use crate::sent::Held;
 use crate::shown::{Row, Shown};
@@ -18,6 +18,8 @@ use crate::shown::{Row, Shown};
 pub(crate) struct Preamble {
     pub round: u64,
     pub id: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    chosen: Option<Choice>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub since: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -35,12 +37,14 @@ pub(crate) struct Preamble {
 }
 
 impl Preamble {
-    pub fn of(snapshot: &Snapshot, roster: &Roster) -> Self {
+    pub fn of(shown: &Shown, roster: &Roster) -> Self {
+        let snapshot = &shown.snapshot;
         let id = hex::encode(snapshot.certificate.ballot.view.0);
         let number = number_at(snapshot.round());
         Self {
             round: snapshot.round(),
             id,
+            chosen: shown.chosen.as_ref().map(|chosen| chosen.iter().collect()),
             since: None,
             held: None,
             update: None,
@@ -69,9 +73,10 @@ impl Chunks {
         shown: Shown,
         held: Option<&Held>,
     ) -> Self {
-        let listed = shown.slots().filter(|row| !held.is_some_and(|held| held.has(row)));
+        let listed =
+            shown.slots().enumerate().filter(|(at, row)| !held.is_some_and(|it| it.has(*at, row)));
         let (slots, sizes): (Vec<_>, Vec<_>) =
-            listed.map(|row| (row.slot, slot_length(format, row))).unzip();
+            listed.map(|(_, row)| (row.slot, slot_length(format, row))).unzip();
         let opening = preamble.map_or(Bytes::new(), |it| opening(format, it, slots.len()).into());
         let punctuation = match format {
             Format::Json => slots.len().saturating_sub(1) + JSON_CLOSING.len(),
@@ -200,11 +205,10 @@ mod tests {
     #[test]
     fn a_long_preamble_goes_out_in_chunks() {
         let roster = Roster::stand_in(4, 1).0;
-        let snapshot = std::sync::Arc::new(Snapshot::genesis(&roster));
-        let preamble = Preamble { id: "x".repeat(10_000), ..Preamble::of(&snapshot, &roster) };
+        let shown = Shown::new(stillframe_core::Snapshot::genesis(&roster).into(), &[]);
+        let preamble = Preamble { id: "x".repeat(10_000), ..Preamble::of(&shown, &roster) };
         let all = |size| {
-            let shown = Shown::new(snapshot.clone(), &[]);
-            let mut chunks = Chunks::new(Format::Json, Some(&preamble), shown, None);
+            let mut chunks = Chunks::new(Format::Json, Some(&preamble), shown.clone(), None);
             Vec::from_iter(std::iter::from_fn(|| chunks.next(size)))
         };
         assert!(all(1000).iter().all(|chunk| chunk.len() <= 1000));

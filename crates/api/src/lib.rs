@@ -7,6 +7,7 @@ mod account;
 mod ahead;
 mod app;
 mod body;
+mod chosen;
 mod clock;
 mod connection;
 mod encode;

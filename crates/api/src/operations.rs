@@ -10,7 +10,7 @@ use axum::response::Response;
 use base64_simd::STANDARD as BASE64;
 use serde::Deserialize;
 use stillframe_client::wire::{Answer, CBOR_SEQUENCE, Issued, Problem};
-use stillframe_client::{Ack, Format, Proof};
+use stillframe_client::{Ack, Choice, Format, Proof};
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::encode;
 use stillframe_core::lattice::{Body, Equivocation};
@@ -21,6 +21,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::ahead::{self, Wish};
 use crate::app::App;
 use crate::body::unbuffered;
+use crate::chosen::{self, Chosen};
 use crate::encode::Preamble;
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
@@ -73,6 +74,9 @@ pub(crate) struct ScanQuery {
     /// The `id` of a view that the client holds. The answer may then list only what differs.
     #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
     since: Option<ViewId>,
+    /// Lists only these slots, such as `0-19,40`.
+    #[param(value_type = Option<String>, pattern = "^[0-9]+(-[0-9]+)?(,[0-9]+(-[0-9]+)?)*$")]
+    slots: Option<Choice>,
     /// Adds the view's certificate, and the evidence against each slot that is marked `equivocated`.
     #[serde(default)]
     proof: bool,
@@ -87,6 +91,7 @@ pub(crate) struct UpdateThenScanQuery {
     ticket: Option<Ticket>,
     fence: Option<FenceNumber>,
     stamp: Option<Stamp>,
+    slots: Option<Choice>,
     since: Option<ViewId>,
     #[serde(default)]
     proof: bool,
@@ -106,6 +111,9 @@ pub(crate) struct WatchQuery {
     /// A view may then name the one before it in `since`, and list only the slots that differ.
     #[serde(default)]
     changes: bool,
+    /// Lists only these slots, such as `0-19,40`.
+    #[param(value_type = Option<String>, pattern = "^[0-9]+(-[0-9]+)?(,[0-9]+(-[0-9]+)?)*$")]
+    slots: Option<Choice>,
 }
 
 /// Up to 65,536 bytes, under any content type.
@@ -172,27 +180,29 @@ pub(crate) async fn scan(
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
     let limit = query.timeout_ms.0;
-    let is_large = || ahead::pays_for(&app.handle.newest().borrow().snapshot);
+    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_ref())?;
+    let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown().only(&chosen));
     if let (Some(wish), None, Format::Cbor) = (wish, query.since, reader.format)
         && is_large()
     {
-        let (naming, node) = (demand.naming(demand.round()), app.clone());
-        let scan = async move { fresh_view(&node, &mut demand, limit).await };
-        let items = ahead::answer(app.clone(), reader.account, wish, query.proof, scan);
+        let (naming, node, slots) = (demand.naming(demand.round()), app.clone(), chosen.clone());
+        let scan = async move { fresh_view(&node, &mut demand, limit, &slots).await };
+        let items = ahead::answer(app.clone(), reader.account, wish, chosen, query.proof, scan);
         return Ok((naming, unbuffered(CBOR_SEQUENCE, items)));
     }
-    let scan = fresh_view(&app, &mut demand, limit);
-    let snapshot = match query.since {
-        None => app.prepared.during(&app.handle, reader.format, scan).await?,
-        Some(_) => scan.await?,
+    let scan = fresh_view(&app, &mut demand, limit, &chosen);
+    let snapshot = match (query.since, &chosen) {
+        (None, None) => app.prepared.during(&app.handle, reader.format, scan).await?,
+        _ => scan.await?,
     };
-    Ok((demand.naming(snapshot.round()), answer(&app, reader, &query, snapshot, None)))
+    Ok((demand.naming(snapshot.round()), answer(&app, reader, &query, &chosen, snapshot, None)))
 }
 
 async fn fresh_view(
     app: &App,
     demand: &mut Demand,
     limit: Duration,
+    chosen: &Chosen,
 ) -> Result<Arc<Snapshot>, Failure> {
     let start = Instant::now();
     let scanned = timeout(limit, demand.scan(app, &mut None)).await;
@@ -201,7 +211,9 @@ async fn fresh_view(
         demand.check(limit)?;
         return Err(late(app, format!("The scan did not finish in {limit:?}.")).await);
     };
-    Ok(snapshot?)
+    let snapshot = snapshot?;
+    chosen::check_in(&snapshot, chosen)?;
+    Ok(snapshot)
 }
 
 /// Write this node's slot, and read every slot in the view that saves it
@@ -232,11 +244,15 @@ pub(crate) async fn update_then_scan(
     reader: Reader,
     upload: Upload,
 ) -> Result<(Naming, Response), Failure> {
-    let UpdateThenScanQuery { timeout_ms, ticket, fence, stamp, since, proof } = query;
+    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_ref())?;
+    let UpdateThenScanQuery { timeout_ms, ticket, fence, stamp, slots, since, proof } = query;
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: false };
     let (ack, snapshot) = save(&app, upload, timeout_ms.0, rank, &mut demand).await?;
-    let query = ScanQuery { timeout_ms, since, proof };
-    Ok((demand.naming(snapshot.round()), answer(&app, reader, &query, snapshot, Some(ack))))
+    let query = ScanQuery { timeout_ms, since, slots, proof };
+    Ok((
+        demand.naming(snapshot.round()),
+        answer(&app, reader, &query, &chosen, snapshot, Some(ack)),
+    ))
 }
 
 /// Follow the node's newest view, which is not a fresh scan
@@ -258,6 +274,7 @@ pub(crate) async fn watch(
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
     let limit = query.timeout_ms.0;
+    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_ref())?;
     // A node that has not caught up, or that has no quorum, sends heartbeats for as long as that lasts.
     let has_caught_up = app.handle.newest().borrow().is_known();
     if has_caught_up && timeout(limit, demand.reach(&app, &mut None)).await.is_err() {
@@ -266,7 +283,7 @@ pub(crate) async fn watch(
     let interval = query.interval_ms.map_or(Duration::ZERO, |gap| gap.0);
     Ok((
         demand.naming(demand.round()),
-        reader.follow(app.handle.clone(), interval, demand.round(), query.changes),
+        reader.follow(app.handle.clone(), interval, demand.round(), query.changes, chosen),
     ))
 }
 
@@ -336,35 +353,49 @@ pub(crate) async fn late(app: &App, what: String) -> Failure {
     Failure::new(StatusCode::GATEWAY_TIMEOUT, code, format!("{what} {why}"))
 }
 
-pub(crate) fn proof_of(snapshot: &Snapshot, evidence: &[Equivocation]) -> Proof {
-    let tails = snapshot.slots().map(|(slot, ..)| (slot, Body::split(snapshot.body(slot)).1));
+pub(crate) fn proof_of(shown: &Shown, evidence: &[Equivocation]) -> Proof {
+    let snapshot = &shown.snapshot;
+    let tails = shown.slots().map(|row| (row.slot, Body::split(snapshot.body(row.slot)).1));
     let tails = tails.filter(|(_, tail)| !tail.is_empty());
     Proof {
         claims: tails.map(|it| BASE64.encode_to_string(encode(&it))).collect(),
         roster: number_at(snapshot.round()),
         certificate: BASE64.encode_to_string(encode(&snapshot.certificate)),
         equivocations: evidence.iter().map(|it| BASE64.encode_to_string(encode(it))).collect(),
+        path: None,
         beyond: None,
     }
 }
 
 /// What a scan that returns `snapshot` says of it, with the marks that hold now.
-pub(crate) fn describe(app: &App, snapshot: &Arc<Snapshot>, has_proof: bool) -> (Preamble, Shown) {
-    let evidence = app.handle.evidence_for(snapshot);
-    let mut preamble = Preamble::of(snapshot, &app.handle.roster());
-    preamble.proof = has_proof.then(|| proof_of(snapshot, &evidence));
-    (preamble, Shown::new(snapshot.clone(), &evidence))
+pub(crate) fn describe(
+    app: &App,
+    snapshot: &Arc<Snapshot>,
+    chosen: &Chosen,
+    has_proof: bool,
+) -> (Preamble, Shown) {
+    let mut evidence = app.handle.evidence_for(snapshot);
+    evidence.retain(|proof| chosen::has(chosen, proof.0.entry.slot));
+    let shown = Shown::new(snapshot.clone(), &evidence).only(chosen);
+    let mut preamble = Preamble::of(&shown, &app.handle.roster());
+    preamble.proof = has_proof.then(|| {
+        let path = chosen.as_ref().and_then(|chosen| app.paths.to(snapshot, chosen));
+        let path = path.map(|path| BASE64.encode_to_string(encode(&path)));
+        Proof { path, ..proof_of(&shown, &evidence) }
+    });
+    (preamble, shown)
 }
 
 fn answer(
     app: &App,
     reader: Reader,
     query: &ScanQuery,
+    chosen: &Chosen,
     snapshot: Arc<Snapshot>,
     update: Option<Ack>,
 ) -> Response {
     let since = query.since.map(|id| id.0);
-    let (mut preamble, shown) = describe(app, &snapshot, query.proof);
+    let (mut preamble, shown) = describe(app, &snapshot, chosen, query.proof);
     let held = app.sent.exchange(&shown, since);
     preamble.since = since.filter(|_| held.is_some()).map(|id| hex::encode(id.0));
     preamble.update = update;

@@ -121,9 +121,10 @@ pub(crate) async fn salvage(
         Failure::new(StatusCode::NOT_FOUND, "not_found", message)
     })?;
     let evidence = app.handle.evidence_for(&snapshot);
-    let mut preamble = Preamble::of(&snapshot, &app.handle.roster());
-    preamble.proof = Some(Proof { beyond, ..proof_of(&snapshot, &evidence) });
-    Ok(reader.answer(&preamble, Shown::new(snapshot, &evidence), None, &app.prepared))
+    let shown = Shown::new(snapshot, &evidence);
+    let mut preamble = Preamble::of(&shown, &app.handle.roster());
+    preamble.proof = Some(Proof { beyond, ..proof_of(&shown, &evidence) });
+    Ok(reader.answer(&preamble, shown, None, &app.prepared))
 }
 
 fn delay(status: &Status, number: u32) -> String {

@@ -7,18 +7,20 @@ use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::Seq;
 use stillframe_core::members::Members;
 
+use crate::chosen::Chosen;
 use crate::shown::{Row, Shown};
 
 /// Costs 16 bytes a slot for each view.
 const VIEWS_MAX: usize = 64;
 
-/// The views last sent, by hash.
+/// The views last sent, by hash and by the slots that were chosen.
 #[derive(Default)]
-pub(crate) struct SentViews(Mutex<VecDeque<(Digest, Held)>>);
+pub(crate) struct SentViews(Mutex<VecDeque<((Digest, Chosen), Held)>>);
 
 /// What a client that holds one view has.
 #[derive(Clone)]
 pub(crate) struct Held {
+    /// One for each slot that was listed.
     versions: Arc<[(Seq, [u8; 8])]>,
     /// The slots that any answer with that view has marked.
     marked: Members,
@@ -35,14 +37,14 @@ impl Held {
 
     /// Whether `shown` can be sent as changes to this view, which it cannot once slots were added.
     pub fn fits(&self, shown: &Shown) -> bool {
-        self.versions.len() == shown.snapshot.values.len()
+        self.versions.len()
+            == shown.chosen.as_ref().map_or(shown.snapshot.values.len(), |it| it.len())
     }
 
     /// A view's id does not fix its marks, so a slot that has one, or may have had, is sent again.
-    pub fn has(&self, row: &Row) -> bool {
-        self.versions[usize::from(row.slot)] == version(row)
-            && !row.equivocated
-            && !self.marked.contains(row.slot)
+    /// `place` is the row's among those that are shown.
+    pub fn has(&self, place: usize, row: &Row) -> bool {
+        self.versions[place] == version(row) && !row.equivocated && !self.marked.contains(row.slot)
     }
 }
 
@@ -56,7 +58,8 @@ impl SentViews {
     /// Remembers `shown`, and returns the view `held`, if it is known.
     pub fn exchange(&self, shown: &Shown, held: Option<Digest>) -> Option<Held> {
         let mut views = self.0.lock().expect("nothing panics under this lock");
-        let (id, _, marked) = shown.name();
+        let (id, _, marked, chosen) = shown.name();
+        let (id, held) = ((id, chosen.clone()), held.map(|held| (held, chosen)));
         match views.iter_mut().find(|(known, _)| *known == id) {
             Some((_, sent)) => sent.marked.extend(marked.iter()),
             None => {
@@ -64,7 +67,7 @@ impl SentViews {
                 views.truncate(VIEWS_MAX);
             }
         }
-        let (_, held) = views.iter().find(|(known, _)| Some(*known) == held)?;
+        let (_, held) = views.iter().find(|(known, _)| Some(known) == held.as_ref())?;
         held.fits(shown).then(|| held.clone())
     }
 }

@@ -7,25 +7,38 @@ use stillframe_core::lattice::{Equivocation, Seq};
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Snapshot};
 
+use crate::chosen::Chosen;
+
 /// A snapshot as clients get it.
 #[derive(Clone)]
 pub(crate) struct Shown {
     pub snapshot: Arc<Snapshot>,
     /// The slots to mark `equivocated`. That is this node's own knowledge, and no part of the view.
     equivocators: Members,
+    pub chosen: Chosen,
 }
 
-pub(crate) type Name = (Digest, usize, Members);
+pub(crate) type Name = (Digest, usize, Members, Chosen);
 
 impl Shown {
     pub fn new(snapshot: Arc<Snapshot>, evidence: &[Equivocation]) -> Self {
-        Self { snapshot, equivocators: evidence.iter().map(|proof| proof.0.entry.slot).collect() }
+        let equivocators = evidence.iter().map(|proof| proof.0.entry.slot).collect();
+        Self { snapshot, equivocators, chosen: None }
+    }
+
+    pub fn only(self, chosen: &Chosen) -> Self {
+        Self { chosen: chosen.clone(), ..self }
     }
 
     /// Equal names mean equal slots.
     pub fn name(&self) -> Name {
-        let Self { snapshot, equivocators } = self;
-        (snapshot.certificate.ballot.view, snapshot.values.len(), equivocators.clone())
+        let Self { snapshot, equivocators, chosen } = self;
+        (
+            snapshot.certificate.ballot.view,
+            snapshot.values.len(),
+            equivocators.clone(),
+            chosen.clone(),
+        )
     }
 
     pub fn slot(&self, slot: NodeId) -> Row<'_> {
@@ -36,7 +49,10 @@ impl Shown {
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Row<'_>> {
-        self.snapshot.slots().map(|(slot, ..)| self.slot(slot))
+        let count = self.snapshot.values.len() as NodeId;
+        let all = 0..if self.chosen.is_none() { count } else { 0 };
+        let chosen = self.chosen.iter().flat_map(|chosen| chosen.iter());
+        all.chain(chosen.filter(move |slot| *slot < count)).map(|slot| self.slot(slot))
     }
 }
 

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::account::{Account, Charge};
 use crate::body::{of_length, unbuffered};
+use crate::chosen::Chosen;
 use crate::encode::{Chunks, Preamble, opening};
 use crate::failure::Failure;
 use crate::handle::{Handle, Newest};
@@ -100,6 +101,7 @@ impl Reader {
         interval: Duration,
         floor: Round,
         changes: bool,
+        chosen: Chosen,
     ) -> Response {
         if let Err(stopped) = handle.check_membership() {
             return Failure::from(stopped).into_response();
@@ -107,7 +109,11 @@ impl Reader {
         let (newest, member) = (handle.newest(), handle.clone());
         let lowest = Height { round: floor, weight: 0 }.max(*handle.scanned());
         let is_behind = move |newest: &Newest| newest.is_known() && newest.snapshot.round() < floor;
-        let is_fit = move |newest: &Newest| newest.is_known() && newest.snapshot.height() >= lowest;
+        let last_chosen = chosen.as_ref().and_then(|chosen| chosen.iter().last()).unwrap_or(0);
+        let is_fit = move |newest: &Newest| {
+            let has_slots = usize::from(last_chosen) < newest.snapshot.values.len();
+            newest.is_known() && newest.snapshot.height() >= lowest && has_slots
+        };
         // Equal slots are sent again in a later round, since a scan may have raised the client's floor.
         let gist = |shown: &Shown| (shown.name(), shown.snapshot.round());
         let (content_type, heartbeat) = match self.format {
@@ -144,7 +150,8 @@ impl Reader {
         let mut last = None::<(String, Held, Charge)>;
         let send = move |shown: Option<Shown>| match shown {
             Some(shown) => {
-                let mut preamble = Preamble::of(&shown.snapshot, &handle.roster());
+                let shown = shown.only(&chosen);
+                let mut preamble = Preamble::of(&shown, &handle.roster());
                 let next = changes.then(|| Held::of(&shown)).map(|held| {
                     let charge = self.account.charge_bytes(held.bytes());
                     (preamble.id.clone(), held, charge)

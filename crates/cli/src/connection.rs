@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use stillframe_client::wire::TIMEOUT_MS_MAX;
-use stillframe_client::{Client, FloorKeeping, floor_folder};
+use stillframe_client::{Choice, Client, FloorKeeping, floor_folder};
 
 #[derive(Debug, clap::Args)]
 pub struct Connection {
@@ -30,6 +30,11 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// A client whose views list only `slots`, if there is such a choice.
+    pub(crate) fn reader(&self, slots: Option<Choice>) -> Result<Client> {
+        Ok(slots.into_iter().fold(self.client()?, Client::with_slots))
+    }
+
     pub fn client(&self) -> Result<Client> {
         let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
         let mut client = match &self.ca_file {

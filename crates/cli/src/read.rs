@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use stillframe_client::wire::Answer;
-use stillframe_client::{Format, View};
+use stillframe_client::{Choice, Format, View};
 
 use crate::connection::Connection;
 use crate::{display, json, note, print, print_json};
@@ -20,22 +20,24 @@ pub struct Scan {
     /// Print only this slot's value: exactly, unless to a terminal
     #[arg(long, value_name = "N", conflicts_with_all = ["proof", "json"])]
     slot: Option<u16>,
+    /// Only these slots, such as 0-19,40
+    #[arg(long, value_name = "LIST", conflicts_with = "slot")]
+    slots: Option<Choice>,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Scan {
     pub async fn run(self) -> Result<()> {
-        let client = self.connection.client()?.with_proofs(self.proof);
+        let slots = self.slots.or(self.slot.map(|slot| Choice::from_iter([slot])));
+        let client = self.connection.reader(slots)?.with_proofs(self.proof);
         if self.proof || self.connection.json {
             let client = client.with_format(Format::Json);
             return json::relay(async |parts| client.scan_into(parts).await).await?;
         }
         let view = client.scan().await?;
         let Some(number) = self.slot else { return print(display::view(&view, display::screen())) };
-        let slot = view.slots.get(usize::from(number)).with_context(|| {
-            format!("there is no slot {number}: the cluster has {}, from 0", view.slots.len())
-        })?;
+        let slot = view.slot(number).context("the node's answer lacks that slot")?;
         ensure!(!slot.void, "slot {number} is void: its key signed two values for one seq");
         let value =
             slot.value.as_ref().with_context(|| format!("slot {number} was never written"))?;
@@ -63,6 +65,9 @@ pub struct Watch {
     /// After the first view, print only the slots that differ from the one before
     #[arg(long, requires = "json")]
     changes: bool,
+    /// Only these slots, such as 0-19,40
+    #[arg(long, value_name = "LIST")]
+    slots: Option<Choice>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -70,7 +75,8 @@ pub struct Watch {
 impl Watch {
     pub async fn run(self) -> Result<()> {
         let interval = self.interval_ms.unwrap_or(if self.connection.json { 0 } else { 250 });
-        let mut views = self.connection.client()?.watch(Duration::from_millis(interval)).await?;
+        let mut views =
+            self.connection.reader(self.slots)?.watch(Duration::from_millis(interval)).await?;
         let (mut output, mut last) = (json::output()?, None);
         for _ in 0..self.count.unwrap_or(u64::MAX) {
             let view = views.next().await?;

@@ -27,6 +27,7 @@ impl Saved {
     }
 
     pub(crate) fn check(view: View, roster: &Roster) -> Result<Self> {
+        ensure!(view.chosen.is_none(), "it has only chosen slots, and a restart needs them all");
         let proof = view.proof.as_ref();
         // A restart's view has the operator's signature instead, and an empty one needs none.
         let unsigned = proof.and_then(|proof| decode::<Certificate>(&proof.certificate));
@@ -35,8 +36,12 @@ impl Saved {
             None => certificate_of(&view, earlier_for(&view, roster).as_ref().unwrap_or(roster))?,
         };
         let values = bodies(&view)?.into_iter().map(Option::unwrap_or_default).collect();
-        let snapshot =
-            Arc::new(Snapshot { certificate, view: versions(&view)?, values, part: None });
+        let snapshot = Arc::new(Snapshot {
+            certificate,
+            view: versions(&view, view.slots.len())?,
+            values,
+            part: None,
+        });
         let beyond = proof.and_then(|proof| proof.beyond.as_ref());
         let salvage = (beyond.map(|text| BASE64.decode_to_vec(text)).transpose().ok())
             .and_then(|beyond| Salvage::decode(roster, snapshot.clone(), beyond.as_deref()))

@@ -9,7 +9,7 @@ use std::task::Poll;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
 use stillframe_client::wire::VALUE_BYTES_MAX;
-use stillframe_client::{Ack, Client, Error, Format, View};
+use stillframe_client::{Ack, Choice, Client, Error, Format, View};
 use tokio::sync::mpsc;
 
 use crate::connection::Connection;
@@ -47,13 +47,16 @@ pub struct Update {
     /// Also print the view that saves the update, which is a valid scan
     #[arg(long)]
     scan: bool,
+    /// With --scan, only these slots, such as 0-19,40
+    #[arg(long, value_name = "LIST", requires = "scan")]
+    slots: Option<Choice>,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Update {
     pub async fn run(mut self) -> Result<()> {
-        let client = self.connection.client()?;
+        let client = self.connection.reader(self.slots.take())?;
         if self.lines {
             return self.publish_lines(&client).await;
         }

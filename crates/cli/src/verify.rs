@@ -11,7 +11,7 @@ use stillframe_client::wire::Answer;
 use stillframe_client::{Format, View};
 use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{self, Body, Certificate, Entry, Equivocation, Version};
+use stillframe_core::lattice::{self, Body, Certificate, Entry, Equivocation, Version, ViewTree};
 
 use crate::{print, print_json, receipt};
 
@@ -57,7 +57,8 @@ impl Verify {
             let caught =
                 caught.iter().map(|it| serde_json::json!({"slot": it.slot, "seq": it.seq}));
             return print_json(&serde_json::json!({
-                "verified": true, "round": round, "id": view.id, "slots": slots,
+                "verified": true, "round": round, "id": view.id, "slots": slots, "chosen": view.chosen,
+
                 "signers": signers, "quorum": quorum, "cluster": cluster, "roster": number,
                 "equivocations": Vec::from_iter(caught),
             }));
@@ -66,8 +67,14 @@ impl Verify {
             format!("Proven: the key of slot {slot} signed two values for seq {seq}.\n")
         };
         let caught: String = caught.iter().map(accuse).collect();
+        let what = match &view.chosen {
+            Some(chosen) => {
+                format!("a view of round {round} that has these {slots} slots ({chosen})")
+            }
+            None => format!("these {slots} slots as a view of round {round}"),
+        };
         print(format!(
-            "Verified: {signers} members signed these {slots} slots as a view of round {round}. \
+            "Verified: {signers} members signed {what}. \
              A quorum is {quorum}.\nCluster {cluster}, roster number {number}.\n{caught}"
         ))
     }
@@ -95,6 +102,7 @@ fn scan_in(saved: Vec<u8>, path: &Path) -> Result<View> {
 struct Keys {
     round: IgnoredAny,
     id: IgnoredAny,
+    chosen: IgnoredAny,
     since: IgnoredAny,
     retired: IgnoredAny,
     restarted: IgnoredAny,
@@ -118,6 +126,7 @@ struct ProofKeys {
     certificate: IgnoredAny,
     equivocations: IgnoredAny,
     claims: IgnoredAny,
+    path: IgnoredAny,
     beyond: IgnoredAny,
 }
 
@@ -159,10 +168,8 @@ pub fn certificate_of(view: &View, roster: &Roster) -> Result<Certificate> {
         decode(&proof.certificate).context("its certificate is damaged")?;
     let Certificate { ballot, votes } = &certificate;
 
-    let (slots, members) = (view.slots.len(), roster.slots());
-    ensure!(slots == members, "it has {slots} slots, and this roster has {members}");
     ensure!(
-        versions(view)?.hash() == ballot.view,
+        is_in(view, roster.slots(), ballot.view)?,
         "its values or seqs are not the ones that were certified"
     );
     ensure!(view.id == hex::encode(ballot.view.0), "its id is not the one that was certified");
@@ -181,6 +188,20 @@ pub fn certificate_of(view: &View, roster: &Roster) -> Result<Certificate> {
          another roster number {number}"
     );
     Ok(certificate)
+}
+
+/// Whether the view with that `hash`, which has so many `slots`, has all that `view` lists.
+fn is_in(view: &View, slots: usize, hash: Digest) -> Result<bool> {
+    let (listed, path) = (view.slots.len(), view.proof.as_ref().and_then(|it| it.path.as_ref()));
+    let Some(chosen) = &view.chosen else {
+        ensure!(listed == slots, "it has {listed} slots, and this roster has {slots}");
+        ensure!(path.is_none(), "it has a path, but no chosen slots");
+        return Ok(versions(view, slots)?.hash() == hash);
+    };
+    let are_listed = chosen.iter().eq(view.slots.iter().map(|slot| slot.slot));
+    ensure!(are_listed, "the slots that it lists are not the chosen ones");
+    let path = path.and_then(|text| decode(text)).context("its path is missing or damaged")?;
+    Ok(ViewTree::check(&versions(view, slots)?, &chosen.iter().collect(), &path, hash).is_some())
 }
 
 /// One of the two entries that convict each marked slot. No certificate covers the marks.
@@ -231,12 +252,16 @@ pub(crate) fn bodies(view: &View) -> Result<Vec<Option<Bytes>>> {
     Ok(bodies)
 }
 
-pub(crate) fn versions(view: &View) -> Result<lattice::View> {
-    let version = |((place, slot), body): ((usize, &stillframe_client::Slot), Option<Bytes>)| {
-        ensure!(usize::from(slot.slot) == place, "slot {} is out of order", slot.slot);
+/// A view of so many `slots`, in which those that were not chosen are unwritten.
+pub(crate) fn versions(view: &View, slots: usize) -> Result<lattice::View> {
+    let mut versions = lattice::View::empty(slots);
+    for ((place, slot), body) in view.slots.iter().enumerate().zip(bodies(view)?) {
+        let number = usize::from(slot.slot);
+        ensure!(view.chosen.is_some() || number == place, "slot {number} is out of order");
+        ensure!(number < slots, "this roster has no slot {number}");
         let lacking = if slot.void { Digest::VOID } else { Digest::default() };
-        Ok(Version { seq: slot.seq, digest: body.as_deref().map_or(lacking, Digest::of) })
-    };
-    let slots = view.slots.iter().enumerate().zip(bodies(view)?);
-    Ok(lattice::View(slots.map(version).collect::<Result<_>>()?))
+        let digest = body.as_deref().map_or(lacking, Digest::of);
+        versions.0[number] = Version { seq: slot.seq, digest };
+    }
+    Ok(versions)
 }

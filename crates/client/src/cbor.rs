@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use crate::wire::Answer;
-use crate::{Ack, Error, Proof, Slot, View};
+use crate::{Ack, Choice, Error, Proof, Slot, View};
 
 /// A view if it has a round, a failure if it has a status, and otherwise values that come ahead.
 #[derive(Default, Deserialize)]
@@ -12,6 +12,7 @@ pub(crate) struct Item<'a> {
     pub round: Option<u64>,
     pub status: Option<u16>,
     pub id: Option<&'a str>,
+    pub chosen: Option<Choice>,
     pub since: Option<&'a str>,
     pub held: Option<&'a str>,
     pub update: Option<Ack>,
@@ -57,6 +58,7 @@ impl<'a> Item<'a> {
         let view = View {
             round,
             id: id.into(),
+            chosen: self.chosen.clone(),
             proof: self.proof.clone(),
             retired: self.retired.clone(),
             restarted: self.restarted,

@@ -26,7 +26,7 @@ use crate::transport::{Payload, Transport};
 use crate::wire::{
     Answer, CBOR_SEQUENCE, FLOOR_HEADER, Floor, HELD_HEADER, Issued, JSON, Problem, TIMEOUT_MS_MAX,
 };
-use crate::{Ack, Error, Format, Scanner, Status, View, Watch};
+use crate::{Ack, Choice, Error, Format, Scanner, Status, View, Watch};
 
 /// The node is told to give up this much before the deadline, so that its reason arrives in time.
 const EXPLANATION_MAX: Duration = Duration::from_millis(250);
@@ -50,6 +50,8 @@ pub struct Client {
     authorization: Option<HeaderValue>,
     timeout: Duration,
     proofs: bool,
+    /// The query's key for the chosen slots, or nothing.
+    slots: Arc<str>,
     format: Format,
     fence: Option<u64>,
     /// The writer, the step, and whether it keeps the node's value.
@@ -80,6 +82,7 @@ impl Client {
             authorization: None,
             timeout,
             proofs: false,
+            slots: Arc::default(),
             format: Format::Cbor,
             fence: None,
             stamp: None,
@@ -107,6 +110,11 @@ impl Client {
     /// Whether scans carry their [`Proof`](crate::Proof).
     pub fn with_proofs(self, proofs: bool) -> Self {
         Self { proofs, ..self }
+    }
+
+    /// Scans and watches then list only these slots. Find one in a view with [`View::slot`].
+    pub fn with_slots(self, slots: Choice) -> Self {
+        Self { slots: format!("&slots={slots}").into(), stock: Arc::default(), ..self }
     }
 
     /// How scans travel.
@@ -197,9 +205,10 @@ impl Client {
     /// Follows the node's newest view, at most once an `interval`. This is not a fresh scan.
     pub async fn watch(&self, interval: Duration) -> Result<Watch, Error> {
         let target = format!(
-            "/v1/watch?changes=true&interval_ms={}&timeout_ms={}",
+            "/v1/watch?changes=true&interval_ms={}&timeout_ms={}{}",
             interval.as_millis(),
-            self.node_timeout_ms()
+            self.node_timeout_ms(),
+            self.slots
         );
         let deadline = Instant::now() + self.timeout;
         // Views that are not read fill their connection's window.
@@ -263,7 +272,7 @@ impl Client {
     fn scan_target(&self, path: &str, since: Option<&str>) -> String {
         let proof = if self.proofs { "&proof=true" } else { "" };
         let since = since.map(|id| format!("&since={id}")).unwrap_or_default();
-        format!("{path}?timeout_ms={}{proof}{since}", self.node_timeout_ms())
+        format!("{path}?timeout_ms={}{proof}{since}{}", self.node_timeout_ms(), self.slots)
     }
 
     /// Takes a ticket, and sends `value` with it. `target` is given a client with the time that is left.

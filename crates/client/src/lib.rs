@@ -10,6 +10,7 @@
 
 mod cbor;
 mod changes;
+mod choice;
 mod client;
 mod error;
 mod floors;
@@ -23,10 +24,12 @@ mod transport;
 mod watch;
 pub mod wire;
 
+pub use choice::Choice;
 pub use client::Client;
 pub use error::Error;
 pub use floors::{FloorKeeping, floor_folder};
 pub use pools::{Claim, Reservation, Room};
 pub use scanner::Scanner;
+pub use transport::tls_config;
 pub use watch::Watch;
 pub use wire::{Ack, Format, Latency, Proof, Slot, Standing, Status, View};

@@ -87,8 +87,9 @@ impl Intake {
     pub fn finish(mut self, end: Item, bytes: &Bytes) -> Result<Option<(View, Arc<Stock>)>, Error> {
         let mut view = end.answer(bytes)?.view;
         let names = end.slots.unwrap_or_default();
+        let mut place = 0;
         self.values.retain(|kept| {
-            let place = usize::from(kept.slot);
+            place += names[place..].iter().take_while(|name| name.slot < kept.slot).count();
             let Some(name) = names.get(place).filter(|name| name.slot == kept.slot) else {
                 return false;
             };

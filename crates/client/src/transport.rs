@@ -323,6 +323,13 @@ async fn handshake(
 }
 
 fn connector(authorities: Option<&[u8]>) -> Result<TlsConnector, Error> {
+    let mut config = tls_config(authorities)?;
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
+/// Trusts the PEM certificates in `authorities`, or else what the system does.
+pub fn tls_config(authorities: Option<&[u8]>) -> Result<ClientConfig, Error> {
     let certificates = match authorities {
         Some(pem) => CertificateDer::pem_slice_iter(&pem_in(pem)).flatten().collect(),
         None => rustls_native_certs::load_native_certs().certs,
@@ -338,11 +345,9 @@ fn connector(authorities: Option<&[u8]>) -> Result<TlsConnector, Error> {
         reason = "ring lacks post-quantum key exchange, but needs only a C compiler"
     )]
     let provider = Arc::new(ring::default_provider());
-    let mut config = ClientConfig::builder_with_provider(provider)
+    Ok(ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions")
         .with_root_certificates(roots)
-        .with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(Arc::new(config).into())
+        .with_no_client_auth())
 }

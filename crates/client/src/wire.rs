@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::cbor::Item;
+use crate::{Choice, Error};
 
 pub const JSON: &str = "application/json";
 pub const CBOR: &str = "application/cbor";
@@ -122,7 +122,7 @@ pub struct Slot {
     pub void: bool,
 }
 
-/// One version of every slot, in slot order.
+/// One version of every slot, or of each that was chosen, in slot order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct View {
@@ -130,6 +130,10 @@ pub struct View {
     pub round: u64,
     /// The view's hash, in hex. It is the same at every node.
     pub id: String,
+    /// Present if `slots` lists only these. The round and the id are still those of the whole view.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "utoipa", schema(value_type = Option<String>))]
+    pub chosen: Option<Choice>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Proof>,
     /// Slots whose sites have left the roster. Each keeps its last value.
@@ -140,6 +144,13 @@ pub struct View {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restarted: Option<u32>,
     pub slots: Vec<Slot>,
+}
+
+impl View {
+    /// The slot with that number, if it is listed.
+    pub fn slot(&self, number: u16) -> Option<&Slot> {
+        Some(&self.slots[self.slots.binary_search_by_key(&number, |slot| slot.slot).ok()?])
+    }
 }
 
 /// A quorum's signatures on a view, which `stillframe verify` checks against the roster.
@@ -158,6 +169,9 @@ pub struct Proof {
     /// certificate. They are signed together with its value.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub claims: Vec<String>,
+    /// Only with chosen slots: the hashes that tie them to the certificate, encoded like it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub path: Option<String>,
     /// Only in a salvage: what else the node holds, for `roster restart`, encoded like the certificate.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub beyond: Option<String>,

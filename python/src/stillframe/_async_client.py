@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
+from ._choice import Slots, spell
 from ._deadline import SECONDS_MAX, Deadline, node_timeout_ms
 from ._errors import Refused, Unavailable
 from ._floors import named_in
@@ -108,15 +109,23 @@ class AsyncClient:
         return await self._write(key, deadline, send, _superseded)
 
     async def scan(
-        self, *, timeout: float | None = None, proof: bool = False, since: View | None = None
+        self,
+        *,
+        timeout: float | None = None,
+        proof: bool = False,
+        since: View | None = None,
+        slots: Slots | None = None,
     ) -> View:
         """Reads every slot at one instant, which is after every update acknowledged so far.
 
         With an earlier view as `since`, only the slots that differ travel. The result is whole.
+
+        With `slots`, such as `range(20)` or `"0-19,40"`, the view lists only those.
         """
-        deadline = self._deadline(timeout)
-        call = partial(self._fetch, deadline, _query(proof=proof), since)
-        return await self._scans.run(proof, deadline.seconds, call)
+        deadline, chosen = self._deadline(timeout), spell(slots)
+        query = _query(proof=proof, chosen=chosen)
+        call = partial(self._fetch, deadline, query, _if_of(chosen, since))
+        return await self._scans.run((proof, chosen), deadline.seconds, call)
 
     async def update_then_scan(
         self,
@@ -127,22 +136,29 @@ class AsyncClient:
         stamp: Stamp | None = None,
         proof: bool = False,
         since: View | None = None,
+        slots: Slots | None = None,
     ) -> tuple[Ack, View]:
         """An `update`, and a scan that follows it, in the time of the update alone."""
         data, deadline = _bytes(value), self._deadline(timeout)
+        chosen = spell(slots)
+        since = _if_of(chosen, since)
 
         async def send(ticket: str) -> tuple[Ack, View]:
-            query = _query(ticket=ticket, fence=fence, stamp=stamp, proof=proof, since=since)
+            query = _query(
+                ticket=ticket, fence=fence, stamp=stamp, proof=proof, since=since, chosen=chosen
+            )
             answer = await self._transport.call(
                 UpdatedAnswer, "POST", "v1/update-then-scan", deadline, query, data
             )
             with self._transport.own_errors(deadline.seconds, data):
                 return answer.update, answer.whole(since)
 
-        key = self._series(fence, stamp), proof
+        key = self._series(fence, stamp), proof, chosen
         return await self._write(key, deadline, send, lambda it: (_superseded(it[0]), it[1]))
 
-    async def watch(self, *, interval: float = 0.0) -> AsyncGenerator[View, None]:
+    async def watch(
+        self, *, interval: float = 0.0, slots: Slots | None = None
+    ) -> AsyncGenerator[View, None]:
         """Yields the node's newest view whenever it changes, at most one every `interval` seconds.
 
         Each view covers the last, and a slow reader skips to the newest. These are not fresh
@@ -152,6 +168,7 @@ class AsyncClient:
             raise ValueError(f"interval must be 0 to {SECONDS_MAX} s, not {interval}")
         limits = aiohttp.ClientTimeout(connect=self.timeout, sock_read=_WATCH_SILENCE_SECONDS_MAX)
         query: Query = {
+            **_query(chosen=chosen),
             "changes": "true",
             "interval_ms": math.ceil(interval * 1000),
             "timeout_ms": node_timeout_ms(min(self.timeout, DEFAULT_TIMEOUT)),
@@ -257,6 +274,11 @@ def _superseded(ack: Ack) -> Ack:
     return replace(ack, superseded=True)
 
 
+def _if_of(chosen: str | None, view: View | None) -> View | None:
+    """No answer can build on a view of other slots."""
+    return view if view is not None and view.chosen == chosen else None
+
+
 def _query(
     *,
     ticket: str | None = None,
@@ -265,6 +287,7 @@ def _query(
     keep: bool = False,
     proof: bool = False,
     since: View | None = None,
+    chosen: str | None = None,
 ) -> Query:
     query = {
         "ticket": ticket,
@@ -273,6 +296,7 @@ def _query(
         "keep": "true" if keep else None,
         "proof": "true" if proof else None,
         "since": None if since is None else since.id,
+        "slots": chosen,
     }
     return {key: value for key, value in query.items() if value is not None}
 

@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable, Generator
 from typing import Self, TypeVar
 
 from ._async_client import DEFAULT_TIMEOUT, DEFAULT_URL, AsyncClient, Stamp, Value
+from ._choice import Slots
 from ._pools import Reservation, Room
 from ._transport import FilePath
 from ._types import Ack, Status, View
@@ -69,11 +70,16 @@ class Client:
         )
 
     def scan(
-        self, *, timeout: float | None = None, proof: bool = False, since: View | None = None
+        self,
+        *,
+        timeout: float | None = None,
+        proof: bool = False,
+        since: View | None = None,
+        slots: Slots | None = None,
     ) -> View:
         """Reads every slot at one instant. See `AsyncClient.scan`."""
         return self._worker.run(
-            lambda: self._client.scan(timeout=timeout, proof=proof, since=since)
+            lambda: self._client.scan(timeout=timeout, proof=proof, since=since, slots=slots)
         )
 
     def update_then_scan(
@@ -85,18 +91,27 @@ class Client:
         stamp: Stamp | None = None,
         proof: bool = False,
         since: View | None = None,
+        slots: Slots | None = None,
     ) -> tuple[Ack, View]:
         """An update, and a scan that follows it. See `AsyncClient.update_then_scan`."""
         return self._worker.run(
             lambda: self._client.update_then_scan(
-                value, timeout=timeout, fence=fence, stamp=stamp, proof=proof, since=since
+                value,
+                timeout=timeout,
+                fence=fence,
+                stamp=stamp,
+                proof=proof,
+                since=since,
+                slots=slots,
             )
         )
 
-    def watch(self, *, interval: float = 0.0) -> Generator[View, None, None]:
+    def watch(
+        self, *, interval: float = 0.0, slots: Slots | None = None
+    ) -> Generator[View, None, None]:
         """Yields the node's newest view whenever it changes. See `AsyncClient.watch`."""
         # The event loop closes this generator once it is dropped.
-        views = self._client.watch(interval=interval)
+        views = self._client.watch(interval=interval, slots=slots)
         while True:
             yield self._worker.run(views.__anext__)
 

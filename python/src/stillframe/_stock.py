@@ -9,7 +9,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from ._types import Slot, View
+from ._types import Slot, View, with_slots
 
 # A larger stock is dropped when its scan ends, and the next scan is sent every value.
 _KEPT_BYTES_MAX = 64 << 20
@@ -80,10 +80,11 @@ class Intake:
                     return None, Stock()
                 kept[key], name.value = handed, handed.value
             slots.append(Slot(name.slot, name.seq, name.value, name.equivocated, name.void))
+        seqs = {slot.slot: slot.seq for slot in slots} if self._values else {}
         for key, handed in self._values.items():
-            if handed.slot < len(slots) and handed.seq > slots[handed.slot].seq:
+            if handed.seq > seqs.get(handed.slot, handed.seq):
                 kept[key] = handed
-        view = View(end.round, end.id, tuple(slots), end.proof, end.retired, end.restarted)
+        view = with_slots(end, tuple(slots))
         size = sum([len(handed.value) for handed in kept.values()])
         return view, Stock(end.held, kept) if end.held and size <= _KEPT_BYTES_MAX else Stock()
 

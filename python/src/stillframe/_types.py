@@ -1,5 +1,6 @@
 """What a node answers."""
 
+from bisect import bisect_left
 from typing import Annotated
 
 import msgspec
@@ -35,10 +36,12 @@ class Proof(msgspec.Struct, frozen=True, omit_defaults=True):
     """For each slot that is marked `equivocated`, two entries that its key signed for one seq."""
     claims: tuple[bytes, ...] = ()
     """The sites' claims on pools, which are signed together with their values."""
+    path: bytes | None = None
+    """With chosen slots, the hashes that tie them to the certificate."""
 
 
 class View(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Every slot, in order, at one instant."""
+    """Every slot, or each that was chosen, in order and at one instant."""
 
     round: int
     id: str
@@ -48,6 +51,15 @@ class View(msgspec.Struct, frozen=True, omit_defaults=True):
     """Slots whose sites have left the roster. Each keeps its last value."""
     restarted: int | None = None
     """The roster that the last restart after a disaster began. Earlier updates may be lost."""
+    chosen: str | None = None
+    """If present, `slots` lists only these. The round and the id are the whole view's."""
+
+    def slot(self, number: int) -> Slot:
+        """The slot with that number. Raises `KeyError` if it is not listed."""
+        place = bisect_left(self.slots, number, key=lambda slot: slot.slot)
+        if place == len(self.slots) or self.slots[place].slot != number:
+            raise KeyError(number)
+        return self.slots[place]
 
     def to_json(self) -> bytes:
         """The view as `stillframe verify` reads it, if it was asked for with `proof=True`."""
@@ -95,7 +107,12 @@ class Answer(View, frozen=True):
             )
             if changed:
                 raise msgspec.ValidationError(f"slot {min(changed)} is out of place")
-        return View(self.round, self.id, slots, self.proof, self.retired, self.restarted)
+        return with_slots(self, slots)
+
+
+def with_slots(view: View, slots: tuple[Slot, ...]) -> View:
+    """A plain view with these slots, and the other fields of `view`."""
+    return View(view.round, view.id, slots, view.proof, view.retired, view.restarted, view.chosen)
 
 
 def _unmarked(slot: Slot) -> Slot:

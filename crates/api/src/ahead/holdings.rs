@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
-use stillframe_core::Snapshot;
 use stillframe_core::lattice::Entry;
 
 use super::items::VALUE_HEAD_BYTES_MAX;
+use crate::chosen;
+use crate::shown::Shown;
 
 const TOKENS_MAX: usize = 256;
 /// The tokens name at most so many values together, which take 6 MiB.
@@ -50,16 +51,12 @@ impl Holdings {
         holding
     }
 
-    /// Notes what a client keeps after a scan that returned `snapshot`: its values, and later ones.
-    pub(super) fn keep(
-        &self,
-        parent: Option<Token>,
-        mut holding: Holding,
-        snapshot: &Snapshot,
-    ) -> Token {
+    /// Notes what a client keeps after a scan that returned `shown`: its values, and their slots' later ones.
+    pub(super) fn keep(&self, parent: Option<Token>, mut holding: Holding, shown: &Shown) -> Token {
         holding.0.retain(|held| {
-            let shown = snapshot.view.0.get(usize::from(held.slot));
-            shown.is_some_and(|shown| held.digest == shown.digest || held.seq > shown.seq)
+            let version = shown.snapshot.view.0.get(usize::from(held.slot));
+            chosen::has(&shown.chosen, held.slot)
+                && version.is_some_and(|it| held.digest == it.digest || held.seq > it.seq)
         });
         holding.0.shrink_to_fit();
         let mut token = Token::default();

@@ -26,7 +26,7 @@ pub(super) fn values(values: &[(Entry, &[u8])]) -> Vec<u8> {
 
 /// The usual answer, but with digests in place of the values that were handed over.
 pub(super) fn end(preamble: &Preamble, shown: &Shown) -> Vec<u8> {
-    let slots = shown.snapshot.values.len();
+    let slots = shown.slots().count();
     let mut item = opening(Format::Cbor, preamble, slots);
     item.reserve(slots * VALUE_HEAD_BYTES_MAX);
     for row in shown.slots() {

@@ -2,6 +2,7 @@
 
 mod access;
 mod ahead;
+mod chosen;
 mod fences;
 mod fixture;
 mod floors;

@@ -1,0 +1,53 @@
+//! The slots that a request has chosen, and the path that proves them.
+
+use std::sync::{Arc, Mutex};
+
+use axum::http::StatusCode;
+use stillframe_client::Choice;
+use stillframe_core::Snapshot;
+use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::{Path, ViewTree};
+use stillframe_core::members::Members;
+
+use crate::failure::Failure;
+
+/// `None` is every slot.
+pub(crate) type Chosen = Option<Arc<Members>>;
+
+pub(crate) fn has(chosen: &Chosen, slot: u16) -> bool {
+    chosen.as_ref().is_none_or(|chosen| chosen.contains(slot))
+}
+
+/// Refuses a choice unless a cluster of so many `slots` has all of it.
+pub(crate) fn among(slots: usize, choice: Option<&Choice>) -> Result<Chosen, Failure> {
+    check_last(slots, choice.and_then(|choice| choice.iter().next_back()))?;
+    Ok(choice.map(|choice| Arc::new(choice.iter().collect())))
+}
+
+/// A view can be from before the roster that added a chosen slot.
+pub(crate) fn check_in(snapshot: &Snapshot, chosen: &Chosen) -> Result<(), Failure> {
+    check_last(snapshot.values.len(), chosen.as_ref().and_then(|chosen| chosen.iter().last()))
+}
+
+fn check_last(slots: usize, last: Option<u16>) -> Result<(), Failure> {
+    let Some(slot) = last.filter(|slot| usize::from(*slot) >= slots) else { return Ok(()) };
+    let message = format!("there is no slot {slot}: the cluster has {slots}, from 0");
+    Err(Failure::new(StatusCode::BAD_REQUEST, "no_such_slot", message))
+}
+
+/// The hash tree of the last whole view that a path was taken from.
+#[derive(Default)]
+pub(crate) struct Paths(Mutex<Option<(Digest, ViewTree)>>);
+
+impl Paths {
+    /// `snapshot` must have the chosen slots.
+    pub fn to(&self, snapshot: &Snapshot, chosen: &Members) -> Option<Path> {
+        let (view, hash) = (&snapshot.view, snapshot.certificate.ballot.view);
+        if let Some(part) = &snapshot.part {
+            return Some(ViewTree::check(view, &part.slots, &part.path, hash)?.path(chosen));
+        }
+        let mut last = self.0.lock().expect("nothing panics under this lock");
+        last.take_if(|(known, _)| *known != hash);
+        Some(last.get_or_insert_with(|| (hash, ViewTree::new(view))).1.path(chosen))
+    }
+}

@@ -1,0 +1,92 @@
+//! Scans and watches of chosen slots.
+
+use std::time::Duration;
+
+use stillframe_client::{Client, Format, View};
+use stillframe_core::Snapshot;
+
+use crate::fixture::{Served, ask, equivocation};
+use crate::snapshots::{after, random, refilled};
+
+fn choosing(node: &Served, slots: &str) -> Client {
+    node.client.clone().with_slots(slots.parse().unwrap())
+}
+
+#[track_caller]
+fn assert_part(view: &View, slots: &str, snapshot: &Snapshot) {
+    let chosen = view.chosen.as_ref().unwrap();
+    assert_eq!((view.round, chosen.to_string()), (snapshot.round(), slots.into()));
+    let wanted = chosen.iter().map(|slot| (slot, snapshot.view.seq(slot), snapshot.value(slot)));
+    assert!(view.slots.iter().map(|it| (it.slot, it.seq, it.value.as_deref())).eq(wanted));
+}
+
+#[tokio::test]
+async fn every_way_to_scan_lists_just_the_chosen_slots() {
+    let (mut node, slots) = (Served::start(100).await, "3-40,99");
+    let client = choosing(&node, slots);
+    let plain = client.clone().with_values_ahead(false);
+    let scanners = [client.clone().with_format(Format::Json), plain, client].map(|it| it.scanner());
+    let mut snapshot = refilled(&node.genesis, 10);
+    for bytes in [10, 6000] {
+        snapshot = refilled(&snapshot, bytes);
+        for changed in [0, 4, 99] {
+            node.inbox.advanced(snapshot.clone());
+            snapshot = after(&snapshot, [(changed, random(bytes))]);
+            for scanner in &scanners {
+                let view = node.showing(&snapshot, scanner.scan()).await.unwrap();
+                assert_part(&view, slots, &snapshot);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_answer_builds_only_on_a_view_that_was_sent_with_the_same_slots() {
+    let mut node = Served::start(4).await;
+    let (snapshot, address) = (refilled(&node.genesis, 10), node.address);
+    let id = hex::encode(snapshot.certificate.ballot.view.0);
+    for (slots, listed) in [("&slots=1", 1), ("&slots=1", 0), ("&slots=1-2", 2), ("", 4)] {
+        let head = format!("GET /v1/scan?since={id}{slots}");
+        let (_, answer) = node.showing(&snapshot, ask(address, &head, b"")).await;
+        assert_eq!(answer["slots"].as_array().unwrap().len(), listed, "{slots}");
+    }
+}
+
+#[tokio::test]
+async fn a_watch_and_an_update_then_scan_list_the_chosen_slots_and_only_their_evidence() {
+    let mut node = Served::start(9).await;
+    let (client, mut snapshot) = (choosing(&node, "2,7-8"), refilled(&node.genesis, 10));
+    node.inbox.set_evidence(vec![equivocation(1), equivocation(7)]);
+    let mut views = client.watch(Duration::ZERO).await.unwrap();
+    for changed in [7, 0, 8] {
+        snapshot = after(&snapshot, [(changed, random(10))]);
+        node.inbox.advanced(snapshot.clone());
+        assert_part(&views.next().await.unwrap(), "2,7-8", &snapshot);
+    }
+
+    let call = tokio::spawn(async { client.with_proofs(true).update_then_scan("a").await });
+    let (request, _) = node.next_update().await;
+    node.inbox.updated(request, 3, false, snapshot.clone());
+    let (_, view) = call.await.unwrap().unwrap();
+    assert_part(&view, "2,7-8", &snapshot);
+    assert!(view.slot(7).unwrap().equivocated && view.slot(1).is_none());
+    assert_eq!(view.proof.unwrap().equivocations.len(), 1);
+}
+
+#[tokio::test]
+async fn a_wrong_choice_is_refused_before_anything_is_done() {
+    let mut node = Served::start(4).await;
+    let wrong = [
+        ("0,4", "no_such_slot"),
+        ("0-65535", "no_such_slot"),
+        ("", "bad_request"),
+        ("2-1", "bad_request"),
+    ];
+    for route in ["GET /v1/scan", "GET /v1/watch", "POST /v1/update-then-scan"] {
+        for (slots, code) in wrong {
+            let (status, answer) = ask(node.address, &format!("{route}?slots={slots}"), b"").await;
+            assert_eq!((status, answer["error"].as_str()), (400, Some(code)), "{route} {slots}");
+        }
+    }
+    assert!(node.inbox.try_recv().is_none());
+}
