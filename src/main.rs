@@ -53,12 +53,15 @@ enum Command {
     Node(node::Args),
     #[command(flatten)]
     Client(stillframe_cli::ClientCommand),
+    Mqtt(Box<stillframe_mqtt::Bridge>),
     /// Put a cluster under load, measure it and record a history
     Bench(Box<stillframe_bench::BenchArgs>),
     /// Check recorded histories against Stillframe's promises
     Check(stillframe_bench::CheckArgs),
     /// Print a shell's completion script
-    Completions { shell: clap_complete::Shell },
+    Completions {
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
         Command::TrustCopy(args) => trust_copy::run(&args),
         Command::Node(args) => return node::run(&args),
         Command::Client(command) => block_on(stillframe_cli::run(command)),
+        Command::Mqtt(bridge) => block_on(bridge.run()),
         Command::Bench(args) => stillframe_bench::bench(*args),
         Command::Check(args) => stillframe_bench::check(args),
         Command::Completions { shell } => {

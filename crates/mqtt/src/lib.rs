@@ -1,0 +1,69 @@
+//! `stillframe mqtt`: keeps the newest message of each topic in a node's slot.
+//!
+//! [`broker`] listens and [`slot`] writes. They share only a [`mailbox`], so neither ever waits for the other.
+
+// Those macros panic when the output is closed.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+mod broker;
+mod mailbox;
+mod slot;
+mod value;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use stillframe_cli::Connection;
+
+use crate::mailbox::Mailbox;
+
+/// Keep a node's slot up to date with the newest message of each MQTT topic
+#[derive(Debug, clap::Args)]
+pub struct Bridge {
+    #[command(flatten)]
+    broker: broker::Broker,
+    /// With no news, write the slot again after this long, so that readers can tell that this still runs
+    #[arg(long, value_name = "MS", default_value_t = 5000)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    heartbeat_ms: u32,
+    #[command(flatten, next_help_heading = "The node")]
+    connection: Connection,
+}
+
+impl Bridge {
+    /// Runs until the broker or the node refuses something that no retry would mend.
+    pub async fn run(self) -> Result<()> {
+        let mailbox = Mailbox::default();
+        let slot = slot::Slot {
+            client: self.connection.client()?,
+            heartbeat: Duration::from_millis(self.heartbeat_ms.into()),
+            prints_acks: self.connection.json,
+        };
+        tokio::select! {
+            biased;
+            ended = self.broker.listen(&mailbox) => ended,
+            ended = slot.keep(&mailbox, |topic| self.broker.wants(topic)) => ended,
+        }
+    }
+}
+
+/// A fault that may last. It is reported when it begins or changes, and not at every retry.
+#[derive(Default)]
+struct Trouble(Option<String>);
+
+impl Trouble {
+    const RETRY_GAP: Duration = Duration::from_millis(500);
+
+    async fn report_and_wait(&mut self, what: String) {
+        if self.0.as_ref() != Some(&what) {
+            stillframe_cli::note!("{}. Trying again.", what.trim_end_matches('.'));
+        }
+        self.0 = Some(what);
+        tokio::time::sleep(Self::RETRY_GAP).await;
+    }
+
+    /// Says whether there was any.
+    fn end(&mut self) -> bool {
+        self.0.take().is_some()
+    }
+}

@@ -1,0 +1,178 @@
+"""`stillframe mqtt`, between mosquitto and a real node."""
+
+import base64
+import getpass
+import json
+import os
+import socket
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+import trustme
+from harness import PATIENCE, Cluster, Processes, claim_ports, wait_for
+
+BROKER, BRIDGE = 0, 1
+
+
+class Site(Processes):
+    """A broker and a bridge, beside one node."""
+
+    def __init__(self, folder: Path, cluster: Cluster, ports: range) -> None:
+        super().__init__(self._launch_one)
+        self.folder, self.cluster, (self.port, self.tls_port) = folder, cluster, ports
+        self.flags = [f"--broker=mqtt://127.0.0.1:{self.port}", "--topic=site/#"]
+        self.settings = [
+            f"user {getpass.getuser()}",
+            "per_listener_settings true",
+            f"listener {self.port} 127.0.0.1",
+            "allow_anonymous true",
+        ]
+
+    def _launch_one(self, number: int) -> subprocess.Popen[bytes]:
+        if number == BROKER:
+            (self.folder / "broker.conf").write_text("\n".join(self.settings) + "\n")
+            broker = subprocess.Popen(["/usr/sbin/mosquitto", "-c", "broker.conf"], cwd=self.folder)
+            wait_for("the broker", self._listens)
+            return broker
+        command = [self.cluster.program, "mqtt", f"--node={self.cluster.urls[0]}", *self.flags]
+        with (self.folder / "said").open("wb") as said:
+            return subprocess.Popen([*command, "--heartbeat-ms=200"], cwd=self.folder, stderr=said)
+
+    def _listens(self) -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", self.port)) == 0
+
+    def said(self) -> str:
+        return (self.folder / "said").read_text()
+
+    def publish(self, topic: str, payload: bytes, *flags: str) -> None:
+        command = ["mosquitto_pub", "-h", "127.0.0.1", "-p", str(self.port), "-q", "1", "-t", topic]
+        subprocess.run([*command, *(flags or ["-s"])], input=payload, check=True)
+
+    def value_once(self, holds: Callable[[Any], object]) -> Any:
+        """The first value in the slot for which `holds` is true."""
+        seen: list[Any] = []
+        with self.cluster.client(0) as node:
+
+            def look() -> object:
+                seen.append(json.loads(node.scan().slots[0].value or "null"))
+                return seen[-1] and holds(seen[-1])
+
+            wait_for("the slot to change", look)
+        return seen[-1]
+
+    def topics_with(self, topic: str) -> Any:
+        return self.value_once(lambda value: topic in value["topics"])["topics"]
+
+    def connect(self, *numbers: int) -> None:
+        self.start(*numbers)
+        self.value_once(lambda value: value["connected"] and "Subscribed" in self.said())
+
+
+@pytest.fixture
+def site(tmp_path: Path) -> Iterator[Site]:
+    ports, claims = claim_ports(2)
+    with claims, Cluster(tmp_path / "cluster", 1).serving() as cluster:
+        site = Site(tmp_path, cluster, ports)
+        yield site
+        site.kill_all()
+
+
+def test_each_topic_keeps_its_newest_message_whole(site: Site) -> None:
+    site.connect(BROKER, BRIDGE)
+    binary = b"\xff\n\0\r\n" + os.urandom(3000)
+    site.publish("site/count", b"".join(b"%d\n" % count for count in range(500)), "-l")
+    site.publish("site/battery", b'{\n  "kw": 1.50\n}\n')
+    site.publish("site/frame", binary)
+    site.publish("elsewhere", b"1")
+    site.publish('site/"ö"', b"two\nlines")
+    topics = site.topics_with('site/"ö"')
+    assert all(message.pop("at_ms") > 0 for message in topics.values())
+    assert topics == {
+        "site/count": {"json": 499},
+        "site/battery": {"json": {"kw": 1.5}},
+        "site/frame": {"base64": base64.b64encode(binary).decode()},
+        'site/"ö"': {"text": "two\nlines"},
+    }
+
+
+def test_a_reader_can_tell_a_quiet_topic_a_lost_broker_and_an_unknown_age(site: Site) -> None:
+    site.start(BROKER)
+    site.publish("site/old", b"1", "-s", "--retain")
+    site.connect(BRIDGE)
+    site.publish("site/live", b"2")
+    topics = site.topics_with("site/live")
+    assert topics["site/old"] == {"at_ms": None, "json": 1}
+    later = site.value_once(lambda value: value["at_ms"] > topics["site/live"]["at_ms"] + 600)
+    assert later["topics"] == topics
+
+    with site.killed(BROKER):
+        assert site.value_once(lambda value: not value["connected"])["topics"] == topics
+    site.connect()
+    with site.paused(BROKER):
+        site.value_once(lambda value: not value["connected"])
+    site.connect()
+    site.publish("site/back", b"3")
+    site.topics_with("site/back")
+
+
+def test_no_topic_is_lost_when_the_node_or_the_bridge_restarts(site: Site) -> None:
+    site.connect(BROKER, BRIDGE)
+    with site.cluster.killed(0):
+        site.publish("site/retained", b"1", "-s", "--retain")
+        site.publish("site/once", b"2")
+        wait_for("a complaint", lambda: "not up to date" in site.said())
+    site.cluster.wait_until_ready()
+    before = site.topics_with("site/once")
+    site.kill(BRIDGE)
+    site.connect(BRIDGE)
+    site.publish("site/new", b"3")
+    after = site.topics_with("site/new")
+    assert after == before | {"site/new": after["site/new"]}
+
+
+def test_what_is_too_large_is_named_and_the_last_good_messages_stay(site: Site) -> None:
+    site.connect(BROKER, BRIDGE)
+    site.publish("site/a", b"a" * 40_000)
+    site.publish("site/b", b"good")
+    before = site.topics_with("site/b")
+    site.publish("site/b", b"b" * 40_000)
+    site.publish("site/huge", b"h" * 5_000_000, "-s", "--retain")
+    site.publish("site/small", b"1")
+    after = site.topics_with("site/small")
+    assert after == before | {"site/small": after["site/small"]}
+    errors = [line for line in site.said().splitlines() if "too large" in line and "65536" in line]
+    assert sorted(line.split('"')[1] for line in errors) == ["site/b", "site/huge"]
+
+
+def test_tls_and_a_password_are_checked(site: Site, tmp_path: Path) -> None:
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    trustme.CA().cert_pem.write_to_path(tmp_path / "other.pem")
+    identity = authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem
+    identity.write_to_path(tmp_path / "broker.pem")
+    subprocess.check_call(
+        ["mosquitto_passwd", "-b", "-c", "users", "me", "two words"], cwd=tmp_path
+    )
+    site.settings += [f"listener {site.tls_port} 127.0.0.1", "password_file users"]
+    site.settings += ["certfile broker.pem", "keyfile broker.pem"]
+    site.start(BROKER)
+
+    def start(password: str, trusted: str) -> subprocess.Popen[bytes]:
+        (tmp_path / "password").write_text(password)
+        site.flags = [f"--broker=mqtts://127.0.0.1:{site.tls_port}", "--topic=a", "--topic=+/b"]
+        site.flags += ["--username=me", "--password-file=password", f"--broker-ca-file={trusted}"]
+        site.start(BRIDGE)
+        return site.running[BRIDGE]
+
+    assert start("wrong", "ca.pem").wait(PATIENCE) == 1
+    assert "--password-file" in site.said()
+    assert start("two words", "other.pem").wait(PATIENCE) == 1
+    assert "--broker-ca-file" in site.said()
+    start("\ufefftwo words\r\n", "ca.pem")
+    site.connect()
+    site.publish("x/b", b"1")
+    site.topics_with("x/b")
