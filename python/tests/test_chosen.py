@@ -28,11 +28,14 @@ def test_views_list_the_chosen_slots_whatever_they_build_on(cluster: Cluster, si
         assert len(node.update_then_scan(value, since=other)[1].slots) == len(whole.slots)
 
 
-def test_a_proof_of_chosen_slots_verifies(node: stillframe.Client, tmp_path: Path) -> None:
-    node.update("1 MW")
-    (tmp_path / "scan").write_bytes(node.scan(slots=[0], proof=True).to_json())
-    verify = [os.environ["STILLFRAME"], "verify", "scan", "--roster", "cluster/roster.toml"]
-    assert b"these 1 slots (0)" in subprocess.check_output(verify, cwd=tmp_path)
+def test_a_proof_of_chosen_slots_verifies(tmp_path: Path) -> None:
+    # The fewest slots whose hash is a tree. The last of them lies in both its halves.
+    with Cluster(tmp_path / "fleet", 26).serving() as cluster, cluster.client(25) as node:
+        node.update("1 MW")
+        for slots in ["0-1", "25", "0-25"]:
+            (tmp_path / "scan").write_bytes(node.scan(slots=slots, proof=True).to_json())
+            verify = [cluster.program, "verify", "scan", "--roster", "fleet/roster.toml"]
+            assert f"({slots})" in subprocess.check_output(verify, cwd=tmp_path, text=True)
 
 
 def test_a_wrong_choice_is_refused(node: stillframe.Client) -> None:

@@ -19,9 +19,11 @@ pub(crate) fn has(chosen: &Chosen, slot: u16) -> bool {
 }
 
 /// Refuses a choice unless a cluster of so many `slots` has all of it.
-pub(crate) fn among(slots: usize, choice: Option<&Choice>) -> Result<Chosen, Failure> {
-    check_last(slots, choice.and_then(|choice| choice.iter().next_back()))?;
-    Ok(choice.map(|choice| Arc::new(choice.iter().collect())))
+pub(crate) fn among(slots: usize, choice: Option<&str>) -> Result<Chosen, Failure> {
+    let Some(text) = choice else { return Ok(None) };
+    let choice: Choice = text.parse().map_err(no_such_slot)?;
+    check_last(slots, choice.iter().next_back())?;
+    Ok(Some(Arc::new(choice.iter().collect())))
 }
 
 /// A view can be from before the roster that added a chosen slot.
@@ -31,8 +33,11 @@ pub(crate) fn check_in(snapshot: &Snapshot, chosen: &Chosen) -> Result<(), Failu
 
 fn check_last(slots: usize, last: Option<u16>) -> Result<(), Failure> {
     let Some(slot) = last.filter(|slot| usize::from(*slot) >= slots) else { return Ok(()) };
-    let message = format!("there is no slot {slot}: the cluster has {slots}, from 0");
-    Err(Failure::new(StatusCode::BAD_REQUEST, "no_such_slot", message))
+    Err(no_such_slot(format!("there is no slot {slot}: the cluster has {slots}, from 0")))
+}
+
+fn no_such_slot(message: String) -> Failure {
+    Failure::new(StatusCode::UNPROCESSABLE_ENTITY, "no_such_slot", message)
 }
 
 /// The hash tree of the last whole view that a path was taken from.

@@ -10,7 +10,7 @@ use axum::response::Response;
 use base64_simd::STANDARD as BASE64;
 use serde::Deserialize;
 use stillframe_client::wire::{Answer, CBOR_SEQUENCE, Issued, Problem};
-use stillframe_client::{Ack, Choice, Format, Proof};
+use stillframe_client::{Ack, Format, Proof};
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::encode;
 use stillframe_core::lattice::{Body, Equivocation};
@@ -75,8 +75,7 @@ pub(crate) struct ScanQuery {
     #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
     since: Option<ViewId>,
     /// Lists only these slots, such as `0-19,40`.
-    #[param(value_type = Option<String>, pattern = "^[0-9]+(-[0-9]+)?(,[0-9]+(-[0-9]+)?)*$")]
-    slots: Option<Choice>,
+    slots: Option<String>,
     /// Adds the view's certificate, and the evidence against each slot that is marked `equivocated`.
     #[serde(default)]
     proof: bool,
@@ -91,7 +90,7 @@ pub(crate) struct UpdateThenScanQuery {
     ticket: Option<Ticket>,
     fence: Option<FenceNumber>,
     stamp: Option<Stamp>,
-    slots: Option<Choice>,
+    slots: Option<String>,
     since: Option<ViewId>,
     #[serde(default)]
     proof: bool,
@@ -112,8 +111,7 @@ pub(crate) struct WatchQuery {
     #[serde(default)]
     changes: bool,
     /// Lists only these slots, such as `0-19,40`.
-    #[param(value_type = Option<String>, pattern = "^[0-9]+(-[0-9]+)?(,[0-9]+(-[0-9]+)?)*$")]
-    slots: Option<Choice>,
+    slots: Option<String>,
 }
 
 /// Up to 65,536 bytes, under any content type.
@@ -180,7 +178,7 @@ pub(crate) async fn scan(
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
     let limit = query.timeout_ms.0;
-    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_ref())?;
+    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_deref())?;
     let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown().only(&chosen));
     if let (Some(wish), None, Format::Cbor) = (wish, query.since, reader.format)
         && is_large()
@@ -244,7 +242,7 @@ pub(crate) async fn update_then_scan(
     reader: Reader,
     upload: Upload,
 ) -> Result<(Naming, Response), Failure> {
-    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_ref())?;
+    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_deref())?;
     let UpdateThenScanQuery { timeout_ms, ticket, fence, stamp, slots, since, proof } = query;
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: false };
     let (ack, snapshot) = save(&app, upload, timeout_ms.0, rank, &mut demand).await?;
@@ -274,7 +272,7 @@ pub(crate) async fn watch(
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
     let limit = query.timeout_ms.0;
-    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_ref())?;
+    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_deref())?;
     // A node that has not caught up, or that has no quorum, sends heartbeats for as long as that lasts.
     let has_caught_up = app.handle.newest().borrow().is_known();
     if has_caught_up && timeout(limit, demand.reach(&app, &mut None)).await.is_err() {

@@ -60,6 +60,8 @@ impl SentViews {
         let mut views = self.0.lock().expect("nothing panics under this lock");
         let (id, _, marked, chosen) = shown.name();
         let (id, held) = ((id, chosen.clone()), held.map(|held| (held, chosen)));
+        let held = views.iter().find(|(known, _)| Some(known) == held.as_ref());
+        let held = held.map(|(_, held)| held.clone()).filter(|held| held.fits(shown));
         match views.iter_mut().find(|(known, _)| *known == id) {
             Some((_, sent)) => sent.marked.extend(marked.iter()),
             None => {
@@ -67,7 +69,6 @@ impl SentViews {
                 views.truncate(VIEWS_MAX);
             }
         }
-        let (_, held) = views.iter().find(|(known, _)| Some(known) == held.as_ref())?;
-        held.fits(shown).then(|| held.clone())
+        held
     }
 }

@@ -168,7 +168,7 @@ class AsyncClient:
             raise ValueError(f"interval must be 0 to {SECONDS_MAX} s, not {interval}")
         limits = aiohttp.ClientTimeout(connect=self.timeout, sock_read=_WATCH_SILENCE_SECONDS_MAX)
         query: Query = {
-            **_query(chosen=chosen),
+            **_query(chosen=spell(slots)),
             "changes": "true",
             "interval_ms": math.ceil(interval * 1000),
             "timeout_ms": node_timeout_ms(min(self.timeout, DEFAULT_TIMEOUT)),

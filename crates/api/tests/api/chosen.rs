@@ -76,16 +76,14 @@ async fn a_watch_and_an_update_then_scan_list_the_chosen_slots_and_only_their_ev
 #[tokio::test]
 async fn a_wrong_choice_is_refused_before_anything_is_done() {
     let mut node = Served::start(4).await;
-    let wrong = [
-        ("0,4", "no_such_slot"),
-        ("0-65535", "no_such_slot"),
-        ("", "bad_request"),
-        ("2-1", "bad_request"),
-    ];
     for route in ["GET /v1/scan", "GET /v1/watch", "POST /v1/update-then-scan"] {
-        for (slots, code) in wrong {
+        for slots in ["0,4", "0-65535", "", "2-1"] {
             let (status, answer) = ask(node.address, &format!("{route}?slots={slots}"), b"").await;
-            assert_eq!((status, answer["error"].as_str()), (400, Some(code)), "{route} {slots}");
+            assert_eq!(
+                (status, answer["error"].as_str()),
+                (422, Some("no_such_slot")),
+                "{route} {slots}"
+            );
         }
     }
     assert!(node.inbox.try_recv().is_none());

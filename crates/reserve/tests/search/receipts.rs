@@ -42,6 +42,7 @@ fn certified(values: Vec<Bytes>) -> Snapshot {
     let votes =
         [0, 1, 2].map(|it| keys(it).share(it.into(), Statement::Vote(&ballot).topic(&roster)));
     Snapshot {
+        part: None,
         certificate: Certificate { ballot, votes: roster.add_up(votes.iter()) },
         view,
         values,
