@@ -50,8 +50,8 @@ impl Kernel {
     fn own_shard(&self, filled: &Filled) -> Option<Shard> {
         let (code, me) = (Code::new(&self.roster)?, (self.roster.digest(), self.me));
         let encode = || {
-            let values = Vec::from_iter(filled.items().iter().map(|held| held.value().clone()));
-            code.encode(&values, code.index(&self.roster, self.me))
+            let values = filled.items().iter().map(|held| held.value());
+            code.encode(values, code.index(&self.roster, self.me))
         };
         let (holder, shard) = filled.shard.get_or_init(|| (me, encode()));
         Some(if *holder == me { shard.clone() } else { encode() })

@@ -49,6 +49,22 @@ impl std::fmt::Debug for Digest {
     }
 }
 
+/// [`Digest::plain`] of bytes that come in pieces.
+#[derive(Clone, Default)]
+pub(crate) struct Hasher(blake3::Hasher);
+
+impl Hasher {
+    pub fn update(&mut self, piece: &[u8]) {
+        #[cfg(feature = "stand-in")]
+        Work::count(|work| work.hashed_bytes += piece.len() as u64);
+        self.0.update(piece);
+    }
+
+    pub fn digest(&self) -> Digest {
+        Digest(self.0.finalize().into())
+    }
+}
+
 /// An Ed25519 signature.
 pub type Signature = [u8; 64];
 
