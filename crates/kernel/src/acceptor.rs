@@ -36,14 +36,15 @@ impl Contents {
 
     /// `snapshot` joined with `seals`.
     fn join<'a>(snapshot: &Snapshot, seals: impl Iterator<Item = &'a Sealed>) -> Self {
-        let (mut view, mut values) = (snapshot.view.clone(), snapshot.values.clone());
-        for held in seals.flat_map(|sealed| sealed.filled().items()) {
-            if view.join(held.entry()) {
-                let is_its = view.holds(held.entry());
-                values[usize::from(held.entry().slot)] =
-                    if is_its { held.value().clone() } else { Bytes::new() };
+        // Only the values that stay are cloned, since each clone and each drop is a cache miss.
+        let mut values = Vec::from_iter(snapshot.values.iter().map(Some));
+        let mut view = snapshot.view.clone();
+        for (entry, held) in seals.flat_map(|sealed| sealed.filled().entries()) {
+            if view.join(entry) {
+                values[usize::from(entry.slot)] = view.holds(entry).then(|| held.value());
             }
         }
+        let values = values.into_iter().map(|value| value.cloned().unwrap_or_default()).collect();
         Self { hash: view.hash(), view, values }
     }
 
@@ -149,7 +150,7 @@ impl Acceptor {
 
     fn joined<'a>(&self, seals: impl Iterator<Item = &'a Sealed>) -> View {
         let mut view = self.snapshot.view.clone();
-        seals.flat_map(|it| it.filled().items()).for_each(|held| _ = view.join(held.entry()));
+        seals.flat_map(|it| it.filled().entries()).for_each(|(entry, _)| _ = view.join(entry));
         view
     }
 }
@@ -218,7 +219,7 @@ impl Kernel {
         // Only seals that the view needs are kept, which bounds them by twice the slots.
         let mut shown = acceptor.snapshot.view.clone();
         let is_needed = |sealed: &&Sealed| {
-            let entries = sealed.filled().items().iter().map(|held| held.entry());
+            let entries = sealed.filled().entries().map(|(entry, _)| entry);
             let is_top = |entry: &Entry| entry.seq + 1 >= contents.view.seq(entry.slot);
             entries.filter(|entry| is_top(entry) && shown.join(entry)).count() > 0
         };

@@ -131,9 +131,19 @@ impl Filled {
         &self.items
     }
 
+    /// Each item after its entry. The batch's copies lie side by side, so they cost no cache miss each.
+    pub fn entries(&self) -> impl Iterator<Item = (&Entry, &Arc<Held>)> {
+        let listed = if self.is_whole() { self.batch.entries() } else { &[] };
+        let items = self.items.iter().enumerate();
+        items.map(|(at, held)| (listed.get(at).unwrap_or(held.entry()), held))
+    }
+
     pub fn item(&self, slot: NodeId) -> Option<&Arc<Held>> {
-        let at = self.items.binary_search_by_key(&slot, |held| held.entry().slot).ok()?;
-        Some(&self.items[at])
+        let at = match self.is_whole() {
+            true => self.batch.entries().binary_search_by_key(&slot, |entry| entry.slot),
+            false => self.items.binary_search_by_key(&slot, |held| held.entry().slot),
+        };
+        Some(&self.items[at.ok()?])
     }
 
     pub fn is_whole(&self) -> bool {
@@ -196,12 +206,13 @@ impl Quorate {
 
     /// R4. `None` if `filled` is not its batch, or lacks a value or a signature that it needs.
     pub fn fill(&self, roster: &Roster, filled: Arc<Filled>) -> Option<Sealed> {
-        let is_owned =
-            |held: &Arc<Held>| !self.needs_signature(held.entry().slot) || held.is_signed(roster);
+        let is_owned = |(entry, held): (&Entry, &Arc<Held>)| {
+            !self.needs_signature(entry.slot) || held.is_signed(roster)
+        };
         let is_valid = self.roster == roster.digest()
             && self.is_for(roster, &filled.batch)
             && (filled.is_whole() || self.seal.warrant.cut().is_none())
-            && filled.items.iter().all(is_owned);
+            && filled.entries().all(is_owned);
         is_valid.then(|| Sealed::trusted(self.roster, self.seal.clone(), filled))
     }
 }
@@ -247,9 +258,8 @@ impl Sealed {
 
     /// The owners' signatures that its validity rests on.
     pub(crate) fn signatures(&self) -> Vec<(NodeId, Signature)> {
-        let signed =
-            self.filled.items.iter().map(|held| (held.entry().slot, held.signed.signature));
-        signed.filter(|(slot, _)| needs_signature(&self.seal, *slot)).collect()
+        let needed = self.filled.entries().filter(|(it, _)| needs_signature(&self.seal, it.slot));
+        needed.map(|(entry, held)| (entry.slot, held.signed.signature)).collect()
     }
 }
 

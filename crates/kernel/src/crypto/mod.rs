@@ -70,7 +70,10 @@ pub type Signature = [u8; 64];
 
 /// The one encoding of `item`.
 pub fn encode(item: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
-    borsh::to_vec(item).expect("writing to memory cannot fail")
+    // A vector that grew by steps would copy a bundle or a checkpoint twice over.
+    let mut bytes = Vec::with_capacity(borsh::object_length(item).unwrap_or_default());
+    item.serialize(&mut bytes).expect("writing to memory cannot fail");
+    bytes
 }
 
 /// Hashes `item` so that it cannot be mistaken for an item of another `kind`.
