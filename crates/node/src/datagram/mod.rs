@@ -121,8 +121,8 @@ impl Endpoint {
             metrics,
         };
         let mut endpoint = Self {
+            buffers: Buffers::new(&socket)?,
             socket,
-            buffers: Box::new([[0; _]; _]),
             is_in_burst: false,
             peers: Vec::new(),
             paths: Paths::default(),

@@ -13,7 +13,7 @@ impl Endpoint {
     pub fn receive(&mut self, now: Time, host: &mut impl Host) -> bool {
         let count = if self.is_in_burst { socket::BATCH_MAX } else { socket::BATCH_MIN };
         let received = socket::receive(&self.socket, &mut self.buffers, count);
-        for (&(source, length), buffer) in received.iter().zip(self.buffers.iter()) {
+        for (&(source, length), buffer) in received.iter().zip(self.buffers.bytes.iter()) {
             let (datagram, local) = (&buffer[..length], &mut self.local);
             let outcome = Header::split(datagram).and_then(|(header, body)| {
                 let peer = self.peers.get_mut(usize::from(header.from))?.as_mut()?;

@@ -1,10 +1,12 @@
 //! The system calls, each of which moves many datagrams.
 
+use std::cell::RefCell;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::thread::LocalKey;
 
 use nix::cmsg_space;
 use nix::errno::Errno;
@@ -26,6 +28,22 @@ pub const BATCH_MIN: usize = 4;
 /// What the kernel charges a buffer for one datagram, with most network cards.
 const CHARGE_BYTES: usize = 2304;
 const BUFFER_BYTES: usize = 8 << 20;
+
+type Headers = RefCell<MultiHeaders<SockaddrStorage>>;
+
+fn headers(space: Option<Vec<u8>>) -> Headers {
+    MultiHeaders::preallocate(BATCH_MAX, space).into()
+}
+
+// To make these for each call took a fifteenth of the read thread's time.
+thread_local! {
+    // The kernel cuts their lengths down to those of the socket's family.
+    static TO_IPV4: Headers = headers(Some(cmsg_space!(in_pktinfo)));
+    static TO_IPV6: Headers = headers(Some(cmsg_space!(in6_pktinfo)));
+    static FROM_IPV4: Headers = headers(Some(cmsg_space!(in_pktinfo)));
+    static FROM_IPV6: Headers = headers(Some(cmsg_space!(in6_pktinfo)));
+    static FROM_ANY: Headers = headers(None);
+}
 
 /// The two addresses of a datagram. A NAT or a firewall passes an answer only from the one that was asked.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,36 +128,44 @@ impl Batch {
     /// The `datagrams` have one local address. Returns how many were sent.
     fn send(&self, datagrams: &[(Ends, Range<usize>)]) -> nix::Result<usize> {
         let (four, six);
-        let (source, space) = match datagrams[0].0.local {
+        let (source, headers) = match datagrams[0].0.local {
             Some(IpAddr::V4(ip)) => {
                 let ip = in_addr { s_addr: ip.to_bits().to_be() };
                 four = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: ip, ipi_addr: ip };
-                (Some(ControlMessage::Ipv4PacketInfo(&four)), Some(cmsg_space!(in_pktinfo)))
+                (Some(ControlMessage::Ipv4PacketInfo(&four)), &FROM_IPV4)
             }
             Some(IpAddr::V6(ip)) => {
                 six = in6_pktinfo { ipi6_ifindex: 0, ipi6_addr: in6_addr { s6_addr: ip.octets() } };
-                (Some(ControlMessage::Ipv6PacketInfo(&six)), Some(cmsg_space!(in6_pktinfo)))
+                (Some(ControlMessage::Ipv6PacketInfo(&six)), &FROM_IPV6)
             }
-            None => (None, None),
+            None => (None, &FROM_ANY),
         };
         let (to, slices): (Vec<_>, Vec<_>) = (datagrams.iter())
             .map(|(ends, at)| (Some(ends.remote.into()), [IoSlice::new(&self.bytes[at.clone()])]))
             .unzip();
-        let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(datagrams.len(), space);
         let (socket, flags) = (self.socket.as_raw_fd(), MsgFlags::MSG_DONTWAIT);
-        Ok(sendmmsg(socket, &mut headers, &slices, to, source.as_slice(), flags)?.count())
+        headers.with_borrow_mut(|headers| {
+            Ok(sendmmsg(socket, headers, &slices, to, source.as_slice(), flags)?.count())
+        })
     }
 }
 
-pub type Buffers = [[u8; DATAGRAM_BYTES_MAX]; BATCH_MAX];
+/// Where one socket's datagrams are received.
+pub struct Buffers {
+    pub bytes: [[u8; DATAGRAM_BYTES_MAX]; BATCH_MAX],
+    headers: &'static LocalKey<Headers>,
+}
+
+impl Buffers {
+    pub fn new(socket: &UdpSocket) -> io::Result<Box<Self>> {
+        let headers = if socket.local_addr()?.is_ipv4() { &TO_IPV4 } else { &TO_IPV6 };
+        Ok(Box::new(Self { bytes: [[0; _]; _], headers }))
+    }
+}
 
 /// Fills up to `count` buffers with what is waiting. Returns each datagram's addresses and length.
 pub fn receive(socket: &UdpSocket, buffers: &mut Buffers, count: usize) -> Vec<(Ends, usize)> {
-    let space = Some(cmsg_space!(in6_pktinfo));
-    let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(count, space);
-    let mut slices = buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
-    let flags = MsgFlags::MSG_DONTWAIT;
-    let received = recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, flags, None);
+    let (socket, flags) = (socket.as_raw_fd(), MsgFlags::MSG_DONTWAIT);
     let source = |address: SockaddrStorage| match address.as_sockaddr_in6() {
         Some(six) => match six.ip().to_ipv4_mapped() {
             Some(four) => Some((four, six.port()).into()),
@@ -156,10 +182,13 @@ pub fn receive(socket: &UdpSocket, buffers: &mut Buffers, count: usize) -> Vec<(
         }
         _ => None,
     };
-    (received.into_iter().flatten())
-        .map_while(|datagram| {
-            let local = datagram.cmsgs().into_iter().flatten().find_map(local);
-            Some((Ends { remote: source(datagram.address?)?, local }, datagram.bytes))
-        })
-        .collect()
+    buffers.headers.with_borrow_mut(|headers| {
+        let mut slices = buffers.bytes.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
+        (recvmmsg(socket, headers, &mut slices[..count], flags, None).into_iter().flatten())
+            .map_while(|datagram| {
+                let local = datagram.cmsgs().into_iter().flatten().find_map(local);
+                Some((Ends { remote: source(datagram.address?)?, local }, datagram.bytes))
+            })
+            .collect()
+    })
 }
