@@ -20,6 +20,10 @@ pub const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(4);
 /// in the queue, where newer messages can still displace it.
 const AHEAD_BYTES: usize = 32 << 10;
 
+/// A frame that has been begun cannot be displaced, so as much of it goes at once as the kernel takes
+/// in one piece. A bundle is then one write, and wakes its recipient once.
+const WRITE_BYTES_MAX: usize = 63 << 10;
+
 const LENGTH_BYTES: usize = 4;
 
 pub struct Stream {
@@ -174,8 +178,8 @@ impl Stream {
 
     /// Packs waiting frames into as few TLS records as can be. Returns whether there were any.
     fn encrypt(&mut self, queue: &mut Queue) -> io::Result<bool> {
-        let (mut spans, mut room) = (Vec::new(), AHEAD_BYTES);
-        while room > 0
+        let (mut spans, mut room) = (Vec::new(), WRITE_BYTES_MAX);
+        while WRITE_BYTES_MAX - room < AHEAD_BYTES
             && let Some((frame, start)) = self.sending.take().or_else(|| Some((queue.pop()?, 0)))
         {
             let end = frame.body.len().min(start + room);
