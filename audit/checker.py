@@ -6,7 +6,8 @@ from collections.abc import Iterator, Set
 from itertools import pairwise
 from operator import attrgetter, ge
 
-from .record import ROSTER_SPAN, VOID, History, Roster, Update, View
+from .parts import off_the_chain, stale
+from .record import ROSTER_SPAN, VOID, History, Part, Roster, Update, View
 
 Violation = tuple[str, str]  # The rule, and the evidence.
 
@@ -22,8 +23,10 @@ DOCUMENTED_ERRORS = {
 FINAL_WINDOW = 15_000_000  # Every node must be served this near the end of its record.
 
 
-def show(op: Update | View) -> str:
+def show(op: Update | View | Part) -> str:
     span = f"at node {op.node} from {op.start / 1e6:.6f} to {op.end / 1e6:.6f}"
+    if isinstance(op, Part):
+        return f"scan of chosen slots {span} ({op.entries})"
     if isinstance(op, View):
         return f"{op.kind} {span} (round {op.round})"
     return f"update {op.value} {span} (status {op.status}, seq {op.seq}{', superseded' * op.superseded})"
@@ -47,6 +50,7 @@ class Checker:
         self.views = sorted((v for v in history.views if v.node not in liars), key=attrgetter("end"))
         self.scans = [v for v in self.views if v.kind != "watch"]
         self.chain = sorted(self.views, key=lambda v: sum(v.seqs))
+        self.parts = [p for p in history.parts if p.node not in liars]
         # Only these slots' writers are on record.
         self.driven = set(history.last_seen) - liars
         self.sent: dict[tuple[int, str], list[Update]] = defaultdict(list)
@@ -67,6 +71,7 @@ class Checker:
             self.values,
             self.one_chain,
             self.real_time,
+            self.chosen_slots,
             self.order,
             self.rosters,
             self.old_keys,
@@ -100,7 +105,9 @@ class Checker:
             value, where = held.get((update.node, update.seq), (update.value, ""))
             if not update.superseded and value != update.value:
                 yield "two-values", f"{show(update)} against {where}"
-        for (slot, seq, value), view in self.first_seen.items():
+        shown: list[tuple[tuple[int, int, str], View | Part]] = [*self.first_seen.items()]
+        shown += [((slot, *entry), part) for part in self.parts for slot, entry in part.entries.items()]
+        for (slot, seq, value), view in shown:
             where = f"{slot}@{seq} is {value} in {show(view)}"
             if held.setdefault((slot, seq), (value, where))[0] != value:
                 yield "two-values", f"{where}, against {held[slot, seq][1]}"
@@ -152,6 +159,13 @@ class Checker:
         for clock in {answer.clock for answer in answers} if self.skew else ():
             own = [duty for duty in duties if duty[0].clock == clock]
             yield from self.sweep([a for a in answers if a.clock == clock], own, 0)
+
+    def chosen_slots(self) -> Iterator[Violation]:
+        for part, view in off_the_chain(self.parts, self.chain):
+            yield "mixed-part", f"{show(part)} is not comparable with {show(view)}"
+        missed = [*stale(self.parts, [*self.acks, *self.views, *self.parts], self.skew)]
+        for scan, answer in [*missed, *stale(self.scans, [*self.parts], self.skew)]:
+            yield "stale-part", f"{show(scan)} does not cover {show(answer)}"
 
     def placed(self) -> Iterator[tuple[Update, int]]:
         """Pairs of an update and a seq that holds it or a newer one."""
@@ -284,11 +298,12 @@ class Checker:
         )
         updates["pipelined"] = sum(1 for u in self.acks if u.lane)
         views = Counter(view.kind for view in self.views)
+        views["chosen"] = len(self.parts)
         gap = max((b.end - a.end for a, b in pairwise(self.scans)), default=0)
         named = sorted({accused for node, accused, _ in self.history.accusations if node not in self.liars})
         collectors, muters = self.doers("collect"), self.doers("mute")
         return (
-            f"{len(self.updates)} updates {dict(updates)}, {len(self.views)} views {dict(views)}, "
+            f"{len(self.updates)} updates {dict(updates)}, {views.total()} views {dict(views)}, "
             f"longest time with no scan {gap / 1e6:.1f} s"
             + f", {len(self.history.rosters)} rosters" * (len(self.history.rosters) > 1)
             + f", caught lying {named}" * bool(named)

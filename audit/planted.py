@@ -6,7 +6,7 @@ from dataclasses import replace
 from itertools import pairwise
 
 from .checker import Checker
-from .record import ROSTER_SPAN, VOID, History, Roster, Update, View, Window, digest
+from .record import ROSTER_SPAN, VOID, History, Part, Roster, Update, View, Window, digest
 
 Plants = list[tuple[str, Callable[[Checker], None]]]
 PLANTS: Plants = []
@@ -52,6 +52,33 @@ def scan_older_than_an_earlier_scan(c: Checker) -> None:
 def mixed_view(c: Checker) -> None:
     view = c.chain[len(c.chain) // 2]
     c.history.views.append(replace(view, seqs=changed(changed(view.seqs, 0, 1), 1, -1)))
+
+
+def add_part(c: Checker, like: View, slots: list[int], start: int) -> Part:
+    entries = {slot: (like.seqs[slot], like.values[slot]) for slot in slots}
+    c.history.parts.append(Part(0, like.node, start, start + 1, entries))
+    return c.history.parts[-1]
+
+
+@plant("stale-part")
+def part_lacks_an_acknowledged_update(c: Checker) -> None:
+    update, _ = shown_ack(c)
+    add_part(c, just_before(c, update), [update.node], update.end + 1)
+
+
+@plant("stale-part")
+def scan_older_than_an_earlier_part(c: Checker) -> None:
+    add_part(c, c.chain[-1], [0], c.scans[0].start - 2)
+
+
+@plant("mixed-part")
+def part_of_two_views(c: Checker) -> None:
+    add_part(c, c.chain[-1], [0], c.views[-1].end).entries[1] = (0, "")
+
+
+@plant("two-values")
+def rival_value_in_a_part(c: Checker) -> None:
+    add_part(c, c.chain[-1], [0], c.views[-1].end).entries[0] = (c.chain[-1].seqs[0], "rival")
 
 
 @plant("two-values")
@@ -263,7 +290,7 @@ def respects_clock_error(history: History) -> bool:
     """Wrong clocks within the bound raise no alarm, and a stale scan beyond it still does."""
     history, skew = copy.deepcopy(history), 200_000
     history.windows.clear()
-    ops: list[Update | View] = [*history.updates, *history.views]
+    ops: list[Update | View | Part] = [*history.updates, *history.views, *history.parts]
     for op in ops:
         op.clock = op.node % 2
         op.start, op.end = op.start + skew * op.clock, op.end + skew * op.clock
@@ -283,6 +310,7 @@ def verdict(history: History) -> tuple[bool, str]:
             history,
             updates=[replace(update) for update in history.updates],
             views=[replace(view) for view in history.views],
+            parts=history.parts[:],
             windows=history.windows[:],
             rosters={number: replace(roster) for number, roster in history.rosters.items()},
             errors=history.errors[:],

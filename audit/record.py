@@ -101,6 +101,17 @@ class View:
 
 
 @dataclass(slots=True)
+class Part:
+    """A scan of chosen slots."""
+
+    clock: int
+    node: int
+    start: int
+    end: int
+    entries: dict[int, Entry]
+
+
+@dataclass(slots=True)
 class Roster:
     """What the operator signed."""
 
@@ -127,6 +138,7 @@ class Window:
 class History:
     updates: list[Update] = field(default_factory=list)
     views: list[View] = field(default_factory=list)
+    parts: list[Part] = field(default_factory=list)
     windows: list[Window] = field(default_factory=list)
     rosters: dict[int, Roster] = field(default_factory=dict)
     errors: list[tuple[int, int, str]] = field(default_factory=list)  # node, status, code
@@ -162,6 +174,9 @@ def read(paths: Sequence[Path]) -> History:
                     values = tuple(told[key] for key in enumerate(seqs))
                     head = (clock, node, kind, start, end, own_seq, round_, view_id)
                     history.views.append(View(*head, len(seqs), retired, seqs, values))
+                case ["part", node, start, end, rows]:
+                    entries = {slot: (seq, value) for slot, (seq, value) in rows}
+                    history.parts.append(Part(clock, node, start, end, entries))
                 case ["roster", number, *fields]:
                     history.rosters[number] = Roster(number, *fields)
                 case ["in-force", number, at]:

@@ -41,6 +41,7 @@ class Load:
     watch_ms: int = 200  # Or 0 for no watch.
     proofs: Path | None = None
     padding: int = 0  # Bytes added to each value.
+    chosen_scans: float = 1  # A second. Releases up to 0.3.0 refuse them.
 
 
 class Client:
@@ -92,10 +93,7 @@ class Client:
         self.out.event("outcome", number, end, 200, ack["seq"], ack["superseded"])
         self.updated = max(self.updated, start)
 
-    def view(
-        self, kind: str, start: int, end: int, answer: Any, held: tuple[str, list[Entry]] | None
-    ) -> tuple[str, list[Entry]]:
-        """Records an answer that may leave out the slots of `held`, and returns its id and all its slots."""
+    def entries(self, kind: str, answer: Any) -> dict[int, Entry]:
         listed: dict[int, Entry] = {}
         for item in answer["slots"]:
             seq, value = item["seq"], item["value"]
@@ -108,6 +106,13 @@ class Client:
             listed[item["slot"]] = (seq, VOID * (seq > 0) if value is None else digest(value))
             if item.get("equivocated"):
                 self.accuse(item["slot"], "equivocated")
+        return listed
+
+    def view(
+        self, kind: str, start: int, end: int, answer: Any, held: tuple[str, list[Entry]] | None
+    ) -> tuple[str, list[Entry]]:
+        """Records an answer that may leave out the slots of `held`, and returns its id and all its slots."""
+        listed = self.entries(kind, answer)
         if "since" in answer:
             unchanged = {slot for slot, _ in listed.items() & enumerate(held[1] if held else [])}
             if not held or answer["since"] != held[0] or unchanged - self.recorder.equivocators:
@@ -160,6 +165,24 @@ class Client:
                     (self.load.proofs / f"{self.slot}-{self.rng.randrange(PROOFS_KEPT)}.json").write_bytes(
                         body
                     )
+
+    async def scan_chosen(self) -> None:
+        """Scans some of the slots that an earlier scan listed."""
+        if not self.held:
+            return
+        slots = range(len(self.held[1]))
+        chosen = sorted(self.rng.sample(slots, self.rng.choice(slots) + 1))
+        with contextlib.suppress(*LOST):
+            async with self.pool.connection(MAX_WAIT) as connection:
+                start, query = now(), f"{self.timeout()}&slots={','.join(map(str, chosen))}"
+                status, body = await connection.request("GET", f"/v1/scan?{query}")
+            end = now()
+            with self.parsing(body):
+                if status != 200:
+                    return self.error(status, body)
+                if list(listed := self.entries("chosen", json.loads(body))) != chosen:
+                    raise ValueError(f"other slots than {chosen}")
+                self.out.event("part", self.slot, start, end, list(listed.items()))
 
     async def update(self) -> None:
         if self.scan_first or now() < self.quiet_until:
@@ -387,6 +410,7 @@ class Recorder:
         self.loads[client] = [
             group.create_task(repeat(client.update, self.load.updates, MAX_IN_FLIGHT)),
             group.create_task(repeat(client.scan, self.load.scans, MAX_IN_FLIGHT)),
+            group.create_task(repeat(client.scan_chosen, self.load.chosen_scans, MAX_IN_FLIGHT)),
             group.create_task(repeat(client.watch, 4 if self.load.watch_ms else 0, 1)),
             group.create_task(repeat(client.note_accusations, 1, 1)),
             group.create_task(repeat(client.note_metrics, 1, 1)),

@@ -167,7 +167,9 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     out = record.Writer(folder / "record")
     share = min(1, 16 / scenario.nodes)  # One Python process must keep up with all the answers.
     padding = LARGE_VIEW_BYTES // scenario.nodes * scenario.large
-    load = Load(20 * share, 5 * share, int(100 * scenario.nodes / 4), proofs, padding)
+    load = Load(
+        20 * share, 5 * share, int(100 * scenario.nodes / 4), proofs, padding, share * (not scenario.previous)
+    )
     addresses = {node: fleet.address(node) for node in fleet.sites}
     recorder = Recorder(out, addresses, load, random.Random(f"load {scenario}"))
     faults = Changes(fleet, recorder, liars, random.Random(f"faults {scenario}"))
