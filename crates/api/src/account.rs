@@ -1,6 +1,7 @@
 //! One connection's entry in the [ledger](crate::ledger), and the charges that it runs up.
 
 use std::net::{IpAddr, Ipv6Addr};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
@@ -60,6 +61,7 @@ impl Accounts {
                     evicted,
                     answers,
                     guessers,
+                    may_be_mid_request: true.into(),
                 }));
             }
             tokio::time::sleep(TENURE_MIN / 20).await;
@@ -76,6 +78,7 @@ struct Entry {
     evicted: Arc<Notify>,
     answers: Arc<Semaphore>,
     guessers: Arc<Semaphore>,
+    may_be_mid_request: AtomicBool,
 }
 
 impl Account {
@@ -131,6 +134,15 @@ impl Account {
 
     pub fn set_greedy(&self, is_greedy: bool) {
         self.ledger().set_greedy(self.0.id, is_greedy);
+    }
+
+    /// Whether the client may have sent only part of a request. Only HTTP/2's frames say that it has not.
+    pub fn may_be_mid_request(&self) -> bool {
+        self.0.may_be_mid_request.load(Ordering::Relaxed)
+    }
+
+    pub fn set_mid_request(&self, is_mid_request: bool) {
+        self.0.may_be_mid_request.store(is_mid_request, Ordering::Relaxed);
     }
 
     /// Waits until the connection can take one more view.

@@ -15,7 +15,7 @@ use futures_util::{FutureExt, Stream, stream};
 use stillframe_client::wire::{HELD_HEADER, HOLDS_NOTHING};
 use stillframe_core::Snapshot;
 use stillframe_core::kernel::Filled;
-use stillframe_core::lattice::{Body, Entry};
+use stillframe_core::lattice::Entry;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::JoinSet;
 
@@ -28,7 +28,7 @@ use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::handle::Newest;
 use crate::operations::describe;
-use crate::shown::{Row, Shown};
+use crate::shown::{Row, Shown, value_in};
 
 /// A value that is no longer than a digest goes in the scan's end.
 const INLINE_BYTES_MAX: usize = 32;
@@ -164,9 +164,11 @@ impl Taker {
         let newest = wait.newest.borrow_and_update().shown().only(&self.chosen);
         let batches = wait.expected.borrow_and_update().clone();
         let expected = batches.iter().flat_map(|batch| batch.items());
-        let expected = (expected.map(|held| (*held.entry(), Body::split(held.value()).0)))
-            .filter(|(entry, _)| chosen::has(&newest.chosen, entry.slot))
-            .filter(|(entry, value)| is_named(value) && newest.snapshot.view.is_raised_by(entry));
+        let expected = (expected.map(|held| {
+            (*held.entry(), value_in(held.value(), held.entry().digest).unwrap_or_default())
+        }))
+        .filter(|(entry, _)| chosen::has(&newest.chosen, entry.slot))
+        .filter(|(entry, value)| is_named(value) && newest.snapshot.view.is_raised_by(entry));
         let size = self.account.slice_bytes();
         let lacking = self.holding().take_guesses(values_of(&newest).chain(expected), size);
         (!lacking.is_empty()).then(|| items::values(&lacking))

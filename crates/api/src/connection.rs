@@ -58,7 +58,7 @@ pub(crate) async fn converse(
     let Ok(_) = stream.read_exact(&mut opening).await else { return };
     let is_http2 = PREFACE.starts_with(&opening);
     let (meter, open) = (Meter::new(is_http2), Arc::new(()));
-    let stream = TokioIo::new(meter.around(opening.to_vec(), stream));
+    let stream = TokioIo::new(meter.around(opening.to_vec(), stream, account.clone()));
     let requests = Arc::downgrade(&open);
     let desk = Desk { port, account: account.clone(), line: Line::default(), open };
     let service = service_fn(move |request| desk.answer(request));

@@ -5,11 +5,13 @@
 
 pub(crate) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEAD_BYTES: usize = 9;
+const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RESET: u8 = 3;
 const SETTINGS: u8 = 4;
 const CONTINUATION: u8 = 9;
 const ACK: u8 = 0x01;
+const END_STREAM: u8 = 0x01;
 const END_HEADERS: u8 = 0x04;
 const PADDED: u8 = 0x08;
 const PRIORITY: u8 = 0x20;
@@ -83,6 +85,8 @@ impl Splitter {
 pub(crate) struct Frames {
     read: usize,
     incoming: Splitter,
+    /// Whether the last whole frame was the last of its request.
+    has_ended_request: bool,
     outgoing: Splitter,
     stream_last: u32,
     /// Streams opened since all that could be written last was. Their answers may be queued.
@@ -106,12 +110,18 @@ impl Frames {
         self.read += bytes.len();
         bytes = &bytes[preface..];
         while let Some(frame) = self.incoming.next(&mut bytes) {
+            self.has_ended_request = frame.has(END_STREAM)
+                && (frame.kind() == DATA || frame.kind() == HEADERS && frame.has(END_HEADERS));
             match frame.kind() {
                 SETTINGS => self.knows_settings |= frame.has(ACK),
                 HEADERS | CONTINUATION => self.read_headers(frame),
                 _ => {}
             }
         }
+    }
+
+    pub fn is_mid_request(&self) -> bool {
+        !self.has_ended_request || self.incoming.passed > 0
     }
 
     fn read_headers(&mut self, frame: Frame) {

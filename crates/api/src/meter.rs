@@ -44,8 +44,8 @@ impl Meter {
     }
 
     /// `opening` is what has been read from `stream` already.
-    pub fn around<S>(&self, opening: Vec<u8>, stream: S) -> Metered<S> {
-        Metered { opening, stream, meter: self.clone() }
+    pub fn around<S>(&self, opening: Vec<u8>, stream: S, account: Account) -> Metered<S> {
+        Metered { opening, stream, account, meter: self.clone() }
     }
 
     /// Runs one turn of a connection that has `requests` in the routes' hands.
@@ -72,12 +72,13 @@ impl Meter {
 pub(crate) struct Metered<S> {
     opening: Vec<u8>,
     stream: S,
+    account: Account,
     meter: Meter,
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<Result<()>> {
-        let Self { opening, stream, meter } = self.get_mut();
+        let Self { opening, stream, account, meter } = self.get_mut();
         let mut reading = meter.reading();
         if reading.is_held_back {
             reading.reader = Some(cx.waker().clone());
@@ -95,7 +96,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
             part.put_slice(opening.drain(..size.min(opening.len())).as_slice());
         }
         let length = part.filled().len();
-        reading.frames.iter_mut().for_each(|frames| frames.read(part.filled()));
+        if let Some(frames) = &mut reading.frames {
+            frames.read(part.filled());
+            account.set_mid_request(frames.is_mid_request());
+        }
         reading.ration -= length;
         buffer.advance(length);
         Poll::Ready(Ok(()))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{Equivocation, Seq};
+use stillframe_core::lattice::{Body, Equivocation, Seq};
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Snapshot};
 
@@ -43,17 +43,26 @@ impl Shown {
 
     pub fn slot(&self, slot: NodeId) -> Row<'_> {
         let (seq, void) = (self.snapshot.view.seq(slot), self.snapshot.is_void(slot));
-        let value = self.snapshot.value(slot);
         let digest = &self.snapshot.view.0[usize::from(slot)].digest;
+        let value = value_in(self.snapshot.body(slot), *digest).filter(|_| seq > 0 && !void);
         Row { slot, seq, digest, value, equivocated: self.equivocators.contains(slot), void }
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Row<'_>> {
+        self.numbers().map(|slot| self.slot(slot))
+    }
+
+    pub fn numbers(&self) -> impl Iterator<Item = NodeId> {
         let count = self.snapshot.values.len() as NodeId;
         let all = 0..if self.chosen.is_none() { count } else { 0 };
         let chosen = self.chosen.iter().flat_map(|chosen| chosen.iter());
-        all.chain(chosen.filter(move |slot| *slot < count)).map(|slot| self.slot(slot))
+        all.chain(chosen.filter(move |slot| *slot < count))
     }
+}
+
+/// The value in a body with that digest. The digest mostly tells, which spares a read of cold memory.
+pub(crate) fn value_in(body: &[u8], digest: Digest) -> Option<&[u8]> {
+    if Body::may_have_tail(digest) { Body::of(body).value } else { Some(body) }
 }
 
 /// One slot of an answer.

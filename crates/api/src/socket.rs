@@ -89,7 +89,9 @@ impl AsyncRead for Socket {
         let read = Pin::new(&mut socket.stream).poll_read(cx, buffer);
         // A client with Nagle's algorithm on keeps its next bytes until the last are acknowledged, and
         // the kernel would wait 40 ms for an answer to carry that.
-        if std::mem::replace(&mut socket.owes_acknowledgment, read.is_ready()) && read.is_pending()
+        if std::mem::replace(&mut socket.owes_acknowledgment, read.is_ready())
+            && read.is_pending()
+            && socket.account.may_be_mid_request()
         {
             #[cfg(target_os = "linux")]
             socket2::SockRef::from(&socket.stream).set_tcp_quickack(true).ok();

@@ -1,13 +1,18 @@
 //! Reads what a node sends as CBOR, without copying the values.
+//!
+//! Slots are read without serde, which took longer for them than the kernel took to receive them.
 
 use bytes::Bytes;
+use minicbor::Decoder;
+use minicbor::bytes::ByteSlice;
+use minicbor::data::Type;
 use serde::Deserialize;
 
 use crate::wire::Answer;
 use crate::{Ack, Choice, Error, Proof, Slot, View};
 
 /// A view if it has a round, a failure if it has a status, and otherwise values that come ahead.
-#[derive(Default, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Item<'a> {
     pub round: Option<u64>,
     pub status: Option<u16>,
@@ -17,32 +22,127 @@ pub(crate) struct Item<'a> {
     pub held: Option<&'a str>,
     pub update: Option<Ack>,
     pub proof: Option<Proof>,
-    #[serde(default)]
     pub retired: Vec<u16>,
     pub restarted: Option<u32>,
-    #[serde(borrow)]
     pub slots: Option<Vec<ItemSlot<'a>>>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default)]
 pub(crate) struct ItemSlot<'a> {
     pub slot: u16,
     pub seq: u64,
     pub value: Option<&'a [u8]>,
     pub digest: Option<&'a [u8]>,
-    #[serde(default)]
     pub equivocated: bool,
-    #[serde(default)]
     pub void: bool,
+}
+
+type Read<T> = Result<T, minicbor::decode::Error>;
+
+/// Calls `read` for each of `count` items, or until a break if there is no count.
+fn each<'a>(
+    from: &mut Decoder<'a>,
+    count: fn(&mut Decoder<'a>) -> Read<Option<u64>>,
+    mut read: impl FnMut(&mut Decoder<'a>) -> Read<()>,
+) -> Read<()> {
+    if let Some(count) = count(from)? {
+        return (0..count).try_for_each(|_| read(from));
+    }
+    while from.datatype()? != Type::Break {
+        read(from)?;
+    }
+    from.skip()
+}
+
+/// A map's next key. The usual short one is not checked for UTF-8, since it is only compared.
+fn key<'a>(from: &mut Decoder<'a>) -> Read<&'a [u8]> {
+    if let [head @ 0x60..0x78, rest @ ..] = &from.input()[from.position()..]
+        && let Some(key) = rest.get(..usize::from(head - 0x60))
+    {
+        from.set_position(from.position() + 1 + key.len());
+        return Ok(key);
+    }
+    from.str().map(str::as_bytes)
+}
+
+fn bytes_or_null<'a>(from: &mut Decoder<'a>) -> Read<Option<&'a [u8]>> {
+    Ok(from.decode::<Option<&ByteSlice>>()?.map(|bytes| &**bytes))
+}
+
+/// For the fields that a view has only once.
+fn by_serde<'a, T: Deserialize<'a>>(from: &mut Decoder<'a>) -> Read<T> {
+    let start = from.position();
+    from.skip()?;
+    let field = &from.input()[start..from.position()];
+    minicbor_serde::from_slice(field).map_err(minicbor::decode::Error::message)
+}
+
+impl<'a> ItemSlot<'a> {
+    fn read(from: &mut Decoder<'a>) -> Read<Self> {
+        let (mut slot, mut seq, mut rest) = (None, None, Self::default());
+        each(from, Decoder::map, |from| {
+            match key(from)? {
+                b"slot" => slot = Some(from.u16()?),
+                b"seq" => seq = Some(from.u64()?),
+                b"value" => rest.value = bytes_or_null(from)?,
+                b"digest" => rest.digest = bytes_or_null(from)?,
+                b"equivocated" => rest.equivocated = from.bool()?,
+                b"void" => rest.void = from.bool()?,
+                _ => from.skip()?,
+            }
+            Ok(())
+        })?;
+        let lacking = || minicbor::decode::Error::message("a slot lacks its `slot` or `seq`");
+        slot.zip(seq).map(|(slot, seq)| Self { slot, seq, ..rest }).ok_or_else(lacking)
+    }
 }
 
 impl<'a> Item<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Error> {
-        let mut decoder = minicbor_serde::Deserializer::new(bytes);
-        let item = Self::deserialize(&mut decoder).map_err(Error::garbled)?;
-        if decoder.decoder().position() < bytes.len() {
-            return Err(Error::garbled("there are more bytes after its end"));
+        match Self::first_in(bytes)? {
+            Some((item, length)) if length == bytes.len() => Ok(item),
+            Some(_) => Err(Error::garbled("there are more bytes after its end")),
+            None => Err(Error::garbled("it is cut short")),
         }
+    }
+
+    /// The first item and its length, if all of it is there. A heartbeat is an item with nothing.
+    pub fn first_in(bytes: &'a [u8]) -> Result<Option<(Self, usize)>, Error> {
+        let mut from = Decoder::new(bytes);
+        match Self::read(&mut from) {
+            Ok(item) => Ok(Some((item, from.position()))),
+            Err(error) if error.is_end_of_input() => Ok(None),
+            Err(error) => Err(Error::garbled(error)),
+        }
+    }
+
+    fn read(from: &mut Decoder<'a>) -> Read<Self> {
+        let mut item = Self::default();
+        if from.datatype()? == Type::Null {
+            return from.null().map(|()| item);
+        }
+        each(from, Decoder::map, |from| {
+            match key(from)? {
+                b"round" => item.round = from.decode()?,
+                b"status" => item.status = from.decode()?,
+                b"id" => item.id = from.decode()?,
+                b"chosen" => item.chosen = by_serde(from)?,
+                b"since" => item.since = from.decode()?,
+                b"held" => item.held = from.decode()?,
+                b"update" => item.update = by_serde(from)?,
+                b"proof" => item.proof = by_serde(from)?,
+                b"retired" => item.retired = from.decode()?,
+                b"restarted" => item.restarted = from.decode()?,
+                b"slots" => {
+                    let slots = item.slots.insert(Vec::new());
+                    each(from, Decoder::array, |from| {
+                        ItemSlot::read(from).map(|it| slots.push(it))
+                    })?;
+                }
+                _ => from.skip()?,
+            }
+            Ok(())
+        })?;
         Ok(item)
     }
 

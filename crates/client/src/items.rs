@@ -3,6 +3,7 @@
 use bytes::{Bytes, BytesMut};
 
 use crate::Error;
+use crate::cbor::Item;
 
 /// At most one of its two buffers has bytes.
 #[derive(Default)]
@@ -28,22 +29,19 @@ impl Items {
         self.gathered.extend_from_slice(&frame);
     }
 
-    /// The next item, if all of it has arrived.
-    pub fn next(&mut self) -> Result<Option<Bytes>, Error> {
-        if self.gathered.is_empty() {
-            return Ok(first_length(&self.frame)?.map(|length| self.frame.split_to(length)));
+    /// Gives `take` the next item and the bytes that it was read from, if all of it has arrived.
+    pub fn next<T>(
+        &mut self,
+        take: impl FnOnce(Item, &Bytes) -> Result<T, Error>,
+    ) -> Result<Option<T>, Error> {
+        if !self.gathered.is_empty() {
+            let Some((_, length)) = Item::first_in(&self.gathered)? else { return Ok(None) };
+            self.usual_length = length;
+            let bytes = self.gathered.split_to(length).freeze();
+            return take(Item::decode(&bytes)?, &bytes).map(Some);
         }
-        let length = first_length(&self.gathered)?;
-        self.usual_length = length.unwrap_or(self.usual_length);
-        Ok(length.map(|length| self.gathered.split_to(length).freeze()))
-    }
-}
-
-fn first_length(bytes: &[u8]) -> Result<Option<usize>, Error> {
-    let mut decoder = minicbor::Decoder::new(bytes);
-    match decoder.skip() {
-        Ok(()) => Ok(Some(decoder.position())),
-        Err(error) if error.is_end_of_input() => Ok(None),
-        Err(error) => Err(Error::garbled(error)),
+        let frame = self.frame.clone();
+        let Some((item, length)) = Item::first_in(&frame)? else { return Ok(None) };
+        take(item, &self.frame.split_to(length)).map(Some)
     }
 }

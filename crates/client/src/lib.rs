@@ -14,6 +14,7 @@ mod choice;
 mod client;
 mod error;
 mod floors;
+mod gather;
 mod items;
 mod order;
 pub mod pools;

@@ -84,7 +84,11 @@ impl Intake {
     }
 
     /// The view that `end` names, and what to keep for the next scan. `None` if a value is lacking.
-    pub fn finish(mut self, end: Item, bytes: &Bytes) -> Result<Option<(View, Arc<Stock>)>, Error> {
+    pub fn finish(
+        &mut self,
+        end: Item,
+        bytes: &Bytes,
+    ) -> Result<Option<(View, Arc<Stock>)>, Error> {
         let mut view = end.answer(bytes)?.view;
         let names = end.slots.unwrap_or_default();
         let mut place = 0;
@@ -105,7 +109,8 @@ impl Intake {
         }
         let size: usize = self.values.iter().map(|kept| size_of::<Kept>() + kept.value.len()).sum();
         let token = end.held.filter(|_| size <= KEPT_BYTES_MAX).and_then(|it| it.try_into().ok());
-        let stock = token.map(|token| Stock { token: Some(token), values: self.values });
+        let stock = token
+            .map(|token| Stock { token: Some(token), values: std::mem::take(&mut self.values) });
         Ok(Some((view, Arc::new(stock.unwrap_or_default()))))
     }
 }

@@ -27,6 +27,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tower_service::Service;
 
 use crate::error::{Error, causes};
+use crate::gather::Gathering;
 use crate::wire::pem_in;
 
 type Sender = SendRequest<Payload>;
@@ -316,7 +317,7 @@ async fn handshake(
         .max_frame_size(FRAME_BYTES_MAX)
         .keep_alive_interval(PING_GAP)
         .keep_alive_timeout(PING_GAP)
-        .handshake(TokioIo::new(stream))
+        .handshake(TokioIo::new(Gathering::new(stream)))
         .await?;
     tokio::spawn(connection);
     Ok(sender)

@@ -11,11 +11,12 @@ use http_body_util::BodyExt;
 use hyper::body::{Frame, Incoming};
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
+use crate::cbor::Item;
 use crate::changes::Held;
 use crate::floors::Floors;
 use crate::items::Items;
-use crate::wire::{Answer, Floor};
-use crate::{Error, Format, View};
+use crate::wire::Floor;
+use crate::{Error, View};
 
 /// A heartbeat.
 const CBOR_NULL: u8 = 0xf6;
@@ -68,9 +69,11 @@ impl Watch {
     async fn newest(&mut self) -> Result<View, Error> {
         let mut newest = None;
         loop {
-            while let Some(item) = self.items.next()? {
-                if item[0] != CBOR_NULL {
-                    let answer = Answer::decode(Format::Cbor, &item)?;
+            let unless_heartbeat = |item: Item, bytes: &Bytes| {
+                (bytes[0] != CBOR_NULL).then(|| item.answer(bytes)).transpose()
+            };
+            while let Some(item) = self.items.next(unless_heartbeat)? {
+                if let Some(answer) = item {
                     let (view, held) = Held::complete(self.last.as_ref(), answer)?;
                     (newest, self.last) = (Some(view), Some(held));
                 }

@@ -105,7 +105,9 @@ impl Holding {
         size: usize,
     ) -> Vec<(Entry, &'a [u8])> {
         let (mut taken, mut bytes) = (Vec::<(Entry, &[u8])>::new(), 0);
-        for (entry, value) in values.filter(|(entry, _)| self.wants(entry, per_slot_max)) {
+        let mut from = 0;
+        for (entry, value) in values.filter(|(entry, _)| self.wants(entry, per_slot_max, &mut from))
+        {
             bytes += VALUE_HEAD_BYTES_MAX + value.len();
             // An item's slots rise, so a value that two batches share is not taken from both.
             if taken.last().is_some_and(|(last, _)| bytes > size || entry.slot <= last.slot) {
@@ -118,9 +120,13 @@ impl Holding {
         taken
     }
 
-    fn wants(&self, entry: &Entry, per_slot_max: usize) -> bool {
-        let from = self.0.partition_point(|held| held.slot < entry.slot);
-        let mut own = self.0[from..].iter().take_while(|held| held.slot == entry.slot);
+    /// `from` is where the last search ended. Slots mostly come in rising order.
+    fn wants(&self, entry: &Entry, per_slot_max: usize, from: &mut usize) -> bool {
+        if self.0[..*from].last().is_some_and(|held| held.slot >= entry.slot) {
+            *from = 0;
+        }
+        *from += self.0[*from..].iter().take_while(|held| held.slot < entry.slot).count();
+        let mut own = self.0[*from..].iter().take_while(|held| held.slot == entry.slot);
         own.clone().count() < per_slot_max && own.all(|held| held.digest != entry.digest)
     }
 }

@@ -26,7 +26,7 @@ pub(super) fn values(values: &[(Entry, &[u8])]) -> Vec<u8> {
 
 /// The usual answer, but with digests in place of the values that were handed over.
 pub(super) fn end(preamble: &Preamble, shown: &Shown) -> Vec<u8> {
-    let slots = shown.slots().count();
+    let slots = shown.numbers().count();
     let mut item = opening(Format::Cbor, preamble, slots);
     item.reserve(slots * VALUE_HEAD_BYTES_MAX);
     for row in shown.slots() {
@@ -48,10 +48,12 @@ pub(super) fn failure(failure: Failure) -> Vec<u8> {
 
 /// Begins the map of a slot that has `more` keys to come.
 fn name<'a>(item: &'a mut Vec<u8>, entry: &Entry, more: usize) -> Encoder<&'a mut Vec<u8>> {
-    let mut encoder = Encoder::new(item);
-    (encoder.map(3 + more as u64))
-        .and_then(|map| map.str("slot")?.u16(entry.slot)?.str("seq")?.u64(entry.seq))
-        .and_then(|map| map.str("digest")?.bytes(&entry.digest.0))
-        .expect(IN_MEMORY);
-    encoder
+    // The keys are written as they are encoded, since this runs twice for each slot of each scan.
+    item.extend([0xa3 + more as u8, 0x64, b's', b'l', b'o', b't']);
+    Encoder::new(&mut *item).u16(entry.slot).expect(IN_MEMORY);
+    item.extend(b"\x63seq");
+    Encoder::new(&mut *item).u64(entry.seq).expect(IN_MEMORY);
+    item.extend(b"\x66digest\x58\x20");
+    item.extend(&entry.digest.0);
+    Encoder::new(item)
 }

@@ -1,11 +1,12 @@
 //! A scan whose values arrive while the node waits for its quorum.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::{Arc, MutexGuard};
 
 use bytes::Bytes;
 use http::Method;
-use http_body_util::BodyExt;
-use hyper::body::{Body, Incoming};
+use http_body_util::{BodyExt, Full};
+use hyper::body::Body;
 use tokio::time::{Instant, timeout_at};
 
 use super::Client;
@@ -24,10 +25,11 @@ impl Client {
         let target = self.scan_target("/v1/scan", None);
         let (body, named) = asker.open(Method::GET, &target, CBOR, Payload::NONE, deadline).await?;
 
-        // A small view comes whole.
+        // A small view comes whole. So do all items together, through a proxy that buffers them.
         let ended = if body.size_hint().exact().is_some() {
             let bytes = self.read(body, deadline).await?;
-            Some((Item::decode(&bytes)?.answer(&bytes)?.view, Arc::default()))
+            self.take_items(Full::new(bytes).map_err(|never| match never {}), Intake::new(&stock))
+                .await?
         } else {
             let items = timeout_at(deadline, self.take_items(body, Intake::new(&stock)));
             items.await.map_err(|_| self.transport.timed_out())??
@@ -48,17 +50,20 @@ impl Client {
 
     async fn take_items(
         &self,
-        mut body: Incoming,
+        mut body: impl Body<Data = Bytes, Error = hyper::Error> + Unpin,
         mut intake: Intake,
     ) -> Result<Option<(View, Arc<Stock>)>, Error> {
         let mut items = Items::default();
         while let Some(frame) = body.frame().await {
             items.push(frame.map_err(Error::broken)?.into_data().unwrap_or_default());
-            while let Some(bytes) = items.next()? {
-                match Item::decode(&bytes)? {
-                    Item { status: Some(_), .. } => return Err(self.failure_in(&bytes)?),
-                    end @ Item { round: Some(_), .. } => return intake.finish(end, &bytes),
-                    values => intake.add(values, &bytes)?,
+            let mut take = |item: Item, bytes: &Bytes| match item {
+                Item { status: Some(_), .. } => Err(self.failure_in(bytes)?),
+                Item { round: Some(_), .. } => intake.finish(item, bytes).map(Break),
+                values => intake.add(values, bytes).map(Continue),
+            };
+            while let Some(taken) = items.next(&mut take)? {
+                if let Break(ended) = taken {
+                    return Ok(ended);
                 }
             }
         }
