@@ -119,6 +119,21 @@ def test_a_reader_can_tell_a_quiet_topic_a_lost_broker_and_an_unknown_age(site: 
     site.topics_with("site/back")
 
 
+def test_an_old_retained_message_does_not_come_back_with_the_broker(site: Site) -> None:
+    site.settings.insert(0, "persistence true")
+    site.start(BROKER)
+    site.publish("site/mode", b"old", "-s", "--retain")
+    site.connect(BRIDGE)
+    site.publish("site/mode", b"new")
+    site.value_once(lambda value: value["topics"].get("site/mode", {}).get("text") == "new")
+    site.running[BROKER].terminate()
+    site.running[BROKER].wait()
+    site.value_once(lambda value: not value["connected"])
+    site.connect(BROKER)
+    site.publish("site/last", b"1")
+    assert site.topics_with("site/last")["site/mode"]["text"] == "new"
+
+
 def test_no_topic_is_lost_when_the_node_or_the_bridge_restarts(site: Site) -> None:
     site.connect(BROKER, BRIDGE)
     with site.cluster.killed(0):

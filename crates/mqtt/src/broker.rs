@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rumqttc::ConnectReturnCode::{BadUserNamePassword, NotAuthorized};
 use rumqttc::{
-    AsyncClient, ConnectionError, Event, MqttOptions, Packet, QoS, SubscribeFilter,
+    AsyncClient, ConnectionError, Event, MqttOptions, Outgoing, Packet, QoS, SubscribeFilter,
     SubscribeReasonCode, TlsConfiguration, TlsError, Transport,
 };
 use stillframe_cli::note;
@@ -15,6 +15,7 @@ use url::Url;
 
 use crate::Trouble;
 use crate::mailbox::Mailbox;
+use crate::retained::Retained;
 
 /// A broker that has fallen silent is given up within twice this.
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
@@ -58,15 +59,22 @@ impl Broker {
     pub async fn listen(&self, mailbox: &Mailbox) -> Result<()> {
         let (client, mut events) = AsyncClient::new(self.options()?, 1);
         let (url, mut trouble, mut has_connected) = (&self.url, Trouble::default(), false);
+        let (mut retained, mut is_subscribed) = (Retained::default(), false);
+        // Only the newest message counts, so none is worth sending twice.
+        let wish = |filter: &String| SubscribeFilter::new(filter.clone(), QoS::AtMostOnce);
+        let subscribe = || client.try_subscribe_many(self.filters.iter().map(wish));
         loop {
             match events.poll().await {
                 Ok(Event::Incoming(Packet::ConnAck(_))) => {
-                    // Only the newest message counts, so none is worth sending twice.
-                    let wish =
-                        |filter: &String| SubscribeFilter::new(filter.clone(), QoS::AtMostOnce);
-                    client.try_subscribe_many(self.filters.iter().map(wish))?;
+                    is_subscribed = false;
+                    subscribe()?;
                 }
-                Ok(Event::Incoming(Packet::SubAck(answer))) => {
+                // By now the library has passed on all that the last connection brought.
+                Ok(Event::Outgoing(Outgoing::Subscribe(_))) if !is_subscribed => {
+                    retained.reconnected()
+                }
+                Ok(Event::Incoming(Packet::PingResp)) if retained.take_doubt() => subscribe()?,
+                Ok(Event::Incoming(Packet::SubAck(answer))) if !is_subscribed => {
                     for (filter, code) in self.filters.iter().zip(answer.return_codes) {
                         let is_taken = code != SubscribeReasonCode::Failure;
                         ensure!(
@@ -75,11 +83,13 @@ impl Broker {
                         );
                     }
                     note!("Subscribed at {url}.");
-                    has_connected = true;
+                    (has_connected, is_subscribed) = (true, true);
                     trouble.end();
                     mailbox.set_connected(true);
                 }
-                Ok(Event::Incoming(Packet::Publish(message))) => {
+                Ok(Event::Incoming(Packet::Publish(message)))
+                    if retained.is_news(&message.topic, &message.payload, message.retain) =>
+                {
                     mailbox.put(message.topic, &message.payload, message.retain);
                 }
                 Ok(_) => {}

@@ -7,6 +7,7 @@
 
 mod broker;
 mod mailbox;
+mod retained;
 mod slot;
 mod value;
 
