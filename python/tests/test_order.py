@@ -185,8 +185,9 @@ async def test_only_the_latest_writer_goes_on_after_a_restart(cluster: Cluster, 
         old, new = [await take_over(node, (await node.scan()).slots[0].seq) for _ in range(2)]
         await node.update("new", stamp=(new, 1))
         await asyncio.to_thread(restart, cluster, wipe)
-        with pytest.raises(Refused):
+        with pytest.raises(Refused) as refusal:
             await node.update("old", stamp=(old, 2))
+        assert refusal.value.code == "writer_forgotten"
         own = (await node.scan()).slots[0]
         assert own.value == b"new"
         await node.update("newer", stamp=(await take_over(node, own.seq), 1))

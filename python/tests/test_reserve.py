@@ -108,6 +108,13 @@ def test_values_read_as_if_there_were_no_claims(market: Cluster, sites: Sites) -
     assert verify(market, json.dumps(saved).encode())[0] == 1
 
 
+def test_a_claim_supersedes_no_update(sites: Sites) -> None:
+    with ThreadPoolExecutor(4) as threads:
+        grants = threads.map(lambda period: sites[0].reserve("line", period, 1), range(200))
+        assert not any(sites[0].update(str(number)).superseded for number in range(50))
+        assert all(grants)
+
+
 def test_a_receipt_says_what_the_site_saw_and_outlasts_its_key(
     market: Cluster, sites: Sites
 ) -> None:

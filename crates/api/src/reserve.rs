@@ -90,15 +90,11 @@ pub(crate) async fn reserve(
     let (outcome, sight) = visit.call(&pool, period, &id, request).await?;
     let refusal = if let Outcome::Refused(refusal) = outcome { Some(refusal) } else { None };
     let keys = app.handle.secret_keys().filter(|_| receipt && refusal.is_none());
-    let receipt = keys.map(|keys| {
+    let receipt = keys.and_then(|keys| {
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let grant = Grant { slot, pool: pool.clone(), period, amount, id: id.clone(), time_ms };
-        BASE64.encode_to_string(encode(&Receipt::sign(
-            grant,
-            &sight.seen.roster,
-            &sight.snapshot,
-            keys,
-        )))
+        let receipt = Receipt::sign(grant, &sight.seen.roster, &sight.snapshot, keys)?;
+        Some(BASE64.encode_to_string(encode(&receipt)))
     });
     let (reason, message) = refusal.map(|it| (it.code().into(), it.to_string())).unzip();
     let granted = outcome == Outcome::Granted;

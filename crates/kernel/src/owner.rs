@@ -16,6 +16,8 @@ struct Signed {
     entry: Entry,
     /// The number of its update.
     update: u64,
+    /// That of the update whose value it has. One that only sets claims supersedes none.
+    value: u64,
     at: Time,
 }
 
@@ -23,6 +25,8 @@ struct Signed {
 pub(crate) struct Owner {
     waiting: Waiting,
     newest: Draft,
+    /// The number of the last update that was a value.
+    last_value: u64,
     /// What this process signed above its last acknowledged entry, oldest first.
     uncovered: Vec<Signed>,
     signed_seq: Seq,
@@ -34,8 +38,8 @@ pub(crate) struct Owner {
 impl Owner {
     /// An owner for a later roster, with the updates that wait here.
     pub fn take_updates(&mut self) -> Self {
-        let Self { waiting, newest, is_held, .. } = std::mem::take(self);
-        Self { waiting, newest, is_held, ..Self::default() }
+        let Self { waiting, newest, last_value, is_held, .. } = std::mem::take(self);
+        Self { waiting, newest, last_value, is_held, ..Self::default() }
     }
 
     fn shown_in(&self, snapshot: &Snapshot) -> Option<Signed> {
@@ -54,8 +58,10 @@ impl Owner {
 impl Kernel {
     pub fn handle_update(&mut self, request: RequestId, value: Bytes) {
         assert!(Body::fits(&value, VALUE_BYTES_MAX), "the driver refuses oversized values");
-        self.owner.newest.take(value);
         self.owner.waiting.push(request);
+        if self.owner.newest.take(value) {
+            self.owner.last_value = self.owner.waiting.last();
+        }
     }
 
     /// Forgets an update whose client gave up. It may still take effect.
@@ -105,7 +111,7 @@ impl Kernel {
         let update = self.owner.waiting.last();
         let entry = Entry { slot: self.me, seq: seq_of(self.round()), digest: Digest::of(&value) };
         let signature = self.keys.sign(Statement::Entry(&entry).topic(&self.roster));
-        self.owner.uncovered.push(Signed { entry, update, at: now });
+        self.owner.uncovered.push(Signed { entry, update, value: self.owner.last_value, at: now });
         (self.owner.signed_seq, self.owner.signed_update) = (entry.seq, update);
         Some(Held::own(&self.roster, SignedEntry { entry, signature }, value))
     }
@@ -147,7 +153,7 @@ impl Kernel {
         let Some(shown) = self.owner.shown_in(snapshot) else { return };
         for (update, request) in self.owner.waiting.take_up_to(last.update) {
             let (seq, superseded, snapshot) =
-                (shown.entry.seq, update < shown.update, snapshot.clone());
+                (shown.entry.seq, update < shown.value, snapshot.clone());
             self.effects.push_back(Effect::Updated { request, seq, superseded, snapshot });
         }
         self.owner.uncovered.retain(|it| it.entry.seq > last.entry.seq);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use stillframe_kernel::NodeId;
-use stillframe_kernel::crypto::hash_of;
+use stillframe_kernel::crypto::{Digest, hash_of};
 use stillframe_kernel::lattice::{CLAIMS_BYTES_MAX, Round};
 
 use crate::dropped::{Dropped, SPANS_MAX};
@@ -12,6 +12,9 @@ use crate::{Amount, Period};
 
 /// The most claims that a site lists one by one in one period of a pool.
 pub const CLAIMS_A_PERIOD_MAX: usize = 512;
+
+/// An update has a roster's number besides.
+const BYTES_MAX: usize = CLAIMS_BYTES_MAX - size_of::<u32>();
 
 /// A hash of a claim's id. It also orders rivals of one age, differently in each period.
 pub(crate) type Tag = [u8; 8];
@@ -151,6 +154,10 @@ impl Claims {
         postcard::to_allocvec(self).expect("writing to memory cannot fail")
     }
 
+    pub fn digest(&self) -> Digest {
+        Digest::plain(&self.encode())
+    }
+
     pub fn page(&self, pool: u16, period: Period) -> Option<&Page> {
         self.0.get(&pool)?.pages.iter().find(|page| page.period == period)
     }
@@ -186,7 +193,7 @@ impl Claims {
         page.claims.push(claim);
         let may_go =
             |pool, period| (pool, period) != (name.pool, name.period) && may_go(pool, period);
-        while more.encode().len() > CLAIMS_BYTES_MAX {
+        while more.encode().len() > BYTES_MAX {
             more.shrink(may_go).then_some(())?;
         }
         Some(more)

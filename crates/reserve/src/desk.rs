@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use stillframe_kernel::NodeId;
+use stillframe_kernel::crypto::Digest;
 use stillframe_kernel::lattice::{Body, Round};
 use stillframe_kernel::roster::pools::Pool;
 
@@ -14,11 +15,13 @@ use crate::{Basis, CallId, Name, Outcome, Period, Refusal, Request, Seen, Tally}
 /// Numbers a desk's writes, from 1.
 pub type Edition = u64;
 
+/// A desk that has forgotten one of its writes takes it for another process's, which is safe.
+const TRACES_MAX: usize = 1024;
+
 /// The calls that wait for one claim.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Case {
-    reserving: Vec<CallId>,
-    giving_back: Vec<CallId>,
+    calls: Vec<(CallId, Request)>,
     /// Every write from this one on has the claim as it is now.
     from: Edition,
     is_hurried: bool,
@@ -29,12 +32,18 @@ struct Case {
 /// Give it events, call [`Desk::advance`] with the highest view at hand, and then drain
 /// [`Desk::poll_answer`] and [`Desk::poll_write`]. The caller is trusted to pass writes to the node in
 /// order, and never to give a view below one that has acknowledged a write.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Desk {
     me: NodeId,
     claims: Claims,
     /// Its slot was void or garbled, so it cannot know what it has been granted.
     is_lost: bool,
+    /// The number of the roster under which it last read its slot. No other signs its writes (P1).
+    roster: u32,
+    /// A later roster that it has seen, and the first write since then.
+    crossing: Option<(u32, Edition)>,
+    /// What its slot may show, if no other process has written there.
+    traces: Vec<(Edition, Digest)>,
     arrivals: VecDeque<(CallId, Name, Request)>,
     cases: BTreeMap<Name, Case>,
     written: Edition,
@@ -46,10 +55,41 @@ pub struct Desk {
 impl Desk {
     /// `fresh` is a scan that began after the process did.
     pub fn open(me: NodeId, fresh: &Seen) -> Self {
-        let claims = fresh.claims(me).cloned().map(Claims::inherited);
-        let (is_lost, claims) = (claims.is_none(), claims.unwrap_or_default());
-        let (arrivals, cases, written, saved, is_changed, answers) = Default::default();
-        Self { me, claims, is_lost, arrivals, cases, written, saved, is_changed, answers }
+        let mut desk = Self { me, ..Self::default() };
+        desk.read_slot(fresh);
+        desk
+    }
+
+    /// Takes over the slot's claims, unless they are its own. Its calls then begin again.
+    fn read_slot(&mut self, fresh: &Seen) {
+        let shown = fresh.claims(self.me);
+        let digest = shown.map(Claims::digest);
+        if !self.traces.iter().any(|(_, own)| Some(*own) == digest) {
+            self.is_lost = shown.is_none();
+            self.claims = shown.cloned().map(Claims::inherited).unwrap_or_default();
+            for (name, Case { calls, .. }) in std::mem::take(&mut self.cases) {
+                calls.into_iter().rev().for_each(|it| self.arrivals.push_front((it.0, name, it.1)));
+            }
+        }
+        self.roster = fresh.roster.number();
+        self.traces = Vec::from_iter(digest.map(|it| (self.written, it)));
+        self.cases.values_mut().for_each(|case| case.from = self.written + 1);
+    }
+
+    /// Whether it has read its slot under the roster of `seen`. The acknowledgment of a write that it
+    /// made after seeing that roster is a fresh view.
+    fn cross_to(&mut self, seen: &Seen) -> bool {
+        let number = seen.roster.number();
+        match self.crossing.filter(|(to, _)| *to == number) {
+            _ if number == self.roster => self.traces.retain(|(it, _)| *it >= self.saved),
+            None => (self.crossing, self.is_changed) = (Some((number, self.written + 1)), true),
+            Some((_, edition)) if edition <= self.saved => {
+                self.read_slot(seen);
+                (self.crossing, self.is_changed) = (None, !self.is_lost);
+            }
+            Some(_) => {}
+        }
+        number == self.roster
     }
 
     pub fn handle_call(&mut self, call: CallId, name: Name, request: Request) {
@@ -65,9 +105,8 @@ impl Desk {
     pub fn cancel(&mut self, call: CallId, name: Name) {
         self.arrivals.retain(|(it, ..)| *it != call);
         let Some(case) = self.cases.get_mut(&name) else { return };
-        case.reserving.retain(|it| *it != call);
-        case.giving_back.retain(|it| *it != call);
-        if case.reserving.is_empty() && case.giving_back.is_empty() {
+        case.calls.retain(|(it, _)| *it != call);
+        if case.calls.is_empty() {
             self.close(name, Outcome::Refused(Refusal::Contested));
         }
     }
@@ -86,7 +125,10 @@ impl Desk {
     pub fn poll_write(&mut self) -> Option<(Edition, Bytes)> {
         std::mem::take(&mut self.is_changed).then(|| {
             self.written += 1;
-            (self.written, Body::setting_claims(&self.claims.encode()))
+            let claims = self.claims.encode();
+            self.traces.truncate(TRACES_MAX - 1);
+            self.traces.push((self.written, Digest::plain(&claims)));
+            (self.written, Body::setting_claims(self.roster, &claims))
         })
     }
 
@@ -95,6 +137,9 @@ impl Desk {
     }
 
     pub fn advance(&mut self, seen: &Seen) {
+        if !self.cross_to(seen) {
+            return;
+        }
         let saved = self.cases.iter().filter(|(_, case)| case.from <= self.saved);
         let saved = Vec::from_iter(saved.map(|(name, _)| *name));
         by_period(seen, &saved, |pool, names| self.decide(seen, pool, names));
@@ -147,7 +192,7 @@ impl Desk {
                 self.claims = self.claims.with(name, claim, may_go).ok_or(Outcome::Full)?;
             }
             (Request::GiveBack { keep }, Some(claim)) => {
-                is_lowered = keep < claim.amount;
+                is_lowered = keep < claim.amount || claim.since().is_some();
                 if is_lowered {
                     claim.amount = if claim.since().is_some() { 0 } else { keep };
                     claim.stage = Stage::GivenBack;
@@ -156,10 +201,7 @@ impl Desk {
             (Request::GiveBack { .. }, None) => return Err(Outcome::Unknown),
         }
         let case = self.cases.entry(name).or_default();
-        match request {
-            Request::Reserve { .. } => case.reserving.push(call),
-            Request::GiveBack { .. } => case.giving_back.push(call),
-        }
+        case.calls.push((call, request));
         // A stream of repeats must not keep the first call from its answer.
         if case.from == 0 || is_lowered {
             (case.from, self.is_changed) = (self.written + 1, true);
@@ -221,11 +263,13 @@ impl Desk {
 
     /// Answers all who wait for the claim, and withdraws it if it is undecided (P3).
     fn close(&mut self, name: Name, outcome: Outcome) {
-        let Case { reserving, giving_back, .. } = self.cases.remove(&name).unwrap_or_default();
+        let Case { calls, .. } = self.cases.remove(&name).unwrap_or_default();
         let claim = self.claims.find(name).copied();
         let kept = claim.map_or(Outcome::Unknown, |claim| Outcome::Kept(claim.amount));
-        self.answers.extend(reserving.into_iter().map(|call| (call, outcome)));
-        self.answers.extend(giving_back.into_iter().map(|call| (call, kept)));
+        self.answers.extend(calls.into_iter().map(|(call, request)| match request {
+            Request::Reserve { .. } => (call, outcome),
+            Request::GiveBack { .. } => (call, kept),
+        }));
         if claim.is_some_and(|claim| claim.since().is_some()) {
             self.claims.withdraw(name);
             self.is_changed = true;
@@ -254,10 +298,11 @@ fn refusal(
     }
 }
 
-/// Calls `each` with the sorted `names` of each period. A pool that is newer than the view waits.
+/// Calls `each` with the sorted `names` of each period. A pool that the view does not cover waits.
 fn by_period(seen: &Seen, names: &[Name], mut each: impl FnMut(&Pool, &[Name])) {
     for names in names.chunk_by(|a, b| (a.pool, a.period) == (b.pool, b.period)) {
-        if let Some(pool) = seen.roster.pools().all().get(usize::from(names[0].pool)) {
+        let pool = seen.roster.pools().all().get(usize::from(names[0].pool));
+        if let Some(pool) = pool.filter(|pool| seen.covers(pool)) {
             each(pool, names);
         }
     }

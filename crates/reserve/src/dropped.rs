@@ -31,13 +31,14 @@ impl Dropped {
     }
 
     /// The gap between the site's past and a wild period holds all its future, and must stay open.
-    /// So this spares gaps in which the site is selling, and takes the one whose ends have the least
-    /// ratio: wild periods are far apart, but not beside their own size.
+    /// So this takes the gap whose ends have the least ratio: wild periods are far apart, but not
+    /// beside their own size. Among gaps of like ratio, it spares those in which the site is selling.
     fn close_a_gap(&mut self, listed: &[Period]) {
         let cost = |at: &usize| {
             let (low, high) = (self.0[at - 1].1, self.0[*at].0);
             let is_in_use = listed.iter().any(|period| (low..high).contains(period));
-            (is_in_use, (u128::from(high) << 64) / (u128::from(low) + 1))
+            let ratio = (u128::from(high) << 64) / (u128::from(low) + 1);
+            (ratio.checked_ilog2(), is_in_use, ratio)
         };
         if let Some(at) = (1..self.0.len()).min_by_key(cost) {
             self.0[at - 1].1 = self.0.remove(at).1;

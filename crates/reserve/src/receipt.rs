@@ -5,8 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, SecretKeys, Signature, Statement, hash_of};
-use stillframe_kernel::lattice::{Body, Certificate, Version, View};
+use stillframe_kernel::lattice::{Body, Certificate, Path, Version, View, ViewTree};
+use stillframe_kernel::members::Members;
 use stillframe_kernel::roster::number_at;
+use stillframe_kernel::roster::pools::Pool;
 use stillframe_kernel::{NodeId, Roster, Snapshot};
 
 use crate::{Amount, Name, Period, Seen, Tally};
@@ -56,8 +58,8 @@ impl Opening {
 /// Saved receipts have this encoding, so another takes a new variant.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Ground {
-    /// Every slot's version, and in their order the openings that they need.
-    Whole(View, Vec<Opening>),
+    /// The versions of the pool's sites, and in their order the openings that they need.
+    Sites { versions: Vec<Version>, openings: Vec<Opening>, path: Path },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -85,16 +87,31 @@ pub enum Flaw {
 }
 
 impl Receipt {
-    /// `roster` is that of `snapshot`.
-    pub fn sign(grant: Grant, roster: &Roster, snapshot: &Snapshot, keys: &SecretKeys) -> Self {
-        let bodies = snapshot.view.0.iter().zip(&snapshot.values);
-        let marked = bodies.filter(|(version, _)| Body::may_have_tail(version.digest));
-        let ground =
-            Ground::Whole(snapshot.view.clone(), marked.map(|it| Opening::of(it.1)).collect());
-        let certificate = snapshot.certificate.clone();
+    /// `roster` is that of `snapshot`. `None` unless those have the pool and its sites.
+    pub fn sign(
+        grant: Grant,
+        roster: &Roster,
+        snapshot: &Snapshot,
+        keys: &SecretKeys,
+    ) -> Option<Self> {
+        let sites = Members::from_iter(roster.pools().named(&grant.pool)?.sites(roster.slots()));
+        let Snapshot { view, values, certificate, part } =
+            snapshot.has(Some(&sites)).then_some(snapshot)?;
+        let tree = match part {
+            Some(part) => ViewTree::check(view, &part.slots, &part.path, certificate.ballot.view)?,
+            None => ViewTree::new(view),
+        };
+        let places = || sites.iter().map(usize::from);
+        let marked = places().filter(|at| Body::may_have_tail(view.0[*at].digest));
+        let ground = Ground::Sites {
+            versions: places().map(|at| view.0[at]).collect(),
+            openings: marked.map(|at| Opening::of(&values[at])).collect(),
+            path: tree.path(&sites),
+        };
+        let certificate = certificate.clone();
         let unsigned =
             Self { ground, certificate, roster: roster.digest(), grant, signature: [0; 64] };
-        Self { signature: keys.sign(unsigned.topic(roster)), ..unsigned }
+        Some(Self { signature: keys.sign(unsigned.topic(roster)), ..unsigned })
     }
 
     /// The ballot binds the view, and the view every claim.
@@ -116,8 +133,8 @@ impl Receipt {
         if !roster.is_signed(roster.owners(), slot, self.topic(&roster), &self.signature) {
             return Err(Flaw::NotSigned(slot));
         }
-        let seen = self.certified_claims(&roster).ok_or(Flaw::NotCertified)?;
         let pool = roster.pools().named(&self.grant.pool).ok_or(Flaw::NoRoom(slot))?;
+        let seen = self.certified_claims(&roster, pool).ok_or(Flaw::NotCertified)?;
         let (tally, name) =
             (Tally::of(&seen, pool, period), Name::new(slot, pool.number, period, &self.grant.id));
         let is_allowed = tally.has_room_at(slot) && tally.shows(slot, name, amount)
@@ -125,11 +142,16 @@ impl Receipt {
         is_allowed.then_some(seen).ok_or(Flaw::NoRoom(slot))
     }
 
-    fn certified_claims(&self, roster: &Arc<Roster>) -> Option<Seen> {
-        let (Ground::Whole(view, openings), ballot) = (&self.ground, self.certificate.ballot);
-        (self.certificate.is_made_under(roster) && view.hash() == ballot.view).then_some(())?;
+    fn certified_claims(&self, roster: &Arc<Roster>, pool: &Pool) -> Option<Seen> {
+        let (Ground::Sites { versions, openings, path }, ballot) =
+            (&self.ground, self.certificate.ballot);
+        let (sites, mut view) =
+            (Members::from_iter(pool.sites(roster.slots())), View::empty(roster.slots()));
+        (self.certificate.is_made_under(roster) && versions.len() == sites.len()).then_some(())?;
+        sites.iter().zip(versions).for_each(|(slot, it)| view.0[usize::from(slot)] = *it);
+        ViewTree::check(&view, &sites, path, ballot.view)?;
         let (mut seen, mut openings) = (Seen::new(roster.clone(), ballot.round)?, openings.iter());
-        for (slot, &Version { seq, digest }) in (0..).zip(&view.0) {
+        for (slot, &Version { seq, digest }) in sites.iter().zip(versions) {
             let body = match digest {
                 Digest::VOID => None,
                 _ if Body::may_have_tail(digest) => Some(openings.next()?.open(digest)?),

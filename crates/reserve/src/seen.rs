@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::lattice::{Body, Round, Seq};
 use stillframe_kernel::roster::number_at;
+use stillframe_kernel::roster::pools::Pool;
 use stillframe_kernel::{NodeId, Roster, Snapshot};
 
 use crate::claims::Claims;
@@ -37,9 +38,9 @@ impl Seen {
 
     /// `earlier` saves decoding the claims that have not changed.
     pub fn of(roster: Arc<Roster>, snapshot: &Snapshot, earlier: Option<&Self>) -> Option<Self> {
-        (snapshot.view.hash() == snapshot.certificate.ballot.view).then_some(())?;
         let mut seen = Self::new(roster, snapshot.round())?;
-        for (slot, seq, _) in snapshot.slots() {
+        let is_held = |slot| snapshot.part.as_ref().is_none_or(|part| part.slots.contains(slot));
+        for (slot, seq, _) in snapshot.slots().filter(|(slot, ..)| is_held(*slot)) {
             let body = (!snapshot.is_void(slot)).then(|| Body::of(snapshot.body(slot)));
             seen.read(slot, seq, body, earlier);
         }
@@ -72,6 +73,11 @@ impl Seen {
     pub fn disbelieve(&mut self, slot: NodeId) {
         let listing = Listing { bytes: Vec::new(), is_of_earlier_key: false, claims: None };
         self.slots.insert(slot, Arc::new(listing));
+    }
+
+    /// Whether it has read all of the pool's sites. Any other counts at its full rating.
+    pub fn covers(&self, pool: &Pool) -> bool {
+        pool.sites(self.roster.slots()).all(|slot| self.slots.contains_key(&slot))
     }
 
     /// `None` if they were not read, or cannot be believed.

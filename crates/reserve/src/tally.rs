@@ -92,21 +92,23 @@ impl<'a> Tally<'a> {
         }
         let count = |slot| {
             let (rating, claims) = (pool.terms.rating_of(slot), claims_of(slot));
-            let ceiling = ratings.iter().map(|it| it.rating_of(slot)).fold(rating, Amount::max);
+            let full = ratings.iter().map(|it| it.rating_of(slot)).fold(rating, Amount::max);
             let basis = match claims {
                 _ if doubted.contains(slot) => Basis::InDoubt,
                 None => Basis::Lying,
                 Some(claims) if claims.has_dropped(pool.number, period) => Basis::Dropped,
                 Some(_) => Basis::Listed,
             };
+            // Listed claims count even if the operator has said that there are none.
+            let ceiling = pool.highest_rating(slot);
             let (base, claims) = match claims.and_then(|it| it.page(pool.number, period)) {
-                _ if basis != Basis::Listed => (ceiling, &[][..]),
+                _ if basis != Basis::Listed => (full, &[][..]),
                 Some(page) => (page.summed, &page.claims[..]),
                 None => (0, &[][..]),
             };
-            (ceiling > 0).then_some(Count { slot, basis, rating, ceiling, base, claims })
+            Count { slot, basis, rating, ceiling, base, claims }
         };
-        Self { limit, is_lost, counts: (0..slots as NodeId).filter_map(count).collect() }
+        Self { limit, is_lost, counts: pool.sites(slots).map(count).collect() }
     }
 
     pub fn count(&self, slot: NodeId) -> Option<&Count<'a>> {

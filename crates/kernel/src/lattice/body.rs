@@ -91,9 +91,10 @@ impl<'a> Body<'a> {
         }
     }
 
-    /// The update that replaces the slot's claims, and leaves its value.
-    pub fn setting_claims(claims: &[u8]) -> Bytes {
-        Body { claims, ..Body::default() }.encode()
+    /// The update that replaces the slot's claims, and leaves its value. They must build on what the
+    /// slot held under the roster with that number, which takes four bytes of their room.
+    pub fn setting_claims(roster: u32, claims: &[u8]) -> Bytes {
+        Body { claims: &[&roster.to_le_bytes(), claims].concat(), ..Body::default() }.encode()
     }
 }
 
@@ -102,31 +103,38 @@ impl<'a> Body<'a> {
 pub struct Draft {
     /// As [`Body::setting_value`] gave it.
     value: Option<Bytes>,
-    claims: Option<Bytes>,
+    /// With the number of the only roster under which they are signed.
+    claims: Option<(u32, Bytes)>,
 }
 
 impl Draft {
-    pub fn take(&mut self, update: Bytes) {
-        match Body::of(&update) {
-            Body { value: Some(_), .. } => self.value = Some(update),
-            Body { claims, .. } => self.claims = Some(update.slice_ref(claims)),
-        }
+    /// Says whether the update was a value.
+    pub fn take(&mut self, update: Bytes) -> bool {
+        let Body { value: None, claims, .. } = Body::of(&update) else {
+            self.value = Some(update);
+            return true;
+        };
+        let parts = claims.split_first_chunk();
+        self.claims = parts.map(|(roster, it)| (u32::from_le_bytes(*roster), update.slice_ref(it)));
+        false
     }
 
     /// About how long [`Draft::body`] is.
     pub fn bytes(&self, shown: &[u8]) -> usize {
         let (value, tail) = Body::split(shown);
-        self.value.as_deref().unwrap_or(value).len() + self.claims.as_deref().unwrap_or(tail).len()
+        self.value.as_deref().unwrap_or(value).len()
+            + self.claims.as_ref().map_or(tail, |it| &it.1).len()
     }
 
     /// P1: what the owner of `slot` signs. A part that this process was never given is carried on
     /// from `shown`, the slot's body at `seq` in a view that covers all that was ever acknowledged.
+    /// So are claims that it was given under another roster, which it may have served past its end (H12).
     pub fn body(&self, roster: &Roster, slot: NodeId, seq: Seq, shown: &[u8]) -> Bytes {
         // A void slot has an odd seq.
         let mut body =
             if seq > 0 && seq.is_multiple_of(2) { Body::of(shown) } else { Body::default() };
-        match &self.claims {
-            Some(claims) => (body.claims, body.is_of_earlier_key) = (claims, false),
+        match self.claims.as_ref().filter(|(number, _)| *number == roster.number()) {
+            Some((_, claims)) => (body.claims, body.is_of_earlier_key) = (claims, false),
             None if body.claims.is_empty() => {}
             None => body.is_of_earlier_key |= roster.pools().is_of_earlier_key(slot, seq),
         }
@@ -144,7 +152,7 @@ mod tests {
 
     fn signed(shown: &[u8], updates: &[Bytes]) -> Bytes {
         let mut draft = Draft::default();
-        updates.iter().for_each(|update| draft.take(update.clone()));
+        updates.iter().for_each(|update| _ = draft.take(update.clone()));
         draft.body(&Roster::stand_in(1, 1).0, 0, if shown.is_empty() { 0 } else { 4 }, shown)
     }
 
@@ -158,7 +166,7 @@ mod tests {
 
     #[test]
     fn each_part_outlasts_an_update_of_the_other_and_a_restart() {
-        let (value, claims) = (Body::setting_value("v".into()), Body::setting_claims(b"c"));
+        let (value, claims) = (Body::setting_value("v".into()), Body::setting_claims(0, b"c"));
         let claimed = signed(b"", std::slice::from_ref(&claims));
         assert_eq!(Body::of(&claimed), Body { claims: b"c", ..Body::default() });
         let both = Body { value: Some(b"v"), claims: b"c", is_of_earlier_key: false };
@@ -169,9 +177,9 @@ mod tests {
 
     #[test]
     fn a_value_that_looks_like_claims_is_only_a_value() {
-        for value in [Body::setting_claims(b"forged"), Bytes::from_static(MARK)] {
+        for value in [Body::setting_claims(0, b"forged"), Bytes::from_static(MARK)] {
             for claims in [&b""[..], b"true"] {
-                let shown = Body::setting_claims(claims);
+                let shown = Body::setting_claims(0, claims);
                 let body = signed(&shown, &[Body::setting_value(value.clone())]);
                 assert_eq!(
                     Body::of(&body),

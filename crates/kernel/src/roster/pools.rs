@@ -125,6 +125,20 @@ pub struct Pool {
 }
 
 impl Pool {
+    /// The highest rating that the site has ever had.
+    pub fn highest_rating(&self, slot: NodeId) -> Amount {
+        let earlier = self.doubts.iter().filter_map(|doubt| match &doubt.cause {
+            Cause::Ratings(terms) => Some(terms),
+            _ => None,
+        });
+        earlier.chain([&self.terms]).map(|terms| terms.rating_of(slot)).max().unwrap_or(0)
+    }
+
+    /// The sites that are in the pool or have been, of a roster with that many slots.
+    pub fn sites(&self, slots: usize) -> impl Iterator<Item = NodeId> {
+        (0..slots as NodeId).filter(|slot| self.highest_rating(*slot) > 0)
+    }
+
     pub fn doubts_on(&self, period: Period) -> impl Iterator<Item = &Cause> {
         let is_on = move |it: &&Doubt| it.free_from.is_none_or(|first| period < first);
         self.doubts.iter().filter(is_on).map(|doubt| &doubt.cause)

@@ -97,6 +97,19 @@ fn a_site_that_loses_its_disk_carries_its_claims_on() {
 }
 
 #[test]
+fn a_process_that_served_an_ended_roster_erases_no_later_claim() {
+    let stray =
+        [Backup, Change(Settle, Some(0)), reserve(0, 1, 0, 6), Step::Stray(0), Telemetry(0)];
+    never_oversells(terms(), &[&stray, &[reserve(1, 1, 0, 6)]]);
+}
+
+#[test]
+fn rivals_end_as_well_through_a_change_of_the_roster() {
+    let threads = [&[reserve(0, 1, 0, 6)][..], &[reserve(1, 1, 0, 6)], &[Change(Settle, Some(0))]];
+    search(World::new(3, terms()), &threads, nobody_starves);
+}
+
+#[test]
 fn a_repeated_id_claims_once_and_undoes_no_grant() {
     let (call, rival) = (reserve(0, 1, 0, 6), [reserve(1, 1, 0, 6)]);
     search(World::new(3, terms()), &[&[call.clone(), call.clone()], &rival], nobody_starves);
@@ -141,7 +154,7 @@ fn a_claim_counts_however_old_it_is() {
 fn a_liar_cannot_make_others_oversell() {
     let mut fleet = Fleet::new(3, Terms::new("line", u32::MAX.into(), u32::MAX.into()));
     fleet.call(reserve(2, 1, 0, 1000));
-    let bodies = [fleet.body(2), Some(Body::setting_claims(b"\xff")), None];
+    let bodies = [fleet.body(2), Some(Body::setting_claims(0, b"\xff")), None];
     for body in bodies {
         let lies = [Steal(2, body), Steal(2, Some("nothing".into()))];
         never_oversells(terms(), &[&[reserve(0, 1, 0, 6)], &[reserve(1, 1, 0, 5)], &lies]);
@@ -166,10 +179,18 @@ fn a_retired_site_counts_for_what_it_may_have_sold() {
 
 #[test]
 fn an_honest_keys_claims_count_although_the_operator_names_too_early_a_period() {
-    for change in [Rekey(0), Retire(0)] {
+    for change in [Rekey(0), Retire(0), Rating(4)] {
         let own = [reserve(0, 1, 0, 6), Change(change, Some(0)), Telemetry(0), reserve(0, 1, 1, 4)];
         never_oversells(terms(), &[&own, &[reserve(1, 1, 0, 6)]]);
+        never_oversells(Terms { limit: 9, ..terms() }, &[&own, &[reserve(1, 1, 0, 4)]]);
     }
+}
+
+#[test]
+fn a_dropped_period_counts_at_the_rating_that_it_may_have_had() {
+    let own =
+        [reserve(0, 1, 0, 6), reserve(0, 2, 0, 1), Change(Rating(4), None), reserve(1, 1, 0, 4)];
+    never_oversells(Terms { limit: 9, periods: 1, ..terms() }, &[&own]);
 }
 
 #[test]

@@ -52,7 +52,7 @@ fn certified(values: Vec<Bytes>) -> Snapshot {
 fn receipt(snapshot: &Snapshot, amount: u64) -> Receipt {
     let grant =
         Grant { slot: 0, pool: "line".into(), period: 1, amount, id: "0".into(), time_ms: 5 };
-    Receipt::sign(grant, &roster(), snapshot, &keys(0))
+    Receipt::sign(grant, &roster(), snapshot, &keys(0)).unwrap()
 }
 
 #[test]

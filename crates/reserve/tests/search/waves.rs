@@ -140,7 +140,7 @@ fn liars_that_never_step_back_keep_back_their_claims_and_no_more() {
 
 #[test]
 fn a_liar_keeps_back_its_rating_and_no_more() {
-    for body in [undecided(2, 1 << 40), Some(Body::setting_claims(b"\xff")), None] {
+    for body in [undecided(2, 1 << 40), Some(Body::setting_claims(0, b"\xff")), None] {
         let mut fleet = Fleet::new(3, terms());
         fleet.take(Steal(2, body));
         assert_eq!(fleet.free(1), LIMIT - RATING);
@@ -190,16 +190,18 @@ fn a_repeat_gets_the_same_answer_until_the_claim_is_given_back() {
 #[test]
 fn no_number_of_wild_periods_stops_a_site_or_frees_a_sale() {
     const NOW: u64 = 2_000_000;
-    let mut rng = fastrand::Rng::with_seed(38);
-    let kinds: [Box<dyn FnMut(u64) -> u64>; 6] = [
+    let hashes = (0..20).map(|seed| -> Box<dyn FnMut(u64) -> u64> {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        Box::new(move |_| rng.u64(..) >> (seed % 4 * 8))
+    });
+    let kinds: [Box<dyn FnMut(u64) -> u64>; 5] = [
         Box::new(|count| count * 7),
         Box::new(|count| u64::MAX - count * 3),
         Box::new(|count| NOW * 900_000 + count * 1234),
         Box::new(|count| (count + 3) * 1_000_000),
         Box::new(|count| NOW + 35_040 + count * 2),
-        Box::new(move |_| rng.u64(..)),
     ];
-    for mut wild in kinds {
+    for mut wild in kinds.into_iter().chain(hashes) {
         let mut fleet = Fleet::new(3, Terms { periods: 8, ..terms() });
         let periods = (0..50).map(|it| NOW - 150 + 3 * it).chain((0..300).map(&mut wild));
         let mut sold = BTreeSet::new();
@@ -245,7 +247,7 @@ fn claims_stay_within_their_size_and_lose_no_amount() {
 fn a_new_key_sells_again_whatever_a_thief_left() {
     let mut thief = Fleet::new(3, Terms { periods: 1, ..terms() });
     (1..9).for_each(|period| _ = thief.call(reserve(0, period, 0, 1)));
-    for left in [thief.body(0), Some(Body::setting_claims(b"\xff")), None] {
+    for left in [thief.body(0), Some(Body::setting_claims(0, b"\xff")), None] {
         let mut fleet = Fleet::new(3, terms());
         for step in [Steal(0, left), Change(Rekey(0), Some(2)), Telemetry(0)] {
             fleet.take(step);

@@ -44,6 +44,9 @@ pub enum Step {
     /// A new process starts, and knows nothing, as after a lost disk. What the last one signed may
     /// still be certified.
     Crash(NodeId),
+    /// A new process reserves in the view of the last [`Step::Backup`], whose roster has ended, and
+    /// only then meets the fleet.
+    Stray(NodeId),
     /// The site stops for good.
     Die(NodeId),
     /// A thief of the site's first key stops its node, and saves these claims or makes the slot void.
@@ -227,6 +230,11 @@ impl World {
                 self.process(id).has_unsigned = true;
             }
             Step::Crash(id) => self.stop(id).process = Some(Process::start(&self.view)),
+            Step::Stray(id) => {
+                let desk = Some(Desk::open(id, &self.backup.seen()));
+                self.stop(id).process = Some(Process { desk, ..Process::start(&self.backup) });
+                return self.take(number, &crate::reserve(id, 9, 0, 1));
+            }
             Step::Die(id) => _ = self.stop(id),
             Step::Steal(id, body) => {
                 self.stop(id);
@@ -237,7 +245,11 @@ impl World {
             Step::Backup => self.backup = self.view.clone(),
             Step::Age(rounds) => Arc::make_mut(&mut self.view).round += rounds,
             Step::Sign(id) => {
-                let process = self.process(id);
+                let (newest, process) = (self.view.clone(), self.process(id));
+                // Nothing that is signed under a roster that has ended is ever certified.
+                if process.view.roster.number() < newest.roster.number() {
+                    process.view = newest;
+                }
                 let (seq, shown) = process.view.slots[usize::from(id)].clone();
                 let body =
                     process.draft.body(&process.view.roster, id, seq, &shown.unwrap_or_default());
