@@ -20,7 +20,7 @@ use crate::guarded::{Guarded, READ_TOKEN, TOKEN};
 const PEAK_MIB_MAX: u64 = 256;
 const SPAN: Duration = Duration::from_secs(3);
 
-/// One crowd has the machine at a time.
+/// One crowd has the machine at a time. Across processes, `.config/nextest.toml` sees to that.
 static FLOOR: Mutex<()> = Mutex::const_new(());
 
 const DATA: u8 = 0;
