@@ -4,7 +4,6 @@ use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use prometheus_client::registry::Registry;
@@ -61,9 +60,9 @@ struct End {
 
 /// Each has an address of its own, so that a call to one that has gone reaches no other test.
 fn any_port() -> std::net::TcpListener {
-    static MADE: AtomicU16 = AtomicU16::new(1);
-    let [high, low] = MADE.fetch_add(1, Ordering::Relaxed).to_be_bytes();
-    listen(([127, 1, high, low], 0).into(), "peers").unwrap()
+    // It is drawn at random, since the tests run as separate processes and can share no counter.
+    let byte = || fastrand::u8(1..u8::MAX);
+    listen(([127, byte(), byte(), byte()], 0).into(), "peers").unwrap()
 }
 
 impl End {
