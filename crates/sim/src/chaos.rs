@@ -65,7 +65,9 @@ impl Plan {
             2000..4500 => rng.usize(5..=7),
             _ => 4,
         };
-        let members = members.unwrap_or(picked);
+        // Fleets have relays and hubs, which exist only above twelve members, so every third seed does.
+        let least = if seed % 3 == 2 { 13 + (seed / 12 % 4) as usize } else { 1 };
+        let members = members.unwrap_or(picked.max(least));
         // The work grows with the square of the size, so large runs are short and lightly loaded.
         let is_large = members > 40;
         let geography = Geography {
