@@ -179,7 +179,7 @@ mod tests {
     fn a_value_that_looks_like_claims_is_only_a_value() {
         for value in [Body::setting_claims(0, b"forged"), Bytes::from_static(MARK)] {
             for claims in [&b""[..], b"true"] {
-                let shown = Body::setting_claims(0, claims);
+                let shown = signed(b"", &[Body::setting_claims(0, claims)]);
                 let body = signed(&shown, &[Body::setting_value(value.clone())]);
                 assert_eq!(
                     Body::of(&body),
