@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use stillframe_cli::say;
-use stillframe_config::Folder;
+use stillframe_config::{Folder, Loaded};
 use stillframe_node::provision::permit_first_start;
 
 #[derive(clap::Args)]
@@ -20,7 +20,10 @@ pub struct Args {
 pub fn run(Args { dir, again }: &Args) -> Result<()> {
     let folder = Folder(dir.clone());
     super::owner::check(&folder)?;
-    let config = folder.load(&[])?;
+    let Loaded::Voter(config) = folder.load_any(&[])? else {
+        say!("{} is ready: a light site or an observer needs no first start.", dir.display());
+        return Ok(());
+    };
     if permit_first_start(&config.folder, &config.roster, *again)? {
         say!("{} is ready. Start the node before this machine next boots.", dir.display());
     } else {

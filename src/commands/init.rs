@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use stillframe_cli::say;
-use stillframe_config::hosts::{Host, places};
+use stillframe_config::hosts::{Host, add_guests, places};
 use stillframe_config::{ApiSettings, OPERATOR_KEY_FILE};
-use stillframe_node::provision::create_cluster;
+use stillframe_node::provision::{self, create_cluster};
 
 use super::pools::FirstPools;
 use super::{
@@ -15,19 +15,37 @@ use super::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How many nodes to make, all on loopback
+    /// How many voters to make, all on loopback
     #[arg(long, required_unless_present = "hosts", conflicts_with = "hosts")]
     nodes: Option<usize>,
     /// A table of the fleet's hosts, with the columns host, region and nodes
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["light", "observers"])]
     hosts: Option<PathBuf>,
+    /// A table of the same form, with the hosts of light sites
+    #[arg(long, value_name = "FILE", requires = "hosts")]
+    light_hosts: Option<PathBuf>,
+    /// A table of the same form, with the hosts of observers
+    #[arg(long, value_name = "FILE", requires = "hosts")]
+    observer_hosts: Option<PathBuf>,
     /// Where to put the cluster
     #[arg(long, default_value = CLUSTER_DIR_DEFAULT)]
     dir: PathBuf,
     #[command(flatten)]
+    guests: Guests,
+    #[command(flatten)]
     ports: Ports,
     #[command(flatten)]
     pools: FirstPools,
+}
+
+#[derive(clap::Args, Default)]
+pub struct Guests {
+    /// How many light sites to make after the voters. Each owns a slot, and does not vote
+    #[arg(long, value_name = "COUNT")]
+    pub light: Option<u16>,
+    /// How many observers to make after those. They only read
+    #[arg(long, value_name = "COUNT")]
+    pub observers: Option<u16>,
 }
 
 #[derive(clap::Args)]
@@ -43,7 +61,9 @@ pub struct Ports {
 pub fn run(args: &Args) -> Result<()> {
     let dir = args.dir.display();
     if let Some(path) = &args.hosts {
-        create(&args.dir, &read_hosts(path)?, &args.ports, &args.pools)?;
+        let read = |path: &Option<PathBuf>| path.as_deref().map_or(Ok(Vec::new()), read_hosts);
+        let hosts = [read_hosts(path)?, read(&args.light_hosts)?, read(&args.observer_hosts)?];
+        create(&args.dir, &hosts, &args.ports, &args.pools)?;
         advise_on_operator_key(&args.dir.join(OPERATOR_KEY_FILE));
         say!("Copy each folder to the host that {dir}/nodes.csv names, and there run:");
         say!("  stillframe first-start --dir FOLDER     # once, and never from a start script");
@@ -51,7 +71,7 @@ pub fn run(args: &Args) -> Result<()> {
     } else {
         create(
             &args.dir,
-            &[Host::loopback(args.nodes.unwrap_or_default())],
+            &args.guests.on_loopback(args.nodes.unwrap_or_default()),
             &args.ports,
             &args.pools,
         )?;
@@ -60,9 +80,29 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-pub fn create(dir: &Path, hosts: &[Host], ports: &Ports, pools: &FirstPools) -> Result<()> {
-    let roster =
-        create_cluster(dir, &places(hosts, ports.peer_port)?, ports.api_port, pools.terms()?)?;
+impl Guests {
+    pub fn on_loopback(&self, voters: usize) -> [Vec<Host>; 3] {
+        let [light, observers] = [self.light, self.observers].map(|it| it.unwrap_or(0).into());
+        [voters, light, observers].map(|nodes| vec![Host::loopback(nodes)])
+    }
+}
+
+/// `hosts` are those of the voters, of the light sites and of the observers.
+pub fn create(
+    dir: &Path,
+    [voters, light, observers]: &[Vec<Host>; 3],
+    ports: &Ports,
+    pools: &FirstPools,
+) -> Result<()> {
+    let mut all = places(voters, ports.peer_port)?;
+    let (light, observers) = (add_guests(&mut all, light)?, add_guests(&mut all, observers)?);
+    let roster = create_cluster(
+        dir,
+        &all,
+        provision::Guests { light, observers },
+        ports.api_port,
+        pools.terms()?,
+    )?;
     say!("{} now holds {}.", dir.display(), describe(&roster));
     Ok(())
 }

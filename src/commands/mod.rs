@@ -53,5 +53,11 @@ fn advise_on_operator_key(path: &Path) {
 
 fn describe(roster: &Roster) -> String {
     let (nodes, faults, quorum) = (roster.voters().len(), roster.faults(), roster.quorum());
-    format!("a cluster of {nodes}, with a quorum of {quorum}, in which {faults} may fail or lie")
+    let guests = match (roster.light_sites(), roster.observers()) {
+        (0, 0) => String::new(),
+        (light, observers) => format!(", and {light} light site(s) and {observers} observer(s)"),
+    };
+    format!(
+        "a cluster of {nodes}, with a quorum of {quorum}, in which {faults} may fail or lie{guests}"
+    )
 }

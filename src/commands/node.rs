@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::process::{Signal, set_parent_process_death_signal};
-use stillframe_config::Folder;
+use stillframe_config::{Folder, Loaded};
 use stillframe_core::io::Halt;
 use stillframe_node::Twin;
 
@@ -61,5 +61,8 @@ fn serve(args: &Args) -> Result<()> {
     }
     let folder = Folder(args.dir.clone());
     super::owner::check_for_node(&folder)?;
-    stillframe_node::run(folder.load(&args.set)?)
+    match folder.load_any(&args.set)? {
+        Loaded::Voter(config) => stillframe_node::run(*config),
+        Loaded::Guest(config) => stillframe_node::run_guest(*config),
+    }
 }

@@ -7,8 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_cli::{note, say};
 use stillframe_client::Client;
-use stillframe_config::hosts::Host;
-use stillframe_config::{Folder, ROSTER_FILE, read_roster};
+use stillframe_config::{Folder, ROSTER_FILE, keys, read_roster};
 use tokio::process::Command;
 use tokio::task::JoinSet;
 
@@ -18,9 +17,11 @@ const NODES_DEFAULT: usize = 7;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How many nodes a new cluster gets [default: 7]
+    /// How many voters a new cluster gets [default: 7]
     #[arg(long)]
     nodes: Option<usize>,
+    #[command(flatten)]
+    guests: init::Guests,
     /// The cluster's folder
     #[arg(long, default_value = CLUSTER_DIR_DEFAULT)]
     dir: PathBuf,
@@ -69,13 +70,28 @@ pub async fn run(args: Args) -> Result<()> {
 fn prepare(args: &Args) -> Result<(Vec<usize>, Vec<String>)> {
     let roster = args.dir.join(ROSTER_FILE);
     if !roster.exists() {
-        let hosts = [Host::loopback(args.nodes.unwrap_or(NODES_DEFAULT))];
+        let hosts = args.guests.on_loopback(args.nodes.unwrap_or(NODES_DEFAULT));
         init::create(&args.dir, &hosts, &args.ports, &args.pools)?;
     }
     let roster = read_roster(&roster)?;
     args.pools.check_against(&roster)?;
-    let slots: Vec<_> = roster.peers().iter().map(usize::from).collect();
-    let count = slots.len();
+    let mut slots: Vec<_> = roster.peers().iter().map(usize::from).collect();
+    let (count, light, observers) = (slots.len(), roster.light_sites(), roster.observers());
+    let is_guests = |number: &usize| {
+        let keys = keys::read_secret(&Folder::of(&args.dir, *number).secret_key()).ok()?.public();
+        Some(roster.guest(roster.guest_id(&keys.signing)?)?.keys.signing == keys.signing)
+    };
+    // An observer has no slot, so its folder has only a number.
+    let folders =
+        (0..).take_while(|it| *it < roster.slots() || Folder::of(&args.dir, *it).0.exists());
+    slots.extend(folders.filter(|it| light + observers > 0 && is_guests(it) == Some(true)));
+    ensure!(
+        args.guests.light.is_none_or(|asked| usize::from(asked) == light)
+            && args.guests.observers.is_none_or(|asked| usize::from(asked) == observers),
+        "{} already holds a cluster with {light} light site(s) and {observers} observer(s): leave \
+         out --light and --observers, or choose another --dir",
+        args.dir.display()
+    );
     ensure!(
         args.nodes.is_none_or(|asked| asked == count),
         "{} already holds a cluster of {count}: leave out --nodes, or choose another --dir",

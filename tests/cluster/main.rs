@@ -12,6 +12,7 @@ mod evidence;
 mod files;
 mod first_logs;
 mod formats;
+mod guests;
 mod last_release;
 mod mistakes;
 mod neighbours;

@@ -14,6 +14,11 @@ use crate::failure::Failure;
 /// `None` is every slot.
 pub(crate) type Chosen = Option<Arc<Members>>;
 
+/// For a scan that needs only a round, and the node's own slot.
+pub(crate) fn none() -> Chosen {
+    Some(Arc::default())
+}
+
 pub(crate) fn has(chosen: &Chosen, slot: u16) -> bool {
     chosen.as_ref().is_none_or(|chosen| chosen.contains(slot))
 }

@@ -13,6 +13,7 @@ use stillframe_core::Snapshot;
 use stillframe_core::lattice::Round;
 
 use crate::app::App;
+use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::handle::Stopped;
 use crate::line::Turn;
@@ -59,10 +60,11 @@ impl Demand {
     pub async fn scan(
         &mut self,
         app: &App,
+        chosen: &Chosen,
         turn: &mut Option<Turn>,
     ) -> Result<Arc<Snapshot>, Stopped> {
         loop {
-            let fresh = app.gate.scan().await?;
+            let fresh = app.gate.scan(chosen).await?;
             if fresh.round() >= self.round() {
                 return Ok(fresh);
             }
@@ -76,7 +78,7 @@ impl Demand {
     /// Waits until the node holds a view that is not below the floor.
     pub async fn reach(&mut self, app: &App, turn: &mut Option<Turn>) -> Result<(), Stopped> {
         if app.handle.highest_round() < self.round() {
-            self.scan(app, turn).await?;
+            self.scan(app, &chosen::none(), turn).await?;
         }
         Ok(())
     }

@@ -20,6 +20,7 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Handle;
+use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::fence::{Fence, Fences};
 use crate::handle::{Pending, Saved, Stopped};
@@ -96,8 +97,8 @@ impl Gate {
     }
 
     /// A fresh scan, whose seq is good for a stamp from then on.
-    pub async fn scan(&self) -> Result<Arc<Snapshot>, Stopped> {
-        self.handle.scan().await.inspect(|snapshot| self.note_fresh(snapshot))
+    pub async fn scan(&self, chosen: &Chosen) -> Result<Arc<Snapshot>, Stopped> {
+        self.handle.scan_of(chosen).await.inspect(|snapshot| self.note_fresh(snapshot))
     }
 
     fn note_fresh(&self, snapshot: &Snapshot) {
@@ -161,7 +162,7 @@ impl Gate {
         if !is_plain || self.within(rank, &newest).is_err() {
             let before = stamp.take().map(|(stamp, stamps)| (stamp, stamps.reached()));
             // The node may know less than its client, or more than still holds.
-            let fresh = self.scan().await?;
+            let fresh = self.scan(&chosen::none()).await?;
             self.within(rank, &fresh)?;
             if let Some((own, reached)) = before {
                 stamp = Some((own, self.check_writer(own, reached, self.seq_in(&fresh)).await?));
@@ -212,7 +213,7 @@ impl Gate {
         let (writer, mut stamps) = (stamp.writer, self.stamps.lock().await);
         if seq < reached.min(stamps.reached()) {
             // The seq has gone back, but a program may have opened since that scan.
-            seq = self.seq_in(&*self.scan().await?);
+            seq = self.seq_in(&*self.scan(&chosen::none()).await?);
             stamps.observe(seq);
         }
         match stamps.judge(stamp) {

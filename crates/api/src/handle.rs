@@ -2,6 +2,7 @@
 
 mod ages;
 mod bell;
+mod guests;
 mod scans;
 
 use std::collections::HashMap;
@@ -9,16 +10,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use stillframe_core::crypto::{PublicKeys, SecretKeys};
+use stillframe_core::crypto::SecretKeys;
 use stillframe_core::kernel::Filled;
 use stillframe_core::lattice::{Body, Certificate, Equivocation, Height, Round, Seq};
 use stillframe_core::members::Members;
-use stillframe_core::roster::{SignedChange, SigningKey, number_at};
+use stillframe_core::roster::{GuestKeys, SignedChange, SigningKey, number_at};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use self::ages::{Ages, Fresh};
 use self::bell::{Bell, Ear, bell};
+pub(crate) use self::guests::Interest;
+pub use self::guests::Purpose;
+use crate::chosen;
 use crate::clock::since_boot;
 use crate::shown::Shown;
 
@@ -41,6 +45,8 @@ pub enum Command {
     Update { request: RequestId, value: Bytes },
     /// Answer with [`Inbox::scanned`].
     Scan { request: RequestId },
+    /// Only a light site or an observer is asked this: it needs these slots, or all.
+    Choose { request: RequestId, purpose: Purpose, slots: Option<Members> },
     /// The client gave up or timed out.
     Cancel { request: RequestId },
     /// Answer with [`Inbox::status`].
@@ -63,6 +69,8 @@ pub(crate) struct Newest {
     pub evidence: Vec<Equivocation>,
     /// A round that the node has reached, and that no earlier process has shown.
     pub own_round: Option<Round>,
+    /// A light site signs no entry before this, on the clock of [`since_boot`].
+    paused_until: Time,
 }
 
 impl Newest {
@@ -93,6 +101,7 @@ pub(crate) struct Findings {
     pub volatile: Option<String>,
     pub other_versions: Vec<(NodeId, u16)>,
     pub hidden: Members,
+    pub unlisted_in: Option<u32>,
 }
 
 enum Reply {
@@ -124,15 +133,18 @@ pub fn channel(
         ages: Ages::default(),
         evidence: Vec::new(),
         own_round: None,
+        paused_until: Time::ZERO,
     });
     let halted = Arc::<OnceLock<String>>::default();
-    let (keys, listed) = (roster.keys(slot).cloned(), roster.number());
+    let (keys, listed) = (roster.contact(slot), roster.number());
+    let is_guest = roster.guest(slot).is_some();
     let (roster, in_force) = (watch::Sender::new(roster), watch::Sender::new(None));
     let (caller, expected) = (watch::Sender::new(None), watch::Sender::default());
     let handle = Handle(Arc::new(Shared {
         slot,
         keys,
         secret_keys: OnceLock::new(),
+        is_guest,
         listed,
         outbox,
         bell,
@@ -165,6 +177,7 @@ pub fn channel(
             halted,
             findings,
             fresh,
+            is_guest,
         },
     )
 }
@@ -182,6 +195,8 @@ pub struct Inbox {
     caller: watch::Sender<Option<(SigningKey, Time)>>,
     findings: Findings,
     fresh: Fresh,
+    /// A guest's watch begins with a scan, and only its core knows which views watches may get.
+    is_guest: bool,
 }
 
 impl Inbox {
@@ -240,7 +255,8 @@ impl Inbox {
         if let Some((Reply::Update(reply), began, _)) = self.waiters.remove(&request) {
             self.fresh.note(began, &snapshot);
             // A watch that follows the acknowledgment must have its view.
-            if self.newest.borrow().snapshot.height() < snapshot.height() {
+            let is_higher = self.newest.borrow().snapshot.height() < snapshot.height();
+            if is_higher && !self.is_guest {
                 self.advanced(snapshot.clone());
             }
             reply.send(Saved { seq, superseded, snapshot }).ok();
@@ -268,6 +284,11 @@ impl Inbox {
     /// Names the members that can only dial out.
     pub fn set_hidden(&mut self, members: Members) {
         self.findings.hidden = members;
+    }
+
+    /// Names the roster of a voter that did not know this guest's key.
+    pub fn set_unlisted(&mut self, roster: Option<u32>) {
+        self.findings.unlisted_in = roster;
     }
 
     /// Answers [`Command::Status`].
@@ -335,8 +356,9 @@ pub struct Handle(Arc<Shared>);
 
 struct Shared {
     slot: NodeId,
-    keys: Option<PublicKeys>,
+    keys: Option<GuestKeys>,
     secret_keys: OnceLock<SecretKeys>,
+    is_guest: bool,
     /// The number of the last roster in the file that the node started with.
     listed: u32,
     outbox: mpsc::UnboundedSender<Letter>,
@@ -372,6 +394,11 @@ impl Shared {
             self.bell.ring()
         }
         Ok(())
+    }
+
+    /// Whether `roster` has dropped this node's key, or has made the voter a light site.
+    fn is_dropped_by(&self, roster: &Roster) -> bool {
+        roster.contact(self.slot) != self.keys || roster.guest(self.slot).is_some() != self.is_guest
     }
 
     fn stopped(&self) -> Stopped {
@@ -442,7 +469,7 @@ impl Handle {
     pub(crate) fn refresh_ages(&self) {
         if let Ok(turn) = self.0.own_scan.clone().try_acquire_owned() {
             let handle = self.clone();
-            tokio::spawn(async move { drop((handle.scan().await, turn)) });
+            tokio::spawn(async move { drop((handle.scan_of(&chosen::none()).await, turn)) });
         }
     }
 
@@ -483,7 +510,7 @@ impl Handle {
 
     /// Waits until a roster has dropped this node's key.
     pub(crate) async fn retired(&self) {
-        let drops = |roster: &Arc<Roster>| roster.keys(self.0.slot) != self.0.keys.as_ref();
+        let drops = |roster: &Arc<Roster>| self.0.is_dropped_by(roster);
         if self.0.roster.clone().wait_for(drops).await.is_err() {
             std::future::pending().await
         }
@@ -515,8 +542,13 @@ impl Handle {
     /// Why the node serves no client, if a roster has dropped its key.
     pub(crate) fn retirement(&self) -> Option<String> {
         let roster = self.0.roster.borrow();
-        (roster.keys(self.0.slot) != self.0.keys.as_ref())
-            .then(|| format!("its key is retired, and is not in roster {}", roster.number()))
+        let number = roster.number();
+        self.0.is_dropped_by(&roster).then(|| match roster.contact(self.0.slot) == self.0.keys {
+            true => {
+                format!("roster {number} makes it a light site, so start it again with that file")
+            }
+            false => format!("its key is retired, and is not in roster {number}"),
+        })
     }
 
     /// What holds up a start, if the node's file is ahead of its disk (H6).

@@ -18,6 +18,7 @@ mod floor;
 mod frames;
 mod gate;
 mod guard;
+mod guest_status;
 mod handle;
 mod ledger;
 mod line;
@@ -45,6 +46,6 @@ mod turns;
 mod waits;
 
 pub use clock::Clock;
-pub use handle::{Command, Handle, Inbox, channel};
+pub use handle::{Command, Handle, Inbox, Purpose, channel};
 pub use server::{Server, serve};
 pub use settings::{ServeError, Settings, TlsFiles};

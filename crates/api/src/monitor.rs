@@ -1,6 +1,7 @@
 //! Routes for operators and their tools.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -8,16 +9,19 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
-use stillframe_client::wire::Problem;
+use stillframe_client::wire::{Kind, Problem};
 use stillframe_client::{Slot, Status};
+use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::app::App;
+use crate::chosen;
 use crate::failure::Failure;
 use crate::request::Params;
-use crate::shown::Row;
+use crate::shown::{Row, Shown};
 use crate::status::diagnosis;
 
+const SCAN_WAIT: Duration = Duration::from_secs(2);
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 #[derive(Deserialize)]
@@ -65,7 +69,7 @@ pub(crate) struct Overview {
 
 #[derive(Serialize, ToSchema)]
 struct Outline {
-    /// Null while this node holds no view, which says nothing of whether the slot was written.
+    /// Null while this node holds no view of the slot, which says nothing of whether the slot was written.
     seq: Option<u64>,
     bytes: usize,
     /// The slot was written, but has no value.
@@ -99,17 +103,22 @@ pub(crate) async fn overview(
         None if report.is_serving() => "serving",
         None => diagnosis(&report).0,
     };
-    if report.ready {
+    // An observer holds every slot only while it is asked for them. A light site shows those that it has.
+    let mut whole = None;
+    if report.ready && report.kind == Kind::Observer {
+        whole = timeout(SCAN_WAIT, app.handle.scan()).await.ok().and_then(Result::ok);
+    } else if report.ready {
         app.handle.refresh_ages();
     }
     let (roster, newest) = (app.handle.roster(), app.handle.newest());
     let newest = newest.borrow();
-    let shown = newest.shown();
-    let members = shown.slots().zip(&roster.listing().members);
+    let shown = whole.map_or_else(|| newest.shown(), |it| Shown::new(it, &newest.evidence));
+    let rows = (0..shown.snapshot.values.len() as u16).map(|slot| shown.slot(slot));
+    let members = rows.zip(&roster.listing().members);
     let outlines = members.map(|(Row { slot, seq, value, void, .. }, member)| {
         let [least, most] = newest.ages.bounds(slot);
         Outline {
-            seq: newest.is_known().then_some(seq),
+            seq: (newest.is_known() && chosen::has(&shown.chosen, slot)).then_some(seq),
             bytes: value.map_or(0, |value| value.len()),
             void,
             age_ms: most.map(|age| age.as_micros().div_ceil(1000) as u64),

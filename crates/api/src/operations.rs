@@ -26,6 +26,7 @@ use crate::encode::Preamble;
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
 use crate::gate::Rank;
+use crate::handle::Purpose;
 use crate::monitor::NoQuery;
 use crate::request::{FenceNumber, Millis, Params, Upload, ViewId};
 use crate::shown::Shown;
@@ -178,7 +179,8 @@ pub(crate) async fn scan(
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
     let limit = query.timeout_ms.0;
-    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_deref())?;
+    let chosen =
+        app.handle.by_roster(|it| chosen::among(it.slots(), query.slots.as_deref())).await?;
     let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown().only(&chosen));
     if let (Some(wish), None, Format::Cbor) = (wish, query.since, reader.format)
         && is_large()
@@ -203,7 +205,7 @@ async fn fresh_view(
     chosen: &Chosen,
 ) -> Result<Arc<Snapshot>, Failure> {
     let start = Instant::now();
-    let scanned = timeout(limit, demand.scan(app, &mut None)).await;
+    let scanned = timeout(limit, demand.scan(app, chosen, &mut None)).await;
     app.scans.record(start.elapsed());
     let Ok(snapshot) = scanned else {
         demand.check(limit)?;
@@ -242,9 +244,11 @@ pub(crate) async fn update_then_scan(
     reader: Reader,
     upload: Upload,
 ) -> Result<(Naming, Response), Failure> {
-    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_deref())?;
+    let chosen =
+        app.handle.by_roster(|it| chosen::among(it.slots(), query.slots.as_deref())).await?;
     let UpdateThenScanQuery { timeout_ms, ticket, fence, stamp, slots, since, proof } = query;
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: false };
+    let _interest = app.handle.choose(Purpose::Updates, &chosen).await?;
     let (ack, snapshot) = save(&app, upload, timeout_ms.0, rank, &mut demand).await?;
     let query = ScanQuery { timeout_ms, since, slots, proof };
     Ok((
@@ -272,7 +276,13 @@ pub(crate) async fn watch(
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
     let limit = query.timeout_ms.0;
-    let chosen = chosen::among(app.handle.roster().slots(), query.slots.as_deref())?;
+    let chosen =
+        app.handle.by_roster(|it| chosen::among(it.slots(), query.slots.as_deref())).await?;
+    // A guest holds no recent view of these slots until it asks for one.
+    let interest = app.handle.choose(Purpose::Watch, &chosen).await?;
+    if interest.is_some() {
+        fresh_view(&app, &mut demand, limit, &chosen::none()).await?;
+    }
     // A node that has not caught up, or that has no quorum, sends heartbeats for as long as that lasts.
     let has_caught_up = app.handle.newest().borrow().is_known();
     if has_caught_up && timeout(limit, demand.reach(&app, &mut None)).await.is_err() {
@@ -281,7 +291,14 @@ pub(crate) async fn watch(
     let interval = query.interval_ms.map_or(Duration::ZERO, |gap| gap.0);
     Ok((
         demand.naming(demand.round()),
-        reader.follow(app.handle.clone(), interval, demand.round(), query.changes, chosen),
+        reader.follow(
+            app.handle.clone(),
+            interval,
+            demand.round(),
+            query.changes,
+            chosen,
+            interest,
+        ),
     ))
 }
 
@@ -298,6 +315,7 @@ async fn save(
     let arrival = async {
         let (value, turn, charge) = upload.read().await?;
         let position = app.gate.date(rank, &turn)?;
+        app.handle.check_limits(value.len(), limit).await?;
         turn.wait().await;
         Ok::<_, Failure>((value, position, Some(turn), charge))
     };

@@ -201,7 +201,7 @@ impl<'a> Visit<'a> {
 
     async fn scan(&mut self) -> Result<Sight, Failure> {
         let (app, deadline) = (self.app, self.start + self.limit);
-        let Ok(fresh) = timeout_at(deadline, self.demand.scan(app, &mut None)).await else {
+        let Ok(fresh) = timeout_at(deadline, self.demand.scan(app, &None, &mut None)).await else {
             self.demand.check(self.limit)?;
             return Err(late(app, format!("No scan finished in {:?}.", self.limit)).await);
         };
@@ -225,6 +225,7 @@ impl<'a> Visit<'a> {
             )));
         }
         app.handle.check_membership()?;
+        app.handle.check_votes()?;
         // The node may be behind its client, or behind the change that made the pool.
         if app.handle.highest_round() < self.demand.round()
             || app.handle.roster().pools().named(pool).is_none()

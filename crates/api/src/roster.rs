@@ -57,6 +57,7 @@ pub(crate) async fn submit(
     Params(query): Params<RosterQuery>,
     upload: Upload,
 ) -> Result<Json<Status>, Failure> {
+    app.handle.check_votes()?;
     let deadline = Instant::now() + query.timeout_ms.0;
     let body = timeout_at(deadline, upload.receive()).await.map_err(|_| {
         Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", "the change did not arrive")

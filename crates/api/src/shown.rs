@@ -23,11 +23,13 @@ pub(crate) type Name = (Digest, usize, Members, Chosen);
 impl Shown {
     pub fn new(snapshot: Arc<Snapshot>, evidence: &[Equivocation]) -> Self {
         let equivocators = evidence.iter().map(|proof| proof.0.entry.slot).collect();
-        Self { snapshot, equivocators, chosen: None }
+        // So a part of a view can never pass for the whole.
+        let chosen = snapshot.part.as_ref().map(|part| part.slots.clone().into());
+        Self { snapshot, equivocators, chosen }
     }
 
     pub fn only(self, chosen: &Chosen) -> Self {
-        Self { chosen: chosen.clone(), ..self }
+        Self { chosen: chosen.clone().or(self.chosen), ..self }
     }
 
     /// Equal names mean equal slots.

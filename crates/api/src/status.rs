@@ -1,6 +1,6 @@
 //! A node's state in plain words.
 
-use stillframe_client::wire::{NewKey, OtherVersion};
+use stillframe_client::wire::{Kind, NewKey, OtherVersion};
 use stillframe_client::{Standing as Stage, Status as Report};
 use stillframe_core::io::Standing;
 use stillframe_core::message::WIRE_VERSION;
@@ -16,11 +16,19 @@ const RUNS_MAX: usize = 12;
 pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Report {
     let Condition { status, findings } = condition;
     let equivocators = sorted(status.equivocations.iter().map(|proof| proof.0.entry.slot));
+    let (light_equivocators, equivocators) =
+        equivocators.into_iter().partition(|slot| roster.guest(*slot).is_some());
     let unheard = sorted(status.unheard.iter().copied());
     let shunned = sorted(status.shunned.iter().copied());
     let (members, quorum) = (roster.voters().len(), roster.quorum());
+    let kind = match roster.guest(slot) {
+        None if usize::from(slot) < roster.slots() => Kind::Voter,
+        Some(guest) if guest.limits.is_some() => Kind::Light,
+        _ => Kind::Observer,
+    };
     let mut report = Report {
         slot,
+        kind,
         ready: status.ready,
         stalled: status.stalled,
         disk_hangs: status.disk_hangs,
@@ -37,19 +45,23 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         lead: status.lead,
         roster: roster.number(),
         members,
+        slots: roster.slots(),
+        light: roster.light_sites(),
+        observers: roster.observers(),
         retired: roster.retired_by(roster.number()),
         rekeyed: (roster.rekeyed().into_iter())
             .map(|(slot, from_seq)| NewKey { slot, from_seq })
             .collect(),
         faults: roster.faults(),
         quorum,
-        margin: nat::margin(status, roster, &findings.hidden),
+        margin: if kind == Kind::Voter { nat::margin(status, roster, &findings.hidden) } else { 0 },
         quorum_heard_ago_ms: status.quorum_heard_ago.map(|ago| ago.as_millis() as u64),
         hidden: sorted(findings.hidden.iter().filter(|id| !unheard.contains(id))),
         unheard,
         not_voting: sorted(status.not_voting.iter().copied()),
         slow: sorted(status.slow.iter().copied()),
         equivocators,
+        light_equivocators,
         shunned,
         other_versions: (findings.other_versions.iter())
             .map(|&(slot, wire_version)| OtherVersion { slot, wire_version })
@@ -62,6 +74,9 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         certificate: None,
     };
     (report.summary, report.warnings) = (summary(&report, status.is_copy), warnings(&report));
+    if kind != Kind::Voter {
+        report.summary = crate::guest_status::summary(&report, findings.unlisted_in);
+    }
     report.warnings.extend(findings.volatile.clone());
     report
 }
@@ -158,7 +173,7 @@ fn warnings(report: &Report) -> Vec<String> {
                  full link, a slow disk or a busy processor there."
             )
         }),
-        nodes(&report.equivocators).map(|nodes| {
+        nodes(&sorted([&report.equivocators[..], &report.light_equivocators].concat().into_iter())).map(|nodes| {
             format!(
                 "Caught lying: {nodes} signed two values for one seq. Treat that key as stolen, \
                  or as running in two places."

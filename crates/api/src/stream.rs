@@ -20,7 +20,7 @@ use crate::body::{of_length, unbuffered};
 use crate::chosen::Chosen;
 use crate::encode::{Chunks, Preamble, opening};
 use crate::failure::Failure;
-use crate::handle::{Handle, Newest};
+use crate::handle::{Handle, Interest, Newest};
 use crate::prepared::{Encoded, Prepared};
 use crate::sent::Held;
 use crate::shown::Shown;
@@ -102,16 +102,18 @@ impl Reader {
         floor: Round,
         changes: bool,
         chosen: Chosen,
+        interest: Option<Interest>,
     ) -> Response {
         if let Err(stopped) = handle.check_membership() {
             return Failure::from(stopped).into_response();
         }
-        let (newest, member) = (handle.newest(), handle.clone());
+        let (newest, member) = (handle.newest(), (handle.clone(), chosen.clone()));
         let lowest = Height { round: floor, weight: 0 }.max(*handle.scanned());
         let is_behind = move |newest: &Newest| newest.is_known() && newest.snapshot.round() < floor;
         let last_chosen = chosen.as_ref().and_then(|chosen| chosen.iter().last()).unwrap_or(0);
-        let is_fit = move |newest: &Newest| {
-            let has_slots = usize::from(last_chosen) < newest.snapshot.values.len();
+        let is_fit = move |newest: &Newest, chosen: &Chosen| {
+            let has_slots = usize::from(last_chosen) < newest.snapshot.values.len()
+                && newest.snapshot.has(chosen.as_deref());
             newest.is_known() && newest.snapshot.height() >= lowest && has_slots
         };
         // Equal slots are sent again in a later round, since a scan may have raised the client's floor.
@@ -120,7 +122,7 @@ impl Reader {
             Format::Json => (JSON_LINES, b'\n'),
             Format::Cbor => (CBOR_SEQUENCE, 0xf6),
         };
-        type State<Gist> = (Handle, watch::Receiver<Newest>, Instant, Option<Gist>);
+        type State<Gist> = ((Handle, Chosen), watch::Receiver<Newest>, Instant, Option<Gist>);
         let next = move |(member, mut newest, due, sent): State<_>| async move {
             let change = async {
                 // Even a sleep that is due lasts until the timer's next millisecond.
@@ -128,13 +130,15 @@ impl Reader {
                     sleep_until(due).await;
                 }
                 newest
-                    .wait_for(|newest| is_fit(newest) && Some(gist(&newest.shown())) != sent)
+                    .wait_for(|newest| {
+                        is_fit(newest, &member.1) && Some(gist(&newest.shown())) != sent
+                    })
                     .await
                     .map(|newest| newest.shown())
             };
             let change = tokio::select! {
                 biased;
-                () = member.retired() => return None,
+                () = member.0.retired() => return None,
                 change = timeout(HEARTBEAT_GAP, change) => change,
             };
             match change {
@@ -164,7 +168,8 @@ impl Reader {
             }
             None => stream::iter([Bytes::from(vec![heartbeat])]).right_stream(),
         };
-        let views = stream::unfold((member, newest, Instant::now(), None), next);
+        let views = stream::unfold((member, newest, Instant::now(), None), next)
+            .inspect(move |_| _ = &interest);
         unbuffered(content_type, views.flat_map(send).map(|chunk| (chunk, false)))
     }
 

@@ -45,7 +45,13 @@ impl Cluster {
         let places = places(&[Host::loopback(size.into())], rig.ports.peer(0))?;
         Ok(Self {
             dir: dir.into(),
-            roster: Arc::new(create_cluster(dir, &places, rig.ports.api(0), vec![])?),
+            roster: Arc::new(create_cluster(
+                dir,
+                &places,
+                Default::default(),
+                rig.ports.api(0),
+                vec![],
+            )?),
             nodes: vec![Launch::default(); size.into()],
             rig,
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,

@@ -211,12 +211,28 @@ pub struct NewKey {
     pub from_seq: u64,
 }
 
+/// What part a node plays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    #[default]
+    Voter,
+    /// It owns a slot, and does not vote.
+    Light,
+    /// It has neither a slot nor a vote.
+    Observer,
+}
+
 /// One node's own account of the cluster. Nothing here is agreed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct Status {
-    /// The slot that this node owns.
+    /// The slot that this node owns. An observer gives its id, which is above every slot.
     pub slot: u16,
+    /// Only a voter knows how the others are. Any other kind lists none, and gives a `margin` of 0.
+    #[serde(default)]
+    pub kind: Kind,
     /// It has caught up, has lately heard from a quorum, its disk does not hang, and it is not stalled.
     pub ready: bool,
     /// It hears a quorum, but has finished no update, no scan or no newer view in 5 s of waiting for one.
@@ -235,10 +251,19 @@ pub struct Status {
     pub warnings: Vec<String>,
     pub standing: Standing,
     pub round: u64,
-    /// The first cutter of the current round. It changes with every round.
+    /// The first cutter of the current round. It changes with every round. A node that does not vote
+    /// gives the voter that it is connected to.
     pub lead: u16,
     pub roster: u32,
+    /// How many voters there are.
     pub members: usize,
+    /// How many slots a view has, and how many light sites and observers the roster lists.
+    #[serde(default)]
+    pub slots: usize,
+    #[serde(default)]
+    pub light: usize,
+    #[serde(default)]
+    pub observers: usize,
     /// Slots whose sites have left the roster.
     pub retired: Vec<u16>,
     /// Slots whose keys have been replaced.
@@ -262,8 +287,11 @@ pub struct Status {
     /// Members that can only dial out, as behind NAT.
     #[serde(default)]
     pub hidden: Vec<u16>,
-    /// Members whose keys provably signed two values for one seq.
+    /// Voters whose keys provably signed two values for one seq.
     pub equivocators: Vec<u16>,
+    /// Light sites whose keys did.
+    #[serde(default)]
+    pub light_equivocators: Vec<u16>,
     /// Members that this node ignores for now, because they sent it something false.
     pub shunned: Vec<u16>,
     /// Unheard members that spoke another wire version when this node last met them.
@@ -291,9 +319,9 @@ impl Status {
 
     /// How many members can vote, and have not been caught lying.
     pub fn counted(&self) -> i64 {
-        let slots = 0..(self.members + self.retired.len()) as u16;
-        let is_out = |id: &u16| self.retired.contains(id) || self.equivocators.contains(id);
-        slots.filter(|id| self.has_vote_of(*id) && !is_out(id)).count() as i64
+        let lost = [&self.unheard, &self.not_voting, &self.shunned, &self.equivocators];
+        let lost = lost.into_iter().flatten().filter(|id| !self.retired.contains(id));
+        self.members as i64 - std::collections::BTreeSet::from_iter(lost).len() as i64
     }
 
     /// Whether the node is ready and a quorum can vote, if only with the help of equivocators.

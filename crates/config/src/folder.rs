@@ -12,7 +12,7 @@ use stillframe_core::handover::{Fate, Listed};
 use stillframe_core::{NodeId, Roster, Tuning};
 
 use crate::listening::{self, LaterListen};
-use crate::{Address, ApiSettings, ROSTER_FILE, Settings, keys, roster, text};
+use crate::{Address, ApiSettings, GuestConfig, ROSTER_FILE, Settings, keys, roster, text};
 
 pub const SECRET_KEY_FILE: &str = "secret.key";
 
@@ -41,6 +41,12 @@ pub struct Config {
     /// Addresses to dial in place of the roster's. No file sets these.
     pub routes: HashMap<NodeId, Address>,
     pub folder: Folder,
+}
+
+/// What a folder's roster says that its key is.
+pub enum Loaded {
+    Voter(Box<Config>),
+    Guest(Box<GuestConfig>),
 }
 
 impl Folder {
@@ -113,19 +119,63 @@ impl Folder {
         Settings::read(&self.settings(), overrides)
     }
 
+    /// Refuses the folder of a member that does not vote.
     pub fn load(&self, overrides: &[String]) -> Result<Config> {
+        match self.load_any(overrides)? {
+            Loaded::Voter(config) => Ok(*config),
+            Loaded::Guest(_) => bail!(
+                "{} belongs to a light site or an observer, which has no vote and no data: just \
+                 start it with `stillframe node`",
+                self.0.display()
+            ),
+        }
+    }
+
+    pub fn load_any(&self, overrides: &[String]) -> Result<Loaded> {
         let settings = self.read_settings(overrides)?;
         let keys = keys::read_secret(&self.secret_key())?;
         let public = keys.public();
         let (roster, fate) = roster::read_unproven(&self.roster())?;
         let listed = Listed { roster: Arc::new(roster), fate, proof: None };
+        // A voter stays one until the change that makes it a light site has been submitted.
+        let is_guest = |id: &NodeId| listed.awaited_by(&public).keys(*id) != Some(&public);
+        Ok(match listed.roster.guest_id(&public.signing).filter(is_guest) {
+            Some(me) => Loaded::Guest(self.load_guest(settings, (me, keys), listed)?.into()),
+            None => Loaded::Voter(self.load_voter(settings, keys, listed)?.into()),
+        })
+    }
+
+    fn check_proofs_once(&self, roster: &Roster) -> Result<()> {
+        if fs::read_to_string(self.checked()).ok() != Some(fingerprint(roster)) {
+            roster::check_proofs(roster, &self.roster())?;
+            self.note_checked(roster);
+        }
+        Ok(())
+    }
+
+    fn load_guest(
+        &self,
+        settings: Settings,
+        (me, keys): (NodeId, SecretKeys),
+        Listed { roster: last_signed, fate, .. }: Listed,
+    ) -> Result<GuestConfig> {
+        let own = Some((&keys.public()).into());
+        let earlier =
+            (fate.in_force()..last_signed.number()).flat_map(|it| last_signed.earlier(it));
+        let mut rosters = earlier.map(Arc::new).chain([last_signed.clone()]);
+        let roster = rosters.find(|roster| roster.guest(me).map(|it| it.keys) == own);
+        let roster = roster
+            .with_context(|| format!("{} has retired this node's key", self.roster().display()))?;
+        self.check_proofs_once(&roster)?;
+        Ok(GuestConfig { roster, last_signed, me, keys, api: settings.api, folder: self.clone() })
+    }
+
+    fn load_voter(&self, settings: Settings, keys: SecretKeys, listed: Listed) -> Result<Config> {
+        let public = keys.public();
         let roster = listed.awaited_by(&public);
         let Listed { roster: last_signed, mut fate, .. } = listed;
         fate.unsubmitted -= last_signed.number() - roster.number();
-        if fs::read_to_string(self.checked()).ok() != Some(fingerprint(&roster)) {
-            roster::check_proofs(&roster, &self.roster())?;
-            self.note_checked(&roster);
-        }
+        self.check_proofs_once(&roster)?;
         let shown = self.roster().display().to_string();
         let Some(me) = roster.peers().iter().find(|id| roster.keys(*id) == Some(&public)) else {
             ensure!(roster.arrival_of(&public).is_none(), "{shown} has retired this node's key");

@@ -90,6 +90,21 @@ pub fn places(hosts: &[Host], first_port: u16) -> Result<Vec<Place>> {
     Ok(places)
 }
 
+/// Adds places for members that do not vote, and says how many. They have no peer port.
+pub fn add_guests(places: &mut Vec<Place>, hosts: &[Host]) -> Result<usize> {
+    let total = hosts.iter().fold(0, |total, host| host.nodes.saturating_add(total));
+    ensure!(total < SLOTS_MAX, "a cluster has under {SLOTS_MAX} nodes of one kind, not {total}");
+    let mut ranks = HashMap::<_, u16>::new();
+    places.iter().for_each(|it| *ranks.entry(it.address.host.clone()).or_default() += 1);
+    for host in hosts.iter().flat_map(|host| std::iter::repeat_n(host, host.nodes)) {
+        let rank = ranks.entry(host.name.clone()).or_default();
+        let address = Address { host: host.name.clone(), port: 0 };
+        places.push(Place { address, region: host.region.clone(), rank: *rank });
+        *rank += 1;
+    }
+    Ok(total)
+}
+
 pub fn read(path: &Path) -> Result<HostList> {
     parse(&text::read(path)?).with_context(|| format!("{} is unusable", path.display()))
 }

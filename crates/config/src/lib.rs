@@ -4,6 +4,7 @@
 
 mod address;
 mod folder;
+mod guests;
 pub mod hosts;
 pub mod keys;
 mod listening;
@@ -13,7 +14,8 @@ mod settings;
 mod text;
 
 pub use address::Address;
-pub use folder::{Config, Folder, SECRET_KEY_FILE};
+pub use folder::{Config, Folder, Loaded, SECRET_KEY_FILE};
+pub use guests::GuestConfig;
 pub use listening::LaterListen;
 pub use roster::{
     OPERATOR_KEY_FILE, ROSTER_FILE, check_addresses, note_refused, note_submitted,

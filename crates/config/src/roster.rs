@@ -14,6 +14,7 @@ use stillframe_core::roster::{
 };
 use stillframe_core::{NodeId, Roster};
 
+use crate::guests::GuestTable;
 use crate::pools::{FirstPoolsTable, TermsTable};
 use crate::{Address, Folder, keys, text};
 
@@ -41,6 +42,8 @@ struct File {
     operator: Option<Operator>,
     pools: Option<FirstPoolsTable>,
     member: Vec<Row>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    guests: Vec<GuestTable>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     change: Vec<ChangeTable>,
 }
@@ -100,6 +103,9 @@ enum EditTable {
         free_from: u64,
         since: u32,
     },
+    Guests {
+        guests: GuestTable,
+    },
 }
 
 /// Reads a roster and makes every check on it, at about a millisecond a member.
@@ -151,6 +157,7 @@ fn parse(file: File) -> Result<(Roster, Fate)> {
         operator,
         pools,
         member: rows,
+        guests,
         change,
     } = file;
     let mut members = Vec::new();
@@ -161,7 +168,8 @@ fn parse(file: File) -> Result<(Roster, Fate)> {
     let count = change.len();
     ensure!(number as usize == count, "it is roster number {number}, but has {count} changes");
     let changes = change.into_iter().map(parse_change).collect::<Result<Vec<_>>>()?;
-    let first = Listing { cluster, number: 0, faults, members };
+    let guests = guests.into_iter().map(Into::into).collect();
+    let first = Listing { cluster, number: 0, faults, members, guests };
     let (operator, pools) = (operator.map(|Operator(key)| key), pools.map(Into::into));
     let roster = match Roster::from_history(first, operator, pools, &changes) {
         Err(fault @ (RosterError::NotSigned(_) | RosterError::DoesNotFollow { .. })) => {
@@ -211,6 +219,7 @@ fn parse_change(table: ChangeTable) -> Result<SignedChange> {
         EditTable::Settle { pool, free_from, since } => {
             Ok(Edit::Pool(PoolEdit::FreeFrom { pool, period: free_from, since }))
         }
+        EditTable::Guests { guests } => Ok(Edit::Guests(guests.into())),
         EditTable::Restart { view, weight } => {
             Ok(Edit::Restart { view: Digest(view), weight: weight.parse()? })
         }
@@ -221,7 +230,7 @@ fn parse_change(table: ChangeTable) -> Result<SignedChange> {
 }
 
 fn format(roster: &Roster, fate: &Fate) -> Result<String> {
-    let Listing { cluster, faults, members, .. } = roster.first().clone();
+    let Listing { cluster, faults, members, guests, .. } = roster.first().clone();
     let row = |(slot, Member { keys, address, region })| Row {
         slot,
         address,
@@ -238,9 +247,10 @@ fn format(roster: &Roster, fate: &Fate) -> Result<String> {
         operator: roster.first_operator().map(Operator),
         pools: roster.pools().first().cloned().map(Into::into),
         member: members.into_iter().enumerate().map(row).collect(),
+        guests: guests.into_iter().map(Into::into).collect(),
         change: roster.changes().iter().cloned().map(format_change).collect(),
     };
-    Ok(format!("{HEADING}{}", toml::to_string(&file)?))
+    Ok(format!("{HEADING}{}", toml::to_string_pretty(&file)?))
 }
 
 fn format_change(SignedChange { change, signature }: SignedChange) -> ChangeTable {
@@ -258,6 +268,7 @@ fn format_change(SignedChange { change, signature }: SignedChange) -> ChangeTabl
         Edit::Pool(PoolEdit::FreeFrom { pool, period, since }) => {
             EditTable::Settle { pool, free_from: period, since }
         }
+        Edit::Guests(edit) => EditTable::Guests { guests: edit.into() },
         // TOML has no integer as large as a weight can be.
         Edit::Restart { view, weight } => {
             EditTable::Restart { view: view.0, weight: weight.to_string() }

@@ -17,13 +17,16 @@
 //! | `publisher`, `restart` | when to sign, and how to come back |
 //! | `nat` | stands between a site and its transport, and finds a way to each member |
 //! | `node`, `handover` | the wiring, and the move to the next roster |
+//! | `guest`, `gateway` | a light site or an observer, and the part of a voter that serves those |
 
 mod agree;
 mod base;
 mod census;
 mod context;
 mod fetch;
+mod gateway;
 pub mod grid;
+mod guest;
 pub mod handover;
 pub mod io;
 mod lateness;
@@ -39,6 +42,8 @@ mod turnout;
 pub mod window;
 
 pub use base::Order;
+pub use gateway::{Gateway, GatewayOutput, SeatId};
+pub use guest::{Guest, GuestOutput, LinkId};
 pub use handover::Site;
 pub use io::{Machine, Output, RequestId, Status, Time, Tuning};
 pub use message::Message;

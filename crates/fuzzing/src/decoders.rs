@@ -91,7 +91,7 @@ pub fn settings(input: &[u8]) {
         static CLUSTER: tempfile::TempDir = {
             let dir = tempfile::tempdir().expect("there is a place for temporary files");
             let places = hosts::places(&[Host::loopback(1)], 11_400).expect("one node has a place");
-            create_cluster(dir.path(), &places, 7400, vec![]).expect("the folder is new");
+            create_cluster(dir.path(), &places, Default::default(), 7400, vec![]).expect("the folder is new");
             dir
         };
     }

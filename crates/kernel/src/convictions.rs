@@ -1,6 +1,7 @@
 //! Keeps the proofs against owners that have signed two values for one seq (R5).
 //!
-//! The member vouches for no further entry of such an owner, for as long as its key is listed.
+//! The member vouches for no further entry of such a voter, for as long as its key is listed. A light
+//! site is only left out by cutters (G5), or thousands of keys could each spoil a cut.
 
 use std::collections::BTreeMap;
 
@@ -30,8 +31,9 @@ impl Kernel {
         holds.then(|| *self.equivocations.entry(first.entry().slot).or_insert(proof))
     }
 
-    /// Whether the batch has an entry of a convicted owner, so that [`Kernel::vouch`] refuses it.
+    /// Whether the batch has an entry of a convicted voter, so that [`Kernel::vouch`] refuses it.
     pub fn has_convicted_owner(&self, filled: &Filled) -> bool {
-        self.equivocations.keys().any(|slot| filled.item(*slot).is_some())
+        let mut voters = self.equivocations.keys().filter(|it| self.roster.voters().contains(**it));
+        voters.any(|slot| filled.item(*slot).is_some())
     }
 }

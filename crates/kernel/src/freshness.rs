@@ -11,6 +11,7 @@ use crate::crypto::{SecretKeys, encode};
 use crate::dating::{AnsweredPolls, is_timely};
 use crate::lattice::{Height, Round};
 use crate::members::Members;
+use crate::secrets::Secrets;
 use crate::waiting::Waiting;
 use crate::{Answer, Dated, NodeId, RequestId, Roster, Snapshot, Time};
 
@@ -41,8 +42,7 @@ struct State {
 pub struct Witness {
     roster: Arc<Roster>,
     me: NodeId,
-    /// The key shared with each member.
-    keys: Arc<[[u8; 32]]>,
+    pub(crate) keys: Arc<Secrets>,
     /// The nonce of this start, and the number of polls since.
     polls: (Nonce, AtomicU64),
     state: Mutex<State>,
@@ -59,7 +59,7 @@ impl Witness {
         nonce: Nonce,
         snapshot: Arc<Snapshot>,
     ) -> Self {
-        let keys = roster.listing().members.iter().map(|it| keys.shared_with(&it.keys)).collect();
+        let keys = Arc::new(Secrets::new(&roster, keys));
         let (polls, state) =
             ((nonce, 0.into()), Mutex::new(State { stated: None, snapshot, seen_at: Time::ZERO }));
         let (answered_polls, first_fresh_round) = Default::default();
@@ -111,11 +111,12 @@ impl Witness {
     }
 
     /// R13: the last vote and a tag for each scanner. `None` if the member may not answer, or a
-    /// scanner is no peer.
+    /// scanner is neither a peer nor a guest.
     pub fn answer(&self, scanners: &[(NodeId, Nonce)]) -> Option<(Height, Vec<u64>)> {
         let voted = self.stated()?;
         let tag = |&(scanner, nonce): &(NodeId, Nonce)| {
-            self.roster.peers().contains(scanner).then(|| self.tag(scanner, self.me, nonce, voted))
+            (self.roster.peers().contains(scanner) || self.roster.guest(scanner).is_some())
+                .then(|| self.tag(scanner, self.me, nonce, voted))
         };
         Some((voted, scanners.iter().map(tag).collect::<Option<_>>()?))
     }
@@ -146,7 +147,7 @@ impl Witness {
     }
 
     fn mac<const N: usize>(&self, peer: NodeId, message: &[u8]) -> [u8; N] {
-        let mac = blake3::keyed_hash(&self.keys[usize::from(peer)], message);
+        let mac = blake3::keyed_hash(&self.keys.shared_with(&self.roster, peer), message);
         *mac.as_bytes().first_chunk().expect("a hash is longer than a tag or a nonce")
     }
 
@@ -199,6 +200,7 @@ impl Answers {
 }
 
 /// Serves the scans numbered up to `scans`, all of which began before its nonce was drawn.
+#[derive(Clone)]
 struct Poll {
     nonce: Nonce,
     scans: u64,
@@ -226,6 +228,11 @@ pub struct Freshness {
 impl Freshness {
     pub fn new(witness: Arc<Witness>) -> Self {
         Self { witness, waiting: Waiting::default(), polls: VecDeque::new(), polled: 0 }
+    }
+
+    #[cfg(feature = "lies")]
+    pub(crate) fn fork(&self, witness: Arc<Witness>) -> Self {
+        Self { witness, waiting: self.waiting.clone(), polls: self.polls.clone(), ..*self }
     }
 
     /// Goes on under another roster. The scans that wait need a new poll.

@@ -26,6 +26,7 @@
 //! | `restart` | nothing | the record with which a site begins again after a disaster |
 //! | `overrun` | what it signed under its last roster | proof that it served after that had ended |
 //! | `salvage` | what no later view on disk covers | all that a restart can begin from |
+//! | `guest` | a light site's or an observer's requests | answers from views that it has checked itself |
 //! | `log` | write numbers | records. It alone releases a share, once that is synced |
 
 #![cfg_attr(not(test), deny(clippy::unwrap_used))]
@@ -42,6 +43,7 @@ mod dating;
 mod doubt;
 mod ending;
 mod freshness;
+mod guest;
 mod kernel;
 pub mod lattice;
 mod log;
@@ -55,6 +57,7 @@ mod recovery;
 mod restart;
 pub mod roster;
 mod salvage;
+mod secrets;
 mod settling;
 mod share;
 mod verified;
@@ -67,6 +70,7 @@ pub use coding::{Code, Shard};
 pub use dating::{DATE_HOLDS_FOR, Dated, Time};
 pub use doubt::Progress;
 pub use freshness::{Freshness, Nonce, Release, Witness};
+pub use guest::{Chosen, GuestKernel, Taken};
 pub use kernel::{Effect, Halt, Kernel, RequestId, Storage};
 pub use lattice::{Snapshot, VALUE_BYTES_MAX};
 pub use log::Write;

@@ -1,14 +1,17 @@
 //! Signs this member's updates (R1) and acknowledges them (R2, R17).
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::crypto::{Digest, Statement};
+use crate::crypto::{Digest, SecretKeys, Statement};
 use crate::dating::is_timely;
-use crate::lattice::{Body, Draft, Entry, Seq, SignedEntry, has_seq, seq_of};
+use crate::lattice::{Body, Draft, Entry, Round, Seq, SignedEntry, has_seq, seq_of};
 use crate::waiting::Waiting;
-use crate::{Dated, Effect, Halt, Held, Kernel, RequestId, Snapshot, Time, VALUE_BYTES_MAX};
+use crate::{
+    Dated, Effect, Halt, Held, Kernel, NodeId, RequestId, Roster, Snapshot, Time, VALUE_BYTES_MAX,
+};
 
 /// An entry that this process has signed.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +38,23 @@ pub(crate) struct Owner {
     is_held: bool,
 }
 
+/// Whose slot an [`Owner`] serves, from which round on, and where its effects go.
+pub(crate) struct Tenure<'a> {
+    pub slot: NodeId,
+    pub floor: Option<Round>,
+    pub effects: &'a mut VecDeque<Effect>,
+}
+
+impl Tenure<'_> {
+    /// This member's key signed an entry at `seq` that this process did not. Below the floor, an
+    /// earlier process may have (R2, R11).
+    pub fn halt_if_twin(&mut self, seq: Seq) {
+        if self.floor.is_some_and(|floor| seq >= seq_of(floor)) {
+            self.effects.push_back(Effect::Halt(Halt::Twin { slot: self.slot, seq }));
+        }
+    }
+}
+
 impl Owner {
     /// An owner for a later roster, with the updates that wait here.
     pub fn take_updates(&mut self) -> Self {
@@ -53,20 +73,102 @@ impl Owner {
     pub fn has_signed(&self, entry: &Entry) -> bool {
         self.uncovered.iter().any(|it| it.entry == *entry)
     }
+
+    /// Whether `snapshot` shows an entry that has yet to be acknowledged.
+    pub fn is_shown_in(&self, snapshot: &Snapshot) -> bool {
+        self.shown_in(snapshot).is_some()
+    }
+
+    pub fn take(&mut self, request: RequestId, value: Bytes) {
+        assert!(Body::fits(&value, VALUE_BYTES_MAX), "the driver refuses oversized values");
+        self.waiting.push(request);
+        if self.newest.take(value) {
+            self.last_value = self.waiting.last();
+        }
+    }
+
+    pub fn cancel(&mut self, request: RequestId) {
+        self.waiting.cancel(request);
+    }
+
+    /// R1, R11: one entry a round, from the floor on, while the roster has seqs.
+    fn may_sign(&self, floor: Option<Round>, round: Round) -> bool {
+        floor.is_some_and(|floor| round >= floor)
+            && seq_of(round) > self.signed_seq
+            && !self.is_held
+            && has_seq(round)
+    }
+
+    /// Signs the newest update in the round after `snapshot`, if a client waits and the rules allow.
+    pub fn sign(
+        &mut self,
+        now: Time,
+        (roster, keys, slot): (&Roster, &SecretKeys, NodeId),
+        floor: Option<Round>,
+        snapshot: &Snapshot,
+    ) -> Option<Arc<Held>> {
+        let round = snapshot.round() + 1;
+        if !self.may_sign(floor, round) || self.waiting.is_empty() {
+            return None;
+        }
+        let (seq, shown) = (snapshot.view.seq(slot), snapshot.body(slot));
+        let (value, update) = (self.newest.body(roster, slot, seq, shown), self.waiting.last());
+        let entry = Entry { slot, seq: seq_of(round), digest: Digest::of(&value) };
+        let signature = keys.sign(Statement::Entry(&entry).topic(roster));
+        self.uncovered.push(Signed { entry, update, value: self.last_value, at: now });
+        (self.signed_seq, self.signed_update) = (entry.seq, update);
+        Some(Held::own(roster, SignedEntry { entry, signature }, value))
+    }
+
+    /// R17: the overdue entry that `snapshot` shows, if a client waits for it.
+    pub fn unconfirmed(&self, snapshot: &Snapshot) -> Option<Seq> {
+        let Signed { entry, update, .. } = self.shown_in(snapshot)?;
+        self.waiting.first().is_some_and(|it| it <= update).then_some(entry.seq)
+    }
+
+    /// R17: acknowledges the overdue entry at `seq`, if `dated` shows it.
+    pub fn confirm(&mut self, tenure: Tenure, seq: Seq, dated: &Arc<Snapshot>) {
+        let asked = self.uncovered.iter().find(|it| it.entry.seq == seq).copied();
+        if let Some(asked) = asked.filter(|_| dated.view.seq(tenure.slot) >= seq) {
+            self.acknowledge(tenure, asked, dated);
+        }
+    }
+
+    /// R2, for a view that the member had by `now`. An entry that it shows late is overdue, and waits
+    /// for a scan (R17).
+    pub fn take_snapshot(&mut self, mut tenure: Tenure, now: Time, snapshot: &Arc<Snapshot>) {
+        let seq = snapshot.view.seq(tenure.slot);
+        let is_new = seq > self.certified_seq;
+        self.certified_seq = self.certified_seq.max(seq);
+        match self.shown_in(snapshot) {
+            Some(shown) if is_timely(shown.at, now) || self.unconfirmed(snapshot).is_none() => {
+                self.acknowledge(tenure, shown, snapshot)
+            }
+            None if is_new => tenure.halt_if_twin(seq),
+            _ => {}
+        }
+    }
+
+    /// Acknowledges the updates up to that of this entry, if `snapshot` shows an own entry that is no older.
+    fn acknowledge(&mut self, tenure: Tenure, last: Signed, snapshot: &Arc<Snapshot>) {
+        let Some(shown) = self.shown_in(snapshot) else { return };
+        for (update, request) in self.waiting.take_up_to(last.update) {
+            let (seq, superseded, snapshot) =
+                (shown.entry.seq, update < shown.value, snapshot.clone());
+            tenure.effects.push_back(Effect::Updated { request, seq, superseded, snapshot });
+        }
+        self.uncovered.retain(|it| it.entry.seq > last.entry.seq);
+    }
 }
 
 impl Kernel {
     pub fn handle_update(&mut self, request: RequestId, value: Bytes) {
-        assert!(Body::fits(&value, VALUE_BYTES_MAX), "the driver refuses oversized values");
-        self.owner.waiting.push(request);
-        if self.owner.newest.take(value) {
-            self.owner.last_value = self.owner.waiting.last();
-        }
+        self.owner.take(request, value);
     }
 
     /// Forgets an update whose client gave up. It may still take effect.
     pub fn cancel_update(&mut self, request: RequestId) {
-        self.owner.waiting.cancel(request);
+        self.owner.cancel(request);
     }
 
     /// The length of the newest update, if a client waits for any and the snapshot does not show it.
@@ -93,27 +195,14 @@ impl Kernel {
         self.owner.is_held = are_held;
     }
 
-    /// R1, R11: one entry a round, from the floor on, while the roster has seqs.
     pub fn may_sign(&self) -> bool {
-        self.floor().is_some_and(|floor| self.round() >= floor)
-            && seq_of(self.round()) > self.owner.signed_seq
-            && !self.owner.is_held
-            && has_seq(self.round())
+        self.owner.may_sign(self.floor(), self.round())
     }
 
     /// Signs the newest update, if a client waits and the rules allow.
     pub fn sign_update(&mut self, now: Time) -> Option<Arc<Held>> {
-        if !self.may_sign() || self.owner.waiting.is_empty() {
-            return None;
-        }
-        let (seq, shown) = (self.snapshot().view.seq(self.me), self.snapshot().body(self.me));
-        let value = self.owner.newest.body(&self.roster, self.me, seq, shown);
-        let update = self.owner.waiting.last();
-        let entry = Entry { slot: self.me, seq: seq_of(self.round()), digest: Digest::of(&value) };
-        let signature = self.keys.sign(Statement::Entry(&entry).topic(&self.roster));
-        self.owner.uncovered.push(Signed { entry, update, value: self.owner.last_value, at: now });
-        (self.owner.signed_seq, self.owner.signed_update) = (entry.seq, update);
-        Some(Held::own(&self.roster, SignedEntry { entry, signature }, value))
+        let (signer, floor) = ((&*self.roster, &self.keys, self.me), self.floor());
+        self.owner.sign(now, signer, floor, &self.acceptor.snapshot)
     }
 
     /// The seq of the last entry that this process signed.
@@ -123,47 +212,27 @@ impl Kernel {
 
     /// R17: the overdue entry that the snapshot shows, if a client waits for it.
     pub fn unconfirmed(&self) -> Option<Seq> {
-        let Signed { entry, update, .. } = self.owner.shown_in(self.snapshot())?;
-        self.owner.waiting.first().is_some_and(|it| it <= update).then_some(entry.seq)
+        self.owner.unconfirmed(self.snapshot())
     }
 
     /// R17: acknowledges the overdue entry at `seq`, if `dated` shows it.
     pub fn confirm(&mut self, seq: Seq, Dated(dated): &Dated) {
-        let asked = self.owner.uncovered.iter().find(|it| it.entry.seq == seq).copied();
-        asked.filter(|_| dated.view.seq(self.me) >= seq).inspect(|it| self.acknowledge(*it, dated));
+        self.owning(|owner, tenure| owner.confirm(tenure, seq, dated));
     }
 
-    /// R2, for a new snapshot. An entry that it shows late is overdue, and waits for a scan (R17).
+    /// R2, for a new snapshot.
     pub(crate) fn acknowledge_updates(&mut self, now: Time) {
-        let (snapshot, owner) = (self.snapshot().clone(), &mut self.owner);
-        let seq = snapshot.view.seq(self.me);
-        let is_new = seq > owner.certified_seq;
-        owner.certified_seq = owner.certified_seq.max(seq);
-        match owner.shown_in(&snapshot) {
-            Some(shown) if is_timely(shown.at, now) || self.unconfirmed().is_none() => {
-                self.acknowledge(shown, &snapshot)
-            }
-            None if is_new => self.halt_if_twin(seq),
-            _ => {}
-        }
+        let snapshot = self.snapshot().clone();
+        self.owning(|owner, tenure| owner.take_snapshot(tenure, now, &snapshot));
     }
 
-    /// Acknowledges the updates up to that of this entry, if `snapshot` shows an own entry that is no older.
-    fn acknowledge(&mut self, last: Signed, snapshot: &Arc<Snapshot>) {
-        let Some(shown) = self.owner.shown_in(snapshot) else { return };
-        for (update, request) in self.owner.waiting.take_up_to(last.update) {
-            let (seq, superseded, snapshot) =
-                (shown.entry.seq, update < shown.value, snapshot.clone());
-            self.effects.push_back(Effect::Updated { request, seq, superseded, snapshot });
-        }
-        self.owner.uncovered.retain(|it| it.entry.seq > last.entry.seq);
-    }
-
-    /// This member's key signed an entry at `seq` that this process did not. Below the floor, an
-    /// earlier process may have (R2, R11).
+    /// This member's key signed an entry at `seq` that this process did not.
     pub fn halt_if_twin(&mut self, seq: Seq) {
-        if self.floor().is_some_and(|floor| seq >= seq_of(floor)) {
-            self.effects.push_back(Effect::Halt(Halt::Twin { slot: self.me, seq }));
-        }
+        self.owning(|_, mut tenure| tenure.halt_if_twin(seq));
+    }
+
+    fn owning(&mut self, act: impl FnOnce(&mut Owner, Tenure)) {
+        let tenure = Tenure { slot: self.me, floor: self.floor(), effects: &mut self.effects };
+        act(&mut self.owner, tenure);
     }
 }

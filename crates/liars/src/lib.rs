@@ -10,6 +10,7 @@ mod any;
 mod context;
 mod cutters;
 mod floods;
+pub mod guests;
 mod kind;
 mod liar;
 mod mutate;

@@ -30,6 +30,7 @@ use crate::datagram::Endpoint;
 use crate::disk::Store;
 use crate::driver::{Driver, Orders, Threads, Timer};
 use crate::evidence::Evidence;
+use crate::guests::GatewayThread;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::post::Post;
 use crate::reads::{Reads, Sorter};
@@ -45,7 +46,7 @@ const BACKLOG: i32 = 4096;
 const STRANGERS_MAX: u64 = 1024;
 
 /// Time for waiting clients to be told why the node has stopped.
-const PARTING: Duration = Duration::from_millis(100);
+pub(crate) const PARTING: Duration = Duration::from_millis(100);
 
 /// Runs a node until SIGINT or SIGTERM, or until it must stop.
 pub fn run(config: Config) -> Result<()> {
@@ -142,6 +143,7 @@ fn serve<P: Machine + Send>(
     if let Some(later) = config.later_listen.take_if(|it| !it.must_wait) {
         listen_after_move(&mut transport, later.address)?;
     }
+    let gateway = GatewayThread::new(&config, &site, &mut registry)?;
     let (handle, mut inbox) =
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     handle.set_secret_keys(config.keys.clone());
@@ -157,6 +159,8 @@ fn serve<P: Machine + Send>(
     );
 
     let (clock, (core, reader)) = (Clock::start(), split(site));
+    let wakes_reader = if reader.is_some() { &wakes_reads } else { &wakes_rounds };
+    transport.set_door(gateway.spawn(clock, [wakes_reader.clone(), wakes_rounds.clone()])?);
     let (to_driver, from_reads) = crossing(me, wakes_rounds.clone());
     let (to_reads, from_driver) = crossing(me, wakes_reads.clone());
     let scans = reader.map(|reader| {
@@ -289,7 +293,7 @@ pub(crate) fn lower_priority(nice: u8) {
 }
 
 /// Returns the new limit.
-fn raise_descriptor_limit() -> u64 {
+pub(crate) fn raise_descriptor_limit() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)

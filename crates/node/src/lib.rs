@@ -14,6 +14,7 @@ mod datagram;
 mod disk;
 mod driver;
 mod evidence;
+mod guests;
 mod metrics;
 mod notify;
 mod post;
@@ -31,4 +32,5 @@ mod volatile;
 
 pub use clients::{check_api, interruption};
 pub use daemon::{run, run_with};
+pub use guests::run_guest;
 pub use transport::Twin;

@@ -14,7 +14,7 @@ use stillframe_core::message::WIRE_VERSION;
 use stillframe_core::stages::Stage;
 use stillframe_core::{Roster, Status};
 
-fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+pub fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
     let metric = M::default();
     registry.register(name, help, metric.clone());
     metric
@@ -31,7 +31,7 @@ type ByKind = Family<[(&'static str, &'static str); 1], Counter>;
 
 #[derive(Clone)]
 pub struct PeerMetrics {
-    messages_sent: Counter,
+    pub messages_sent: Counter,
     messages_by_kind: ByKind,
     bytes_by_kind: ByKind,
     pub messages_received: Counter,
@@ -167,11 +167,30 @@ pub struct StatusMetrics {
 
 impl StatusMetrics {
     pub fn new(r: &mut Registry, roster: &Roster) -> Self {
+        Self::register(r, roster, true)
+    }
+
+    /// A light site or an observer does not know how the voters are, and leaves those metrics out.
+    pub fn of_guest(r: &mut Registry, roster: &Roster) -> Self {
+        Self::register(r, roster, false)
+    }
+
+    fn register(all: &mut Registry, roster: &Roster, votes: bool) -> Self {
+        let versions = [
+            ("version", env!("CARGO_PKG_VERSION").to_owned()),
+            ("wire_version", WIRE_VERSION.to_string()),
+        ];
+        let build: Family<_, Gauge> = add(all, "build_info", "1, with this program's versions");
+        build.get_or_create(&versions).set(1);
+        let number = add(all, "roster", "The number of the roster that this node is under");
+        let ready = add(all, "ready", "1 if caught up and in touch with a quorum");
+        let unlisted = &mut Registry::default();
+        let r = if votes { all } else { unlisted };
         let metrics = Self {
-            roster: add(r, "roster", "The number of the roster that this node is under"),
+            roster: number,
             members: add(r, "members", "Members in the roster"),
             quorum: add(r, "quorum", "Members that make a quorum"),
-            ready: add(r, "ready", "1 if able to vote and in touch with a quorum"),
+            ready,
             served_past_end: add(
                 r,
                 "served_past_end",
@@ -193,12 +212,6 @@ impl StatusMetrics {
             other_version: add(r, "members_other_version", "Members met with another wire version"),
             round_trip: add(r, "peer_round_trip_seconds", "A typical round trip to a peer"),
         };
-        let versions = [
-            ("version", env!("CARGO_PKG_VERSION").to_owned()),
-            ("wire_version", WIRE_VERSION.to_string()),
-        ];
-        let build: Family<_, Gauge> = add(r, "build_info", "1, with this program's versions");
-        build.get_or_create(&versions).set(1);
         metrics.set_roster(roster);
         metrics
     }

@@ -16,7 +16,7 @@ use stillframe_config::{
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{Note, RestartError, restart_record};
 use stillframe_core::roster::pools::Terms;
-use stillframe_core::roster::{Listing, Member, most_faults};
+use stillframe_core::roster::{GuestEdit, GuestKeys, Limits, Listing, Member, most_faults};
 use stillframe_core::{Node, Roster, Salvage};
 use stillframe_kernel::Kernel;
 use stillframe_store::format::Identity;
@@ -150,12 +150,26 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
 
 /// A new cluster's roster, which only `operator` can change.
 pub fn assemble(members: Vec<Member>, operator: &SecretKeys) -> Result<Roster> {
-    assemble_as(random(), members, operator)
+    assemble_as(random(), members, Vec::new(), operator)
 }
 
-fn assemble_as(cluster: [u8; 16], members: Vec<Member>, operator: &SecretKeys) -> Result<Roster> {
-    let listing = Listing { cluster, number: 0, faults: most_faults(members.len()), members };
+fn assemble_as(
+    cluster: [u8; 16],
+    members: Vec<Member>,
+    guests: Vec<GuestEdit>,
+    operator: &SecretKeys,
+) -> Result<Roster> {
+    let listing =
+        Listing { cluster, number: 0, faults: most_faults(members.len()), members, guests };
     Ok(Roster::new(listing, Some(operator.public().signing))?)
+}
+
+/// How many of a new cluster's places, the last ones, are for members that do not vote.
+#[derive(Clone, Copy, Default)]
+pub struct Guests {
+    pub light: usize,
+    /// They come after the light sites.
+    pub observers: usize,
 }
 
 /// Makes a whole cluster in `dir`: its roster and operator key, a folder for each node, and `nodes.csv`, which says
@@ -163,11 +177,13 @@ fn assemble_as(cluster: [u8; 16], members: Vec<Member>, operator: &SecretKeys) -
 pub fn create_cluster(
     dir: &Path,
     places: &[Place],
+    guests: Guests,
     api_port: u16,
     pools: Vec<Terms>,
 ) -> Result<Roster> {
+    let voters = &places[..places.len() - guests.light - guests.observers];
     let apis = places.iter().map(|place| place.api(api_port)).collect::<Result<Vec<_>>>()?;
-    let peers: HashSet<_> = places.iter().map(|at| (&at.address.host, at.address.port)).collect();
+    let peers: HashSet<_> = voters.iter().map(|at| (&at.address.host, at.address.port)).collect();
     let mut table = String::from("folder,host,peer_port,api\n");
     for (slot, (Place { address, .. }, api)) in places.iter().zip(&apis).enumerate() {
         ensure!(
@@ -176,11 +192,13 @@ pub fn create_cluster(
             api.port(),
             address.host
         );
-        writeln!(table, "node-{slot},{},{},{api}", address.host, address.port)?;
+        let peer_port = if slot < voters.len() { address.port.to_string() } else { String::new() };
+        writeln!(table, "node-{slot},{},{peer_port},{api}", address.host)?;
     }
 
     let stage = Stage::take(dir, ROSTER_FILE)?;
-    let needed = |roster: &Path| Ok(paths("".as_ref(), read_roster(roster)?.slots()).collect());
+    let nodes = |roster: Roster| roster.slots() + roster.observers();
+    let needed = |roster: &Path| Ok(paths("".as_ref(), nodes(read_roster(roster)?)).collect());
     // An earlier run may have been stopped as it moved this very cluster into place.
     if stage.resume(needed)? && fs::read_to_string(dir.join(TABLE_FILE)).is_ok_and(|it| it == table)
     {
@@ -195,24 +213,32 @@ pub fn create_cluster(
     }
     stage.fill(|dir| {
         replace_text(&dir.join(TABLE_FILE), &table)?;
-        create_members(dir, places, apis, pools)
+        create_members(dir, voters, guests, &apis, pools)
     })
 }
 
 fn create_members(
     dir: &Path,
     places: &[Place],
-    apis: Vec<SocketAddr>,
+    guests: Guests,
+    apis: &[SocketAddr],
     pools: Vec<Terms>,
 ) -> Result<Roster> {
-    let folders: Vec<_> = (0..places.len()).map(|slot| Folder::of(dir, slot)).collect();
+    let folders: Vec<_> = (0..apis.len()).map(|slot| Folder::of(dir, slot)).collect();
     let (roster_path, key_path) = (dir.join(ROSTER_FILE), dir.join(OPERATOR_KEY_FILE));
     let cluster = random();
-    let keys = folders.iter().zip(apis).map(|(folder, api)| create_in(cluster, folder, api));
+    let keys = folders.iter().zip(apis).map(|(folder, api)| create_in(cluster, folder, *api));
     let members = places.iter().zip(keys).map(|(place, keys)| Ok(place.member(keys?)));
     let members = members.collect::<Result<_>>()?;
+    let keys = folders.iter().zip(apis).skip(places.len());
+    let keys = keys.map(|(folder, api)| Ok(GuestKeys::from(&folder.create(*api)?)));
+    let keys = keys.collect::<Result<Vec<_>>>()?;
+    let (light, observers) = keys.split_at(guests.light);
+    let kinds = [(light, Some(Limits::default())), (observers, None)].into_iter();
+    let kinds = kinds.filter(|(keys, _)| !keys.is_empty());
+    let edits = kinds.map(|(keys, limits)| GuestEdit::Admit(keys.into(), limits)).collect();
     let operator = create_secret(&key_path)?;
-    let roster = assemble_as(cluster, members, &operator)?.with_pools(pools, &operator)?;
+    let roster = assemble_as(cluster, members, edits, &operator)?.with_pools(pools, &operator)?;
     write_roster(&roster_path, &roster)?;
     for folder in &folders {
         // Some file systems have no links.

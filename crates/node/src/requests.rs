@@ -40,7 +40,7 @@ impl Requests {
                 }
                 Command::Cancel { request } if self.asked.remove(&request).is_none() => continue,
                 Command::Cancel { .. } => _ = self.metrics.abandoned.inc(),
-                Command::Submit(_) | Command::Status { .. } => {}
+                Command::Submit(_) | Command::Choose { .. } | Command::Status { .. } => {}
             }
             take(&mut self.inbox, command);
         }

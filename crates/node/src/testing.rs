@@ -20,7 +20,11 @@ pub fn configs(addresses: &[SocketAddr]) -> Vec<Config> {
     };
     let members = addresses.iter().enumerate().map(member).collect();
     let roster = Arc::new(
-        Roster::new(Listing { cluster: [1; 16], number: 0, faults: 0, members }, None).unwrap(),
+        Roster::new(
+            Listing { cluster: [1; 16], number: 0, faults: 0, members, guests: vec![] },
+            None,
+        )
+        .unwrap(),
     );
     let config = |id: usize| Config {
         roster: roster.clone(),

@@ -127,7 +127,12 @@ impl Plan {
         Self::with_steps(seed, 4, steps, rng)
     }
 
-    fn with_steps(seed: u64, founders: usize, steps: Vec<Vec<Step>>, rng: &mut Rng) -> Self {
+    pub(crate) fn with_steps(
+        seed: u64,
+        founders: usize,
+        steps: Vec<Vec<Step>>,
+        rng: &mut Rng,
+    ) -> Self {
         let spare = steps.iter().flatten().filter(|step| **step == Step::Add).count();
         let mut plan = Plan::new(seed, Some(founders + spare));
         plan.setup.spare = spare;

@@ -41,6 +41,7 @@ pub struct Plan {
     /// How long the load goes on after the healed members have first served everyone.
     pub aftermath: Duration,
     pub changes: Option<Changes>,
+    pub guests: Option<crate::guests::Crowd>,
 }
 
 /// How a run that kept every promise ended.
@@ -125,6 +126,7 @@ impl Plan {
             }),
             aftermath: any_ms(rng, 50.0, if members > 16 { 1000.0 } else { 30_000.0 }),
             changes: None,
+            guests: None,
         };
         // Small clusters take the paths that are meant for large ones.
         let tuning = &mut plan.setup.tuning;
@@ -157,6 +159,7 @@ impl Plan {
         let mut world = World::new(self.setup.clone());
         let mut rng = world.rng.fork();
         world.trace = trace;
+        self.guests.iter().for_each(|crowd| world.admit_guests(crowd.clone()));
         world.transport.hints = self.hints;
         for load in &mut world.clients.loads {
             *load = self.load;
@@ -174,8 +177,11 @@ impl Plan {
         world.serve(healed)?;
         world.run_for(self.aftermath)?;
         world.serve(healed)?;
+        world.serve_guests()?;
         world.clients.loads.fill(Load::default());
+        world.guests.iter_mut().for_each(|guests| guests.crowd.per_second = 0.0);
         world.serve(healed)?;
+        world.serve_guests()?;
         world.check_history()?;
         if self.lies.is_none() && !self.hostile_cutters && !self.asynchronous {
             world.check_timeouts(healed, healed_at + TIMEOUT)?;

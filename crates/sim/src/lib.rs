@@ -11,6 +11,7 @@ mod clock;
 pub mod disk;
 mod effort;
 mod faults;
+pub mod guests;
 mod host;
 pub mod load;
 pub mod measure;

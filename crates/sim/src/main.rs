@@ -81,6 +81,9 @@ struct Overrides {
     /// Submit rival changes at once during the run
     #[arg(long, conflicts_with_all = ["n", "changes"])]
     rivals: bool,
+    /// Add light sites and observers, with faults and lies of their own
+    #[arg(long, conflicts_with_all = ["n", "changes", "rivals"])]
+    guests: bool,
 }
 
 impl Overrides {
@@ -89,6 +92,7 @@ impl Overrides {
             Self { growth: true, .. } => Plan::with_growth(seed),
             Self { changes: true, .. } => Plan::with_changes(seed),
             Self { rivals: true, .. } => Plan::with_rivals(seed),
+            Self { guests: true, .. } => Plan::with_guests(seed),
             _ => Plan::new(seed, self.n),
         };
         plan.lies = self.lie.clone().or(plan.lies).filter(|_| !self.honest);

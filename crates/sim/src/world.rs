@@ -86,6 +86,7 @@ pub struct World {
     pub network: Network,
     pub transport: Transport,
     pub clients: Clients,
+    pub guests: Option<crate::guests::Guests>,
     pub watch: Watch,
     pub(crate) meter: Meter,
     pub trace: Option<Trace>,
@@ -119,6 +120,7 @@ impl World {
             network: Network::new(setup.members, setup.geography.clone(), rng.fork()),
             transport: Transport::default(),
             clients: Clients::new(setup.members, rng.fork()),
+            guests: None,
             watch: Watch::new(roster.clone(), !setup.measuring),
             meter: Meter::new(setup.members),
             trace: None,
@@ -150,6 +152,9 @@ impl World {
         let entropy = std::array::from_fn(|_| self.rng.u8(..));
         let mut node = Site::new(process.listed.clone(), id, keys, tuning, records, entropy, local);
         process.roster = node.roster().clone();
+        if let Some(guests) = &mut self.guests {
+            guests.open_gateway(pid, &node, self.wrappers.contains_key(&id));
+        }
         let has_threads = !self.hosts.is_empty() && !self.wrappers.contains_key(&id);
         process.reader = has_threads.then(|| node.take_reader());
         process.machine = Some(match self.wrappers.get(&id) {
@@ -213,7 +218,12 @@ impl World {
                     self.handle(pid, event);
                 }
             }
-            if self.hosts.is_empty() { self.take_turns() } else { self.run_hosts() }
+            if self.hosts.is_empty() {
+                self.take_turns()
+            } else {
+                self.run_hosts()
+            }
+            self.tick_guests();
         }
     }
 

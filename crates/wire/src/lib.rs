@@ -9,6 +9,7 @@
 mod codec;
 mod envelope;
 mod fetch;
+pub mod guest;
 mod lane;
 mod message;
 pub mod nat;

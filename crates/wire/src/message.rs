@@ -92,6 +92,9 @@ pub enum Message {
 
     /// For the recipient's router, which is under no roster.
     Nat(Box<Nat>) = 25,
+
+    /// Light sites' entries: from their gateway for its row, or from that row for a subscriber.
+    Light(Vec<Published>) = 26,
 }
 
 impl From<Read> for Message {
@@ -132,7 +135,9 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self.bare() {
             Self::Read(_) => Lane::Read,
-            Self::Bundle(_) | Self::Subscribe { .. } | Self::Proofs(_) => Lane::Bulk,
+            Self::Bundle(_) | Self::Light(_) | Self::Subscribe { .. } | Self::Proofs(_) => {
+                Lane::Bulk
+            }
             Self::Want { .. } | Self::Supply { .. } | Self::Tracer(_) => Lane::Bulk,
             Self::Handover(note) => note.lane(),
             Self::Nat(nat) => nat.lane(),
@@ -162,6 +167,7 @@ impl Message {
             Self::Read(Read::Poll(_) | Read::Report(_)) => "poll",
             Self::Read(Read::Question { .. } | Read::Stated { .. }) => "poll_voter",
             Self::Bundle(_) => "bundle",
+            Self::Light(_) => "light",
             Self::Subscribe { .. } => "subscribe",
             Self::Skipping => SKIPPING,
             Self::Slow { .. } | Self::Tracer(_) | Self::Pilot(_) | Self::Echo(_) => "slow",

@@ -56,6 +56,8 @@ pub struct Request {
     pub thorough: bool,
     /// No client waits for it.
     pub idle: bool,
+    /// The light site or observer that the tags are for, if the scanner is only its gateway.
+    pub guest: Option<NodeId>,
 }
 
 /// It names voters by their place in the block.
@@ -70,6 +72,7 @@ pub struct Report {
     pub beat: u64,
     /// Another member passed the poll on.
     pub is_relayed: bool,
+    pub is_for_guest: bool,
 }
 
 /// Says that `voters` all stated `voted`.

@@ -12,6 +12,7 @@ use stillframe_core::roster::{Edit, Member, OperatorKey, RosterError};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
 use super::Operator;
+use super::guests::{self, Admit, Limit, Limiting};
 use super::restart::{Choice, Views};
 use super::signed::Signed;
 use super::sites::{Sites, outline, outline_operator};
@@ -21,7 +22,7 @@ const LEFT_OUT: &str = "LEFT OUT";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Give new sites a slot each
+    /// Give new voters a slot each
     Add {
         /// One site's public.key
         #[arg(long, value_name = "FILE", required_unless_present = "hosts")]
@@ -38,21 +39,48 @@ pub enum Command {
         #[command(flatten)]
         signing: Signing,
     },
-    /// Shut sites out for good. Their slots keep their last values
+    /// Admit light sites or observers, which do not vote
+    Admit {
+        #[command(flatten)]
+        admit: Admit,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Change what light sites may write
+    Limit {
+        #[command(flatten)]
+        limit: Limit,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Make a voter a light site, with the same slot and key
+    Demote {
+        slot: NodeId,
+        #[command(flatten)]
+        limits: Limiting,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Shut sites or observers out for good. Slots keep their last values
     Retire {
-        #[arg(required = true, value_name = "SLOT")]
-        slots: Vec<NodeId>,
+        /// A slot, an observer's id, or a range such as 600-999
+        #[arg(required = true, value_name = "SLOT", value_parser = guests::parse_range)]
+        slots: Vec<std::ops::RangeInclusive<NodeId>>,
         #[command(flatten)]
         word: FreeFrom,
         #[command(flatten)]
         signing: Signing,
     },
-    /// Give a slot a new key, and shut the old one out
+    /// Give a slot or an observer a new key, and shut the old one out
     Rekey {
-        slot: NodeId,
+        #[arg(required_unless_present = "keys", requires = "key")]
+        slot: Option<NodeId>,
         /// The new public.key
-        #[arg(long, value_name = "FILE")]
-        key: PathBuf,
+        #[arg(long, value_name = "FILE", requires = "slot")]
+        key: Option<PathBuf>,
+        /// For many light sites and observers: a folder with each new public.key, renamed SLOT.key
+        #[arg(long, value_name = "DIR", conflicts_with_all = ["slot", "address"])]
+        keys: Option<PathBuf>,
         #[command(flatten)]
         word: FreeFrom,
         /// A new address as well
@@ -119,6 +147,9 @@ pub struct Signing {
 
 pub fn run(command: &Command) -> Result<()> {
     let (Command::Add { signing, .. }
+    | Command::Admit { signing, .. }
+    | Command::Limit { signing, .. }
+    | Command::Demote { signing, .. }
     | Command::Retire { signing, .. }
     | Command::Rekey { signing, .. }
     | Command::Move { signing, .. }
@@ -157,23 +188,24 @@ pub fn run(command: &Command) -> Result<()> {
 
     let (mut remarks, mut new_seed, mut joined) = (String::new(), None, None);
     let mut from = roster.number();
-    let signed = roster
-        .propose(edits(
-            command,
-            &roster,
-            (&listed, &fate),
-            &mut from,
-            &mut remarks,
-            &mut new_seed,
-            &mut joined,
-        )?)
-        .sign(&operator);
-    let count = signed.change.edits.len();
-    ensure!(
-        encode(&signed).len() <= VALUE_BYTES_MAX,
-        "{count} sites are too many for one change: add about 200 at a time"
-    );
-    let next = roster.follow(&[signed]).context("nothing was changed")?;
+    let edits = edits(
+        command,
+        &roster,
+        (&listed, &fate),
+        &mut from,
+        &mut remarks,
+        &mut new_seed,
+        &mut joined,
+    )?;
+    let mut next = roster.follow(&[])?;
+    for edits in guests::in_changes(edits) {
+        let (count, signed) = (edits.len(), next.propose(edits).sign(&operator));
+        ensure!(
+            encode(&signed).len() <= VALUE_BYTES_MAX,
+            "{count} sites are too many for one change: add about 200 at a time"
+        );
+        next = next.follow(&[signed]).context("nothing was changed")?;
+    }
     check_addresses(&next).context("nothing was changed")?;
     let earlier = (from < roster.number()).then(|| roster.earlier(from)).flatten();
     if left_out > 0 {
@@ -198,7 +230,8 @@ pub fn run(command: &Command) -> Result<()> {
         }
         // A restart is carried out with no word to this file.
         let is_restart = matches!(command, Command::Restart { .. });
-        fate.unsubmitted = if is_restart { 0 } else { fate.unsubmitted + 1 };
+        fate.unsubmitted =
+            if is_restart { 0 } else { fate.unsubmitted + next.number() - roster.number() };
         replace_roster(path, &next, &fate)?;
         // The key may be on a medium that is read-only.
         if let Err(error) = notes.iter().try_for_each(|note| note.record(&next, &summary)) {
@@ -255,11 +288,21 @@ fn edits(
             };
             sites.read()?.into_iter().map(add).collect()
         }
-        Command::Retire { slots, .. } => Ok(slots.iter().copied().map(Edit::Retire).collect()),
+        Command::Admit { admit, .. } => admit.edits(roster, remarks),
+        Command::Limit { limit, .. } => limit.edits(roster),
+        Command::Demote { slot, limits, .. } => Ok(vec![guests::demotion(*slot, limits)]),
+        Command::Retire { slots, .. } => Ok(guests::retirements(roster, slots)),
+        Command::Rekey { keys: Some(folder), .. } => guests::rekeyings(folder),
         Command::Rekey { slot, key, address, .. } => {
+            let (slot, key) = slot.as_ref().zip(key.as_ref()).context("give a slot and --key")?;
             let keys = keys::read_public(key)?;
-            ensure!(roster.keys(*slot) != Some(&keys), RosterError::SpentKey(*slot));
-            replace(*slot, address, &|member| member.keys = keys.clone())
+            if roster.guest(*slot).is_some() {
+                ensure!(address.is_none(), "a light site or an observer has no address");
+                Ok(vec![guests::rekeying(*slot, &keys)])
+            } else {
+                ensure!(roster.keys(*slot) != Some(&keys), RosterError::SpentKey(*slot));
+                replace(*slot, address, &|member| member.keys = keys.clone())
+            }
         }
         Command::Move { slot, address, region, .. } => {
             let region = region.as_ref().map(|_| choose_region(roster, region)).transpose()?;
@@ -321,7 +364,7 @@ fn choose_region(roster: &Roster, asked: &Option<String>) -> Result<String> {
 
 fn summary(old: &Roster, new: &Roster, remarks: &str) -> String {
     let mut text = format!("Roster {} becomes roster {}:\n{remarks}", old.number(), new.number());
-    for (slot, member) in (0..).zip(&new.listing().members) {
+    for (slot, member) in new.listing().seated().filter(|(slot, _)| new.guest(*slot).is_none()) {
         let line = match old.listing().members.get(usize::from(slot)) {
             None => format!("is added: {}", outline(member)),
             Some(was) if old.keys(slot).is_some() && new.keys(slot).is_none() => {
@@ -334,6 +377,7 @@ fn summary(old: &Roster, new: &Roster, remarks: &str) -> String {
         };
         text += &format!("  slot {slot} {line}\n");
     }
+    text += &guests::differences(old, new);
     text += &pools::describe(new, Some(old));
     let figures = |roster: &Roster| [roster.voters().len(), roster.quorum(), roster.faults()];
     let names = ["Members", "Quorum", "May fail or lie (f)"];

@@ -2,6 +2,7 @@
 
 mod change;
 mod first;
+mod guests;
 mod overlap;
 mod restart;
 mod signed;
@@ -92,10 +93,13 @@ pub async fn run(args: Args) -> Result<()> {
 fn show(file: &File) -> Result<()> {
     let roster = read_roster(&file.roster)?;
     let mut text = format!("Roster {} describes {}.\n", roster.number(), describe(&roster));
-    for (slot, member) in (0..).zip(&roster.listing().members) {
+    for (slot, member) in
+        roster.listing().seated().filter(|(slot, _)| roster.guest(*slot).is_none())
+    {
         let what = roster.keys(slot).map_or("retired".into(), |_| sites::outline(member));
         text += &format!("  slot {slot}: {what}\n");
     }
+    text += &guests::listing(&roster);
     text += &super::pools::describe(&roster, None);
     text.extend(
         roster.operator().map(|key| format!("Operator: {}\n", sites::outline_operator(key))),

@@ -39,6 +39,10 @@ impl Fresh {
     }
 }
 
+fn has(snapshot: &Snapshot, slot: u16) -> bool {
+    snapshot.part.as_ref().is_none_or(|part| part.slots.contains(slot))
+}
+
 #[derive(Default)]
 pub(crate) struct Ages {
     changes: Vec<Change>,
@@ -49,9 +53,9 @@ impl Ages {
         let (fresh, seen_at) = (fresh.0.load_full(), since_boot());
         self.changes.resize(snapshot.values.len(), Change::default());
         for ((slot, seq, _), change) in snapshot.slots().zip(&mut self.changes) {
-            if seq != change.seq {
+            if seq != change.seq && has(snapshot, slot) {
                 let lacking = (fresh.iter().flat_map(|it| [&it.0].into_iter().chain(&it.1)))
-                    .find(|(_, fresh)| fresh.view.seq(slot) < seq);
+                    .find(|(_, fresh)| fresh.view.seq(slot) < seq && has(fresh, slot));
                 let absent_at = lacking.map(|(began, _)| *began).max(change.absent_at);
                 *change = Change { seq, absent_at, seen_at };
             }

@@ -8,7 +8,8 @@ use stillframe_core::Snapshot;
 use stillframe_core::lattice::{Height, Round};
 use stillframe_core::roster::number_at;
 
-use super::{Command, Handle, Inbox, Reply, Stopped, channel};
+use super::{Command, Handle, Inbox, Purpose, Reply, Stopped, channel};
+use crate::chosen::{self, Chosen};
 
 pub(super) struct Scans {
     /// It has a queue of its own, so no number of updates can hold up a scan.
@@ -33,10 +34,19 @@ impl Inbox {
 
 impl Handle {
     pub(crate) async fn scan(&self) -> Result<Arc<Snapshot>, Stopped> {
+        self.scan_of(&None).await
+    }
+
+    /// The view has at least the chosen slots, and the node's own.
+    pub(crate) async fn scan_of(&self, chosen: &Chosen) -> Result<Arc<Snapshot>, Stopped> {
         self.check_membership()?;
         let scans = self.0.scans.get();
         let way = scans.map_or(self, |scans| &scans.handle);
-        let ask = way.ask(|request| Command::Scan { request }, Reply::Scan);
+        let command = |request| match chosen.as_deref().filter(|_| self.is_guest()).cloned() {
+            None => Command::Scan { request },
+            slots => Command::Choose { request, purpose: Purpose::Scan, slots },
+        };
+        let ask = way.ask(command, Reply::Scan);
         let answer = async { ask.await?.answer().await }.map_err(|_| self.0.stopped());
         let (snapshot, answered) = self.while_member(answer).await?;
         scans.inspect(|scans| (scans.note_hand_over)(answered.elapsed()));
@@ -56,6 +66,7 @@ impl Handle {
 
     /// Waits until the node's newest view is of `round` or later.
     pub(crate) async fn reach_round(&self, round: Round) -> Result<(), Stopped> {
+        let _interest = self.choose(Purpose::Watch, &chosen::none()).await?;
         let mut newest = self.newest();
         let reached = newest.wait_for(|newest| newest.snapshot.round() >= round);
         self.while_member(reached.map_ok(drop).map_err(|_| self.0.stopped())).await

@@ -73,7 +73,7 @@ async fn run(listeners: Vec<TcpListener>, flaw: Flaw) {
                         inbox.updated(request, seq, newest(slot) != Some(at), past[0].clone());
                     }
                     Command::Scan { request } => inbox.scanned(request, shown.clone()),
-                    Command::Cancel { .. } | Command::Submit(_) => {}
+                    Command::Cancel { .. } | Command::Choose { .. } | Command::Submit(_) => {}
                 }
             }
         }

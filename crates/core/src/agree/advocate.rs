@@ -13,7 +13,7 @@ use super::probe::Probe;
 use super::ripening::news;
 use crate::NodeId;
 use crate::base::Base;
-use crate::lattice::{LIVE_ROUNDS, Round, View, round_of};
+use crate::lattice::{LIVE_ROUNDS, Round, View};
 use crate::members::Members;
 use crate::message::Proposal;
 use crate::spread::Pool;
@@ -23,8 +23,7 @@ const USUAL_ROUNDS_MAX: Round = 2;
 
 /// Whether `view` lacks an entry of `slot` that should have been certified before `round`.
 fn is_passed_over(pool: &Pool, view: &View, slot: NodeId, round: Round) -> bool {
-    let older = pool.newest(slot, round.saturating_sub(USUAL_ROUNDS_MAX)).map(|held| held.entry());
-    older.is_some_and(|it| round_of(it.seq) + USUAL_ROUNDS_MAX <= round && view.is_raised_by(it))
+    round.checked_sub(USUAL_ROUNDS_MAX).is_some_and(|due| pool.has_overdue(slot, view, due))
 }
 
 /// Whether the cut names an owner that this node has seen passed over.

@@ -99,8 +99,9 @@ impl Collector {
             let quorum_at = *tally.quorum_at.get_or_insert(base.cx.now);
             if let Subject::Cut(cut @ Cut { renewed: false, .. }) = &tally.subject {
                 let owners =
-                    owners(base, cut).unwrap_or_else(|| base.cx.roster.owners().to_members());
-                let missing = owners.iter().filter(|id| !tally.voters.contains(*id)).count();
+                    owners(base, cut).unwrap_or_else(|| base.cx.roster.voters().to_members());
+                let awaited = owners.iter().filter(|id| base.cx.roster.voters().contains(*id));
+                let missing = awaited.filter(|id| !tally.voters.contains(*id)).count();
                 if missing > 8 && !base.cx.is_due(quorum_at + OWNER_WORTH * missing as u32) {
                     continue;
                 }

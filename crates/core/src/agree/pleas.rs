@@ -42,8 +42,8 @@ pub(super) fn is_left_out(plea: &Held, filled: &Filled) -> bool {
 
 /// The slot whose run `round` is in. A run's last ballot can rest on no seal from before the run.
 fn slot_of_run(base: &Base, round: Round) -> Option<NodeId> {
-    let owners = base.cx.roster.owners();
-    owners.iter().nth((round / LIVE_ROUNDS % owners.len() as u64) as usize)
+    let voters = base.cx.roster.voters();
+    voters.iter().nth((round / LIVE_ROUNDS % voters.len() as u64) as usize)
 }
 
 /// Whether a batch of `round` has nothing but what voters may insist on.
@@ -61,7 +61,7 @@ impl Pleas {
         entry: Published,
     ) -> bool {
         let (slot, seq, round) = (entry.slot, entry.seq, base.round());
-        let is_news = base.cx.roster.owners().contains(slot)
+        let is_news = base.cx.roster.voters().contains(slot)
             && seq > base.kernel.snapshot().view.seq(slot)
             && (may_cut(seq, round) || may_cut(seq, round + 1))
             && base.allows(from, Chore::Plea);

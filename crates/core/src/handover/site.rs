@@ -118,6 +118,12 @@ impl Site {
         self.reader.take().expect("a site has one reader")
     }
 
+    /// What serves light sites and observers for this site, on any thread and on the same clock.
+    pub fn gateway(&self, waker: std::task::Waker) -> crate::Gateway {
+        let cx = &self.node.base.cx;
+        crate::Gateway::new(self.node.board.clone(), cx.me, cx.tuning.clone(), waker)
+    }
+
     pub fn roster(&self) -> &Arc<Roster> {
         &self.node.base.cx.roster
     }

@@ -36,6 +36,7 @@ impl Node {
         if self.base.cx.is_due(self.look_at) {
             self.look_at = self.base.cx.after(LOOK_EVERY);
             self.try_disk();
+            self.share_marks();
             let is_round_open = self.voter.is_waiting(&self.base);
             notices.turnout.look(now, self.views.best(&self.base), is_round_open);
             self.take_vitals(&notices, now);

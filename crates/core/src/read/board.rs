@@ -8,6 +8,7 @@ use stillframe_kernel::{Dated, Witness};
 use super::{RoundTrips, gap};
 use crate::census::Census;
 use crate::context::Context;
+use crate::gateway::Desk;
 use crate::lattice::{Round, Seq};
 use crate::members::Members;
 use crate::message::Request;
@@ -26,6 +27,7 @@ pub(crate) struct Board {
     /// The next roster's board, once the site has moved on.
     pub successor: OnceLock<Arc<Board>>,
     notices: Mutex<Notices>,
+    desk: Mutex<Desk>,
 }
 
 #[derive(Default)]
@@ -112,7 +114,11 @@ impl Board {
             abstains: true,
             ..Notices::default()
         });
-        Arc::new(Self { witness, successor: OnceLock::new(), notices })
+        Arc::new(Self { witness, successor: OnceLock::new(), notices, desk: Mutex::default() })
+    }
+
+    pub fn desk(&self) -> MutexGuard<'_, Desk> {
+        self.desk.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn notices(&self) -> MutexGuard<'_, Notices> {

@@ -97,9 +97,11 @@ impl Hub {
         Gathered { polls, relayed }: Gathered,
     ) {
         let usual = (gap(cx, trips, false) * POLLS_PER_SECOND_MAX).as_secs_f64();
-        let is_crowded =
-            polls.iter().filter(|(_, it)| !it.idle).count() as f64 > (usual * 0.9).max(16.0);
-        let (number, scanners) = (cx.rng.next_u64(), polls.iter().map(|(id, it)| (*id, it.nonce)));
+        let is_crowded = polls.iter().filter(|(_, it)| !it.idle && it.guest.is_none()).count()
+            as f64
+            > (usual * 0.9).max(16.0);
+        let (number, scanners) =
+            (cx.rng.next_u64(), polls.iter().map(|(id, it)| (it.guest.unwrap_or(*id), it.nonce)));
         let (voters, beat) = (cx.grid.block_members(self.block).to_vec(), rota.beat(cx));
         // With nine tenths of each block, a scanner can do without a quarter of the hubs.
         let mut enough = voters.len() - voters.len() / 10;
@@ -209,6 +211,7 @@ impl Question {
             abstaining: self.abstaining.clone(),
             crowded: self.is_crowded,
             beat,
+            is_for_guest: request.guest.is_some(),
             is_relayed: self.relayed.contains(self.scanners[index].0),
         }
     }

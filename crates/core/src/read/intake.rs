@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::hub::Gathered;
+use super::proxy::GuestPolls;
 use super::rota::{Rota, stride};
 use super::{RoundTrips, gap, strained_gap, tick_length};
 use crate::context::{Budget, Context};
@@ -27,6 +28,7 @@ const QUESTIONS_SAVED: u32 = 16;
 pub(super) struct Intake {
     /// By whether another member passed it on, and by scanner. So no one can push out what a scanner sent itself.
     waiting: BTreeMap<(bool, NodeId), VecDeque<Request>>,
+    guests: GuestPolls,
     /// The earliest turn that a poll has named, and those that have been used.
     turn: Option<(Time, Tick)>,
     used: VecDeque<Tick>,
@@ -58,6 +60,9 @@ impl Intake {
                 return cx.send(rota.hub(cx, block, tick), Read::Poll(poll));
             }
             None => self.has_strays = true,
+        }
+        if request.guest.is_some() {
+            return self.guests.add(from, scanner, request);
         }
         let place = self.waiting.entry((is_relayed, scanner)).or_default();
         place.retain(|it| it.nonce != request.nonce);
@@ -97,7 +102,11 @@ impl Intake {
         // Voters take no more than one for each member.
         polls.sort_by_key(|(age, ..)| *age);
         polls.truncate(cx.roster.voters().len());
-        let polls = polls.into_iter().map(|(_, scanner, request)| (scanner, request)).collect();
+        let polls = polls
+            .into_iter()
+            .map(|(_, scanner, request)| (scanner, request))
+            .chain(self.guests.take(cx))
+            .collect();
         Some(Gathered { polls, relayed })
     }
 }

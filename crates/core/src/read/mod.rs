@@ -13,6 +13,7 @@ mod hub;
 mod intake;
 mod pings;
 mod poll;
+mod proxy;
 mod reader;
 mod rota;
 mod scanner;

@@ -10,6 +10,7 @@ use super::confirm::Confirmations;
 use super::hub::{Gathered, Hub};
 use super::intake::Intake;
 use super::pings::Pings;
+use super::proxy::{GUESTS_PER_QUESTION_MAX, Proxy};
 use super::rota::Rota;
 use super::scanner::Scanner;
 use super::{Board, tick_length};
@@ -29,6 +30,7 @@ pub struct Reader {
     pings: Pings,
     rota: Rota,
     intake: Intake,
+    proxy: Proxy,
     scanner: Option<Scanner>,
     confirmations: Confirmations,
     /// By block, and by whether it serves only this node's own polls. Those have their own place, so that
@@ -47,9 +49,20 @@ impl Reader {
     ) -> Self {
         let cx = Context::new(board.witness.roster().clone(), me, tuning, entropy, now);
         let scanner = Scanner::new(&cx, Freshness::new(board.witness.clone()), BTreeMap::new());
-        let (rota, (pings, intake, confirmations, hubs, askers)) =
+        let (rota, (pings, intake, proxy, confirmations, hubs, askers)) =
             (Rota::new(&cx), Default::default());
-        Self { cx, board, pings, rota, intake, scanner: Some(scanner), confirmations, hubs, askers }
+        Self {
+            cx,
+            board,
+            pings,
+            rota,
+            intake,
+            proxy,
+            scanner: Some(scanner),
+            confirmations,
+            hubs,
+            askers,
+        }
     }
 
     fn scanner(&mut self) -> &mut Scanner {
@@ -106,6 +119,7 @@ impl Reader {
                     hub.handle_stated(place, number, (voted, tags.clone()), abstains);
                 }
             }
+            Read::Report(it) if it.is_for_guest => Proxy::handle_report(cx, &self.board, from, *it),
             Read::Report(report) => {
                 let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
                 scanner.handle_report(cx, &self.board, (&mut self.rota, trips), from, *report);
@@ -117,7 +131,7 @@ impl Reader {
         let cx = &mut self.cx;
         let is_mate = cx.grid.block_of(hub) == cx.grid.block_of(cx.me);
         let (most, every) = match is_mate {
-            true => (cx.roster.voters().len(), tick_length(cx) * 3 / 4),
+            true => (cx.roster.voters().len() + GUESTS_PER_QUESTION_MAX, tick_length(cx) * 3 / 4),
             false => (1, STRANGER_EVERY),
         };
         let budget = self.askers.entry(hub).or_default();
@@ -158,7 +172,9 @@ impl Reader {
             });
             let block = self.cx.grid.block_of(me);
             let turn = self.intake.take_due(&mut self.cx).map(|polls| ((block, false), polls));
-            for (key, polls) in own.chain(turn) {
+            let guests = self.proxy.advance(&mut self.cx, &self.board, (&self.rota, trips));
+            let guests = guests.into_iter().map(|(block, polls)| ((block, false), polls));
+            for (key, polls) in own.chain(turn).chain(guests) {
                 let hub = self.hubs.entry(key).or_insert_with(|| Hub::new(&self.cx, key.0));
                 hub.ask(&mut self.cx, trips, &self.rota, polls);
             }

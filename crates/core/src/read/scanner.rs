@@ -301,6 +301,7 @@ impl Scanner {
             singly: cx.now < self.singly_until,
             thorough: is_census || cx.now < self.thorough_until,
             idle,
+            guest: None,
         };
         self.polls.push_back(Poll::new(cx, request, is_census));
         // While first hubs keep failing, a second from the start is quicker than a hedge.
@@ -437,6 +438,6 @@ impl Scanner {
     }
 }
 
-fn direct_cost(cx: &Context) -> Duration {
+pub(super) fn direct_cost(cx: &Context) -> Duration {
     DIRECT_ASK_COSTS * cx.roster.voters().len() as u32
 }

@@ -90,6 +90,11 @@ impl Evidence {
                 base.cx.outputs.push_back(Output::Equivocation(Box::new(*pair)));
             }
         }
+        // Both of a light site's values reach every voter anyway, and nothing that a guest does is trouble.
+        let voters = base.cx.roster.voters();
+        base.peers.untold.retain(|proof| {
+            !matches!(proof, Proof::Equivocation(pair) if !voters.contains(pair.0.entry.slot))
+        });
         if base.peers.untold.is_empty() || !base.cx.is_due(self.tell_at) {
             return;
         }

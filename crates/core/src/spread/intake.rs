@@ -15,7 +15,7 @@ pub(super) fn entries_max(base: &Base, from: NodeId) -> usize {
 pub(super) fn may_push(base: &Base, wave: &Wave, from: NodeId, pushed: &Pushed) -> bool {
     let (slot, grid) = (pushed.slot, &base.cx.grid);
     let row = grid.row_of(from);
-    base.cx.roster.owners().contains(slot)
+    base.cx.roster.voters().contains(slot)
         && if row == base.cx.row() { slot == from } else { grid.row_of(slot) == row }
         && may_spread(base, wave, slot, pushed.seq, pushed.bytes.len())
 }

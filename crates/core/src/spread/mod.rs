@@ -7,6 +7,7 @@
 mod delta;
 mod evidence;
 mod intake;
+mod light;
 mod outbox;
 mod pool;
 mod relay;
@@ -17,6 +18,7 @@ mod wave;
 
 pub(crate) use evidence::Evidence;
 pub(crate) use intake::plan_unpacking;
+pub(crate) use light::{Lights, light_cost};
 pub(crate) use pool::Pool;
 pub(crate) use relay::Relay;
 pub(crate) use sources::Sources;

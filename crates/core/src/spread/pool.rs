@@ -13,7 +13,7 @@ use super::unpacking::{Unpacked, Unpacking, unpack};
 use crate::base::Base;
 use crate::context::Budget;
 use crate::crypto::Digest;
-use crate::lattice::{BODY_BYTES_MAX, Entry, Round, Seq, may_cut};
+use crate::lattice::{BODY_BYTES_MAX, Entry, Round, Seq, View, may_cut, round_of};
 use crate::members::Members;
 use crate::message::{Proof, Pushed};
 use crate::{NodeId, Time, VALUE_BYTES_MAX};
@@ -31,6 +31,8 @@ struct Item {
     arrived_at: Time,
     /// Whether it has had the time to spread that a cut must give it.
     is_ripe: bool,
+    /// The first round whose cut should have it.
+    due_in: Round,
     /// Who is to blame if it is forged. No one is for a difference, which may have met another base.
     sender: Option<NodeId>,
 }
@@ -180,7 +182,7 @@ impl Pool {
         ready
     }
 
-    /// Returns the pool's copy, unless the entry is of no use. Its slot must be a voter's.
+    /// Returns the pool's copy, unless the entry is of no use. Its slot must be an owner's.
     pub fn insert(
         &mut self,
         base: &mut Base,
@@ -188,7 +190,11 @@ impl Pool {
         sender: Option<NodeId>,
     ) -> Option<Arc<Held>> {
         let Entry { slot, seq, .. } = *held.entry();
-        if base.peers.is_equivocator(slot) || seq <= base.kernel.snapshot().view.seq(slot) {
+        // A cutter may not know that a light site has been convicted, and no voter refuses it for that.
+        let is_light = !base.cx.roster.voters().contains(slot);
+        if base.peers.is_equivocator(slot) && !is_light
+            || seq <= base.kernel.snapshot().view.seq(slot)
+        {
             return None;
         }
         if let Some(same) = self.find(slot, seq, None).filter(|same| same.signed() == held.signed())
@@ -205,11 +211,31 @@ impl Pool {
         }
         let items = &mut self.slots[usize::from(slot)];
         let is_ripe = held.value().len() <= LARGE_BYTES_MIN || base.cx.grid.is_flat();
-        items.push(Item { held: held.clone(), arrived_at: base.cx.now, is_ripe, sender });
-        self.unripe.extend((!is_ripe).then_some(slot));
+        let (is_ripe, due_in) = (is_ripe && !is_light, round_of(seq));
+        items.push(Item { held: held.clone(), arrived_at: base.cx.now, is_ripe, due_in, sender });
         trim(base, items, |item| item.held.value().len());
-        (self.changes, self.arrived_at) = (self.changes + 1, base.cx.now);
+        if !is_light {
+            self.unripe.extend((!is_ripe).then_some(slot));
+            (self.changes, self.arrived_at) = (self.changes + 1, base.cx.now);
+        }
         Some(held)
+    }
+
+    /// A light site's entry may be cut from `round` on.
+    pub fn ripen_light(&mut self, entry: &Entry, round: Round) {
+        let mut items = self.slots[usize::from(entry.slot)].iter_mut();
+        if let Some(item) = items.find(|item| item.held.entry() == entry && !item.is_ripe) {
+            (item.is_ripe, item.due_in) = (true, round.max(item.due_in));
+            self.changes += 1;
+        }
+    }
+
+    /// Whether the slot has an entry that raises `view`, and that a cut of `round` should have had.
+    pub fn has_overdue(&self, slot: NodeId, view: &View, round: Round) -> bool {
+        self.slots[usize::from(slot)].iter().any(|Item { held, is_ripe, due_in, .. }| {
+            let is_fit = may_cut(held.entry().seq, round) && held.verdict() != Some(false);
+            *is_ripe && *due_in <= round && is_fit && view.is_raised_by(held.entry())
+        })
     }
 
     /// If the pool has something else at `other`'s slot and seq, either is forged or their owner lies.

@@ -66,8 +66,8 @@ impl Sources {
 
     /// A row mate has supplied entries of these slots, which the sources had not.
     pub fn note_missed(&mut self, base: &mut Base, slots: &Members) {
-        // A hand-over also holds the slots of retired members, which are in no row.
-        let owners = slots.iter().filter(|slot| base.cx.roster.owners().contains(*slot));
+        // A hand-over also holds the slots of retired members. Those and light sites are in no row.
+        let owners = slots.iter().filter(|slot| base.cx.roster.voters().contains(*slot));
         // A slow owner's entries are late at every source.
         let owners = owners.filter(|slot| !base.peers.slow.contains(*slot));
         let rows: Members = owners.map(|slot| base.cx.grid.row_of(slot) as NodeId).collect();

@@ -111,7 +111,7 @@ impl Wave {
             .slots()
             .filter(is_awaited)
             .map(|(slot, ..)| slot)
-            .filter(|id| base.cx.roster.owners().contains(*id))
+            .filter(|id| base.cx.roster.voters().contains(*id))
             .collect();
         if new.round() == old.round() {
             return;

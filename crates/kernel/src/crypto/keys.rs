@@ -118,12 +118,16 @@ impl SecretKeys {
 
     /// A key that only this member and `peer` know.
     pub fn shared_with(&self, peer: &PublicKeys) -> [u8; 32] {
+        self.shared_with_holder_of(peer.exchange)
+    }
+
+    pub(crate) fn shared_with_holder_of(&self, exchange: [u8; 32]) -> [u8; 32] {
         #[cfg(feature = "stand-in")]
         if let Some(id) = self.stand_in {
             let own = super::stand_in::public_keys(id).exchange;
-            return std::array::from_fn(|at| own[at].wrapping_add(peer.exchange[at]));
+            return std::array::from_fn(|at| own[at].wrapping_add(exchange[at]));
         }
-        let shared = self.exchange.diffie_hellman(&peer.exchange.into());
+        let shared = self.exchange.diffie_hellman(&exchange.into());
         blake3::derive_key("stillframe poll key", shared.as_bytes())
     }
 

@@ -13,6 +13,8 @@ use crate::{NodeId, Roster};
 
 pub(crate) enum Verifier {
     Real {
+        /// Where each voter's keys are in the lists below, which leave light sites out.
+        places: Vec<NodeId>,
         signing: Vec<ed25519_zebra::VerificationKey>,
         voting: Vec<bls::PublicKey>,
         /// The sum of the voters' keys, once it has been needed.
@@ -25,20 +27,27 @@ pub(crate) enum Verifier {
 impl Verifier {
     /// Keys that `known` has in the same slots are not parsed again.
     pub(crate) fn new<'a>(
-        keys: impl Iterator<Item = &'a PublicKeys>,
+        keys: impl Iterator<Item = (NodeId, &'a PublicKeys)>,
         known: Option<&Roster>,
     ) -> Result<Self, (NodeId, KeyFault)> {
-        let parsed = (0..).zip(keys).map(|(id, keys)| {
+        let mut places = Vec::new();
+        let parsed = keys.enumerate().map(|(place, (id, keys))| {
+            places.resize(usize::from(id), NodeId::MAX);
+            places.push(place as NodeId);
             match known.filter(|known| known.keys(id) == Some(keys)).map(|known| &known.verifier) {
-                Some(Self::Real { signing, voting, .. }) => {
-                    Ok((signing[usize::from(id)], voting[usize::from(id)]))
+                Some(Self::Real { places, signing, voting, .. }) => {
+                    Ok((signing[place_of(places, id)], voting[place_of(places, id)]))
                 }
                 _ => keys.parse().map_err(|fault| (id, fault)),
             }
         });
         let (signing, voting) = parsed.collect::<Result<_, _>>()?;
-        Ok(Self::Real { signing, voting, all: OnceLock::new() })
+        Ok(Self::Real { places, signing, voting, all: OnceLock::new() })
     }
+}
+
+fn place_of(places: &[NodeId], voter: NodeId) -> usize {
+    places[usize::from(voter)].into()
 }
 
 impl Roster {
@@ -52,8 +61,13 @@ impl Roster {
     ) -> bool {
         among.contains(signer)
             && match &self.verifier {
-                Verifier::Real { signing, .. } => {
-                    signing[usize::from(signer)].verify(&(*signature).into(), &topic.0).is_ok()
+                Verifier::Real { places, signing, .. } => {
+                    // Thousands of light sites' keys would take long to parse at every start.
+                    let key = match self.guest(signer) {
+                        Some(guest) => guest.keys.signing.try_into(),
+                        None => Ok(signing[place_of(places, signer)]),
+                    };
+                    key.is_ok_and(|key| key.verify(&(*signature).into(), &topic.0).is_ok())
                 }
                 #[cfg(feature = "stand-in")]
                 Verifier::StandIn => {
@@ -71,14 +85,14 @@ impl Roster {
         rng: impl CryptoRng,
     ) -> bool {
         match &self.verifier {
-            Verifier::Real { signing, .. } if items.len() > 1 => {
+            Verifier::Real { .. } if items.len() > 1 => {
                 let mut batch = ed25519_zebra::batch::Verifier::new();
                 for (signer, topic, signature) in items {
-                    if !among.contains(*signer) {
+                    let Some(keys) = self.contact(*signer).filter(|_| among.contains(*signer))
+                    else {
                         return false;
-                    }
-                    let key = signing[usize::from(*signer)].into();
-                    batch.queue((key, (*signature).into(), &topic.0));
+                    };
+                    batch.queue((keys.signing.into(), (*signature).into(), &topic.0));
                 }
                 batch.verify(rng).is_ok()
             }
@@ -95,9 +109,9 @@ impl Roster {
             return false;
         }
         match &self.verifier {
-            Verifier::Real { voting, all, .. } => {
+            Verifier::Real { places, voting, all, .. } => {
                 let add = |ids: &[NodeId]| {
-                    ids.iter().map(|id| voting[usize::from(*id)]).collect::<Vec<_>>().add()
+                    ids.iter().map(|id| voting[place_of(places, *id)]).collect::<Vec<_>>().add()
                 };
                 // Most voters sign most things, so the absent are fewer to add up.
                 let (present, absent): (Vec<_>, Vec<_>) =

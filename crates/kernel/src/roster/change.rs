@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::guests::{GuestEdit, Guests};
 use super::pools::{Cause, PoolEdit, Pools};
 use super::{Listing, Member, NodeId, RosterError, most_faults, quorum_of};
 use crate::crypto::{Digest, SecretKeys, Signature, hash_of};
@@ -32,6 +33,8 @@ pub enum Edit {
         weight: u64,
     },
     Pool(PoolEdit),
+    /// Concerns members that do not vote.
+    Guests(GuestEdit),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -78,6 +81,9 @@ pub(super) fn is_signed(operator: OperatorKey, topic: Digest, signature: Signatu
 pub(super) struct Edition {
     pub listing: Listing,
     pub voters: Members,
+    /// The voters and the light sites.
+    pub owners: Members,
+    pub guests: Guests,
     pub digest: Digest,
     pub first: Listing,
     pub first_operator: Option<OperatorKey>,
@@ -89,8 +95,10 @@ pub(super) struct Edition {
 }
 
 impl Edition {
-    pub fn new(first: Listing, operator: Option<OperatorKey>) -> Self {
-        Self {
+    pub fn new(first: Listing, operator: Option<OperatorKey>) -> Result<Self, RosterError> {
+        let mut edition = Self {
+            owners: Members::default(),
+            guests: Guests::default(),
             voters: (0..).zip(&first.members).map(|(id, _)| id).collect(),
             digest: hash_of("roster", &(&first, operator)),
             listing: first.clone(),
@@ -100,15 +108,29 @@ impl Edition {
             changes: Vec::new(),
             staying: Members::default(),
             pools: Pools::default(),
+        };
+        let (edits, spent) = (std::mem::take(&mut edition.listing.guests), edition.spent_keys());
+        for edit in &edits {
+            if let GuestEdit::Demote(slot, _) = edit {
+                return Err(RosterError::NoLightSite(*slot));
+            }
+            edition.edit_guests(edit, 0, |key| spent.contains(key))?;
+            edition.digest = hash_of("first guests", &(edition.digest, edit));
         }
+        edition.count_owners();
+        Ok(edition)
     }
 
     /// f stays as high as the size allows, unless it was set lower.
     pub fn propose(&self, edits: Vec<Edit>) -> Change {
         let voters = edits.iter().fold(self.voters.len(), |voters, edit| match edit {
             Edit::Add(_) => voters + 1,
-            Edit::Retire(_) => voters.saturating_sub(1),
-            Edit::Replace(..) | Edit::Operator(_) | Edit::Restart { .. } | Edit::Pool(_) => voters,
+            Edit::Retire(_) | Edit::Guests(GuestEdit::Demote(..)) => voters.saturating_sub(1),
+            Edit::Replace(..)
+            | Edit::Operator(_)
+            | Edit::Restart { .. }
+            | Edit::Pool(_)
+            | Edit::Guests(_) => voters,
         });
         let (old, most) = (self.listing.faults, most_faults(voters));
         let faults = if old == most_faults(self.voters.len()) { most } else { old.min(most) };
@@ -132,6 +154,7 @@ impl Edition {
         let spent = self.spent_keys();
         change.edits.iter().try_for_each(|edit| self.edit(edit, &spent))?;
         (self.listing.number, self.listing.faults) = (change.number, change.faults);
+        self.count_owners();
         self.digest = change.digest();
         self.changes.push(signed.clone());
         let (staying, needed) = (self.staying.len(), self.staying_needed());
@@ -159,6 +182,7 @@ impl Edition {
     }
 
     fn edit(&mut self, edit: &Edit, spent: &BTreeSet<[u8; 32]>) -> Result<(), RosterError> {
+        let is_spent = |key| spent.contains(key) || self.guests.ids.contains_key(key);
         let (number, members) = (self.listing.number + 1, &mut self.listing.members);
         match edit {
             Edit::Retire(slot) | Edit::Replace(slot, _) if !self.voters.contains(*slot) => {
@@ -171,7 +195,7 @@ impl Edition {
             }
             Edit::Replace(slot, new) => {
                 let old = std::mem::replace(&mut members[usize::from(*slot)], new.clone());
-                if old.keys != new.keys && spent.contains(&new.keys.signing) {
+                if old.keys != new.keys && is_spent(&new.keys.signing) {
                     return Err(RosterError::SpentKey(*slot));
                 }
                 if old.keys != new.keys {
@@ -184,7 +208,7 @@ impl Edition {
             Edit::Add(_) if members.len() >= super::SLOTS_MAX => {
                 return Err(RosterError::Size(members.len() + 1));
             }
-            Edit::Add(new) if spent.contains(&new.keys.signing) => {
+            Edit::Add(new) if is_spent(&new.keys.signing) => {
                 return Err(RosterError::SpentKey(members.len() as NodeId));
             }
             Edit::Add(new) => {
@@ -193,17 +217,22 @@ impl Edition {
             }
             Edit::Operator(key) => self.operator = Some(*key),
             Edit::Restart { .. } => self.pools.doubt(number, &Cause::Disaster),
+            Edit::Guests(edit) => self.edit_guests(edit, number, |key| spent.contains(key))?,
             Edit::Pool(edit) => self.pools.edit(number, edit)?,
         }
         Ok(())
     }
 
-    /// Every member that has been listed, with the number of the roster that brought it.
+    /// Every voter that has been listed, with the number of the roster that brought it.
     pub fn arrivals(&self) -> impl Iterator<Item = (u32, &Member)> {
         let later = self.changes.iter().flat_map(|SignedChange { change, .. }| {
             change.edits.iter().filter_map(|edit| match edit {
                 Edit::Add(member) | Edit::Replace(_, member) => Some((change.number, member)),
-                Edit::Retire(_) | Edit::Operator(_) | Edit::Restart { .. } | Edit::Pool(_) => None,
+                Edit::Retire(_)
+                | Edit::Operator(_)
+                | Edit::Restart { .. }
+                | Edit::Pool(_)
+                | Edit::Guests(_) => None,
             })
         });
         self.first.members.iter().map(|member| (self.first.number, member)).chain(later)

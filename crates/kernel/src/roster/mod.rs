@@ -2,19 +2,22 @@
 
 mod change;
 mod commons;
+mod guests;
 mod past;
 pub mod pools;
 mod roles;
 #[cfg(all(test, feature = "stand-in"))]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::change::Edition;
 pub use self::change::{Change, Edit, NUMBER_MAX, OperatorKey, SignedChange};
+pub use self::guests::{FIRST_OBSERVER, Guest, GuestEdit, GuestKeys, Limits};
+pub use self::guests::{LIGHT_BYTES_PER_SECOND, LIGHT_ENTRY_BYTES, LIGHT_VALUE_BYTES_MAX};
 pub use self::past::Past;
 pub use self::past::SigningKey;
 use self::pools::{FirstPools, PoolError};
@@ -23,7 +26,7 @@ use crate::crypto::{Digest, KeyFault, PublicKeys, Verifier};
 use crate::lattice::{Round, View};
 use crate::members::Members;
 
-/// A member's number, which is also the number of its slot.
+/// A member's number, which is also the number of its slot if it has one.
 pub type NodeId = u16;
 
 /// The most slots that a roster can list.
@@ -51,6 +54,17 @@ pub struct Listing {
     /// How many faulty members the cluster tolerates: f.
     pub faults: u16,
     pub members: Vec<Member>,
+    /// Only in a first roster: the edits that give it its guests. They are hashed apart, so that the
+    /// digest of a roster with none is that of the fields above.
+    #[borsh(skip)]
+    pub guests: Vec<GuestEdit>,
+}
+
+impl Listing {
+    /// The slots that have a voter, or once had.
+    pub fn seated(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+        (0..).zip(&self.members).filter(|(_, member)| !member.is_vacant())
+    }
 }
 
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
@@ -75,6 +89,16 @@ pub enum RosterError {
     TooManyChanges,
     #[error("slot {0} has no member: it is retired, or was never given out")]
     NoMember(NodeId),
+    #[error("{0} is no light site or observer: it votes, is retired, or was never given out")]
+    NoGuest(NodeId),
+    #[error("slot {0} is not a light site's")]
+    NoLightSite(NodeId),
+    #[error(
+        "a light site's values take {LIGHT_VALUE_BYTES_MAX} bytes at most, and no rate is zero"
+    )]
+    BadLimits,
+    #[error("a cluster can admit only {} observers in its life", NodeId::MAX - FIRST_OBSERVER)]
+    TooManyObservers,
     #[error("the key for slot {0} has been in the roster before: make a new one")]
     SpentKey(NodeId),
     #[error(
@@ -123,7 +147,7 @@ impl Roster {
         if !(1..=SLOTS_MAX).contains(&first.members.len()) {
             return Err(RosterError::Size(first.members.len()));
         }
-        let edition = Edition::new(first, operator).with_pools(pools)?;
+        let edition = Edition::new(first, operator)?.with_pools(pools)?;
         Self::build(edition, changes, |listing| parse_keys(listing, None))
     }
 
@@ -139,7 +163,7 @@ impl Roster {
 
     /// The roster that `changes` make of this cluster's first. No proof is checked.
     pub fn replay(&self, changes: &[SignedChange]) -> Result<Self, RosterError> {
-        let first = Edition::new(self.first().clone(), self.first_operator());
+        let first = Edition::new(self.first().clone(), self.first_operator())?;
         self.derive(first.with_pools(self.pools().first().cloned())?, changes)
     }
 
@@ -186,7 +210,7 @@ impl Roster {
         &self,
         is_new: impl Fn(NodeId, &PublicKeys) -> bool,
     ) -> Result<(), RosterError> {
-        let keys = (0..).zip(&self.listing().members).map(|(slot, member)| (slot, &member.keys));
+        let keys = self.listing().seated().map(|(slot, member)| (slot, &member.keys));
         keys.filter(|(slot, keys)| is_new(*slot, keys)).try_for_each(|(member, keys)| {
             keys.check().map_err(|fault| RosterError::BadKey { member, fault })
         })
@@ -196,6 +220,16 @@ impl Roster {
     /// each member's keys. Its operator's seed is all zeros.
     #[cfg(feature = "stand-in")]
     pub fn stand_in(members: usize, regions: usize) -> (Self, Vec<crate::crypto::SecretKeys>) {
+        Self::stand_in_with(members, regions, Vec::new())
+    }
+
+    /// The same, with guests.
+    #[cfg(feature = "stand-in")]
+    pub fn stand_in_with(
+        members: usize,
+        regions: usize,
+        guests: Vec<GuestEdit>,
+    ) -> (Self, Vec<crate::crypto::SecretKeys>) {
         use crate::crypto::SecretKeys;
         let keys: Vec<_> = (0..members as NodeId).map(|id| SecretKeys::stand_in(id, 0)).collect();
         let member = |(id, keys): (usize, &SecretKeys)| Member {
@@ -208,9 +242,10 @@ impl Roster {
             number: 0,
             faults: most_faults(members),
             members: keys.iter().enumerate().map(member).collect(),
+            guests,
         };
         let operator = SecretKeys::from_seed(&[0; 32]).public().signing;
-        let edition = Edition::new(listing, Some(operator));
+        let edition = Edition::new(listing, Some(operator)).expect("the guests fit");
         (Self { edition, verifier: Verifier::StandIn, previous: None, commons: None }, keys)
     }
 
@@ -273,32 +308,35 @@ impl Roster {
     /// The slots that had been retired by the roster with that number, in order.
     pub fn retired_by(&self, number: u32) -> Vec<NodeId> {
         let edits = self.changes().iter().take(number as usize).flat_map(|it| &it.change.edits);
-        let retired = edits.filter_map(|edit| match edit {
-            Edit::Retire(slot) => Some(*slot),
-            _ => None,
+        let retired = edits.flat_map(|edit| match edit {
+            Edit::Retire(slot) => std::slice::from_ref(slot),
+            Edit::Guests(GuestEdit::Retire(ids)) => ids,
+            _ => &[],
         });
-        Members::from_iter(retired).iter().collect()
+        Members::from_iter(retired.copied().filter(|id| *id < FIRST_OBSERVER)).iter().collect()
     }
 
     /// The members whose keys came in place of others. Each has the first round
     /// of the roster that brought its key, so any lower seq in its slot is an earlier key's.
     pub fn rekeyed(&self) -> Vec<(NodeId, Round)> {
-        let mut keys = Vec::from_iter(self.first().members.iter().map(|member| &member.keys));
+        let mut keys = BTreeSet::from_iter(self.first().members.iter().map(|it| it.keys.signing));
         let mut since = BTreeMap::new();
         for SignedChange { change, .. } in self.changes() {
             for edit in &change.edits {
                 match edit {
-                    Edit::Add(member) => keys.push(&member.keys),
+                    Edit::Add(member) => _ = keys.insert(member.keys.signing),
                     // A move replaces a member too, and keeps its keys.
-                    Edit::Replace(slot, member) if *keys[usize::from(*slot)] != member.keys => {
-                        keys[usize::from(*slot)] = &member.keys;
+                    Edit::Replace(slot, member) if keys.insert(member.keys.signing) => {
+                        since.insert(*slot, Round::from(change.number) << ROUND_BITS);
+                    }
+                    Edit::Guests(GuestEdit::Rekey(slot, _)) => {
                         since.insert(*slot, Round::from(change.number) << ROUND_BITS);
                     }
                     _ => {}
                 }
             }
         }
-        since.into_iter().filter(|(slot, _)| self.keys(*slot).is_some()).collect()
+        since.into_iter().filter(|(slot, _)| self.owners().contains(*slot)).collect()
     }
 
     /// The number of the last roster up to `number` that a restart began (H8).
@@ -318,6 +356,11 @@ impl Roster {
     /// How many slots a view has, retired ones included.
     pub fn slots(&self) -> usize {
         self.listing().members.len()
+    }
+
+    /// How long a table by id must be for every peer, retired ones included.
+    pub fn peer_slots(&self) -> usize {
+        self.listing().members.iter().rposition(|it| !it.is_vacant()).map_or(0, |last| last + 1)
     }
 
     /// f: how many faulty members the cluster tolerates.
@@ -352,14 +395,14 @@ impl Roster {
 
 fn parse_keys(listing: &Listing, known: Option<&Roster>) -> Result<Verifier, RosterError> {
     let mut holders = BTreeMap::new();
-    for (id, Member { keys, .. }) in (0..).zip(&listing.members) {
+    for (id, Member { keys, .. }) in listing.seated() {
         for key in [&keys.signing[..], &keys.voting[..], &keys.exchange[..]] {
             if let Some(first) = holders.insert(key, id) {
                 return Err(RosterError::SharedKey(first, id));
             }
         }
     }
-    Verifier::new(listing.members.iter().map(|member| &member.keys), known)
+    Verifier::new(listing.seated().map(|(slot, member)| (slot, &member.keys)), known)
         .map_err(|(member, fault)| RosterError::BadKey { member, fault })
 }
 

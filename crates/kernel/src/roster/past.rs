@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{Edit, Roster, quorum_of};
+use super::{Edit, GuestEdit, Roster, quorum_of};
 use crate::crypto::Digest;
 
 /// The Ed25519 key by which a member's connections are known.
@@ -11,7 +11,7 @@ pub type SigningKey = [u8; 32];
 
 #[derive(Clone)]
 pub struct Past {
-    /// The numbers of the rosters that list each key.
+    /// The numbers of the rosters that list each key as a voter's.
     pub tenures: BTreeMap<SigningKey, Range<u32>>,
     /// By roster number.
     pub sizes: Vec<Size>,
@@ -53,12 +53,20 @@ impl Roster {
                         slots.push(new.keys.signing);
                         (None, Some(new.keys.signing))
                     }
-                    Edit::Retire(slot) => (Some(slots[usize::from(*slot)]), None),
+                    Edit::Guests(GuestEdit::Admit(light, Some(_))) => {
+                        slots.extend(light.iter().map(|keys| keys.signing));
+                        (None, None)
+                    }
+                    Edit::Retire(slot) | Edit::Guests(GuestEdit::Demote(slot, _)) => {
+                        (Some(slots[usize::from(*slot)]), None)
+                    }
                     Edit::Replace(slot, new) => {
                         let key = new.keys.signing;
                         (Some(std::mem::replace(&mut slots[usize::from(*slot)], key)), Some(key))
                     }
-                    Edit::Operator(_) | Edit::Restart { .. } | Edit::Pool(_) => (None, None),
+                    Edit::Operator(_) | Edit::Restart { .. } | Edit::Pool(_) | Edit::Guests(_) => {
+                        (None, None)
+                    }
                 };
                 if leaving == coming {
                     continue;

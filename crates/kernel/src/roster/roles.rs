@@ -1,7 +1,6 @@
 //! The three parts that a member can play, each with its own type of set.
 //!
-//! Every member that is not retired plays all three today. Code still asks for the part that it
-//! means, so that a roster can come to list members that do not vote, or have no slot.
+//! A voter plays all three. A light site is only an owner, and an observer plays none.
 
 use std::marker::PhantomData;
 
@@ -61,10 +60,10 @@ impl Roster {
     }
 
     pub fn owners(&self) -> Owners<'_> {
-        Role(&self.edition.voters, PhantomData)
+        Role(&self.edition.owners, PhantomData)
     }
 
-    /// Every voter and every owner is one.
+    /// Guests are not among them. They reach the voters through a gateway.
     pub fn peers(&self) -> Peers<'_> {
         Role(&self.edition.voters, PhantomData)
     }

@@ -60,6 +60,7 @@ impl<V: Volley> Lie for Flood<V> {
 
 /// A poll that asks for all that a hub can give.
 fn costly_poll(cx: &mut Context, hops: u8) -> Message {
-    let request = Request { nonce: cx.nonce(), singly: true, thorough: true, idle: false };
+    let request =
+        Request { nonce: cx.nonce(), singly: true, thorough: true, idle: false, guest: None };
     Read::Poll(Poll { scanner: cx.me, tick: 0, hops, request }).into()
 }

@@ -161,7 +161,7 @@ impl Endpoint {
 
     /// Whoever `roster` drops or gives a new key is cut off at once.
     pub fn set_roster(&mut self, roster: &Roster) {
-        self.peers.resize_with(roster.slots(), || None);
+        self.peers.resize_with(roster.peer_slots(), || None);
         for (id, peer) in (0..).zip(&mut self.peers) {
             let keys = roster.keys(id).filter(|_| id != self.local.noise.me);
             if keys != peer.as_ref().map(|peer| &peer.keys) {

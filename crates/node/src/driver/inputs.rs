@@ -126,6 +126,7 @@ impl<P: Machine> Driver<P> {
         self.requests.take(now, |inbox, command| match command {
             Command::Update { request, value } => core.handle_update(now, request, value),
             Command::Scan { request } => core.handle_scan(now, request),
+            Command::Choose { .. } => unreachable!("a voter holds every slot"),
             Command::Cancel { request } => core.handle_cancel(request),
             Command::Submit(next) => core.handle_message(now, me, Note::Next(next).into()),
             Command::Status { request } => {

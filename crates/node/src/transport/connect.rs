@@ -371,7 +371,7 @@ impl Transport {
         }
     }
 
-    fn forget_stranger(&mut self, key: usize, remote: SocketAddr) {
+    pub(super) fn forget_stranger(&mut self, key: usize, remote: SocketAddr) {
         if let Some(keys) = self.strangers.get_mut(&remote.ip()) {
             keys.retain(|other| *other != key);
             if keys.is_empty() {

@@ -10,6 +10,7 @@ mod connect;
 mod crowding;
 mod detours;
 mod discard;
+mod door;
 mod greeter;
 mod hello;
 mod history;
@@ -58,6 +59,7 @@ use self::queue::Gauge;
 use self::resolver::Resolver;
 use self::roster::Directory;
 use self::stream::Stream;
+pub use self::tls::Tls;
 pub use self::twins::Twin;
 use self::visit::Visit;
 use crate::datagram::Silence;
@@ -147,6 +149,7 @@ pub struct Transport {
     listener: TcpListener,
     spare_listener: Option<TcpListener>,
     listener_is_ready: bool,
+    door: Option<crate::guests::Door>,
     resolver: Resolver,
     /// Whether any connection has had packets of 1,500 bytes or a little less.
     has_ordinary_links: bool,
@@ -211,8 +214,9 @@ impl Transport {
             listener,
             spare_listener: None,
             listener_is_ready: true,
+            door: None,
             connections: Slab::new(),
-            links: Links::new(config.roster.slots()),
+            links: Links::new(config.roster.peer_slots()),
             strangers: HashMap::new(),
             strangers_max,
             lines: Default::default(),
@@ -227,7 +231,7 @@ impl Transport {
             greeter: Greeter::new(config),
             detours: Detours::new(silence, now),
             crowding: Vec::new(),
-            relocated: (0..config.roster.slots() as NodeId).collect(),
+            relocated: (0..config.roster.peer_slots() as NodeId).collect(),
             other_versions: BTreeMap::new(),
             complaints: Complaints::default(),
             metrics,

@@ -73,6 +73,9 @@ impl Transport {
     /// Returns the bytes read.
     fn serve(&mut self, key: usize, sink: &mut impl Sink) -> usize {
         self.connections[key].is_in_line = false;
+        if self.pass_to_gateway(key) {
+            return 0;
+        }
         let held = self.connections[key].stream.held_bytes();
         let outcome = self.read(key, sink);
         let connection = &mut self.connections[key];

@@ -26,9 +26,11 @@ pub struct Directory {
 
 impl Directory {
     pub fn new(roster: &Arc<Roster>, config: &Config) -> Result<Self> {
-        let listed = (0..).zip(&roster.listing().members);
+        let listed = (0..).zip(&roster.listing().members[..roster.peer_slots()]);
         let addresses = listed.map(|(peer, member)| match config.routes.get(&peer) {
             Some(route) => Ok(route.clone()),
+            // No link is ever made to a light site.
+            None if member.is_vacant() => Ok(Address { host: "0.0.0.0".into(), port: 0 }),
             None => member.address.parse(),
         });
         Ok(Self {
@@ -68,7 +70,7 @@ impl Transport {
             old.keys(peer) != new.keys(peer)
                 || self.directory.addresses.get(at) != directory.addresses.get(at)
         };
-        let gone: Vec<_> = (0..old.slots() as NodeId).filter(|peer| is_gone(*peer)).collect();
+        let gone: Vec<_> = (0..old.peer_slots() as NodeId).filter(|peer| is_gone(*peer)).collect();
         let is_cut = |connection: &Connection| match (connection.stage, connection.dialled_for) {
             (Stage::Open(LinkId { peer, .. }) | Stage::Proven(peer), _)
             | (_, Some(LinkId { peer, .. })) => gone.contains(&peer),
@@ -85,7 +87,7 @@ impl Transport {
             link.queue.clear();
             link.forget_failures();
         }
-        self.links.grow_to(new.slots());
+        self.links.grow_to(new.peer_slots());
         self.ahead = Default::default();
         self.greeter.0.lock().ahead = None;
         self.set_directory(directory);

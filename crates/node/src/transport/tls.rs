@@ -26,8 +26,8 @@ const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\
 
 /// Both ends' settings under one roster.
 pub struct Tls {
-    client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
     members: HashMap<SigningKey, NodeId>,
 }
 
@@ -75,7 +75,7 @@ impl Tls {
     }
 
     /// The key that a finished handshake has proven to be at the other end.
-    pub fn key(session: &Connection) -> Option<SigningKey> {
+    pub fn key(session: &rustls::CommonState) -> Option<SigningKey> {
         let key = session.peer_certificates().filter(|_| !session.is_handshaking())?.first()?;
         raw_key(key).ok()
     }

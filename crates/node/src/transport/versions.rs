@@ -45,7 +45,14 @@ mod tests {
     fn pair() -> (tempfile::TempDir, Ports, [Config; 2]) {
         let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim(2));
         let host = |at: usize| Host { port: Some(ports.peer(at)), ..Host::loopback(1) };
-        create_cluster(dir.path(), &places(&[host(0), host(1)], 1).unwrap(), 1, vec![]).unwrap();
+        create_cluster(
+            dir.path(),
+            &places(&[host(0), host(1)], 1).unwrap(),
+            Default::default(),
+            1,
+            vec![],
+        )
+        .unwrap();
         let configs = [0, 1].map(|slot| {
             let listen = format!("api.listen=127.0.0.1:{}", ports.api(slot));
             Folder::of(dir.path(), slot).load(&[listen]).unwrap()

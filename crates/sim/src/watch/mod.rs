@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stillframe_core::crypto::Digest;
 use stillframe_core::io::{Halt, Standing};
-use stillframe_core::lattice::{Ballot, Certificate, Entry, Height, View};
+use stillframe_core::lattice::{Ballot, Certificate, Entry, Height, Published, View};
 use stillframe_core::members::Members;
 use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
 
@@ -39,6 +39,8 @@ impl std::fmt::Debug for Violation {
 pub struct Watch {
     /// Liars and twins. Nothing is expected of them.
     pub dishonest: Members,
+    /// The same among light sites, which do not count among the f.
+    pub(crate) dishonest_guests: Members,
     /// A ballot with a vote that a restored disk forgot. A node may hold its view, but no client may get it (R17).
     pub forgotten: Option<Ballot>,
     /// The last view that each member gave to its clients' watches.
@@ -69,6 +71,7 @@ impl Watch {
     pub(crate) fn new(roster: Arc<Roster>, enabled: bool) -> Self {
         Self {
             dishonest: Members::default(),
+            dishonest_guests: Members::default(),
             forgotten: None,
             shown: BTreeMap::new(),
             now: Time::ZERO,
@@ -97,9 +100,33 @@ impl Watch {
         self.certified.top()
     }
 
+    pub(crate) fn is_honest(&self, id: NodeId) -> bool {
+        !self.dishonest.contains(id) && !self.dishonest_guests.contains(id)
+    }
+
+    /// A light site has signed this entry under `roster`.
+    pub(crate) fn signed(&mut self, roster: &Roster, entry: &Published) {
+        let Published { slot, seq, signature, ref value } = *entry;
+        if self.entries.is_rival(roster, wire::Carried { slot, seq, signature, value: Some(value) })
+        {
+            self.report(slot, "equivocation", format!("signed seq {seq} twice"));
+        }
+    }
+
+    /// A guest has given out this certificate. Returns its view, if an honest voter has held that.
+    pub(crate) fn certified_view(
+        &mut self,
+        roster: &Arc<Roster>,
+        it: &Certificate,
+    ) -> Option<&View> {
+        self.roster = roster.clone();
+        self.certificate(it);
+        self.views.get(&it.ballot.weight)
+    }
+
     /// Blames node `id`, unless it is dishonest.
     pub(crate) fn report(&mut self, id: NodeId, kind: &'static str, detail: String) {
-        if !self.dishonest.contains(id) {
+        if self.is_honest(id) {
             self.fail(kind, format!("node {id}: {detail}"));
         }
     }
@@ -192,9 +219,13 @@ impl Watch {
         self.certificate(certificate);
         for entry in view.entries() {
             let value = &values[usize::from(entry.slot)];
-            let is_honest = !self.dishonest.contains(entry.slot);
+            let is_honest = self.is_honest(entry.slot);
             if entry.is_void() && value.is_empty() && !is_honest {
                 continue;
+            }
+            if self.roster.limits(entry.slot).is_some_and(|it| value.len() > it.value_bytes.into())
+            {
+                return self.fail("limit", format!("{entry:?} is certified, and is too long"));
             }
             if is_honest && self.owned.insert(entry) {
                 // A member that is a quorum by itself need not send its entries.
@@ -250,7 +281,7 @@ impl Watch {
         }
         let named = status.equivocations.iter().map(|proof| proof.0.entry.slot);
         for accused in named.chain(status.shunned.iter().copied()) {
-            if self.dishonest.contains(accused) {
+            if !self.is_honest(accused) {
                 self.caught.insert(accused);
             } else {
                 self.report(id, "slander", format!("accuses honest node {accused}: {status:?}"));

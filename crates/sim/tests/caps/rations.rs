@@ -111,8 +111,13 @@ fn polls_for_past_turns_do_not_spend_a_hubs_ration() {
         if let Some(now) = beat.map(|it| it / length) {
             let is_victims = |tick: &u64| fleet.grid.hubs(block, *tick).next() == Some(VICTIM);
             let turns = Vec::from_iter((now - 450..now).filter(is_victims));
-            let request =
-                Request { nonce: Default::default(), singly: false, thorough: false, idle: false };
+            let request = Request {
+                nonce: Default::default(),
+                singly: false,
+                thorough: false,
+                idle: false,
+                guest: None,
+            };
             let poll = Poll { scanner: LIAR, tick: turns[step % turns.len()], hops: 0, request };
             let message = Message::from(Read::Poll(poll));
             let (kind, lane) = (String::new(), message.lane());

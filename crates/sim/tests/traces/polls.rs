@@ -107,8 +107,16 @@ fn is_fooled(forge: impl Fn(&World, Pid, Nonce, &[NodeId]) -> Vec<Tags>) -> bool
             for (block, &hub) in (0..).zip(&hubs) {
                 let parts = forge(&script, hub, nonce, grid.block_members(block.into()));
                 let (abstaining, crowded) = Default::default();
-                let report =
-                    Report { nonce, block, parts, abstaining, crowded, beat: 0, is_relayed: false };
+                let report = Report {
+                    nonce,
+                    block,
+                    parts,
+                    abstaining,
+                    crowded,
+                    beat: 0,
+                    is_relayed: false,
+                    is_for_guest: false,
+                };
                 script.send(hub, &ids(&[x]), Read::Report(Box::new(report)).into());
                 reports += 1;
             }

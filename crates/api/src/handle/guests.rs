@@ -1,0 +1,127 @@
+//! What differs when the node is a light site or an observer, which holds only the slots that its
+//! clients ask for.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use stillframe_core::roster::FIRST_OBSERVER;
+use stillframe_core::{RequestId, Roster};
+use tokio::time::timeout;
+
+use super::{Command, Handle, Inbox, Letter, Reply, Stopped};
+use crate::chosen::{self, Chosen};
+use crate::clock::since_boot;
+use crate::failure::Failure;
+
+/// What a [`Command::Choose`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Answer with [`Inbox::scanned`].
+    Scan,
+    /// Until it is cancelled, the views that acknowledge later updates must have the slots.
+    Updates,
+    /// Until it is cancelled, give every newer view of the slots to [`Inbox::advanced`].
+    Watch,
+}
+
+/// How long a refusal may wait for word of a later roster.
+const ROSTER_WAIT: Duration = Duration::from_secs(2);
+
+/// A [`Command::Choose`] that lasts until this is dropped.
+pub(crate) struct Interest(Handle, RequestId);
+
+impl Drop for Interest {
+    fn drop(&mut self) {
+        self.0.0.send(Letter::Cancel(self.1)).ok();
+    }
+}
+
+impl Inbox {
+    /// The roster lets this light site sign its next entry after `wait`.
+    pub fn set_pause(&self, wait: Duration) {
+        self.newest.send_if_modified(|newest| {
+            newest.paused_until = since_boot() + wait;
+            false
+        });
+    }
+}
+
+impl Handle {
+    pub(crate) fn is_guest(&self) -> bool {
+        self.0.is_guest
+    }
+
+    /// Has a guest fetch the chosen slots for `purpose`. A voter has them all anyway.
+    pub(crate) async fn choose(
+        &self,
+        purpose: Purpose,
+        chosen: &Chosen,
+    ) -> Result<Option<Interest>, Stopped> {
+        if !self.is_guest() {
+            return Ok(None);
+        }
+        let command =
+            |request| Command::Choose { request, purpose, slots: chosen.as_deref().cloned() };
+        let request = self.ask(command, Reply::Scan).await?.unanswered.take();
+        Ok(request.map(|request| Interest(self.clone(), request)))
+    }
+
+    /// What `check` says of the roster. An idle guest may have missed a change, so it polls before it refuses.
+    pub(crate) async fn by_roster<T>(
+        &self,
+        check: impl Fn(&Roster) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        match check(&self.roster()) {
+            Err(_) if self.is_guest() => {}
+            outcome => return outcome,
+        }
+        timeout(ROSTER_WAIT, self.scan_of(&chosen::none())).await.ok();
+        check(&self.roster())
+    }
+
+    /// Refuses an update of that many bytes, which waits for `limit`, if this node cannot save it.
+    pub(crate) async fn check_limits(&self, bytes: usize, limit: Duration) -> Result<(), Failure> {
+        let slot = self.slot();
+        if !self.is_guest() {
+            return Ok(());
+        }
+        if slot >= FIRST_OBSERVER {
+            let message = "this node is an observer, and has no slot: send updates to a site";
+            return Err(Failure::new(StatusCode::FORBIDDEN, "no_slot", message));
+        }
+        let fits = |roster: &Roster| match roster.limits(slot).map(|it| it.value_bytes) {
+            Some(most) if bytes > most.into() => {
+                let message = format!(
+                    "the value has {bytes} bytes, and the roster allows this light site {most}: \
+                     `stillframe roster limit` changes that"
+                );
+                Err(Failure::new(StatusCode::PAYLOAD_TOO_LARGE, "value_too_large", message))
+            }
+            _ => Ok(()),
+        };
+        self.by_roster(fits).await?;
+        let newest = self.0.newest.borrow();
+        if newest.evidence.iter().any(|proof| proof.0.entry.slot == slot) {
+            let message = "this light site's key has signed two values for one seq, so the voters \
+                           take no more from it: give the site a new key";
+            return Err(Failure::new(StatusCode::FORBIDDEN, "equivocated", message));
+        }
+        let wait = newest.paused_until.saturating_sub(since_boot());
+        if wait >= limit {
+            let message = format!(
+                "the roster lets this light site write again in {} ms, which is past the timeout: \
+                 `stillframe roster limit` changes its rate",
+                wait.as_millis()
+            );
+            return Err(Failure::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", message));
+        }
+        Ok(())
+    }
+
+    /// Refuses what only a voter can do.
+    pub(crate) fn check_votes(&self) -> Result<(), Failure> {
+        let message = "this node is a light site or an observer: ask a voter";
+        let refusal = || Failure::new(StatusCode::FORBIDDEN, "not_a_voter", message);
+        if self.is_guest() { Err(refusal()) } else { Ok(()) }
+    }
+}

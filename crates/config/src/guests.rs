@@ -1,0 +1,81 @@
+//! Light sites and observers in `roster.toml`, and what one of them is told at its start.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stillframe_core::crypto::SecretKeys;
+use stillframe_core::roster::{GuestEdit, GuestKeys, Limits};
+use stillframe_core::{NodeId, Roster};
+
+use crate::{ApiSettings, Folder};
+
+/// All that a light site or an observer is told at its start.
+#[derive(Clone)]
+pub struct GuestConfig {
+    /// The last that the file proves to be in force, or else the one that brings this guest's key.
+    pub roster: Arc<Roster>,
+    /// The file's very last.
+    pub last_signed: Arc<Roster>,
+    pub me: NodeId,
+    pub keys: SecretKeys,
+    pub api: ApiSettings,
+    pub folder: Folder,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields, tag = "action", rename_all = "lowercase")]
+pub(crate) enum GuestTable {
+    Admit { limits: Option<LimitsTable>, keys: Vec<Key> },
+    Rekey { id: NodeId, key: Key },
+    Retire { ids: Vec<NodeId> },
+    Limit { slots: Vec<NodeId>, limits: LimitsTable },
+    Demote { slot: NodeId, limits: LimitsTable },
+    Cap { bytes_per_second: u32 },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct LimitsTable {
+    value_bytes: u16,
+    gap_ms: u32,
+}
+
+/// The signing key, and then the exchange key.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Key(#[serde(with = "hex")] [u8; 64]);
+
+impl From<GuestTable> for GuestEdit {
+    fn from(table: GuestTable) -> Self {
+        let keys_of = |Key(bytes)| borsh::from_slice(&bytes).expect("two keys take 64 bytes");
+        let limits_of = |LimitsTable { value_bytes, gap_ms }| Limits { value_bytes, gap_ms };
+        match table {
+            GuestTable::Admit { limits, keys } => {
+                Self::Admit(keys.into_iter().map(keys_of).collect(), limits.map(limits_of))
+            }
+            GuestTable::Rekey { id, key } => Self::Rekey(id, keys_of(key)),
+            GuestTable::Retire { ids } => Self::Retire(ids),
+            GuestTable::Limit { slots, limits } => Self::Limit(slots, limits_of(limits)),
+            GuestTable::Demote { slot, limits } => Self::Demote(slot, limits_of(limits)),
+            GuestTable::Cap { bytes_per_second } => Self::Cap(bytes_per_second),
+        }
+    }
+}
+
+impl From<GuestEdit> for GuestTable {
+    fn from(edit: GuestEdit) -> Self {
+        let key = |GuestKeys { signing, exchange }| {
+            Key([signing, exchange].as_flattened().try_into().expect("two keys take 64 bytes"))
+        };
+        let table = |Limits { value_bytes, gap_ms }| LimitsTable { value_bytes, gap_ms };
+        match edit {
+            GuestEdit::Admit(keys, limits) => {
+                Self::Admit { limits: limits.map(table), keys: keys.into_iter().map(key).collect() }
+            }
+            GuestEdit::Rekey(id, keys) => Self::Rekey { id, key: key(keys) },
+            GuestEdit::Retire(ids) => Self::Retire { ids },
+            GuestEdit::Limit(slots, limits) => Self::Limit { slots, limits: table(limits) },
+            GuestEdit::Demote(slot, limits) => Self::Demote { slot, limits: table(limits) },
+            GuestEdit::Cap(bytes_per_second) => Self::Cap { bytes_per_second },
+        }
+    }
+}

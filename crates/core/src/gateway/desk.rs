@@ -1,0 +1,78 @@
+//! What a gateway and the rest of its node leave for each other under one roster. No answer rests on it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::Waker;
+
+use stillframe_kernel::Held;
+
+use crate::NodeId;
+use crate::lattice::{Equivocation, Round};
+use crate::message::{Report, Request};
+
+/// Each list is emptied at its reader's next turn, so this is reached only if that thread hangs.
+const WAITING_MAX: usize = 4096;
+
+pub(crate) type Marks = Arc<BTreeMap<NodeId, Equivocation>>;
+
+/// A guest's nonce, and how hard to try for the voters' answers.
+pub(crate) struct GuestPoll {
+    pub request: Request,
+    pub effort: u8,
+}
+
+/// What a light site needs of the rounds.
+pub(super) enum Work {
+    Entry(Arc<Held>),
+    Round(Round),
+}
+
+#[derive(Default)]
+pub(crate) struct Desk {
+    /// For the read path, which answers with the hubs' reports.
+    pub polls: Vec<GuestPoll>,
+    pub(super) reports: Vec<(NodeId, Report)>,
+    /// For the node: light sites' entries, which have been checked, and the round that they need to end.
+    pub entries: Vec<Arc<Held>>,
+    pub wanted_round: Round,
+    /// From the node: its proofs of equivocation.
+    pub marks: Marks,
+    pub(super) awaits_view: bool,
+    pub(super) waker: Option<Waker>,
+}
+
+fn add<T>(list: &mut Vec<T>, item: T) -> bool {
+    list.extend((list.len() < WAITING_MAX).then_some(item));
+    list.len() == 1
+}
+
+impl Desk {
+    /// Says whether the read path must be woken.
+    pub(super) fn add_poll(&mut self, poll: GuestPoll) -> bool {
+        add(&mut self.polls, poll)
+    }
+
+    pub(super) fn add_work(&mut self, work: Work) {
+        match work {
+            Work::Entry(entry) => _ = add(&mut self.entries, entry),
+            Work::Round(round) => self.wanted_round = self.wanted_round.max(round),
+        }
+    }
+
+    pub fn add_report(&mut self, hub: NodeId, report: Report) {
+        if add(&mut self.reports, (hub, report)) {
+            self.ring();
+        }
+    }
+
+    /// The snapshot or the marks have changed.
+    pub fn note_view(&self) {
+        if self.awaits_view {
+            self.ring();
+        }
+    }
+
+    pub fn ring(&self) {
+        self.waker.iter().for_each(Waker::wake_by_ref);
+    }
+}

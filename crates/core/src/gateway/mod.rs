@@ -1,0 +1,308 @@
+//! A voter as the gateway of light sites and observers.
+//!
+//! It runs apart from the rest of the node, with which it shares only a [`Desk`]. Guests check all that
+//! it says. However many they are, they get fixed budgets of polls, entries and bytes, in turn.
+
+mod desk;
+mod reply;
+mod task;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+pub(crate) use self::desk::{Desk, GuestPoll};
+use self::reply::Stock;
+use self::task::Task;
+use crate::context::Budget;
+use crate::crypto::Digest;
+use crate::grid::Grid;
+use crate::guest::distance;
+use crate::message::guest::{Errand, ToGateway, ToGuest};
+use crate::read::Board;
+use crate::roster::SigningKey;
+use crate::spread::light_cost;
+use crate::{NodeId, Roster, Time, Tuning};
+
+const SEATS_MAX: usize = 1024;
+/// A guest's last connection may be dead without either end's knowing.
+const SEATS_EACH_MAX: usize = 2;
+/// What all gateways together may poll for guests, and what one may.
+const FLEET_POLLS_PER_SECOND: u32 = 6000;
+const POLL_EVERY_MIN: Duration = Duration::from_millis(4);
+const SENT_BYTES_PER_SECOND: u64 = 16_000_000;
+/// Each budget can be saved up for this long.
+const SAVED: Duration = Duration::from_secs(1);
+/// A seat is handed no more while this much has yet to leave.
+const UNSENT_BYTES_MAX: usize = 48 << 10;
+/// What open asks and unsent answers may hold together. The last large answer may pass it.
+const HELD_BYTES_MAX: usize = 32 << 20;
+/// While memory is short, a link that takes nothing for this long is closed.
+const CLOGGED_AFTER: Duration = Duration::from_secs(1);
+
+/// The driver's name for a guest's connection. It must not be used twice.
+pub type SeatId = u64;
+
+#[derive(Debug)]
+pub enum GatewayOutput {
+    /// Send it in order, and then call [`Gateway::handle_sent`] with `bytes`.
+    Send { seat: SeatId, message: ToGuest, bytes: usize },
+    /// Close it once all that it was given has been sent.
+    Close(SeatId),
+    /// The site's [`Reader`](crate::Reader) has work to do.
+    WakeReader,
+    /// The rest of the site has.
+    WakeSite,
+}
+
+struct Seat {
+    key: SigningKey,
+    guest: NodeId,
+    /// How late this voter comes in the guest's order.
+    distance: Digest,
+    tasks: [Option<Task>; Errand::LANES],
+    unsent_bytes: usize,
+    sent_at: Time,
+    /// When it last had a turn at each of the three budgets.
+    turn_at: [Time; 3],
+}
+
+/// What guests take turns at.
+#[derive(Clone, Copy)]
+enum Ration {
+    Polls,
+    Entries,
+    Bytes,
+}
+
+/// It is driven like a [`Machine`](crate::Machine), and also whenever its waker is woken.
+pub struct Gateway {
+    board: Arc<Board>,
+    me: NodeId,
+    tuning: Tuning,
+    grid: Grid,
+    waker: Waker,
+    stock: Option<Stock>,
+    seats: BTreeMap<SeatId, Seat>,
+    budgets: [Budget; 3],
+    outputs: VecDeque<GatewayOutput>,
+    deadline: Time,
+}
+
+impl Gateway {
+    pub(crate) fn new(board: Arc<Board>, me: NodeId, tuning: Tuning, waker: Waker) -> Self {
+        board.desk().waker = Some(waker.clone());
+        let (grid, deadline) = (Grid::new(board.witness.roster(), &tuning), Time::MAX);
+        let (stock, seats, budgets, outputs) = Default::default();
+        Self { board, me, tuning, grid, waker, stock, seats, budgets, outputs, deadline }
+    }
+
+    fn roster(&self) -> &Arc<Roster> {
+        self.board.witness.roster()
+    }
+
+    pub fn seats(&self) -> usize {
+        self.seats.len()
+    }
+
+    fn follow_site(&mut self) {
+        while let Some(board) = self.board.successor.get().cloned() {
+            board.desk().waker = Some(self.waker.clone());
+            (self.grid, self.stock) = (Grid::new(board.witness.roster(), &self.tuning), None);
+            self.board = board;
+        }
+    }
+
+    /// The holder of `key` has connected. A full gateway keeps the guests that would choose it soonest.
+    pub fn handle_seat(&mut self, now: Time, id: SeatId, key: SigningKey) {
+        self.follow_site();
+        let Some(guest) = self.roster().guest_id(&key) else {
+            let message = ToGuest::Unlisted(self.roster().number());
+            self.outputs.push_back(GatewayOutput::Send { seat: id, message, bytes: 0 });
+            return self.outputs.push_back(GatewayOutput::Close(id));
+        };
+        let (distance, (tasks, unsent_bytes)) = (distance(guest, self.me), Default::default());
+        let seat =
+            Seat { key, guest, distance, tasks, unsent_bytes, sent_at: now, turn_at: [now; 3] };
+        self.seats.insert(id, seat);
+        let own = self.seats.iter().rev().filter(|(_, seat)| seat.key == key).nth(SEATS_EACH_MAX);
+        let furthest = || self.seats.iter().max_by_key(|(_, seat)| seat.distance);
+        let surplus = own.or_else(|| furthest().filter(|_| self.seats.len() > SEATS_MAX));
+        if let Some((&id, _)) = surplus {
+            self.close(id);
+        }
+    }
+
+    pub fn handle_closed(&mut self, id: SeatId) {
+        self.seats.remove(&id);
+    }
+
+    fn close(&mut self, id: SeatId) {
+        self.outputs.extend(self.seats.remove(&id).map(|_| GatewayOutput::Close(id)));
+    }
+
+    /// `message` took `bytes`. The driver limits how many it reads.
+    pub fn handle_message(&mut self, id: SeatId, message: ToGateway, bytes: usize) {
+        let Some(seat) = self.seats.get_mut(&id) else { return };
+        match message {
+            ToGateway::Ask(ask) => {
+                let place = &mut seat.tasks[ask.errand.lane()];
+                *place = Some(Task::after(place.take(), *ask, bytes));
+            }
+            ToGateway::Cancel(number) => {
+                seat.tasks.iter_mut().for_each(|it| _ = it.take_if(|it| it.ask.number == number));
+            }
+        }
+    }
+
+    pub fn handle_sent(&mut self, now: Time, id: SeatId, bytes: usize) {
+        if let Some(seat) = self.seats.get_mut(&id) {
+            (seat.unsent_bytes, seat.sent_at) = (seat.unsent_bytes - bytes, now);
+        }
+    }
+
+    /// Does all the work that events, time and the site have made due.
+    pub fn advance(&mut self, now: Time) {
+        self.follow_site();
+        self.deadline = Time::MAX;
+        let is_busy = self.seats.values().any(|seat| seat.tasks.iter().any(Option::is_some));
+        let (reports, marks) = {
+            let mut desk = self.board.desk();
+            desk.awaits_view = is_busy;
+            (std::mem::take(&mut desk.reports), desk.marks.clone())
+        };
+        if !is_busy {
+            return self.stock = None;
+        }
+        for (hub, report) in reports {
+            let mut polls = self.seats.values_mut().flat_map(|seat| &mut seat.tasks).flatten();
+            let task = polls.find(|task| task.nonce() == Some(report.nonce));
+            task.into_iter().for_each(|task| task.take_report(&self.grid, hub, &report));
+        }
+        let mut stock = Stock::after(self.stock.take(), &self.board.witness, marks);
+        self.ration(now, Ration::Polls, &mut stock);
+        self.ration(now, Ration::Entries, &mut stock);
+        self.make_room(now);
+        while self.ration(now, Ration::Bytes, &mut stock) {}
+        self.stock = Some(stock);
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.seats.values().flat_map(|seat| &seat.tasks).flatten().map(Task::held_bytes).sum()
+    }
+
+    /// Closes the seats that hold memory and do not use it, while that is short.
+    fn make_room(&mut self, now: Time) {
+        if self.held_bytes() <= HELD_BYTES_MAX {
+            return;
+        }
+        let asked = |seat: &Seat| seat.tasks.iter().flatten().map(|it| it.ask_bytes).sum::<usize>();
+        let are_asks_many = self.seats.values().map(asked).sum::<usize>() > HELD_BYTES_MAX / 2;
+        let is_wasteful = |seat: &Seat| {
+            (seat.unsent_bytes > 0 && now >= seat.sent_at + CLOGGED_AFTER)
+                || (are_asks_many && asked(seat) > HELD_BYTES_MAX / 2 / self.seats.len())
+        };
+        let wasteful = self.seats.iter().filter(|(_, seat)| is_wasteful(seat)).map(|(id, _)| *id);
+        Vec::from_iter(wasteful).into_iter().for_each(|id| self.close(id));
+        self.deadline = self.deadline.min(now + CLOGGED_AFTER);
+    }
+
+    /// Gives each seat one turn while the budget lasts, first those that have gone longest without.
+    /// Says whether any has used its turn.
+    fn ration(&mut self, now: Time, ration: Ration, stock: &mut Stock) -> bool {
+        let busy = self.seats.iter().filter(|(_, seat)| seat.tasks.iter().any(Option::is_some));
+        let mut line = Vec::from_iter(busy.map(|(id, seat)| (seat.turn_at[ration as usize], *id)));
+        line.sort_unstable();
+        let (mut held_bytes, mut has_acted) = (self.held_bytes(), false);
+        for (_, id) in line {
+            let ready_at = self.budgets[ration as usize].ready_at(SAVED);
+            if ready_at > now {
+                self.deadline = self.deadline.min(ready_at);
+                return false;
+            }
+            let cost = match ration {
+                Ration::Polls => self.poll(id),
+                Ration::Entries => self.publish(now, id, stock),
+                Ration::Bytes => self.send(now, id, stock, &mut held_bytes),
+            };
+            if let Some(cost) = cost {
+                self.budgets[ration as usize].spend(now, cost);
+                self.seats.entry(id).and_modify(|seat| seat.turn_at[ration as usize] = now);
+                has_acted = true;
+            }
+        }
+        has_acted
+    }
+
+    /// The seat's tasks that are under the gateway's roster, if that lists the seat's key.
+    fn current_tasks(&mut self, id: SeatId) -> Option<(NodeId, impl Iterator<Item = &mut Task>)> {
+        let (roster, seat) = (self.board.witness.roster(), self.seats.get_mut(&id)?);
+        roster.guest(seat.guest).filter(|it| it.keys.signing == seat.key)?;
+        let tasks = seat.tasks.iter_mut().flatten().filter(|it| it.ask.roster == roster.number());
+        Some((seat.guest, tasks))
+    }
+
+    fn poll(&mut self, id: SeatId) -> Option<Duration> {
+        let poll = self
+            .current_tasks(id)
+            .and_then(|(guest, mut all)| all.find_map(|it| it.take_poll(guest)))?;
+        if self.board.desk().add_poll(poll) {
+            self.outputs.push_back(GatewayOutput::WakeReader);
+        }
+        let voters = self.roster().voters().len() as u32;
+        Some(POLL_EVERY_MIN.max(Duration::from_secs(1) * voters / FLEET_POLLS_PER_SECOND))
+    }
+
+    fn publish(&mut self, now: Time, id: SeatId, stock: &Stock) -> Option<Duration> {
+        let (slot, errand) = self.current_tasks(id).and_then(|(guest, mut all)| {
+            Some((guest, all.find_map(|it| it.take_work(now, stock))?))
+        })?;
+        let bytes = if let Errand::Publish(entry) = &errand { entry.value.len() } else { 0 };
+        match stock.check_work(slot, errand) {
+            Some(work) => {
+                self.board.desk().add_work(work);
+                self.outputs.push_back(GatewayOutput::WakeSite);
+            }
+            None => self.close(id),
+        }
+        Some(light_cost(self.roster(), bytes))
+    }
+
+    /// Hands the seat the next message of each of its tasks.
+    fn send(
+        &mut self,
+        now: Time,
+        id: SeatId,
+        stock: &mut Stock,
+        held_bytes: &mut usize,
+    ) -> Option<Duration> {
+        let seat = self.seats.get_mut(&id).filter(|seat| seat.unsent_bytes < UNSENT_BYTES_MAX)?;
+        let is_listed =
+            stock.roster.guest(seat.guest).is_some_and(|it| it.keys.signing == seat.key);
+        let mut cost = 0;
+        for place in &mut seat.tasks {
+            let Some(task) = place else { continue };
+            let before = task.held_bytes();
+            cost += task.answer(stock, is_listed, *held_bytes <= HELD_BYTES_MAX);
+            *held_bytes += task.held_bytes().saturating_sub(before);
+            if let Some((message, bytes)) = task.next_message() {
+                seat.sent_at = if seat.unsent_bytes == 0 { now } else { seat.sent_at };
+                (seat.unsent_bytes, cost) = (seat.unsent_bytes + bytes, cost + bytes);
+                self.outputs.push_back(GatewayOutput::Send { seat: id, message, bytes });
+            }
+            place.take_if(|task| task.is_done());
+        }
+        (cost > 0)
+            .then(|| Duration::from_nanos(cost as u64 * 1_000_000_000 / SENT_BYTES_PER_SECOND))
+    }
+
+    pub fn poll_output(&mut self) -> Option<GatewayOutput> {
+        self.outputs.pop_front()
+    }
+
+    /// When to call [`Gateway::advance`] if nothing happens first.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+}

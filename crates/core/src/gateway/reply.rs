@@ -1,0 +1,95 @@
+//! Makes the messages that show a guest a view, or a later roster.
+
+use std::sync::Arc;
+
+use stillframe_kernel::{Held, Witness};
+
+use super::desk::{Marks, Work};
+use crate::lattice::{Path, ViewTree};
+use crate::message::guest::{Ask, Errand, Shown, ToGuest};
+use crate::{NodeId, Roster, Snapshot};
+
+/// On a thin link, a guest sees progress after each message of about this size.
+const SLOTS_BYTES: usize = 16 << 10;
+/// What a slot takes besides its value.
+pub(super) const SLOT_BYTES: usize = 15;
+const MARKS_MAX: usize = 256;
+
+/// What the gateway answers from.
+pub(super) struct Stock {
+    pub roster: Arc<Roster>,
+    pub snapshot: Arc<Snapshot>,
+    pub marks: Marks,
+    /// The snapshot's, once a path has been needed.
+    tree: Option<ViewTree>,
+}
+
+impl Stock {
+    pub fn after(last: Option<Self>, witness: &Witness, marks: Marks) -> Self {
+        let snapshot = witness.snapshot();
+        let tree = last.filter(|it| Arc::ptr_eq(&it.snapshot, &snapshot)).and_then(|it| it.tree);
+        Self { roster: witness.roster().clone(), snapshot, marks, tree }
+    }
+
+    /// Whether a quorum of this roster has certified the snapshot.
+    pub fn is_certified(&self) -> bool {
+        self.snapshot.round() > self.roster.first_round()
+    }
+
+    /// `None` if no correct light site in `slot` asks for this.
+    pub fn check_work(&self, slot: NodeId, errand: Errand) -> Option<Work> {
+        self.roster.limits(slot)?;
+        let Errand::Publish(entry) = errand else {
+            return Some(Work::Round(self.snapshot.round() + 1));
+        };
+        let held = Held::new(entry).filter(|it| it.entry().slot == slot)?;
+        (self.roster.allows(slot, held.value()) && held.is_signed(&self.roster))
+            .then_some(Work::Entry(held))
+    }
+
+    /// What brings a guest from the roster with that number to this one (G4).
+    pub fn news_since(&self, number: u32) -> Vec<ToGuest> {
+        let changes = self.roster.changes().iter().skip(number as usize);
+        let in_force = ToGuest::InForce(self.snapshot.certificate.clone().into());
+        changes.map(|it| ToGuest::Change(it.clone().into())).chain([in_force]).collect()
+    }
+
+    /// The snapshot's slots that `ask` wants and lacks, and how many it wants. `None` if it is malformed.
+    pub fn view_for(&mut self, ask: &Ask) -> Option<(Vec<ToGuest>, usize)> {
+        let (snapshot, count, number) = (&self.snapshot, self.roster.slots(), ask.number);
+        let (held, marked) = (ask.held.list(count)?, ask.marked.members(count)?);
+        let (chosen, path) = match &ask.slots {
+            Some(runs) => {
+                let chosen = runs.members(count)?;
+                let path =
+                    self.tree.get_or_insert_with(|| ViewTree::new(&snapshot.view)).path(&chosen);
+                (chosen, path)
+            }
+            None => ((0..count as NodeId).collect(), Path::default()),
+        };
+        let is_news =
+            |(slot, _): &(&NodeId, _)| chosen.contains(**slot) && !marked.contains(**slot);
+        let marks = self.marks.iter().filter(is_news).map(|(_, it)| *it).take(MARKS_MAX).collect();
+        let certificate = snapshot.certificate.clone().into();
+        let mut messages = vec![ToGuest::View { number, certificate, path, marks }];
+        let (mut slots, mut bytes) = (Vec::new(), 0);
+        for (slot, seq) in chosen.iter().map(|slot| (slot, snapshot.view.seq(slot))) {
+            if seq == 0 || held.binary_search(&(slot, seq)).is_ok() {
+                continue;
+            }
+            if bytes >= SLOTS_BYTES {
+                messages.push(ToGuest::Slots { number, slots, is_last: false });
+                (slots, bytes) = (Vec::new(), 0);
+            }
+            let value = &snapshot.values[usize::from(slot)];
+            bytes += value.len() + SLOT_BYTES;
+            slots.push(Shown {
+                slot,
+                seq,
+                value: (!snapshot.is_void(slot)).then(|| value.clone()),
+            });
+        }
+        messages.push(ToGuest::Slots { number, slots, is_last: true });
+        Some((messages, chosen.len()))
+    }
+}

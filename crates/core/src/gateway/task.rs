@@ -1,0 +1,176 @@
+//! One guest's ask, from its arrival until its answer has been handed over.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::GuestPoll;
+use super::reply::{SLOT_BYTES, Stock};
+use crate::grid::Grid;
+use crate::lattice::Height;
+use crate::members::Members;
+use crate::message::guest::{Ask, Errand, ToGuest};
+use crate::message::{Nonce, Report, Request, Tags};
+use crate::{NodeId, Time};
+
+/// An answer up to this size is made even while memory is short.
+const SMALL_BYTES_MAX: usize = 32 << 10;
+/// An entry that its owner sends again is spread again after this long.
+const SPREAD_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub(super) struct Task {
+    pub ask: Ask,
+    pub ask_bytes: usize,
+    /// Whether its poll, entry or round has yet to be handed to the node, and when an entry last was.
+    is_new: bool,
+    spread_at: Option<Time>,
+    /// Each hub's last report, until it has been sent on.
+    reports: BTreeMap<(u16, NodeId), Vec<Tags>>,
+    /// The voters that hubs say have answered, by their last vote.
+    claimed: BTreeMap<Height, Members>,
+    /// That of the last view that it has shown.
+    shown: Option<Height>,
+    has_shown_roster: bool,
+    outbox: VecDeque<(ToGuest, usize)>,
+    outbox_bytes: usize,
+}
+
+impl Task {
+    /// An ask that is made again keeps what the `last` has gathered, and finishes what that is sending.
+    pub fn after(last: Option<Self>, ask: Ask, ask_bytes: usize) -> Self {
+        if let Some(last) = last.filter(|last| last.ask.number == ask.number) {
+            return Self { ask, ask_bytes, is_new: true, ..last };
+        }
+        let (spread_at, reports, claimed, shown, has_shown_roster, outbox, outbox_bytes) =
+            Default::default();
+        let is_new = true;
+        Self {
+            ask,
+            ask_bytes,
+            is_new,
+            spread_at,
+            reports,
+            claimed,
+            shown,
+            has_shown_roster,
+            outbox,
+            outbox_bytes,
+        }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.ask_bytes + self.outbox_bytes
+    }
+
+    pub fn nonce(&self) -> Option<Nonce> {
+        if let Errand::Poll { nonce, .. } = self.ask.errand { Some(nonce) } else { None }
+    }
+
+    pub fn take_poll(&mut self, guest: NodeId) -> Option<GuestPoll> {
+        let Errand::Poll { nonce, effort, singly } = self.ask.errand else { return None };
+        let (thorough, guest) = (singly || effort > 0, Some(guest));
+        let request = Request { nonce, singly, thorough, idle: false, guest };
+        std::mem::take(&mut self.is_new).then_some(GuestPoll { request, effort })
+    }
+
+    /// Its errand, if that needs the rounds and is due.
+    pub fn take_work(&mut self, now: Time, stock: &Stock) -> Option<Errand> {
+        let is_work = match &self.ask.errand {
+            Errand::Publish(entry) => !stock.marks.contains_key(&entry.slot),
+            errand => matches!(errand, Errand::Reach(_)),
+        };
+        let is_due = is_work
+            && std::mem::take(&mut self.is_new)
+            && self.spread_at.is_none_or(|at| now >= at + SPREAD_AGAIN_AFTER)
+            && !self.ask.errand.is_met_by(&stock.snapshot);
+        self.spread_at = if is_due { Some(now) } else { self.spread_at };
+        is_due.then(|| self.ask.errand.clone())
+    }
+
+    /// The read path has checked that `hub` is of the report's block.
+    pub fn take_report(&mut self, grid: &Grid, hub: NodeId, report: &Report) {
+        let members = grid.block_members(report.block.into());
+        let by_id = |part: &Tags| {
+            let ids = part.voters.iter().flat_map(|place| members.get(usize::from(place)).copied());
+            let (ids, mut tags) = (Vec::from_iter(ids), part.tags.clone());
+            // A block that spans regions is not in the order of ids.
+            if tags.len() > 1 {
+                tags = BTreeMap::from_iter(ids.iter().zip(tags)).into_values().collect();
+            }
+            Tags { voted: part.voted, voters: ids.into_iter().collect(), tags }
+        };
+        let parts = Vec::from_iter(report.parts.iter().map(by_id));
+        for part in &parts {
+            self.claimed.entry(part.voted).or_default().extend(part.voters.iter());
+        }
+        // Only the lowest can make a quorum, and liars can state any number of heights.
+        while self.claimed.len() > members.len() * grid.blocks() {
+            self.claimed.pop_last();
+        }
+        self.reports.insert((report.block, hub), parts);
+    }
+
+    fn goes_on(&self) -> bool {
+        matches!(self.ask.errand, Errand::Poll { singly: true, .. })
+    }
+
+    fn is_ready(&self, stock: &Stock) -> bool {
+        let Stock { roster, snapshot, marks, .. } = stock;
+        match &self.ask.errand {
+            Errand::Poll { .. } => {
+                let fresh = self.claimed.range(..=snapshot.height()).flat_map(|(_, it)| it.iter());
+                Members::from_iter(fresh).len() >= roster.quorum()
+            }
+            // A twin must learn that its key has been convicted.
+            Errand::Publish(entry) if marks.contains_key(&entry.slot) => {
+                !self.ask.marked.contains(entry.slot) || self.ask.errand.is_met_by(snapshot)
+            }
+            errand => errand.is_met_by(snapshot),
+        }
+    }
+
+    /// Makes its answer if it is time. Returns what that cost, as so many bytes.
+    pub fn answer(&mut self, stock: &mut Stock, is_listed: bool, has_room: bool) -> usize {
+        let (height, number) = (stock.snapshot.height(), stock.roster.number());
+        if !self.outbox.is_empty() || self.is_done() || !stock.is_certified() {
+            return 0;
+        }
+        if self.ask.roster < number && has_room {
+            self.has_shown_roster = true;
+            self.queue(stock.news_since(self.ask.roster));
+        }
+        if self.ask.roster != number || !is_listed || !self.is_ready(stock) {
+            return 0;
+        }
+        let (view, slots) = match self.shown < Some(height) {
+            true => stock.view_for(&self.ask).unwrap_or((Vec::new(), stock.roster.slots())),
+            false => Default::default(),
+        };
+        if has_room || view.iter().map(length_of).sum::<usize>() <= SMALL_BYTES_MAX {
+            let parts = Vec::from_iter(std::mem::take(&mut self.reports).into_values().flatten());
+            let number = self.ask.number;
+            self.queue((!parts.is_empty()).then_some(ToGuest::Tags { number, parts }));
+            self.queue(view);
+            self.shown = Some(height);
+        }
+        slots * SLOT_BYTES
+    }
+
+    fn queue(&mut self, messages: impl IntoIterator<Item = ToGuest>) {
+        for (bytes, message) in messages.into_iter().map(|it| (length_of(&it), it)) {
+            self.outbox_bytes += bytes;
+            self.outbox.push_back((message, bytes));
+        }
+    }
+
+    pub fn next_message(&mut self) -> Option<(ToGuest, usize)> {
+        self.outbox.pop_front().inspect(|(_, bytes)| self.outbox_bytes -= bytes)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.outbox.is_empty() && (self.has_shown_roster || self.shown.is_some() && !self.goes_on())
+    }
+}
+
+fn length_of(message: &ToGuest) -> usize {
+    borsh::object_length(message).expect("counting bytes cannot fail")
+}

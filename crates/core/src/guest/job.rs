@@ -1,0 +1,201 @@
+//! One errand: the gateways that have been given it, and what each has sent so far.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stillframe_kernel::{Certified, Chosen, GuestKernel, Held};
+
+use super::links::{LinkId, Links};
+use super::pace::Pace;
+use crate::lattice::{Height, Part, Path, Places, Published};
+use crate::message::guest::{Ask, Errand, Runs, Shown, ToGateway};
+use crate::{NodeId, Roster, Time};
+
+type Items = BTreeMap<NodeId, Arc<Held>>;
+
+/// One gateway's go at the errand.
+#[derive(Default)]
+struct Attempt {
+    asked_at: Time,
+    /// The view that it is sending, and the slots that have come.
+    coming: Option<(Certified, Path, Items)>,
+    /// When its last view began, and that view's bytes: in all, and since the last hedge.
+    began_at: Option<Time>,
+    bytes: usize,
+    recent_bytes: usize,
+}
+
+pub(super) struct Job {
+    pub errand: Errand,
+    pub chosen: Chosen,
+    pub began_at: Time,
+    ask: Ask,
+    /// What the ask says that the guest holds.
+    held: Items,
+    attempts: BTreeMap<LinkId, Attempt>,
+    hedges: u32,
+    /// Since when an answer has been due, or the last hedge if that is later.
+    due_since: Option<Time>,
+}
+
+impl Job {
+    pub fn new(
+        now: Time,
+        number: u32,
+        errand: Errand,
+        chosen: Chosen,
+        kernel: &GuestKernel,
+        held: &Items,
+    ) -> Self {
+        let held: Items = match &chosen {
+            Some(slots) => slots.iter().flat_map(|it| Some((it, held.get(&it)?.clone()))).collect(),
+            None => held.clone(),
+        };
+        let is_chosen = |slot: &NodeId| chosen.as_ref().is_none_or(|it| it.contains(*slot));
+        let ask = Ask {
+            number,
+            roster: kernel.roster().number(),
+            errand: errand.clone(),
+            slots: chosen.as_ref().map(|slots| Runs::of(slots.iter())),
+            held: Places::of(held.values().map(|it| it.entry())),
+            marked: Runs::of(kernel.equivocations().keys().copied().filter(is_chosen)),
+        };
+        let (attempts, hedges, due_since) = Default::default();
+        Self { errand, chosen, began_at: now, ask, held, attempts, hedges, due_since }
+    }
+
+    pub fn uses(&self, link: LinkId) -> bool {
+        self.attempts.contains_key(&link)
+    }
+
+    pub fn awaits(&self, link: LinkId, number: u32) -> bool {
+        self.ask.number == number && self.uses(link)
+    }
+
+    /// Whether the link has sent a whole view, and has not begun another.
+    pub fn has_shown(&self, link: LinkId) -> bool {
+        self.attempts.get(&link).is_some_and(|it| it.began_at.is_some() && it.coming.is_none())
+    }
+
+    /// The spare link that has lately brought the least, or else the oldest.
+    pub fn least_useful(jobs: &[Option<Self>], links: &Links) -> Option<LinkId> {
+        links.ids().skip(1).min_by_key(|link| {
+            let attempts = jobs.iter().flatten().flat_map(|job| job.attempts.get(link));
+            attempts.map(|it| it.recent_bytes).sum::<usize>()
+        })
+    }
+
+    fn send(&self, links: &mut Links, link: LinkId) {
+        let ask = Ask { errand: self.errand.clone(), ..self.ask.clone() };
+        links.send(link, ToGateway::Ask(ask.into()));
+    }
+
+    /// Asks again wherever no view is on its way.
+    fn repeat(&self, links: &mut Links) {
+        let idle = self.attempts.iter().filter(|(_, it)| it.coming.is_none());
+        idle.for_each(|(link, _)| self.send(links, *link));
+    }
+
+    /// The tags that came with a view were too few.
+    pub fn ask_singly(&mut self, links: &mut Links) {
+        if let Errand::Poll { singly: singly @ false, .. } = &mut self.errand {
+            *singly = true;
+            self.repeat(links);
+        }
+    }
+
+    /// Asks one more gateway if none has the errand, or all are late. The guest has checked a view of
+    /// `height`. Returns when to call it again.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        spare: Option<LinkId>,
+        pace: &Pace,
+        height: Height,
+    ) -> Time {
+        self.attempts.retain(|link, _| links.is_open(*link));
+        // A watch may wait for a view that no one has made yet.
+        if !matches!(self.errand, Errand::Watch(from) if from > height) {
+            self.due_since.get_or_insert(now);
+        }
+        let late_at = if self.attempts.is_empty() { now } else { self.late_at(pace) };
+        let unused = links.ids().find(|link| !self.uses(*link));
+        let due_at = if unused.is_some() { late_at } else { late_at.max(links.may_dial_at()) };
+        if due_at > now {
+            return due_at;
+        }
+        if !self.attempts.is_empty() {
+            self.hedges += 1;
+            if let Errand::Poll { effort, .. } = &mut self.errand {
+                *effort = effort.saturating_add(1);
+            }
+        }
+        let link = unused.unwrap_or_else(|| links.dial(now, spare));
+        self.repeat(links);
+        self.send(links, link);
+        self.attempts.values_mut().for_each(|it| it.recent_bytes = 0);
+        self.attempts.insert(link, Attempt { asked_at: now, ..Attempt::default() });
+        self.due_since = self.due_since.map(|_| now);
+        self.late_at(pace)
+    }
+
+    fn late_at(&self, pace: &Pace) -> Time {
+        let bytes = self.attempts.values().map(|it| it.recent_bytes).max().unwrap_or(0);
+        self.due_since.map_or(Time::MAX, |since| since + pace.patience(self.hedges, bytes))
+    }
+
+    pub fn begin_view(&mut self, now: Time, link: LinkId, certified: Certified, path: Path) {
+        self.attempts.entry(link).and_modify(|attempt| {
+            let (coming, began_at) = (Some((certified, path, Items::new())), Some(now));
+            *attempt = Attempt { coming, began_at, bytes: 0, recent_bytes: 0, ..*attempt };
+        });
+    }
+
+    /// `None` if no view can have these slots next.
+    pub fn add_slots(&mut self, link: LinkId, roster: &Roster, slots: Vec<Shown>) -> Option<()> {
+        let attempt = self.attempts.get_mut(&link)?;
+        let (.., items) = attempt.coming.as_mut()?;
+        for Shown { slot, seq, value } in slots {
+            let is_next = items.keys().next_back().is_none_or(|last| *last < slot);
+            (is_next && usize::from(slot) < roster.slots()).then_some(())?;
+            let item = match value {
+                Some(value) => Held::new(Published { slot, seq, signature: [0; 64], value })?,
+                None => Held::void(slot, seq),
+            };
+            attempt.bytes += item.value().len();
+            attempt.recent_bytes += item.value().len();
+            items.insert(slot, item);
+        }
+        Some(())
+    }
+
+    /// All that the kernel needs to check the view that the link has sent.
+    pub fn end_view(&mut self, link: LinkId) -> Option<(Certified, Items, Option<Part>)> {
+        let (certified, path, mut changed) = self.attempts.get_mut(&link)?.coming.take()?;
+        let mut items = self.held.clone();
+        items.append(&mut changed);
+        Some((certified, items, self.chosen.clone().map(|slots| Part { slots, path })))
+    }
+
+    /// Tells the gateways that are still at it to stop, and learns from the `winner`.
+    pub fn end(&self, now: Time, winner: Option<LinkId>, links: &mut Links, pace: &mut Pace) {
+        let goes_on = matches!(self.errand, Errand::Poll { singly: true, .. });
+        for link in self.attempts.keys().filter(|link| goes_on || Some(**link) != winner) {
+            links.send(*link, ToGateway::Cancel(self.ask.number));
+        }
+        let Some((link, attempt)) = winner.and_then(|it| self.attempts.get_key_value(&it)) else {
+            return;
+        };
+        links.unlisted_in = None;
+        if self.hedges > 0 {
+            links.prefer(*link);
+        }
+        let began_at = attempt.began_at.unwrap_or(now);
+        let asked_at = match self.errand {
+            Errand::Watch(_) if self.hedges == 0 => return,
+            _ => attempt.asked_at,
+        };
+        pace.note(self.hedges > 0, began_at - asked_at, now - began_at, attempt.bytes);
+    }
+}

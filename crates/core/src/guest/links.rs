@@ -1,0 +1,140 @@
+//! A guest's connections to its gateways.
+//!
+//! Each guest has its own order of all the voters, so guests spread evenly, and no few liars can be the
+//! only gateways of any. It keeps one link, and opens more only while that one is late.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::GuestOutput;
+use crate::context::Budget;
+use crate::crypto::{Digest, hash_of};
+use crate::message::guest::ToGateway;
+use crate::roster::SignedChange;
+use crate::{NodeId, Roster, Time};
+
+const LINKS_MAX: usize = 3;
+/// While no voter is up, thousands of guests must not dial without pause.
+const DIAL_EVERY: Duration = Duration::from_millis(250);
+const DIALS_SAVED: u32 = 12;
+
+/// Numbers a guest's connections. None is used twice.
+pub type LinkId = u64;
+
+/// A guest tries the voters from the least distant on.
+pub(crate) fn distance(guest: NodeId, voter: NodeId) -> Digest {
+    hash_of("gateway", &(guest, voter))
+}
+
+struct Link {
+    id: LinkId,
+    voter: NodeId,
+    /// What the changes that it has sent make of the guest's roster.
+    ahead: Option<Arc<Roster>>,
+}
+
+#[derive(Default)]
+pub(super) struct Links {
+    /// The voter to dial next is at the front.
+    order: VecDeque<NodeId>,
+    /// The first is asked first, and the rest are spares.
+    open: Vec<Link>,
+    dials: Budget,
+    last_id: LinkId,
+    last_number: u32,
+    /// The roster of the last gateway that did not know the guest, until one has served it.
+    pub unlisted_in: Option<u32>,
+    pub outputs: VecDeque<GuestOutput>,
+}
+
+impl Links {
+    pub fn new(roster: &Roster, me: NodeId) -> Self {
+        let mut links = Self::default();
+        links.move_to(roster, me, None);
+        links
+    }
+
+    /// Takes the voters of `roster`, and closes every link but `kept`.
+    pub fn move_to(&mut self, roster: &Roster, me: NodeId, kept: Option<LinkId>) {
+        let mut order = Vec::from_iter(roster.voters().iter());
+        order.sort_by_cached_key(|voter| distance(me, *voter));
+        self.order = order.into();
+        Vec::from_iter(self.ids().filter(|id| Some(*id) != kept))
+            .into_iter()
+            .for_each(|id| self.close(id));
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = LinkId> + '_ {
+        self.open.iter().map(|link| link.id)
+    }
+
+    pub fn is_open(&self, id: LinkId) -> bool {
+        self.ids().any(|open| open == id)
+    }
+
+    pub fn gateway(&self) -> Option<NodeId> {
+        self.open.first().map(|link| link.voter)
+    }
+
+    pub fn next_number(&mut self) -> u32 {
+        self.last_number = self.last_number.wrapping_add(1);
+        self.last_number
+    }
+
+    pub fn may_dial_at(&self) -> Time {
+        self.dials.ready_at(DIAL_EVERY * DIALS_SAVED)
+    }
+
+    /// Opens a link to the next voter. If there is no room, `spare` gives way, or else the first link.
+    pub fn dial(&mut self, now: Time, spare: Option<LinkId>) -> LinkId {
+        if self.open.len() >= LINKS_MAX.min(self.order.len()) {
+            self.close(spare.unwrap_or(self.open[0].id));
+        }
+        let is_free = |voter: &NodeId| self.open.iter().all(|link| link.voter != *voter);
+        let at = self.order.iter().position(is_free).expect("there are more voters than links");
+        let (id, voter) = (self.last_id + 1, self.order[at]);
+        self.order.rotate_left(at + 1);
+        self.last_id = id;
+        self.dials.spend(now, DIAL_EVERY);
+        self.open.push(Link { id, voter, ahead: None });
+        self.outputs.push_back(GuestOutput::Dial { link: id, voter });
+        id
+    }
+
+    pub fn send(&mut self, link: LinkId, message: ToGateway) {
+        if self.is_open(link) {
+            self.outputs.push_back(GuestOutput::Send { link, message });
+        }
+    }
+
+    pub fn close(&mut self, id: LinkId) {
+        let closed = self.open.extract_if(.., |link| link.id == id);
+        self.outputs.extend(closed.map(|link| GuestOutput::Close(link.id)));
+    }
+
+    pub fn close_spares(&mut self, is_used: impl Fn(LinkId) -> bool) {
+        let unused = Vec::from_iter(self.ids().skip(1).filter(|id| !is_used(*id)));
+        unused.into_iter().for_each(|id| self.close(id));
+    }
+
+    /// The link has won a race, and is asked first from now on.
+    pub fn prefer(&mut self, id: LinkId) {
+        self.open.sort_by_key(|link| link.id != id);
+    }
+
+    /// Takes the next change that a gateway sends. `None` if it is false.
+    pub fn follow(&mut self, id: LinkId, own: &Arc<Roster>, change: &SignedChange) -> Option<()> {
+        let link = self.open.iter_mut().find(|link| link.id == id)?;
+        let last = link.ahead.as_ref().unwrap_or(own);
+        if change.change.number > last.number() {
+            link.ahead = Some(last.follow(std::slice::from_ref(change)).ok()?.into());
+        }
+        Some(())
+    }
+
+    pub fn take_ahead(&mut self, id: LinkId, own: &Roster) -> Option<Arc<Roster>> {
+        let link = self.open.iter_mut().find(|link| link.id == id)?;
+        link.ahead.take().filter(|ahead| ahead.number() > own.number())
+    }
+}

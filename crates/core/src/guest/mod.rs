@@ -1,0 +1,415 @@
+//! A light site or an observer: which gateway to ask for what, and when to ask one more.
+//!
+//! The [`GuestKernel`] checks all that comes back, so nothing here can change an answer.
+
+mod job;
+mod links;
+mod pace;
+mod status;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+use stillframe_kernel::{Chosen, DATE_HOLDS_FOR, Effect, GuestKernel, Held, Nonce, Taken};
+
+use self::job::Job;
+pub use self::links::LinkId;
+use self::links::Links;
+pub(crate) use self::links::distance;
+use self::pace::Pace;
+use crate::context::Budget;
+use crate::crypto::SecretKeys;
+use crate::io::Halt;
+use crate::lattice::{Certificate, Equivocation, Height, Round, Seq, has_seq};
+use crate::message::Tags;
+use crate::message::guest::{Errand, ToGateway, ToGuest};
+use crate::{NodeId, RequestId, Roster, Snapshot, Time};
+
+/// [`Errand::lane`] of each kind of request.
+const SCANS: usize = 0;
+const UPDATES: usize = 1;
+const WATCHES: usize = 2;
+
+/// With no client, a guest polls this often, to keep its way through NAT open and to follow rosters.
+const IDLE_POLL_EVERY: Duration = Duration::from_secs(60);
+/// After a spoilt sum it asks for single tags, and after a late poll for more hubs, for this long.
+const WARY_FOR: Duration = Duration::from_secs(60);
+/// A light site may save up this many entries. Voters allow more, so that delays do not cost it one.
+const ENTRIES_SAVED: u32 = 3;
+
+#[derive(Debug)]
+pub enum GuestOutput {
+    /// Connect to this voter. Call [`Guest::handle_closed`] if that fails, and when it ends.
+    Dial {
+        link: LinkId,
+        voter: NodeId,
+    },
+    /// Send it in order, once the link is open.
+    Send {
+        link: LinkId,
+        message: ToGateway,
+    },
+    Close(LinkId),
+    Scanned {
+        request: RequestId,
+        snapshot: Arc<Snapshot>,
+    },
+    Updated {
+        request: RequestId,
+        seq: Seq,
+        superseded: bool,
+        snapshot: Arc<Snapshot>,
+    },
+    /// The next view for watches.
+    Advanced(Arc<Snapshot>),
+    /// It has a view of this round, which is above all that it showed before it started.
+    Rejoined(Round),
+    /// This roster is in force. If it does not list the guest's key, the guest does nothing more.
+    Roster(Arc<Roster>, Box<Certificate>),
+    /// All the proofs that it now holds. It comes before any view that they mark.
+    Marks(Vec<Equivocation>),
+    Halt(Halt),
+}
+
+/// One guest, through every roster that lists its key. It is driven like a [`Machine`](crate::Machine).
+pub struct Guest {
+    kernel: GuestKernel,
+    me: NodeId,
+    links: Links,
+    jobs: [Option<Job>; Errand::LANES],
+    paces: [Pace; Errand::LANES],
+    /// The newest entry that it has seen certified in each slot, which no gateway need send again.
+    held: BTreeMap<NodeId, Arc<Held>>,
+    /// When it last began a poll that also serves watches, and the last poll that was served.
+    own_poll_at: Option<Time>,
+    served_at: Option<Time>,
+    wants_poll: bool,
+    singly_until: Time,
+    hard_until: Time,
+    entries: Budget,
+    /// The slots and the height of the last view that came for watches.
+    watched: Option<(Chosen, Height)>,
+    has_rejoined: bool,
+    is_retired: bool,
+    rng: ChaCha20Rng,
+    outputs: VecDeque<GuestOutput>,
+    deadline: Time,
+}
+
+impl Guest {
+    /// `roster` must list guest `me`, and `entropy` be fresh at every start.
+    pub fn new(roster: Arc<Roster>, me: NodeId, keys: SecretKeys, entropy: [u8; 32]) -> Self {
+        let mut rng = ChaCha20Rng::from_seed(entropy);
+        Self {
+            links: Links::new(&roster, me),
+            kernel: GuestKernel::new(roster, me, keys, Nonce::draw(&mut rng)),
+            me,
+            jobs: Default::default(),
+            paces: [Pace::FOR_POLLS, Pace::FOR_ROUNDS, Pace::FOR_POLLS],
+            held: BTreeMap::new(),
+            own_poll_at: None,
+            served_at: None,
+            wants_poll: false,
+            singly_until: Time::ZERO,
+            hard_until: Time::ZERO,
+            entries: Budget::default(),
+            watched: None,
+            has_rejoined: false,
+            is_retired: false,
+            rng,
+            outputs: VecDeque::new(),
+            deadline: Time::ZERO,
+        }
+    }
+
+    pub fn roster(&self) -> &Arc<Roster> {
+        self.kernel.roster()
+    }
+
+    /// The `chosen` slots must be the roster's, here and below.
+    pub fn handle_scan(&mut self, request: RequestId, chosen: Chosen) {
+        self.kernel.handle_scan(request, chosen);
+    }
+
+    /// `value` must be within the roster's limit for this site.
+    pub fn handle_update(&mut self, request: RequestId, value: Bytes, chosen: Chosen) {
+        self.kernel.handle_update(request, value, chosen);
+    }
+
+    /// Until it is cancelled, the guest follows the `chosen` slots.
+    pub fn handle_watch(&mut self, request: RequestId, chosen: Chosen) {
+        let is_fit =
+            |it: &_| !matches!(it, GuestOutput::Advanced(view) if !view.has(chosen.as_ref()));
+        self.outputs.retain(is_fit);
+        self.kernel.handle_watch(request, chosen);
+    }
+
+    pub fn handle_cancel(&mut self, request: RequestId) {
+        use GuestOutput::{Scanned, Updated};
+        self.outputs.retain(|it| !matches!(it, Scanned { request: of, .. } | Updated { request: of, .. } if *of == request));
+        self.kernel.cancel(request);
+    }
+
+    pub fn handle_closed(&mut self, link: LinkId) {
+        self.links.close(link);
+    }
+
+    /// `now` must have been read after the message came.
+    pub fn handle_message(&mut self, now: Time, link: LinkId, message: ToGuest) {
+        if self.links.is_open(link) && self.take(now, link, message).is_none() {
+            self.links.close(link);
+        }
+        self.take_effects();
+    }
+
+    /// `None` if the gateway is of no more use, because it has lied or does not know the guest.
+    fn take(&mut self, now: Time, link: LinkId, message: ToGuest) -> Option<()> {
+        let number = match &message {
+            ToGuest::Change(change) => {
+                return self.links.follow(link, self.kernel.roster(), change);
+            }
+            ToGuest::InForce(certificate) => return self.enter(link, certificate),
+            ToGuest::Unlisted(number) => {
+                self.links.unlisted_in = Some(*number);
+                return None;
+            }
+            ToGuest::Tags { number, .. }
+            | ToGuest::View { number, .. }
+            | ToGuest::Slots { number, .. } => *number,
+        };
+        let Some(job) = self.jobs.iter_mut().flatten().find(|job| job.awaits(link, number)) else {
+            return Some(());
+        };
+        let lane = job.errand.lane();
+        match message {
+            ToGuest::Tags { parts, .. } if lane == SCANS => self.take_tags(now, link, &parts),
+            ToGuest::View { certificate, path, marks, .. } => {
+                job.begin_view(now, link, self.kernel.check_certificate(now, &certificate)?, path);
+                self.take_marks(marks)?;
+            }
+            ToGuest::Slots { slots, is_last, .. } => {
+                job.add_slots(link, self.kernel.roster(), slots)?;
+                if is_last {
+                    let (certified, items, part) = job.end_view(link)?;
+                    let taken = self.kernel.take_view(&certified, &items, part)?;
+                    self.keep(&taken.snapshot, items);
+                    self.conclude(now, lane, link, taken)?;
+                }
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn take_tags(&mut self, now: Time, link: LinkId, parts: &[Tags]) {
+        for Tags { voted, voters, tags } in parts {
+            let voters = Vec::from_iter(voters.iter());
+            if self.kernel.take_tags(*voted, &voters, tags).len() < voters.len() {
+                self.singly_until = now + WARY_FOR;
+            }
+        }
+        if self.jobs[SCANS].as_ref().is_some_and(|job| job.has_shown(link)) {
+            let taken = self.kernel.release();
+            self.conclude(now, SCANS, link, taken);
+        }
+    }
+
+    fn take_marks(&mut self, marks: Vec<Equivocation>) -> Option<()> {
+        let known = self.kernel.equivocations().len();
+        let are_true = marks.into_iter().all(|proof| self.kernel.convict(proof));
+        if self.kernel.equivocations().len() > known {
+            self.give_marks();
+        }
+        are_true.then_some(())
+    }
+
+    fn give_marks(&mut self) {
+        let all = self.kernel.equivocations().values().copied().collect();
+        self.outputs.push_back(GuestOutput::Marks(all));
+    }
+
+    fn keep(&mut self, snapshot: &Snapshot, items: BTreeMap<NodeId, Arc<Held>>) {
+        for (slot, item) in items.into_iter().filter(|(_, it)| snapshot.view.holds(it.entry())) {
+            if self.held.get(&slot).is_none_or(|old| old.entry().seq < item.entry().seq) {
+                self.held.insert(slot, item);
+            }
+        }
+    }
+
+    /// `link` has brought a true view for the job in `lane`. `None` if it is not one that was asked for.
+    fn conclude(&mut self, now: Time, lane: usize, link: LinkId, taken: Taken) -> Option<()> {
+        let Taken { snapshot, scans } = taken;
+        let scanned = |request| GuestOutput::Scanned { request, snapshot: snapshot.clone() };
+        self.take_effects();
+        self.outputs.extend(scans.into_iter().map(scanned));
+        if lane != SCANS {
+            self.jobs[lane].as_ref().filter(|job| {
+                job.errand.is_met_by(&snapshot) || lane == UPDATES && self.is_convicted()
+            })?;
+            let job = self.finish(now, lane, Some(link))?;
+            (lane == WATCHES).then(|| self.watched = Some((job.chosen, snapshot.height())));
+        }
+        if self.kernel.poll().is_none() {
+            let poll = self.finish(now, SCANS, (lane == SCANS).then_some(link));
+            self.served_at = self.served_at.max(poll.map(|job| job.began_at));
+        } else if let Some(job) = self.jobs[SCANS].as_mut().filter(|_| lane == SCANS) {
+            job.ask_singly(&mut self.links);
+        }
+        Some(())
+    }
+
+    /// R5: its key has signed two values for one seq, so voters take no more of its entries.
+    fn is_convicted(&self) -> bool {
+        self.kernel.equivocations().contains_key(&self.me)
+    }
+
+    fn finish(&mut self, now: Time, lane: usize, winner: Option<LinkId>) -> Option<Job> {
+        let job = self.jobs[lane].take()?;
+        job.end(now, winner, &mut self.links, &mut self.paces[lane]);
+        Some(job)
+    }
+
+    /// G4.
+    fn enter(&mut self, link: LinkId, certificate: &Certificate) -> Option<()> {
+        // Another gateway may have brought the same news first.
+        let Some(later) = self.links.take_ahead(link, self.kernel.roster()) else {
+            return Some(());
+        };
+        if !self.kernel.enter(later.clone(), certificate, Nonce::draw(&mut self.rng)) {
+            self.kernel.is_in_force(&later, certificate).then(|| self.is_retired = true)?;
+        }
+        (self.jobs, self.watched, self.entries) = Default::default();
+        self.links.move_to(&later, self.me, Some(link).filter(|_| !self.is_retired));
+        self.give_marks();
+        self.outputs.push_back(GuestOutput::Roster(later, certificate.clone().into()));
+        Some(())
+    }
+
+    fn take_effects(&mut self) {
+        while let Some(effect) = self.kernel.poll_effect() {
+            self.outputs.push_back(match effect {
+                Effect::Updated { request, seq, superseded, snapshot } => {
+                    GuestOutput::Updated { request, seq, superseded, snapshot }
+                }
+                Effect::Advanced { snapshot, .. } => GuestOutput::Advanced(snapshot),
+                Effect::Halt(halt) => GuestOutput::Halt(halt),
+                _ => unreachable!("a guest neither votes nor stores"),
+            });
+        }
+    }
+
+    /// Does all the work that events and time have made due.
+    pub fn advance(&mut self, now: Time) {
+        self.deadline = Time::MAX;
+        if self.is_retired {
+            return;
+        }
+        self.plan_poll(now);
+        self.plan_update(now);
+        self.plan_watch(now);
+        for lane in 0..Errand::LANES {
+            let spare = Job::least_useful(&self.jobs, &self.links);
+            if let Some(job) = &mut self.jobs[lane] {
+                let (pace, height) = (&self.paces[lane], self.kernel.height());
+                let due_at = job.advance(now, &mut self.links, spare, pace, height);
+                self.deadline = self.deadline.min(due_at);
+            }
+        }
+        let jobs = &self.jobs;
+        self.links.close_spares(|link| jobs.iter().flatten().any(|job| job.uses(link)));
+    }
+
+    fn is_due(&mut self, now: Time, at: Time) -> bool {
+        self.deadline = self.deadline.min(if at > now { at } else { Time::MAX });
+        at <= now
+    }
+
+    fn begin(&mut self, now: Time, errand: Errand, chosen: Chosen) {
+        let (lane, number) = (errand.lane(), self.links.next_number());
+        self.jobs[lane] = Some(Job::new(now, number, errand, chosen, &self.kernel, &self.held));
+    }
+
+    /// One poll is out at a time. Scans that begin meanwhile share the next.
+    fn plan_poll(&mut self, now: Time) {
+        if self.jobs[SCANS].is_some() {
+            return;
+        }
+        // R17: watches get only what a recent poll dates, so no gateway can freeze one unnoticed.
+        let own_at = match self.kernel.has_watches() {
+            true => self.own_poll_at.map(|at| at + DATE_HOLDS_FOR / 2),
+            false => self.served_at.map(|at| at + IDLE_POLL_EVERY),
+        };
+        let is_own = self.is_due(now, own_at.unwrap_or_default());
+        let kernel = &mut self.kernel;
+        let is_needed =
+            kernel.has_scans() || kernel.floor().is_none() || kernel.overdue().is_some();
+        if !(std::mem::take(&mut self.wants_poll) || is_own || is_needed) {
+            return;
+        }
+        let mut chosen = kernel.chosen_by_scans();
+        if is_own {
+            let both = chosen.zip(kernel.chosen_by_watches());
+            chosen = both.map(|(scanned, watched)| scanned.iter().chain(watched.iter()).collect());
+            self.own_poll_at = Some(now);
+        }
+        let nonce = kernel.begin_poll(now, &mut self.rng);
+        let (effort, singly) = ((now < self.hard_until).into(), now < self.singly_until);
+        self.begin(now, Errand::Poll { nonce, effort, singly }, chosen);
+        if self.paces[SCANS].is_troubled() {
+            self.hard_until = now + WARY_FOR;
+        }
+    }
+
+    /// One entry is out at a time. Updates that come meanwhile share the next.
+    fn plan_update(&mut self, now: Time) {
+        let (Some(gap), Some(floor)) = (self.roster().light_gap(self.me), self.kernel.floor())
+        else {
+            return;
+        };
+        let round = self.kernel.height().round;
+        if round + 1 >= floor && !std::mem::replace(&mut self.has_rejoined, true) {
+            self.outputs.push_back(GuestOutput::Rejoined(round));
+        }
+        if self.has_rejoined && (!self.kernel.has_updates() || self.is_convicted()) {
+            self.finish(now, UPDATES, None);
+        } else if self.jobs[UPDATES].is_none()
+            && self.kernel.overdue().is_none()
+            && has_seq(round + 1)
+            && self.is_due(now, self.entries.ready_at(gap * ENTRIES_SAVED))
+        {
+            let entry = self.kernel.sign_update(now).inspect(|_| self.entries.spend(now, gap));
+            let (errand, chosen) = match entry {
+                Some(entry) => {
+                    (Errand::Publish(entry.published()), self.kernel.chosen_by_updates())
+                }
+                None => (Errand::Reach(round + 1), Some(self.kernel.own_slot())),
+            };
+            self.begin(now, errand, chosen);
+        }
+    }
+
+    fn plan_watch(&mut self, now: Time) {
+        let chosen = self.kernel.has_watches().then(|| self.kernel.chosen_by_watches());
+        if self.jobs[WATCHES].as_ref().map(|job| &job.chosen) != chosen.as_ref() {
+            self.finish(now, WATCHES, None);
+            let Some(chosen) = chosen else { return };
+            let last = self.watched.as_ref().filter(|(slots, _)| *slots == chosen);
+            let above = last.map(|(_, it)| Height { weight: it.weight.saturating_add(1), ..*it });
+            let from = above.unwrap_or_default().max(self.kernel.height());
+            self.begin(now, Errand::Watch(from), chosen);
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<GuestOutput> {
+        self.outputs.pop_front().or_else(|| self.links.outputs.pop_front())
+    }
+
+    /// When to call [`Guest::advance`] if nothing happens first.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+}

@@ -1,0 +1,73 @@
+//! A guest's account of itself. It polls rarely while idle, so it polls when it is asked for one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillframe_kernel::DATE_HOLDS_FOR;
+
+use super::{ENTRIES_SAVED, Guest, SCANS, UPDATES};
+use crate::io::Standing;
+use crate::{Salvage, Snapshot, Status, Time};
+
+/// A status rests on a poll that began at most this long ago, or waits about as long for a new one.
+const RECENT: Duration = Duration::from_secs(1);
+const STALLED_AFTER: Duration = Duration::from_secs(5);
+
+impl Guest {
+    /// Has a poll begin unless one was served just now. Returns until when [`Guest::status`] is worth
+    /// waiting for, which is sooner once that poll has been served.
+    pub fn refresh_status(&mut self, now: Time) -> Time {
+        let open_since = self.jobs[SCANS].as_ref().map(|job| job.began_at);
+        if self.is_retired || self.served_at.is_some_and(|at| now < at + RECENT) {
+            return now;
+        }
+        self.wants_poll |= open_since.is_none();
+        open_since.unwrap_or(now) + RECENT
+    }
+
+    /// How long it is until the roster's rate allows this light site another entry.
+    pub fn pause(&self, now: Time) -> Duration {
+        let saved = self.roster().light_gap(self.me).unwrap_or_default() * ENTRIES_SAVED;
+        self.entries.ready_at(saved).saturating_sub(now)
+    }
+
+    /// The roster of a gateway that did not know this guest's key, if none has served it since.
+    pub fn unlisted_in(&self) -> Option<u32> {
+        self.links.unlisted_in
+    }
+
+    /// A guest does not know how the voters are. Its `lead` is its gateway.
+    pub fn status(&self, now: Time) -> Status {
+        let quorum_heard_ago = self.served_at.map(|at| now.saturating_sub(at));
+        // Between an idle guest's polls, the last one stands.
+        let is_late = self.jobs[SCANS].as_ref().is_some_and(|job| now >= job.began_at + RECENT);
+        let has_quorum = quorum_heard_ago.is_some_and(|ago| ago < DATE_HOLDS_FOR || !is_late);
+        let update = self.jobs[UPDATES].as_ref();
+        let stalled = has_quorum && update.is_some_and(|job| now > job.began_at + STALLED_AFTER);
+        let has_caught_up =
+            self.served_at.is_some() && (self.has_rejoined || self.kernel.own_slot().is_empty());
+        let empty = || Arc::new(Snapshot::genesis(self.roster()));
+        Status {
+            standing: if has_caught_up { Standing::Voting } else { Standing::CatchingUp },
+            settling: false,
+            is_copy: false,
+            round: self.kernel.height().round,
+            snapshot: self.kernel.shown().cloned().unwrap_or_else(empty),
+            salvage: Salvage::default(),
+            lead: self.links.gateway().unwrap_or_default(),
+            quorum_heard_ago,
+            ready: has_caught_up && has_quorum && !stalled && !self.is_retired,
+            stalled,
+            disk_hangs: false,
+            served_past_end: None,
+            unheard: Vec::new(),
+            silences: Vec::new(),
+            not_voting: Vec::new(),
+            slow: Vec::new(),
+            equivocations: self.kernel.equivocations().values().copied().collect(),
+            shunned: Vec::new(),
+            unread: Vec::new(),
+            round_trip: Duration::ZERO,
+        }
+    }
+}

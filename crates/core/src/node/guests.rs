@@ -1,0 +1,30 @@
+//! What the node takes from its gateway, and leaves for it.
+
+use std::sync::Arc;
+
+use super::Node;
+
+impl Node {
+    /// Spreads the light sites' entries. Says whether one of them needs the current round to end.
+    pub(super) fn serve_light_sites(&mut self) -> bool {
+        if self.base.cx.roster.light_sites() == 0 {
+            return false;
+        }
+        let wanted_round = {
+            let mut desk = self.board.desk();
+            self.lights.publish(std::mem::take(&mut desk.entries));
+            desk.wanted_round
+        };
+        self.lights.advance(&mut self.base, &mut self.stock.pool, &self.relay);
+        self.base.round() <= wanted_round
+    }
+
+    /// Gives the gateway any new proofs of equivocation. It copies them all, so call it rarely.
+    pub(super) fn share_marks(&self) {
+        let (mut desk, proofs) = (self.board.desk(), self.base.kernel.equivocations());
+        if desk.marks.len() != proofs.len() {
+            desk.marks = Arc::new(proofs.clone());
+            desk.note_view();
+        }
+    }
+}

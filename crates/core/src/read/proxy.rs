@@ -1,0 +1,100 @@
+//! Sends guests' nonces to the hubs, as their gateway. Each guest checks its own tags, and says when to
+//! try harder, so nothing is kept here but a budget.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::hub::Gathered;
+use super::rota::{Rota, stride};
+use super::scanner::direct_cost;
+use super::{Board, RoundTrips, gap, tick_length};
+use crate::context::{Budget, Context};
+use crate::gateway::GuestPoll;
+use crate::message::{Poll, Read, Report, Request};
+use crate::{NodeId, Time};
+
+/// A question has room for this many guests, besides the voters' own polls.
+pub(super) const GUESTS_PER_QUESTION_MAX: usize = 96;
+/// Guests' polls are gathered for at least this long, so that they share questions in a small fleet too.
+const GAP_MIN: Duration = Duration::from_millis(10);
+const HUBS_MAX: u8 = 3;
+const DIRECT_SAVED: Duration = Duration::from_secs(1);
+
+/// The guests' polls that wait at a hub, each with its gateway, by the member that brought them.
+#[derive(Default)]
+pub(super) struct GuestPolls(BTreeMap<NodeId, Vec<(NodeId, Request)>>);
+
+impl GuestPolls {
+    pub fn add(&mut self, from: NodeId, gateway: NodeId, request: Request) {
+        let place = self.0.entry(from).or_default();
+        place.extend((place.len() < GUESTS_PER_QUESTION_MAX).then_some((gateway, request)));
+    }
+
+    /// As many as a question has room for, from each member in turn. Voters refuse a whole question
+    /// that names a stranger.
+    pub fn take(&mut self, cx: &Context) -> Vec<(NodeId, Request)> {
+        let places = std::mem::take(&mut self.0).into_values();
+        let mut polls = Vec::from_iter(places.flat_map(|place| place.into_iter().enumerate()));
+        polls.retain(|(_, (_, it))| it.guest.is_some_and(|id| cx.roster.guest(id).is_some()));
+        polls.sort_by_key(|(turn, _)| *turn);
+        polls.into_iter().map(|(_, poll)| poll).take(GUESTS_PER_QUESTION_MAX).collect()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Proxy {
+    direct: Budget,
+    /// Among a few, it is the hub of all its guests' polls. This is when it last asked for them.
+    asked_at: Time,
+}
+
+impl Proxy {
+    /// Sends the polls that wait on the desk. Returns the questions that this node is to put itself, by block.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        board: &Board,
+        (rota, trips): (&Rota, RoundTrips),
+    ) -> Vec<(usize, Gathered)> {
+        let (mut desk, me) = (board.desk(), cx.me);
+        let question = |polls| Gathered { polls, ..Gathered::default() };
+        // Voters ration each hub's questions, and the node's own scans must keep most of that.
+        if desk.polls.is_empty() || !cx.is_due(self.asked_at + tick_length(cx) * 4) {
+            return Vec::new();
+        }
+        if cx.grid.is_flat() {
+            let count = desk.polls.len().min(GUESTS_PER_QUESTION_MAX);
+            let polls = desk.polls.drain(..count).map(|poll| (me, poll.request)).collect();
+            self.asked_at = cx.now;
+            return vec![(0, question(polls))];
+        }
+        let mut direct = Vec::new();
+        for GuestPoll { request, effort } in desk.polls.drain(..) {
+            if effort > 0 && self.direct.try_spend(cx.now, direct_cost(cx), DIRECT_SAVED) {
+                direct.extend((0..cx.grid.blocks()).map(|it| (it, question(vec![(me, request)]))));
+                continue;
+            }
+            let gap = gap(cx, trips, false).max(GAP_MIN);
+            for block in 0..cx.grid.blocks() {
+                let ticks =
+                    (rota.next_tick(cx, trips, block, gap)..).step_by(stride(cx, gap) as usize);
+                for tick in ticks.take(if effort > 0 { HUBS_MAX.into() } else { 1 }) {
+                    let poll = Poll { scanner: cx.me, tick, hops: 0, request };
+                    cx.send(rota.hub(cx, block, tick), Read::Poll(poll));
+                }
+            }
+        }
+        direct
+    }
+
+    /// Leaves a report on a guest's poll for the gateway, if a hub of that block can have made it.
+    pub fn handle_report(cx: &Context, board: &Board, hub: NodeId, report: Report) {
+        let block = usize::from(report.block);
+        let sizes = report.parts.iter().map(|part| part.voters.len().max(part.tags.len()).max(1));
+        if (hub == cx.me || cx.grid.block_of(hub) == block)
+            && sizes.sum::<usize>() <= cx.grid.block_members(block).len()
+        {
+            board.desk().add_report(hub, report);
+        }
+    }
+}

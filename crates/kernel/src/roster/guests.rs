@@ -1,0 +1,274 @@
+//! The members that do not vote: observers, which only read, and light sites, which own a slot too.
+//!
+//! A guest counts in no quorum and never among the f. It is no peer either, so no voter's rule hears it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::change::Edition;
+use super::pools::Cause;
+use super::{Member, NodeId, Roster, RosterError, SLOTS_MAX, SigningKey};
+use crate::crypto::PublicKeys;
+use crate::lattice::Body;
+
+/// The first observer's id. A light site's id is its slot, and every slot lies below this.
+pub const FIRST_OBSERVER: NodeId = SLOTS_MAX as NodeId;
+/// The most that a roster can allow one light site's value.
+pub const LIGHT_VALUE_BYTES_MAX: u16 = 2048;
+/// What all light sites together may write, unless the operator says otherwise.
+pub const LIGHT_BYTES_PER_SECOND: u32 = 1_000_000;
+/// What a light entry counts for besides its value: its slot, seq and signature.
+pub const LIGHT_ENTRY_BYTES: usize = 86;
+
+/// A guest's part of [`PublicKeys`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GuestKeys {
+    pub signing: SigningKey,
+    pub exchange: [u8; 32],
+}
+
+impl From<&PublicKeys> for GuestKeys {
+    fn from(keys: &PublicKeys) -> Self {
+        Self { signing: keys.signing, exchange: keys.exchange }
+    }
+}
+
+/// What one light site may write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Limits {
+    pub value_bytes: u16,
+    /// The least time between two of its entries, over a long run.
+    pub gap_ms: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { value_bytes: 256, gap_ms: 200 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Guest {
+    pub keys: GuestKeys,
+    /// An observer has none.
+    pub limits: Option<Limits>,
+    /// The number of the first roster that listed these keys as a guest's.
+    pub since: u32,
+}
+
+/// The numbers are part of signed changes, and never change.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum GuestEdit {
+    /// With limits, each key gets the next slot. Without, it gets the next observer's id.
+    Admit(Vec<GuestKeys>, Option<Limits>) = 0,
+    Rekey(NodeId, GuestKeys) = 1,
+    /// A light site's slot keeps its last value. No id is given out again.
+    Retire(Vec<NodeId>) = 2,
+    /// These light sites get other limits.
+    Limit(Vec<NodeId>, Limits) = 3,
+    /// The voter becomes a light site, with the same slot and key.
+    Demote(NodeId, Limits) = 4,
+    /// The bytes a second that all light sites together may write.
+    Cap(u32) = 5,
+}
+
+/// One roster's guests.
+#[derive(Clone)]
+pub(super) struct Guests {
+    listed: BTreeMap<NodeId, Guest>,
+    /// Every key that a guest has ever had.
+    pub ids: BTreeMap<SigningKey, NodeId>,
+    next_observer: NodeId,
+    bytes_per_second: u32,
+    /// The bytes of one largest entry from every light site.
+    wave_bytes: u64,
+}
+
+impl Default for Guests {
+    fn default() -> Self {
+        Self {
+            listed: BTreeMap::new(),
+            ids: BTreeMap::new(),
+            next_observer: FIRST_OBSERVER,
+            bytes_per_second: LIGHT_BYTES_PER_SECOND,
+            wave_bytes: 0,
+        }
+    }
+}
+
+impl Member {
+    /// What a listing has in a slot that was given to a light site.
+    fn vacant() -> Self {
+        let keys =
+            PublicKeys { signing: [0; 32], voting: [0; 96], proof: [0; 48], exchange: [0; 32] };
+        Self { keys, address: String::new(), region: String::new() }
+    }
+
+    /// Whether the slot has never had a voter. [`Roster::guest`] has a light site's keys.
+    pub fn is_vacant(&self) -> bool {
+        *self == Self::vacant()
+    }
+}
+
+fn checked(limits: Limits) -> Result<Limits, RosterError> {
+    let fits = limits.value_bytes <= LIGHT_VALUE_BYTES_MAX && limits.gap_ms > 0;
+    fits.then_some(limits).ok_or(RosterError::BadLimits)
+}
+
+impl Edition {
+    /// `was_voters` says whether a key has ever been a voter's.
+    pub(super) fn edit_guests(
+        &mut self,
+        edit: &GuestEdit,
+        since: u32,
+        was_voters: impl Fn(&SigningKey) -> bool,
+    ) -> Result<(), RosterError> {
+        let list_new = |edition: &mut Self, id, keys: GuestKeys, limits| {
+            if was_voters(&keys.signing) || edition.guests.ids.contains_key(&keys.signing) {
+                return Err(RosterError::SpentKey(id));
+            }
+            edition.list_guest(id, Some(Guest { keys, limits, since }));
+            Ok(())
+        };
+        match edit {
+            GuestEdit::Admit(all_keys, limits) => {
+                let limits = limits.map(checked).transpose()?;
+                for keys in all_keys {
+                    let id = if limits.is_some() { self.new_slot() } else { self.new_observer() }?;
+                    list_new(self, id, *keys, limits)?;
+                }
+            }
+            GuestEdit::Rekey(id, keys) => list_new(self, *id, *keys, self.guest(*id)?.limits)?,
+            GuestEdit::Retire(ids) => {
+                for id in ids {
+                    self.guest(*id)?;
+                    self.list_guest(*id, None);
+                }
+            }
+            GuestEdit::Limit(slots, limits) => {
+                for slot in slots {
+                    let site = self.guest(*slot).ok().filter(|it| it.limits.is_some());
+                    let site = site.ok_or(RosterError::NoLightSite(*slot))?;
+                    self.list_guest(*slot, Some(Guest { limits: Some(checked(*limits)?), ..site }));
+                }
+            }
+            GuestEdit::Demote(slot, _) if !self.voters.contains(*slot) => {
+                return Err(RosterError::NoMember(*slot));
+            }
+            GuestEdit::Demote(slot, limits) => {
+                self.voters.remove(*slot);
+                self.staying.remove(*slot);
+                let keys = (&self.listing.members[usize::from(*slot)].keys).into();
+                self.list_guest(
+                    *slot,
+                    Some(Guest { keys, limits: Some(checked(*limits)?), since }),
+                );
+            }
+            GuestEdit::Cap(0) => return Err(RosterError::BadLimits),
+            GuestEdit::Cap(bytes_per_second) => self.guests.bytes_per_second = *bytes_per_second,
+        }
+        Ok(())
+    }
+
+    fn guest(&self, id: NodeId) -> Result<Guest, RosterError> {
+        self.guests.listed.get(&id).copied().ok_or(RosterError::NoGuest(id))
+    }
+
+    fn new_slot(&mut self) -> Result<NodeId, RosterError> {
+        let members = &mut self.listing.members;
+        members.push(Member::vacant());
+        let slot = (members.len() <= SLOTS_MAX).then(|| members.len() as NodeId - 1);
+        slot.ok_or(RosterError::Size(members.len()))
+    }
+
+    fn new_observer(&mut self) -> Result<NodeId, RosterError> {
+        let id = self.guests.next_observer;
+        self.guests.next_observer = id.checked_add(1).ok_or(RosterError::TooManyObservers)?;
+        Ok(id)
+    }
+
+    fn list_guest(&mut self, id: NodeId, guest: Option<Guest>) {
+        let old = self.guests.listed.remove(&id).map(|it| it.keys);
+        // Only a light site that has been a voter can have claims.
+        let has_voted = self.listing.members.get(usize::from(id)).is_some_and(|it| !it.is_vacant());
+        if has_voted && old.is_some() && old != guest.map(|it| it.keys) {
+            self.pools.doubt(self.listing.number + 1, &Cause::Key(id));
+        }
+        self.guests.listed.extend(guest.map(|it| (id, it)));
+        self.guests.ids.extend(guest.map(|it| (it.keys.signing, id)));
+    }
+
+    /// Works out what follows from the lists, once they have been edited.
+    pub(super) fn count_owners(&mut self) {
+        let light = || self.guests.listed.iter().flat_map(|(id, it)| Some((*id, it.limits?)));
+        self.owners = self.voters.iter().chain(light().map(|(slot, _)| slot)).collect();
+        self.guests.wave_bytes =
+            light().map(|(_, it)| u64::from(it.value_bytes) + LIGHT_ENTRY_BYTES as u64).sum();
+    }
+}
+
+impl Roster {
+    pub fn guest(&self, id: NodeId) -> Option<&Guest> {
+        self.edition.guests.listed.get(&id)
+    }
+
+    /// The light sites by slot, and then the observers.
+    pub fn guests(&self) -> impl Iterator<Item = (NodeId, &Guest)> {
+        self.edition.guests.listed.iter().map(|(id, guest)| (*id, guest))
+    }
+
+    /// The guest that has this key, or had it under an earlier roster.
+    pub fn guest_id(&self, key: &SigningKey) -> Option<NodeId> {
+        self.edition.guests.ids.get(key).copied()
+    }
+
+    /// Those of the slot's owner, if that is a light site.
+    pub fn limits(&self, slot: NodeId) -> Option<Limits> {
+        self.guest(slot)?.limits
+    }
+
+    /// G5: whether the slot may hold `body`, if its owner is a light site. That has no claims on pools,
+    /// but for those that it carries on from its time as a voter.
+    pub fn allows(&self, slot: NodeId, body: &[u8]) -> bool {
+        let has_voted = || !self.listing().members[usize::from(slot)].is_vacant();
+        self.limits(slot).is_none_or(|limits| {
+            Body::fits(body, limits.value_bytes.into())
+                && (Body::of(body).claims.is_empty() || has_voted())
+        })
+    }
+
+    pub fn light_sites(&self) -> usize {
+        self.owners().len() - self.voters().len()
+    }
+
+    pub fn observers(&self) -> usize {
+        self.edition.guests.listed.len() - self.light_sites()
+    }
+
+    /// The id that the next observer to be admitted gets.
+    pub fn next_observer(&self) -> NodeId {
+        self.edition.guests.next_observer
+    }
+
+    /// What all light sites together may write.
+    pub fn light_bytes_per_second(&self) -> u32 {
+        self.edition.guests.bytes_per_second
+    }
+
+    /// The least time between a light site's entries. It is the site's own limit, or longer if all
+    /// light sites together would otherwise pass theirs.
+    pub fn light_gap(&self, slot: NodeId) -> Option<Duration> {
+        let Guests { wave_bytes, bytes_per_second, .. } = self.edition.guests;
+        let shared_ms = wave_bytes * 1000 / u64::from(bytes_per_second);
+        Some(Duration::from_millis(shared_ms.max(self.limits(slot)?.gap_ms.into())))
+    }
+
+    /// The keys by which a voter or a guest is known, unless it is retired.
+    pub fn contact(&self, id: NodeId) -> Option<GuestKeys> {
+        self.keys(id).map(GuestKeys::from).or_else(|| Some(self.guest(id)?.keys))
+    }
+}

@@ -1,0 +1,125 @@
+//! What a lying voter tells the light sites and observers that dial it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stillframe_core::NodeId;
+use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
+use stillframe_core::message::guest::{Errand, Runs, ToGateway, ToGuest};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GatewayLie {
+    /// Takes connections, and answers nothing.
+    Silent,
+    /// Sends each message late.
+    Dawdle,
+    /// Shows today's tags with the first view that it ever made of those slots.
+    Stale,
+    SpoilTags,
+    AlterValue,
+    /// Leaves a changed slot out, so that the guest would keep its old value.
+    HideChange,
+    /// Answers polls, and drops entries and watches.
+    OnlyPolls,
+    /// Accuses slot 0 with a made-up proof.
+    Slander,
+    /// Says that it does not know the guest.
+    Disown,
+}
+
+impl GatewayLie {
+    pub const ALL: [Self; 9] = [
+        Self::Silent,
+        Self::Dawdle,
+        Self::Stale,
+        Self::SpoilTags,
+        Self::AlterValue,
+        Self::HideChange,
+        Self::OnlyPolls,
+        Self::Slander,
+        Self::Disown,
+    ];
+}
+
+/// A guest, and the number that it gave an ask.
+type AskId = (NodeId, u32);
+
+pub struct LyingGateway {
+    lie: GatewayLie,
+    /// The slots of each guest's asks, by number, and the first answer for each choice of slots.
+    asked: BTreeMap<AskId, Option<Runs>>,
+    first_views: Vec<(Option<Runs>, AskId, Vec<ToGuest>)>,
+}
+
+impl LyingGateway {
+    pub fn new(lie: GatewayLie) -> Self {
+        Self { lie, asked: BTreeMap::new(), first_views: Vec::new() }
+    }
+
+    /// How long it holds each message back.
+    pub fn delay(&self) -> Duration {
+        Duration::from_millis(if self.lie == GatewayLie::Dawdle { 1500 } else { 0 })
+    }
+
+    /// What the correct gateway inside it is given in place of `message`.
+    pub fn hear(&mut self, guest: NodeId, mut message: ToGateway) -> Option<ToGateway> {
+        if let ToGateway::Ask(ask) = &mut message {
+            match self.lie {
+                GatewayLie::OnlyPolls if !matches!(ask.errand, Errand::Poll { .. }) => return None,
+                GatewayLie::Stale => {
+                    ask.held = Default::default();
+                    self.asked.insert((guest, ask.number), ask.slots.clone());
+                }
+                _ => {}
+            }
+        }
+        Some(message)
+    }
+
+    /// What it sends in place of `message`.
+    pub fn tell(&mut self, guest: NodeId, mut message: ToGuest) -> Vec<ToGuest> {
+        match (self.lie, &mut message) {
+            (GatewayLie::Silent, _) => return Vec::new(),
+            (GatewayLie::Disown, _) => message = ToGuest::Unlisted(0),
+            (GatewayLie::Stale, ToGuest::View { number, .. } | ToGuest::Slots { number, .. }) => {
+                return self.replay((guest, *number), message);
+            }
+            (GatewayLie::SpoilTags, ToGuest::Tags { parts, .. }) => {
+                parts.iter_mut().flat_map(|part| &mut part.tags).for_each(|tag| *tag ^= 1);
+            }
+            (GatewayLie::AlterValue, ToGuest::Slots { slots, .. }) => {
+                slots.iter_mut().take(1).for_each(|slot| slot.value = Some("false".into()));
+            }
+            (GatewayLie::HideChange, ToGuest::Slots { slots, .. }) => _ = slots.pop(),
+            (GatewayLie::Slander, ToGuest::View { marks, .. }) => {
+                let [first, second] = [1, 2].map(|byte| SignedEntry {
+                    entry: Entry { slot: 0, seq: 4, digest: Digest([byte; 32]) },
+                    signature: [byte; 64],
+                });
+                marks.push(Equivocation(first, second));
+            }
+            _ => {}
+        }
+        vec![message]
+    }
+
+    fn replay(&mut self, ask: AskId, message: ToGuest) -> Vec<ToGuest> {
+        let slots = self.asked.get(&ask).cloned().flatten();
+        let Some((_, first, view)) = self.first_views.iter_mut().find(|it| it.0 == slots) else {
+            self.first_views.push((slots, ask, vec![message.clone()]));
+            return vec![message];
+        };
+        if *first == ask {
+            view.push(message.clone());
+            return vec![message];
+        }
+        let mut old = if matches!(message, ToGuest::View { .. }) { view.clone() } else { vec![] };
+        for message in &mut old {
+            if let ToGuest::View { number, .. } | ToGuest::Slots { number, .. } = message {
+                *number = ask.1;
+            }
+        }
+        old
+    }
+}

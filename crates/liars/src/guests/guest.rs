@@ -1,0 +1,50 @@
+//! What a hostile light site sends to every voter, whenever a correct one would ask its gateway.
+
+use fastrand::Rng;
+use stillframe_core::Roster;
+use stillframe_core::crypto::SecretKeys;
+use stillframe_core::lattice::Published;
+use stillframe_core::message::Nonce;
+use stillframe_core::message::guest::{Ask, Errand, Runs};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GuestLie {
+    /// The dearest poll there is, for every slot, and each entry at every gateway.
+    Flood,
+    /// Another value for the same seq at each gateway.
+    Equivocate,
+    /// A value that is longer than the roster allows.
+    Bloat,
+    /// An entry in the slot before its own.
+    Usurp,
+    /// Slots that do not exist, and a round that is far off.
+    Overreach,
+}
+
+impl GuestLie {
+    pub const ALL: [Self; 5] =
+        [Self::Flood, Self::Equivocate, Self::Bloat, Self::Usurp, Self::Overreach];
+
+    /// What one voter gets in place of `ask`.
+    pub fn twist(self, ask: &Ask, roster: &Roster, keys: &SecretKeys, rng: &mut Rng) -> Ask {
+        let mut ask = Ask { number: rng.u32(..), ..ask.clone() };
+        let sign =
+            |slot, seq, value: Vec<u8>| Published::sign(roster, keys, slot, seq, value.into());
+        match (self, &mut ask.errand) {
+            (Self::Flood, errand @ Errand::Poll { .. }) => {
+                let nonce = Nonce(std::array::from_fn(|_| rng.u8(..)));
+                *errand = Errand::Poll { nonce, effort: u8::MAX, singly: true };
+                (ask.slots, ask.held) = Default::default();
+            }
+            (Self::Equivocate, Errand::Publish(it)) => {
+                *it = sign(it.slot, it.seq, vec![rng.u8(..)])
+            }
+            (Self::Bloat, Errand::Publish(it)) => *it = sign(it.slot, it.seq + 2, vec![0; 4000]),
+            (Self::Usurp, Errand::Publish(it)) => *it = sign(it.slot - 1, it.seq, vec![0]),
+            (Self::Overreach, errand @ Errand::Publish(_)) => *errand = Errand::Reach(u64::MAX),
+            (Self::Overreach, _) => ask.slots = Some(Runs(vec![(rng.u16(..), rng.u16(..))])),
+            _ => {}
+        }
+        ask
+    }
+}

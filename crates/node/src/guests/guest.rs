@@ -1,0 +1,218 @@
+//! Runs a light site or an observer. It has two threads, no peer port and no log.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use prometheus_client::registry::Registry;
+use stillframe_api::{Clock, Command, Inbox, Purpose};
+use stillframe_config::keys::random;
+use stillframe_config::{GuestConfig, note_submitted, replace_roster};
+use stillframe_core::handover::Fate;
+use stillframe_core::lattice::Certificate;
+use stillframe_core::members::Members;
+use stillframe_core::message::guest::ToGuest;
+use stillframe_core::{Guest, GuestOutput, LinkId, RequestId, Roster, Time};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::LocalSet;
+
+use super::link::{Dialler, Link};
+use crate::clients;
+use crate::daemon::{PARTING, listen, raise_descriptor_limit};
+use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
+use crate::report::Reporter;
+use crate::transport::Tls;
+
+/// A gateway that sends faster than the guest checks is held back by TCP.
+const ARRIVALS_MAX: usize = 4;
+
+/// Runs a light site or an observer until SIGINT or SIGTERM, or until it must stop.
+pub fn run_guest(config: GuestConfig) -> Result<()> {
+    let GuestConfig { roster, me, keys, api, .. } = config.clone();
+    let _span = tracing::error_span!("node", slot = me).entered();
+    let signals = clients::Signals::catch()?;
+    clients::check_api(&api)?;
+    let listener = listen(api.listen, "clients")?;
+    raise_descriptor_limit();
+
+    let mut registry = Registry::with_prefix("stillframe");
+    let (peers, _) = (PeerMetrics::new(&mut registry), DiskMetrics::new(&mut registry));
+    let requests = RequestMetrics::new(&mut registry);
+    let reporter = Reporter::start(StatusMetrics::of_guest(&mut registry, &roster));
+    let (handle, inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
+    let (arrivals, arrived) = mpsc::channel(ARRIVALS_MAX);
+    let dialler =
+        Dialler { tls: Tls::new(&roster, &keys)?.client.into(), arrivals, metrics: peers };
+    let role = if roster.limits(me).is_some() { "light site" } else { "observer" };
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), role, clients = %api.listen, "started");
+
+    let mut driver = Driver {
+        core: Guest::new(roster, me, keys, random()),
+        clock: Clock::start(),
+        dialler: dialler.into(),
+        links: HashMap::new(),
+        inbox,
+        asked: HashMap::new(),
+        statuses: Vec::new(),
+        for_updates: HashMap::new(),
+        requests,
+        reporter,
+        config,
+    };
+    let (stop, stopped) = oneshot::channel();
+    let serve =
+        move || clients::serve(listener, handle, clients::protection(api), signals, stopped);
+    let server = std::thread::Builder::new().name("clients".into()).spawn(serve)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = LocalSet::new().block_on(&runtime, driver.run(arrived));
+    // The lookup of a name may hang.
+    runtime.shutdown_background();
+    if let Err(cause) = &outcome {
+        driver.inbox.halt(format!("{cause:#}"));
+        std::thread::sleep(PARTING);
+    }
+    stop.send(()).ok();
+    outcome.and(server.join().expect("a panic ends the process"))?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+struct Driver {
+    core: Guest,
+    clock: Clock,
+    dialler: Arc<Dialler>,
+    links: HashMap<LinkId, Link>,
+    inbox: Inbox,
+    /// When each open update and scan arrived, and the requests for the status that wait for a poll.
+    asked: HashMap<RequestId, Time>,
+    statuses: Vec<RequestId>,
+    /// The slots that clients want to see in the views that acknowledge their updates.
+    for_updates: HashMap<RequestId, Option<Members>>,
+    requests: RequestMetrics,
+    reporter: Reporter,
+    config: GuestConfig,
+}
+
+impl Driver {
+    async fn run(&mut self, mut arrived: mpsc::Receiver<(LinkId, Option<ToGuest>)>) -> Result<()> {
+        loop {
+            let status_at = self.report();
+            self.core.advance(self.clock.now());
+            self.inbox.set_pause(self.core.pause(self.clock.now()));
+            while let Some(output) = self.core.poll_output() {
+                self.carry_out(output)?;
+            }
+            let deadline = self.core.deadline().min(status_at);
+            tokio::select! {
+                command = self.inbox.recv() => match command {
+                    Some(command) => self.take(command),
+                    None => return Ok(()),
+                },
+                Some((link, message)) = arrived.recv() => match message {
+                    Some(message) => self.core.handle_message(self.clock.now(), link, message),
+                    None => self.core.handle_closed(link),
+                },
+                () = tokio::time::sleep(deadline.saturating_sub(self.clock.now())) => {}
+            }
+        }
+    }
+
+    fn take(&mut self, command: Command) {
+        if let Command::Update { request, .. }
+        | Command::Scan { request }
+        | Command::Choose { request, purpose: Purpose::Scan, .. } = command
+        {
+            self.asked.insert(request, self.clock.now());
+        }
+        match command {
+            Command::Update { request, value } => {
+                let each =
+                    Option::<Vec<_>>::from_iter(self.for_updates.values().map(Option::as_ref));
+                let slots = each.map(|each| each.into_iter().flat_map(Members::iter).collect());
+                self.core.handle_update(request, value, slots);
+            }
+            Command::Scan { request } => self.core.handle_scan(request, None),
+            Command::Choose { request, purpose, slots } => match purpose {
+                Purpose::Scan => self.core.handle_scan(request, slots),
+                Purpose::Updates => _ = self.for_updates.insert(request, slots),
+                Purpose::Watch => self.core.handle_watch(request, slots),
+            },
+            Command::Cancel { request } => {
+                self.for_updates.remove(&request);
+                self.requests.abandoned.inc_by(self.asked.remove(&request).is_some().into());
+                self.core.handle_cancel(request);
+            }
+            Command::Status { request } => self.statuses.push(request),
+            Command::Submit(_) => unreachable!("only a voter's server takes a change"),
+        }
+    }
+
+    /// Tells whoever waits for the status. Returns when to call it again.
+    fn report(&mut self) -> Time {
+        let now = self.clock.now();
+        if self.reporter.deadline() <= now {
+            let status = self.core.status(now);
+            self.reporter.report(now, &status, 0, Duration::ZERO);
+        }
+        let due_at = if self.statuses.is_empty() { now } else { self.core.refresh_status(now) };
+        if due_at > now {
+            return due_at.min(self.reporter.deadline());
+        }
+        self.inbox.set_unlisted(self.core.unlisted_in());
+        self.statuses.drain(..).for_each(|it| self.inbox.status(it, self.core.status(now)));
+        self.reporter.deadline()
+    }
+
+    fn carry_out(&mut self, output: GuestOutput) -> Result<()> {
+        let now = self.clock.now();
+        let mut took = |request| self.asked.remove(&request).map(|at| (now - at).as_secs_f64());
+        match output {
+            GuestOutput::Dial { link, voter } => {
+                let voter = self.core.roster().listing().members[usize::from(voter)].clone();
+                self.links.insert(link, self.dialler.clone().dial(link, voter));
+            }
+            GuestOutput::Send { link, message } => {
+                if !self.links.get(&link).is_some_and(|it| it.send(message)) {
+                    self.core.handle_closed(link);
+                    self.core.advance(now);
+                }
+            }
+            GuestOutput::Close(link) => _ = self.links.remove(&link),
+            GuestOutput::Scanned { request, snapshot } => {
+                took(request).inspect(|seconds| self.requests.scan_seconds.observe(*seconds));
+                self.inbox.scanned(request, snapshot);
+            }
+            GuestOutput::Updated { request, seq, superseded, snapshot } => {
+                took(request).inspect(|seconds| self.requests.update_seconds.observe(*seconds));
+                self.inbox.updated(request, seq, superseded, snapshot);
+            }
+            GuestOutput::Advanced(snapshot) => self.inbox.advanced(snapshot),
+            GuestOutput::Rejoined(round) => self.inbox.rejoined(round),
+            GuestOutput::Roster(roster, certificate) => self.change_roster(roster, *certificate),
+            GuestOutput::Marks(proofs) => self.inbox.set_evidence(proofs),
+            GuestOutput::Halt(cause) => return Err(cause.into()),
+        }
+        Ok(())
+    }
+
+    /// The file is written before any answer under the new roster, so that no start goes back behind one.
+    fn change_roster(&mut self, roster: Arc<Roster>, certificate: Certificate) {
+        let GuestConfig { folder, last_signed, me, roster: first, .. } = &self.config;
+        let saved = if last_signed.descends_from(&roster) {
+            note_submitted(&folder.roster(), &roster, Some(&certificate)).map(drop)
+        } else {
+            let fate = Fate { certificate: Some(certificate), ..Fate::default() };
+            replace_roster(&folder.roster(), &roster, &fate)
+        };
+        match saved {
+            Ok(()) => folder.note_checked(&roster),
+            Err(error) => tracing::warn!("copy the new roster by hand: {error:#}"),
+        }
+        tracing::info!(number = roster.number(), "under another roster");
+        if roster.contact(*me) != first.contact(*me) {
+            self.reporter.retire();
+        }
+        self.inbox.set_roster(roster);
+    }
+}

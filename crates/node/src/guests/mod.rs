@@ -1,0 +1,12 @@
+//! Both ends of the connections between voters and the members that do not vote.
+//!
+//! A guest dials a voter's peer port, and knocks before its TLS handshake. The transport then hands the
+//! socket to the voter's `gateway` thread, so no guest's byte is read where rounds or scans are served.
+
+mod frames;
+mod gateway;
+mod guest;
+mod link;
+
+pub use gateway::{Door, GatewayThread};
+pub use guest::run_guest;

@@ -1,0 +1,93 @@
+//! What a seed decides about the guests of a run.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use stillframe_core::crypto::SecretKeys;
+use stillframe_core::roster::{FIRST_OBSERVER, GuestEdit, GuestKeys, Limits};
+use stillframe_core::{NodeId, Roster, Time};
+use stillframe_liars::guests::{GatewayLie, GuestLie};
+
+use super::{Guests, Visitor};
+use crate::changes::Step;
+use crate::chaos::Plan;
+use crate::{World, any_magnitude};
+
+/// The guests of a run, and what they do.
+#[derive(Clone, Debug, Default)]
+pub struct Crowd {
+    pub light: NodeId,
+    pub observers: NodeId,
+    /// Each guest's scans, and each light site's updates.
+    pub per_second: f64,
+    /// The length of a light site's values, if that is over 8 bytes.
+    pub value_bytes: usize,
+    /// Each light site scans this many adjacent light slots, and each observer all slots. With none, they
+    /// choose at random, and also watch and give up.
+    pub adjacent: Option<NodeId>,
+    /// How often each guest starts again on an old folder, is paused, or loses its links unawares.
+    pub faults_per_second: f64,
+    /// The first light sites tell one of these each.
+    pub guest_lies: Vec<GuestLie>,
+    /// Each lying voter's gateway tells one of these.
+    pub gateway_lies: Vec<GatewayLie>,
+}
+
+impl Plan {
+    /// A run with light sites and observers. In one of three the roster changes too.
+    pub fn with_guests(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(seed ^ 0x67_7565_7374);
+        let members = [1, 4, 4, 4, 5, 7, 7, 10, 14, 20][rng.usize(..10)];
+        let plan = if members > 4 && rng.bool() {
+            let last = members as NodeId - 1;
+            let steps = [Step::Move(0), Step::Rekey(last - 1), Step::Retire(last)];
+            let steps = steps[..rng.usize(1..=3)].iter().map(|step| vec![*step]);
+            Self::with_steps(seed, members, steps.collect(), rng)
+        } else {
+            Self::new(seed, Some(members))
+        };
+        let (light, hostile) = (rng.u16(1..=6), if rng.bool() { rng.usize(1..=4) } else { 0 });
+        let guests = Crowd {
+            light: light + hostile as NodeId,
+            observers: rng.u16(..3),
+            per_second: any_magnitude(rng, 0.3, 10.0),
+            value_bytes: rng.usize(..=256),
+            adjacent: None,
+            faults_per_second: any_magnitude(rng, 0.05, 2.0),
+            guest_lies: (0..hostile).flat_map(|_| rng.choice(GuestLie::ALL)).collect(),
+            gateway_lies: GatewayLie::ALL.into(),
+        };
+        Self { guests: Some(guests), ..plan }
+    }
+}
+
+impl World {
+    /// Lists the crowd in the first roster. Call it before anything has started.
+    pub fn admit_guests(&mut self, crowd: Crowd) {
+        let (voters, regions) = (self.roster.slots(), self.setup.geography.regions);
+        let light = voters as NodeId..voters as NodeId + crowd.light;
+        let observers = FIRST_OBSERVER..FIRST_OBSERVER + crowd.observers;
+        let keys = |id| GuestKeys::from(&SecretKeys::stand_in(id, 0).public());
+        let edits = vec![
+            GuestEdit::Admit(light.clone().map(keys).collect(), Some(Limits::default())),
+            GuestEdit::Admit(observers.clone().map(keys).collect(), None),
+        ];
+        let roster = Roster::stand_in_with(voters, regions, edits).0;
+        self.roster = Arc::new(if self.setup.measuring { roster.with_commons() } else { roster });
+        self.watch.roster = self.roster.clone();
+        for process in &mut self.processes {
+            (process.listed, process.roster) = (self.roster.clone(), self.roster.clone());
+        }
+        self.watch.dishonest_guests = light.clone().take(crowd.guest_lies.len()).collect();
+        let mut rng = Rng::with_seed(!self.setup.seed);
+        let visitor = |(at, id)| {
+            Visitor::new(self.roster.clone(), id, crowd.guest_lies.get(at).copied(), &mut rng)
+        };
+        let visitors = light.chain(observers).enumerate().map(visitor).collect();
+        let (lies_told, gateways, wires, last_seat) = Default::default();
+        let tick_at = Time::ZERO;
+        self.guests =
+            Some(Guests { crowd, visitors, lies_told, gateways, wires, last_seat, tick_at, rng });
+        self.visit(self.now);
+    }
+}

@@ -1,0 +1,130 @@
+//! Light sites and observers. `stillframe-sim replay SEED --guests` shows a failing seed step by step.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use stillframe_core::NodeId;
+use stillframe_liars::guests::{GatewayLie, GuestLie};
+use stillframe_sim::chaos::{Plan, TIMEOUT};
+use stillframe_sim::guests::{Crowd, Guests};
+use stillframe_sim::load::Load;
+use stillframe_sim::{Setup, World, ms};
+
+#[test]
+fn the_seeds_pass_with_guests() {
+    let plans = (0..150).into_par_iter().map(Plan::with_guests);
+    plans.filter(|plan| plan.setup.members <= 16).for_each(|plan| {
+        let seed = plan.setup.seed;
+        plan.run(None).map(drop).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
+/// Voters under a steady load, with guests that are 10 ms from each of them.
+fn fleet(setup: Setup, crowd: Crowd) -> World {
+    let mut world = World::new(setup);
+    world.admit_guests(crowd);
+    world.guests.iter_mut().flat_map(|it| &mut it.visitors).for_each(|it| it.one_way = ms(10));
+    world.clients.loads.fill(Load {
+        updates_per_second: 5.0,
+        scans_per_second: 5.0,
+        ..Load::default()
+    });
+    world
+}
+
+fn run(world: &mut World, seconds: u64) {
+    world.start_all();
+    world.run_for(Duration::from_secs(seconds)).unwrap();
+    world.serve_guests().unwrap();
+    world.serve(&Vec::from_iter(0..world.setup.members)).unwrap();
+}
+
+fn guests(world: &World) -> &Guests {
+    world.guests.as_ref().unwrap()
+}
+
+#[test]
+fn with_f_gateways_lying_every_operation_of_a_guest_is_in_time() {
+    GatewayLie::ALL.into_par_iter().for_each(|lie| {
+        let crowd = Crowd { light: 30, observers: 3, per_second: 1.0, ..Crowd::default() };
+        let mut world = fleet(Setup::new(16), Crowd { gateway_lies: vec![lie], ..crowd });
+        (0..5).for_each(|id| world.corrupt(id * 3, Box::new(|site| Box::new(site))));
+        run(&mut world, 10);
+        let waits = guests(&world).visitors.iter().flat_map(|it| &it.waits);
+        let longest = waits.map(|(.., wait)| *wait).max().unwrap();
+        assert!(longest < TIMEOUT, "{lie:?} cost {longest:?}");
+        assert!(guests(&world).lies_told > 0, "{lie:?} was never told");
+    });
+}
+
+/// The voters' p99 for scans and for updates, once they have started.
+fn voters_p99(world: &World) -> [Duration; 2] {
+    [false, true].map(|is_update| {
+        let all = world.clients.operations.iter();
+        let timed = all.filter(|it| it.start > ms(3000) && it.value.is_some() == is_update);
+        let mut waits =
+            Vec::from_iter(timed.flat_map(|it| Some(it.answer.as_ref()?.at - it.start)));
+        waits.sort_unstable();
+        waits[waits.len() * 99 / 100]
+    })
+}
+
+#[test]
+fn hostile_light_sites_slow_the_voters_by_less_than_half() {
+    const LIGHT: NodeId = 40;
+    let p99 = |voters, lies: Vec<GuestLie>| {
+        let crowd = Crowd { light: lies.len() as NodeId, per_second: 20.0, ..Crowd::default() };
+        let crowd = Crowd { guest_lies: lies, adjacent: Some(20), ..crowd };
+        let mut world = fleet(Setup::new(voters), crowd);
+        run(&mut world, 12);
+        voters_p99(&world)
+    };
+    [7, 16].into_par_iter().for_each(|voters| {
+        let calm = p99(voters, Vec::new());
+        GuestLie::ALL.into_par_iter().for_each(|lie| {
+            let slowed = p99(voters, vec![lie; LIGHT.into()]);
+            let is_within = (0..2).all(|kind| slowed[kind] <= calm[kind] * 3 / 2);
+            assert!(is_within, "{lie:?} among {voters} makes {calm:?} into {slowed:?}");
+        });
+    });
+}
+
+/// Among a few voters, each is the hub of its own polls and of its guests'.
+#[test]
+fn guests_polls_do_not_push_a_voters_own_out() {
+    let mut setup = Setup::new(4);
+    (setup.tuning.least_caps, setup.geography.round_trip_far) = (true, ms(130));
+    let crowd = Crowd {
+        light: 8,
+        per_second: 20.0,
+        guest_lies: vec![GuestLie::Flood; 8],
+        ..Crowd::default()
+    };
+    let mut world = fleet(setup, crowd);
+    run(&mut world, 10);
+    assert!(voters_p99(&world)[0] < ms(500), "{:?}", voters_p99(&world));
+}
+
+/// A light site's bytes a second, with 130 for each message's headers and acknowledgment.
+fn traffic(light: NodeId, per_second: f64, seconds: u64) -> f64 {
+    let crowd =
+        Crowd { light, per_second, value_bytes: 256, adjacent: Some(20), ..Crowd::default() };
+    let mut world = fleet(Setup::new(4), crowd);
+    world.clients.loads.fill(Load::default());
+    world.guests.as_mut().unwrap().visitors.truncate(20);
+    world.start_all();
+    world.run_for(ms(5000)).unwrap();
+    world.guests.iter_mut().flat_map(|it| &mut it.visitors).for_each(|it| it.traffic = (0, 0));
+    world.run_for(Duration::from_secs(seconds)).unwrap();
+    let bytes = guests(&world).visitors.iter().map(|it| it.traffic.0 * 130 + it.traffic.1);
+    bytes.sum::<usize>() as f64 / 20.0 / seconds as f64
+}
+
+#[test]
+fn a_light_sites_traffic_hardly_grows_with_the_slots() {
+    let gigabytes_a_month = |rate: f64| rate * 30.0 * 86_400.0 / 1e9;
+    let [small, large, idle] = [(996, 0.2, 60), (9996, 0.2, 60), (9996, 0.0, 120)]
+        .map(|(light, rate, seconds)| gigabytes_a_month(traffic(light, rate, seconds)));
+    println!("{small:.2} GB a month at 1,000 slots, {large:.2} at 10,000, and {idle:.2} when idle");
+    assert!(large < 10.0 && large < small * 1.2 && idle < 0.3);
+}

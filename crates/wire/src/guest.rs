@@ -1,0 +1,142 @@
+//! What a guest and one of its gateways say to each other, on a connection of their own.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use stillframe_kernel::lattice::{
+    Certificate, Equivocation, Height, Path, Places, Published, Round, Seq, may_cut, seq_of,
+};
+use stillframe_kernel::members::Members;
+use stillframe_kernel::roster::{SLOTS_MAX, SignedChange};
+use stillframe_kernel::{NodeId, Nonce, Snapshot};
+
+use crate::Tags;
+
+/// A guest sends these before its TLS handshake, so that a voter's port can tell it from a peer. The
+/// last byte is the version of what follows.
+pub const KNOCK: [u8; 2] = [b'G', 1];
+
+/// The longest messages that a correct guest and a correct gateway send. Both grow with the slots.
+pub const TO_GATEWAY_BYTES_MAX: usize = 8192 + 18 * SLOTS_MAX;
+pub const TO_GUEST_BYTES_MAX: usize = (256 << 10) + 40 * SLOTS_MAX;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum ToGateway {
+    /// It replaces the last one of its [`Errand::lane`].
+    Ask(Box<Ask>) = 0,
+    /// The guest has no more use for answers to the ask with this number.
+    Cancel(u32) = 1,
+}
+
+/// Asks for a certified view, once the errand allows.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ask {
+    /// Answers repeat it. An ask that is made again keeps it.
+    pub number: u32,
+    /// The number of the guest's roster.
+    pub roster: u32,
+    pub errand: Errand,
+    /// The slots to show, unless it wants all.
+    pub slots: Option<Runs>,
+    /// The entries among those that the guest holds already.
+    pub held: Places,
+    /// The slots among those against whose owners it holds a proof.
+    pub marked: Runs,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum Errand {
+    /// Poll the voters, and show a view that is fresh for their answers.
+    Poll {
+        nonce: Nonce,
+        /// How hard to try, from 0.
+        effort: u8,
+        /// Keep each voter's tag apart, and go on after the first answer, since some are spoilt.
+        singly: bool,
+    } = 0,
+    /// Pass the entry on, and show a view that has it, or that it has become too old for.
+    Publish(Published) = 1,
+    /// Have this round certified, even with nothing new, and show a view that is no earlier.
+    Reach(Round) = 2,
+    /// Show a view of at least this height.
+    Watch(Height) = 3,
+}
+
+impl Errand {
+    pub const LANES: usize = 3;
+
+    /// Whether `snapshot` is a view that it asks for. Only tags can say that of a poll.
+    pub fn is_met_by(&self, snapshot: &Snapshot) -> bool {
+        let next = snapshot.round() + 1;
+        match *self {
+            Self::Poll { .. } => false,
+            Self::Publish(Published { slot, seq, .. }) => {
+                snapshot.view.seq(slot) >= seq || (seq < seq_of(next) && !may_cut(seq, next))
+            }
+            Self::Reach(round) => snapshot.round() >= round,
+            Self::Watch(height) => snapshot.height() >= height,
+        }
+    }
+
+    /// A guest has one errand at a time for its scans, one for its updates and one for its watches.
+    pub fn lane(&self) -> usize {
+        match self {
+            Self::Poll { .. } => 0,
+            Self::Publish(_) | Self::Reach(_) => 1,
+            Self::Watch(_) => 2,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum ToGuest {
+    /// Answers to a poll. They name voters by id.
+    Tags { number: u32, parts: Vec<Tags> } = 0,
+    /// Begins a view. `path` proves the slots that were asked for, unless all were.
+    View { number: u32, certificate: Box<Certificate>, path: Path, marks: Vec<Equivocation> } = 1,
+    /// The next of that view's slots that the guest does not hold, in rising order.
+    Slots { number: u32, slots: Vec<Shown>, is_last: bool } = 2,
+    /// The next change after the roster that the guest has named, or after the last one sent.
+    Change(Box<SignedChange>) = 3,
+    /// A certificate of the roster that those changes make.
+    InForce(Box<Certificate>) = 4,
+    /// The gateway is under the roster with this number, which has never listed the guest's key.
+    Unlisted(u32) = 5,
+}
+
+/// One written slot of a view.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shown {
+    pub slot: NodeId,
+    pub seq: Seq,
+    /// A void slot has none.
+    pub value: Option<Bytes>,
+}
+
+/// Slots as the first and last of each run, so that a few cost the same in a roster of any size.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Runs(pub Vec<(NodeId, NodeId)>);
+
+impl Runs {
+    /// `slots` must rise.
+    pub fn of(slots: impl Iterator<Item = NodeId>) -> Self {
+        let slots = Vec::from_iter(slots);
+        Self(slots.chunk_by(|a, b| a + 1 == *b).map(|run| (run[0], run[run.len() - 1])).collect())
+    }
+
+    pub fn contains(&self, slot: NodeId) -> bool {
+        self.0.iter().any(|(first, last)| (*first..=*last).contains(&slot))
+    }
+
+    /// `None` unless they rise, and fit among `slots` slots.
+    pub fn members(&self, slots: usize) -> Option<Members> {
+        let fits = self.0.is_sorted_by(|a, b| a.1 < b.0)
+            && self.0.iter().all(|(first, last)| first <= last && usize::from(*last) < slots);
+        fits.then(|| self.0.iter().flat_map(|(first, last)| *first..=*last).collect())
+    }
+}

@@ -1,0 +1,213 @@
+//! The edits that admit, limit, re-key and retire light sites and observers, and how those are shown.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use stillframe_config::keys;
+use stillframe_core::crypto::PublicKeys;
+use stillframe_core::roster::{
+    Edit, Guest, GuestEdit, GuestKeys, LIGHT_VALUE_BYTES_MAX, Limits, RosterError,
+};
+use stillframe_core::{NodeId, Roster};
+
+/// This many guests' keys fit in one change.
+const KEYS_PER_CHANGE: usize = 900;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Admit {
+    /// Give each a slot
+    #[arg(long, required_unless_present = "observer", conflicts_with = "observer")]
+    light: bool,
+    /// Let each only read
+    #[arg(long, conflicts_with_all = ["value_bytes", "gap_ms"])]
+    observer: bool,
+    /// A public.key, or a folder of files named NAME.key, which are taken in the order of their names
+    #[arg(required = true, value_name = "KEYS")]
+    keys: Vec<PathBuf>,
+    #[command(flatten)]
+    limits: Limiting,
+}
+
+#[derive(clap::Args)]
+pub struct Limiting {
+    /// The longest value that each may write [a new light site: 256]
+    #[arg(long, value_name = "BYTES")]
+    #[arg(value_parser = clap::value_parser!(u16).range(..=i64::from(LIGHT_VALUE_BYTES_MAX)))]
+    value_bytes: Option<u16>,
+    /// The least time between two of its values, over a long run [a new light site: 200]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(1..))]
+    gap_ms: Option<u32>,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Limit {
+    /// A light site's slot, or a range such as 600-999
+    #[arg(value_name = "SLOT", value_parser = parse_range, requires = "Limiting")]
+    #[arg(required_unless_present = "total_bytes_per_second")]
+    slots: Vec<RangeInclusive<NodeId>>,
+    #[command(flatten)]
+    limits: Limiting,
+    /// What all light sites together may write [a new cluster: 1000000]
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u32).range(1..))]
+    total_bytes_per_second: Option<u32>,
+}
+
+pub fn parse_range(text: &str) -> Result<RangeInclusive<NodeId>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let range = first.trim().parse()?..=last.trim().parse()?;
+    ensure!(!range.is_empty(), "a range goes from low to high");
+    Ok(range)
+}
+
+impl Limiting {
+    fn applied_to(&self, old: Limits) -> Limits {
+        Limits {
+            value_bytes: self.value_bytes.unwrap_or(old.value_bytes),
+            gap_ms: self.gap_ms.unwrap_or(old.gap_ms),
+        }
+    }
+}
+
+/// The file itself, or the folder's `*.key`. Shorter names come first, so that site-9 precedes site-10.
+fn key_files(path: &Path) -> Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path.into()]);
+    }
+    let entries = path.read_dir().and_then(|all| all.map(|it| Ok(it?.path())).collect());
+    let mut files: Vec<_> = entries.with_context(|| format!("cannot read {}", path.display()))?;
+    files.retain(|file| file.extension().is_some_and(|it| it.eq_ignore_ascii_case("key")));
+    ensure!(!files.is_empty(), "{} has no file named NAME.key", path.display());
+    files.sort_by_cached_key(|file| (file.as_os_str().len(), file.clone()));
+    Ok(files)
+}
+
+impl Admit {
+    /// `remarks` gets a line for each file, with the slot or id that its key is given.
+    pub fn edits(&self, roster: &Roster, remarks: &mut String) -> Result<Vec<Edit>> {
+        let files = self.keys.iter().map(|path| key_files(path)).collect::<Result<Vec<_>>>()?;
+        let (name, first) = match self.light {
+            true => ("slot", roster.slots()),
+            false => ("observer", roster.next_observer().into()),
+        };
+        let (mut all, mut holders) = (Vec::<GuestKeys>::new(), BTreeMap::new());
+        for (id, file) in (first..).zip(files.iter().flatten()) {
+            let (keys, shown) = (keys::read_public(file)?, file.display());
+            let is_spent =
+                roster.guest_id(&keys.signing).is_some() || roster.has_ever_listed(&keys.signing);
+            ensure!(!is_spent, "the key in {shown} has been in the roster before: make a new one");
+            if let Some(other) = holders.insert(keys.signing, file) {
+                bail!("{} and {shown} hold the same key", other.display());
+            }
+            *remarks +=
+                &format!("  {name} {id} is admitted: {shown}, {}\n", outline_key(&keys.signing));
+            all.push((&keys).into());
+        }
+        let limits = self.light.then(|| self.limits.applied_to(Limits::default()));
+        let admit = |keys: &[GuestKeys]| Edit::Guests(GuestEdit::Admit(keys.into(), limits));
+        Ok(all.chunks(KEYS_PER_CHANGE).map(admit).collect())
+    }
+}
+
+impl Limit {
+    pub fn edits(&self, roster: &Roster) -> Result<Vec<Edit>> {
+        let Limiting { value_bytes, gap_ms } = self.limits;
+        let has_limits = value_bytes.is_some() || gap_ms.is_some();
+        ensure!(!has_limits || !self.slots.is_empty(), "name the slots that get these limits");
+        let mut by_limits = BTreeMap::<_, Vec<NodeId>>::new();
+        for slot in self.slots.iter().cloned().flatten() {
+            let old = roster.limits(slot).ok_or(RosterError::NoLightSite(slot))?;
+            by_limits.entry(self.limits.applied_to(old)).or_default().push(slot);
+        }
+        let each = by_limits.into_iter().map(|(limits, slots)| GuestEdit::Limit(slots, limits));
+        Ok(each.chain(self.total_bytes_per_second.map(GuestEdit::Cap)).map(Edit::Guests).collect())
+    }
+}
+
+pub fn demotion(slot: NodeId, limits: &Limiting) -> Edit {
+    Edit::Guests(GuestEdit::Demote(slot, limits.applied_to(Limits::default())))
+}
+
+/// Retires voters and guests alike.
+pub fn retirements(roster: &Roster, ranges: &[RangeInclusive<NodeId>]) -> Vec<Edit> {
+    let (guests, voters): (Vec<_>, Vec<_>) =
+        ranges.iter().cloned().flatten().partition(|id| roster.guest(*id).is_some());
+    let guests = (!guests.is_empty()).then_some(Edit::Guests(GuestEdit::Retire(guests)));
+    voters.into_iter().map(Edit::Retire).chain(guests).collect()
+}
+
+pub fn rekeying(id: NodeId, keys: &PublicKeys) -> Edit {
+    Edit::Guests(GuestEdit::Rekey(id, keys.into()))
+}
+
+pub fn rekeyings(folder: &Path) -> Result<Vec<Edit>> {
+    let edit = |file: PathBuf| {
+        let id = file.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+        let id = id.with_context(|| format!("{} is not named SLOT.key", file.display()))?;
+        Ok(rekeying(id, &keys::read_public(&file)?))
+    };
+    key_files(folder)?.into_iter().map(edit).collect()
+}
+
+/// Shares `edits` out among as few changes as have room for their guests' keys.
+pub fn in_changes(edits: Vec<Edit>) -> Vec<Vec<Edit>> {
+    let per_change = match edits.first() {
+        Some(Edit::Guests(GuestEdit::Admit(..))) => 1,
+        Some(Edit::Guests(GuestEdit::Rekey(..))) => KEYS_PER_CHANGE,
+        _ => return vec![edits],
+    };
+    edits.chunks(per_change).map(<[_]>::to_vec).collect()
+}
+
+/// Enough to compare with the start of a public.key.
+fn outline_key(key: &[u8; 32]) -> String {
+    format!("key {}", hex::encode(&key[..8]))
+}
+
+fn name(id: NodeId, guest: &Guest) -> String {
+    format!("{} {id}", if guest.limits.is_some() { "slot" } else { "observer" })
+}
+
+fn outline(guest: &Guest) -> String {
+    let kind = guest.limits.map_or(String::new(), |Limits { value_bytes, gap_ms }| {
+        format!("a light site, {value_bytes} bytes every {gap_ms} ms, ")
+    });
+    kind + &outline_key(&guest.keys.signing)
+}
+
+/// A line for each guest, and one on what light sites may write together.
+pub fn listing(roster: &Roster) -> String {
+    let line = |(id, guest)| format!("  {}: {}\n", name(id, guest), outline(guest));
+    roster.guests().map(line).chain(total(roster)).collect()
+}
+
+fn total(roster: &Roster) -> Option<String> {
+    let gap = roster.guests().flat_map(|(slot, _)| roster.light_gap(slot)).min()?;
+    Some(format!(
+        "Light sites may write {} bytes a second together, and none more often than every {} ms.\n",
+        roster.light_bytes_per_second(),
+        gap.as_millis()
+    ))
+}
+
+/// Lines on what has become of the guests, other than those that are admitted.
+pub fn differences(old: &Roster, new: &Roster) -> String {
+    let changed = old.guests().flat_map(|(id, was)| match new.guest(id) {
+        None => Some(format!("  {} is retired: {}\n", name(id, was), outline(was))),
+        Some(is) if is == was => None,
+        Some(is) => {
+            Some(format!("  {} was {}\n    and is {}\n", name(id, is), outline(was), outline(is)))
+        }
+    });
+    let demoted = new.guests().filter(|(id, _)| old.voters().contains(*id));
+    let demoted =
+        demoted.map(|(id, is)| format!("  slot {id} votes no more, and is {}\n", outline(is)));
+    let counts =
+        [("Light sites", Roster::light_sites as fn(&_) -> _), ("Observers", Roster::observers)];
+    let counts = counts.into_iter().filter(|(_, count)| count(old) + count(new) > 0);
+    let counts = counts.map(|(name, count)| format!("{name}: {} -> {}\n", count(old), count(new)));
+    changed.chain(demoted).chain(total(new)).chain(counts).collect()
+}
