@@ -201,3 +201,22 @@ async fn of_two_copies_of_a_light_site_that_write_one_stops() {
     assert_eq!(original.exit().await.code(), Some(4));
     assert_says(original.log(), "another process is signing for slot 4");
 }
+
+#[tokio::test]
+async fn bench_drives_each_kind_of_node_and_checks_their_history_together() {
+    let cluster = running().await;
+    cluster.update(LIGHT, "from before the run").await;
+    let run = |line: String| {
+        let mut command = Command::new(crate::common::PROGRAM);
+        succeed(command.args(line.split(' ')).current_dir(cluster.dir.path()));
+    };
+    let load = "--warmup=0 --duration=3 --light-rate=2 --light-slots=1 --timeout-ms=60000";
+    run(format!("bench --node=http://127.0.0.1:{} {load} --out=run", cluster.ports.api(0)));
+    run("check run --json=report".into());
+    let report = std::fs::read(cluster.dir.path().join("report")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    let kinds = [&report, &report["groups"]["light"], &report["groups"]["observers"]];
+    assert_eq!(kinds.map(|kind| kind["sites"].as_u64()), [4, 2, 1].map(Some));
+    assert_eq!(kinds.map(|kind| kind["scan"]["max_ms"].is_number()), [true; 3]);
+    assert_eq!(kinds.map(|kind| kind["acknowledgment"].is_object()), [true, true, false]);
+}

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use stillframe_history::Node;
 use url::Url;
 
+use crate::guests::GuestLoad;
 use crate::workload::Workload;
 
 /// Put open-loop load on a running cluster, report its figures and check its history.
@@ -21,7 +22,7 @@ pub struct BenchArgs {
     #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:7400")]
     pub(crate) node: Url,
     /// Drive only these nodes. `8-11=http://127.0.0.1:7400` puts node 8 at port 7400, node 9 at
-    /// 7401 and so on. May be repeated
+    /// 7401 and so on. Observers are numbered on from the last slot. May be repeated
     #[arg(long, value_name = "NODES=URL", conflicts_with = "node")]
     pub(crate) drive: Vec<Drive>,
     /// Begin the warm-up at this Unix time, in seconds. Give every machine of a run the same one
@@ -33,7 +34,7 @@ pub struct BenchArgs {
     /// How many slots the cluster will have by the end, if sites are added during the run
     #[arg(long)]
     pub(crate) slots: Option<Node>,
-    /// Threads that make the load [default: one for every 25 nodes]
+    /// Threads that make the load [default: one for every 25 voters, or 500 others]
     #[arg(long)]
     pub(crate) threads: Option<NonZeroUsize>,
     /// Save the recording here, for `stillframe check`. Without this, only one that fails is kept
@@ -41,6 +42,8 @@ pub struct BenchArgs {
     pub(crate) out: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Load")]
     pub(crate) workload: Workload,
+    #[command(flatten, next_help_heading = "Light sites and observers")]
+    pub(crate) guests: GuestLoad,
     #[command(flatten, next_help_heading = "Report")]
     pub(crate) report: ReportArgs,
 }

@@ -9,6 +9,7 @@
 
 mod args;
 mod demo;
+mod guests;
 mod load;
 mod output;
 mod recording;

@@ -4,13 +4,16 @@
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use stillframe_history::{History, Node, Time};
 
+use crate::guests::Guests;
 use crate::workload::Workload;
 
-const HEADER: &[u8] = b"stillframe recording 1\n";
+const HEADER: &[u8] = b"stillframe recording 2\n";
+/// Such a file has no [`Guests`] after its header.
+const HEADER_1: &[u8] = b"stillframe recording 1\n";
 
 pub(crate) struct Recording {
     pub timings: Timings,
@@ -35,6 +38,8 @@ pub(crate) struct Timings {
     /// A file has any number of these, one after another, behind the rest.
     #[serde(skip)]
     pub stages: Vec<StageReading>,
+    #[serde(skip)]
+    pub guests: Guests,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +106,7 @@ impl Recording {
         let timings = zstd::encode_all(&timings[..], 0)?;
         let mut out = BufWriter::new(out);
         out.write_all(HEADER)?;
+        postcard::to_io(&self.timings.guests, &mut out)?;
         postcard::to_io(&timings[..], &mut out)?;
         Ok(self.history.write(out)?)
     }
@@ -108,13 +114,17 @@ impl Recording {
     pub fn read(path: &Path) -> Result<Self> {
         let bytes = std::fs::read(path)?;
         ensure!(!bytes.is_empty(), "it is empty: the run that made it did not finish");
-        let bytes = (bytes.strip_prefix(HEADER))
-            .context("it was not saved by this version of `stillframe bench --out`")?;
         let damaged = "it is cut short or damaged";
+        let (guests, bytes) = match (bytes.strip_prefix(HEADER), bytes.strip_prefix(HEADER_1)) {
+            (Some(bytes), _) => postcard::take_from_bytes(bytes).context(damaged)?,
+            (_, Some(bytes)) => (Guests::default(), bytes),
+            _ => bail!("it was not saved by this version of `stillframe bench --out`"),
+        };
         let (timings, history): (&[u8], _) = postcard::take_from_bytes(bytes).context(damaged)?;
         let timings = zstd::decode_all(timings).context(damaged)?;
         let (mut timings, mut rest): (Timings, _) =
             postcard::take_from_bytes(&timings).context(damaged)?;
+        timings.guests = guests;
         while !rest.is_empty() {
             let (reading, after) = postcard::take_from_bytes(rest).context(damaged)?;
             timings.stages.push(reading);
@@ -126,10 +136,15 @@ impl Recording {
     pub fn merge(&mut self, other: Self) -> Result<()> {
         let (ours, theirs) = (&mut self.timings, other.timings);
         ensure!(ours.start == theirs.start, "it is from another run: its start time differs");
-        ensure!(ours.workload == theirs.workload, "it was made with other load flags");
+        ensure!(
+            ours.workload == theirs.workload && ours.guests.load == theirs.guests.load,
+            "it was made with other load flags"
+        );
         self.history.merge(other.history)?;
         ours.end = ours.end.max(theirs.end);
         ours.nodes.extend(theirs.nodes);
+        ours.guests.light.extend(theirs.guests.light);
+        ours.guests.observers.extend(theirs.guests.observers);
         ours.samples.extend(theirs.samples);
         ours.readings.extend(theirs.readings);
         ours.stages.extend(theirs.stages);

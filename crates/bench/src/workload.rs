@@ -20,10 +20,10 @@ pub(crate) struct Workload {
     /// Seconds of load before that, checked but not measured
     #[arg(long, value_name = "SECONDS", default_value_t = 5.0, value_parser = seconds)]
     pub warmup: f64,
-    /// Updates a second at each node
+    /// Updates a second at each voter
     #[arg(long, value_name = "RATE", default_value_t = 20.0, value_parser = rate)]
     pub update_rate: f64,
-    /// Scans a second at each node
+    /// Scans a second at each voter
     #[arg(long, value_name = "RATE", default_value_t = 5.0, value_parser = rate)]
     pub scan_rate: f64,
     #[arg(long, value_enum, default_value_t = Values::Random)]
@@ -83,7 +83,7 @@ pub(crate) enum Scans {
     Json,
 }
 
-fn size() -> clap::builder::RangedI64ValueParser<u32> {
+pub(crate) fn size() -> clap::builder::RangedI64ValueParser<u32> {
     clap::value_parser!(u32).range(32..=65_536)
 }
 
@@ -93,7 +93,7 @@ fn share(text: &str) -> Result<f64> {
     Ok(share)
 }
 
-fn rate(text: &str) -> Result<f64> {
+pub(crate) fn rate(text: &str) -> Result<f64> {
     let rate = text.parse()?;
     ensure!((0.0..=100_000.0).contains(&rate), "it must be from 0 to 100000");
     Ok(rate)

@@ -7,11 +7,13 @@ mod progress;
 mod site;
 
 use std::io::Write;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
+use stillframe_client::wire::Kind;
 use stillframe_client::{Client, Status};
 use stillframe_history::{History, Node, Time};
 use tokio::runtime::{Builder, Runtime};
@@ -20,12 +22,14 @@ use tokio_util::sync::CancellationToken;
 use url::Url;
 
 use crate::args::{BenchArgs, Drive};
+use crate::guests::Guests;
 use crate::recording::{Reading, Recording, StageReading, Timings};
 use crate::value::Namer;
 use crate::workload::{Workload, micros};
 use clock::Clock;
 
-const SITES_A_THREAD: usize = 25;
+const VOTERS_A_THREAD: usize = 25;
+const GUESTS_A_THREAD: usize = 500;
 const READY_POLL: Duration = Duration::from_millis(200);
 /// The least time that nodes get to say that they are ready, and the time left for a first scan.
 const READY_MIN: Time = 1_000_000;
@@ -39,6 +43,9 @@ struct Run {
     start: Time,
     namer: Namer,
     slots: Node,
+    guests: Guests,
+    /// The slots that light sites scan some of.
+    light_slots: Range<Node>,
     /// Ends the load early. Operations in flight still finish.
     stop: CancellationToken,
     recording: Mutex<Recording>,
@@ -60,11 +67,14 @@ pub(crate) fn run(args: &BenchArgs) -> Result<Recording> {
         .collect::<Result<_>>()?;
     let run = Arc::new(runtime.block_on(prepare(args, &clients))?);
 
-    let threads = args.threads.map_or(sites.len().div_ceil(SITES_A_THREAD), usize::from);
+    let guests = run.guests.light.len() + run.guests.observers.len();
+    let usual = (sites.len() - guests).div_ceil(VOTERS_A_THREAD) + guests.div_ceil(GUESTS_A_THREAD);
+    let threads = args.threads.map_or(usual, usize::from).min(sites.len());
+    let deal = |thread| Vec::from_iter(sites.iter().skip(thread).step_by(threads).cloned());
+    let hands = Vec::from_iter((0..threads).map(deal));
     let (readings, cores) = std::thread::scope(|scope| {
-        let workers: Vec<_> = (sites.chunks(sites.len().div_ceil(threads)))
-            .map(|sites| scope.spawn(|| drive(&run, sites)))
-            .collect();
+        let workers: Vec<_> =
+            hands.iter().map(|sites| scope.spawn(|| drive(&run, sites))).collect();
         let watched = runtime.block_on(watch(&run, &clients));
         for worker in workers {
             worker.join().expect("a load thread does not panic")?;
@@ -94,7 +104,9 @@ async fn locate(args: &BenchArgs) -> Result<Vec<(Node, Url)>> {
     if sites.is_empty() {
         let status = (Client::new(args.node.as_str())?.status().await)
             .context("no cluster answers (start one with `stillframe up`, or use --node)")?;
-        sites = Drive::around(status.slot.into(), &args.node, 0..slots_in(&status))?.0;
+        ensure!(status.kind != Kind::Observer, "--node must be a node with a slot");
+        let nodes = 0..slots_in(&status) + status.observers as Node;
+        sites = Drive::around(status.slot.into(), &args.node, nodes)?.0;
         sites.retain(|(node, _)| !status.retired.contains(&(*node as u16)));
     }
     sites.sort();
@@ -105,7 +117,7 @@ async fn locate(args: &BenchArgs) -> Result<Vec<(Node, Url)>> {
 }
 
 fn slots_in(status: &Status) -> Node {
-    (status.members + status.retired.len()) as Node
+    (status.members + status.light + status.retired.len()) as Node
 }
 
 /// Waits for the nodes, fixes the start time and notes what the slots hold already.
@@ -143,28 +155,27 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
         writeln!(std::io::stderr(), "{problem}").ok();
     }
 
-    let mut slots = None;
-    for (node, client) in clients {
-        let Ok(status) = client.status().await else { continue };
-        let slot = Node::from(status.slot);
-        ensure!(slot == *node, "the URL given for node {node} leads to node {slot}");
-        slots = Some(args.slots.unwrap_or(slots_in(&status)));
-        break;
-    }
-    let slots = slots.context("none of the nodes to drive answers")?;
+    let (status, guests) = identify(args, clients).await?;
+    let slots = args.slots.unwrap_or(slots_in(&status));
+    let light_slots = slots_in(&status) - status.light as Node..slots_in(&status);
     let nodes: Vec<Node> = clients.iter().map(|(node, _)| *node).collect();
-    ensure!(nodes.iter().all(|node| *node < slots), "the cluster has only {slots} nodes");
+    let owners = || nodes.iter().copied().filter(|node| guests.kind(*node) != Kind::Observer);
 
     let witness = live.iter().find(|(node, _)| !unready.contains(node));
     let before = match witness {
-        Some((_, client)) => Some(client.scan().await.context("the scan before the load failed")?),
+        Some((node, client)) => {
+            // Only the driven slots are checked against it, and a light site should not fetch more.
+            let own = || client.clone().with_slots(owners().map(|node| node as u16).collect());
+            let client = if guests.kind(*node) == Kind::Light { own() } else { client.clone() };
+            Some(client.scan().await.context("the scan before the load failed")?)
+        }
         None => None,
     };
     let start = start_at.unwrap_or(clock.now() + LEAD_IN);
     let namer = Namer { run: start };
-    let mut history = History::for_owners(slots, nodes.iter().copied());
+    let mut history = History::for_owners(slots, owners());
     if let Some(before) = before {
-        let view = history.view(&site::cells(namer, &before, slots));
+        let view = site::Cells::of(namer, &before, slots).store(&mut history);
         history.inherit(view);
     }
     let workload = args.workload.clone();
@@ -176,11 +187,50 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
         samples: Vec::new(),
         readings: Vec::new(),
         stages: Vec::new(),
+        guests: guests.clone(),
         errors: Vec::new(),
         generator_cores: Vec::new(),
     };
     let recording = Mutex::new(Recording { timings, history });
-    Ok(Run { workload, clock, start, namer, slots, stop: CancellationToken::new(), recording })
+    Ok(Run {
+        workload,
+        clock,
+        start,
+        namer,
+        slots,
+        guests,
+        light_slots,
+        stop: CancellationToken::new(),
+        recording,
+    })
+}
+
+/// The status of one node, and which of the driven ones do not vote.
+async fn identify(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<(Status, Guests)> {
+    let mut first = None;
+    for (node, client) in clients {
+        let Ok(status) = client.status().await else { continue };
+        let slot = Node::from(status.slot);
+        let is_observer = status.kind == Kind::Observer && *node >= slots_in(&status);
+        ensure!(slot == *node || is_observer, "the URL given for node {node} leads to node {slot}");
+        first = Some(status);
+        break;
+    }
+    let status = first.context("none of the nodes to drive answers")?;
+    let (listed, slots) = (slots_in(&status), args.slots.unwrap_or(slots_in(&status)));
+    let all = slots + status.observers as Node;
+    ensure!(clients.iter().all(|(node, _)| *node < all), "the cluster has only {all} nodes");
+
+    // A node that does not say is taken to be where `init` puts it.
+    let if_light = async |(node, client): &(Node, Client)| {
+        let asks = status.light > 0 && args.report.is_live(*node);
+        let said = if asks { client.status().await.ok() } else { None };
+        let is_among_last = (listed - status.light as Node..listed).contains(node);
+        said.map_or(is_among_last, |it| it.kind == Kind::Light).then_some(*node)
+    };
+    let light = join_all(clients.iter().map(if_light)).await.into_iter().flatten().collect();
+    let observers = clients.iter().map(|(node, _)| *node).filter(|node| *node >= slots).collect();
+    Ok((status, Guests { load: args.guests.clone(), light, observers }))
 }
 
 /// Reads metrics and shows progress until the load ends, or a signal ends it. Returns the readings

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use stillframe_client::wire::Kind;
 use stillframe_client::{Ack, Client, Error, FloorKeeping, Format, Scanner, View};
-use stillframe_history::{Cell, Node, Outcome, Scan, Seen, Time, Update, Value};
+use stillframe_history::{Cell, History, Node, Outcome, Scan, Seen, Time, Update, Value, ViewId};
 use tokio_util::task::TaskTracker;
 use url::Url;
 
@@ -36,6 +37,8 @@ pub(super) async fn drive_all(run: &Arc<Run>, sites: &[(Node, Url)]) -> Result<(
         // With floors, the checker would never see a node go back.
         let client = client.with_floors(FloorKeeping::Off);
         let client = client.with_values_ahead(workload.scans == Scans::Ahead);
+        let choice = run.guests.choice(*node, run.light_slots.clone());
+        let client = choice.into_iter().fold(client, Client::with_slots);
         let scanner = (workload.scans == Scans::Changed).then(|| client.scanner());
         let site = Arc::new(Site { run: run.clone(), node: *node, client, scanner });
         let stop = || run.stop.clone();
@@ -47,18 +50,38 @@ pub(super) async fn drive_all(run: &Arc<Run>, sites: &[(Node, Url)]) -> Result<(
     Ok(())
 }
 
-/// A view as the history holds it. This reads every byte of every value. Slots that are yet to be
-/// added count as never written.
-pub(super) fn cells(namer: Namer, view: &View, slots: Node) -> Vec<Cell> {
-    let unlisted = (view.slots.len()..slots as usize).map(|_| Cell::EMPTY);
-    (view.slots.iter().zip(0..))
-        .map(|(slot, place)| {
+/// A view as the history holds it.
+pub(super) enum Cells {
+    Whole(Vec<Cell>),
+    Part(Vec<(Node, Cell)>),
+}
+
+impl Cells {
+    /// This reads every byte of every value. Slots that are yet to be added count as never written.
+    pub fn of(namer: Namer, view: &View, slots: Node) -> Self {
+        let cell = |place: Node, slot: &stillframe_client::Slot| {
             let lacking = if slot.void { Cell::VOID } else { 0 };
             let value = slot.value.as_ref().map_or(lacking, |value| namer.name(place, value));
             Cell { seq: slot.seq, value }
-        })
-        .chain(unlisted)
-        .collect()
+        };
+        let Some(chosen) = &view.chosen else {
+            let unlisted = (view.slots.len()..slots as usize).map(|_| Cell::EMPTY);
+            let listed = (0..).zip(&view.slots).map(|(place, slot)| cell(place, slot));
+            return Self::Whole(listed.chain(unlisted).collect());
+        };
+        if !chosen.iter().eq(view.slots.iter().map(|slot| slot.slot)) {
+            // The checker calls a view with no slots malformed.
+            return Self::Whole(Vec::new());
+        }
+        Self::Part(view.slots.iter().map(|it| (it.slot.into(), cell(it.slot.into(), it))).collect())
+    }
+
+    pub fn store(&self, history: &mut History) -> ViewId {
+        match self {
+            Self::Whole(cells) => history.view(cells),
+            Self::Part(cells) => history.part(cells),
+        }
+    }
 }
 
 impl Site {
@@ -67,8 +90,12 @@ impl Site {
     }
 
     async fn keep_updating(self: Arc<Self>, tasks: TaskTracker) {
-        let Run { workload, clock, start, namer, .. } = &*self.run;
-        let (rate, size) = workload.updates(self.node);
+        let Run { workload, clock, start, namer, guests, .. } = &*self.run;
+        let (rate, size) = match guests.kind(self.node) {
+            Kind::Voter => workload.updates(self.node),
+            Kind::Light => (guests.load.light_rate, guests.load.light_size as usize),
+            Kind::Observer => return,
+        };
         let mut maker = Maker::new(*namer, self.node, workload.values, size);
         for due in workload.schedule(*start, rate, self.seed(2 * u64::from(self.node))) {
             let (value, name) = maker.next();
@@ -79,9 +106,14 @@ impl Site {
     }
 
     async fn keep_scanning(self: Arc<Self>, tasks: TaskTracker) {
-        let Run { workload, clock, start, .. } = &*self.run;
+        let Run { workload, clock, start, guests, .. } = &*self.run;
+        let rate = match guests.kind(self.node) {
+            Kind::Voter => workload.scan_rate,
+            Kind::Light => guests.load.light_rate,
+            Kind::Observer => guests.load.observer_rate,
+        };
         let leader = if workload.scan_together { 0 } else { u64::from(self.node) };
-        for due in workload.schedule(*start, workload.scan_rate, self.seed(2 * leader + 1)) {
+        for due in workload.schedule(*start, rate, self.seed(2 * leader + 1)) {
             clock.sleep_until(due).await;
             tasks.spawn(self.clone().scan(due));
         }
@@ -159,11 +191,11 @@ impl Site {
     }
 
     fn record_scan(&self, start: Time, end: Time, view: Option<View>, own_seq: u64) {
-        let view = view.map(|view| (view.round, cells(self.run.namer, &view, self.run.slots)));
+        let view = view.map(|view| (view.round, Cells::of(self.run.namer, &view, self.run.slots)));
         self.run.record(|recording| {
             let history = &mut recording.history;
             let seen =
-                view.map(|(round, cells)| Seen { round, view: history.view(&cells), own_seq });
+                view.map(|(round, cells)| Seen { round, view: cells.store(history), own_seq });
             history.record_scan(Scan { node: self.node, start, end, seen });
         });
     }

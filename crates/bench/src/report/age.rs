@@ -1,10 +1,11 @@
 //! The age of a scan's oldest live slot: from when that slot's value was sent to its owner until
 //! the scan ended. A slot is live if its owner is driven, writes, and is neither faulty nor down.
+//! Light sites write seldom, so their slots count only in a scan that has no live voter's.
 
 use std::collections::HashMap;
 use std::ops::Range;
 
-use stillframe_history::{Node, Time, ViewId};
+use stillframe_history::{Cell, Node, Time, ViewId};
 
 use crate::recording::Recording;
 
@@ -21,12 +22,14 @@ pub(super) fn ages(
     }
     // A value from before the run is as old as the run.
     let oldest_in = |view: ViewId| {
-        let cells = history.cells(view);
-        let sent_at = |(slot, sent): (&Node, &HashMap<u64, Time>)| {
-            let cell = cells.get(*slot as usize);
-            cell.and_then(|cell| sent.get(&cell.value).copied()).unwrap_or(timings.start)
+        let is_light = |slot: Node| timings.guests.light.contains(&slot);
+        let has_voters =
+            history.listed(view).any(|(slot, _)| !is_light(slot) && sent.contains_key(&slot));
+        let counted = history.listed(view).filter(|(slot, _)| !(has_voters && is_light(*slot)));
+        let sent_at = |(slot, cell): (Node, Cell)| {
+            Some(sent.get(&slot)?.get(&cell.value).copied().unwrap_or(timings.start))
         };
-        sent.iter().map(sent_at).min()
+        counted.filter_map(sent_at).min()
     };
     // Nothing is sent in a quiet spell, so ages count afresh from its end.
     let wake = timings.workload.quiet.map(|span| timings.workload.times(timings.start, span).end);

@@ -11,11 +11,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::Serialize;
+use stillframe_client::wire::Kind;
 use stillframe_history::{Assumptions, Excuse, Node, Time};
 
 pub(crate) use waits::Waits;
 
 use crate::args::ReportArgs;
+use crate::guests::GuestLoad;
 use crate::recording::{Operation, Recording, Sample, Timings};
 use crate::workload::Workload;
 use stages::Stages;
@@ -31,6 +33,7 @@ pub(crate) struct Report {
     pub nodes: u32,
     pub machines: usize,
     pub workload: Workload,
+    pub guest_load: GuestLoad,
     /// When the warm-up ended, in Unix time. Seconds in this report count from then.
     pub zero_unix_s: f64,
     pub measured_s: f64,
@@ -85,7 +88,11 @@ impl Report {
 
         let live = || timings.nodes.iter().copied().filter(|node| args.is_live(*node));
         let mut groups: BTreeMap<String, BTreeSet<Node>> = BTreeMap::new();
-        groups.insert("hot".into(), live().filter(|node| workload.is_hot(*node)).collect());
+        let of_kind = |kind| live().filter(move |node| timings.guests.kind(*node) == kind);
+        groups
+            .insert("hot".into(), of_kind(Kind::Voter).filter(|it| workload.is_hot(*it)).collect());
+        groups.insert("light".into(), of_kind(Kind::Light).collect());
+        groups.insert("observers".into(), of_kind(Kind::Observer).collect());
         for group in &args.group {
             let members = live().filter(|node| group.nodes.0.contains(node));
             groups.entry(group.name.clone()).or_default().extend(members);
@@ -102,6 +109,7 @@ impl Report {
             nodes: history.slots(),
             machines: timings.generator_cores.len(),
             workload: workload.clone(),
+            guest_load: timings.guests.load.clone(),
             zero_unix_s: (timings.start + zero) as f64 / 1e6,
             measured_s: measured.seconds(),
             figures: measured.figures(&rest.collect()),

@@ -86,6 +86,7 @@ impl Display for Usage {
             ("memory, MiB", &self.memory_mib, 1),
             ("sent, Mbit/s", &self.sent_mbit_s, 1),
             ("received, Mbit/s", &self.received_mbit_s, 1),
+            ("traffic, GB/month", &self.traffic_gb_month, 1),
             ("disk writes, KB/s", &self.disk_written_kb_s, 0),
             ("disk use, MB", &self.disk_used_mb, 1),
             ("messages sent/s", &self.messages_sent_s, 0),

@@ -8,6 +8,7 @@ use stillframe_history::{Node, Time};
 use crate::recording::Reading;
 
 const MIB: f64 = (1 << 20) as f64;
+const MONTH_SECONDS: f64 = 30.0 * 86_400.0;
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Usage {
@@ -16,6 +17,8 @@ pub(crate) struct Usage {
     pub memory_mib: Spread,
     pub sent_mbit_s: Spread,
     pub received_mbit_s: Spread,
+    /// Both ways, in 30 days.
+    pub traffic_gb_month: Spread,
     pub disk_written_kb_s: Spread,
     /// The highest reading.
     pub disk_used_mb: Spread,
@@ -70,6 +73,7 @@ impl Usage {
             memory_mib: peak(|r| r.memory_bytes / MIB)?,
             sent_mbit_s: rate(|r| r.bytes_sent * 8e-6)?,
             received_mbit_s: rate(|r| r.bytes_received * 8e-6)?,
+            traffic_gb_month: rate(|r| (r.bytes_sent + r.bytes_received) * MONTH_SECONDS / 1e9)?,
             disk_written_kb_s: rate(|r| r.disk_bytes_written / 1e3)?,
             disk_used_mb: peak(|r| r.disk_bytes_used / 1e6)?,
             messages_an_operation: messages_sent_s.mean / operation_rate,
