@@ -82,18 +82,19 @@ class Processes:
 
 
 class Cluster(Processes):
-    def __init__(self, folder: Path, size: int, *flags: str) -> None:
+    def __init__(self, folder: Path, size: int, *flags: str, guests: int = 0) -> None:
         self.program = os.environ["STILLFRAME"]
         super().__init__(
             lambda node: subprocess.Popen([self.program, "node", f"--dir={self.home(node)}"])
         )
         self.folder = folder
+        voters, size = size, size + guests
         self.nodes = range(size)
         ports, self._claims = claim_ports(2 * size)
         self.port = ports[0]
         self.urls = [f"http://127.0.0.1:{port}" for port in ports[:size]]
         place = [f"--dir={folder}", f"--api-port={ports[0]}", f"--peer-port={ports[size]}"]
-        subprocess.run([self.program, "init", f"--nodes={size}", *place, *flags], check=True)
+        subprocess.run([self.program, "init", f"--nodes={voters}", *place, *flags], check=True)
 
     def home(self, node: int) -> Path:
         return self.folder / f"node-{node}"

@@ -37,7 +37,7 @@ class Site(Processes):
             broker = subprocess.Popen(["/usr/sbin/mosquitto", "-c", "broker.conf"], cwd=self.folder)
             wait_for("the broker", self._listens)
             return broker
-        command = [self.cluster.program, "mqtt", f"--node={self.cluster.urls[0]}", *self.flags]
+        command = [self.cluster.program, "mqtt", f"--node={self.cluster.urls[-1]}", *self.flags]
         with (self.folder / "said").open("wb") as said:
             return subprocess.Popen([*command, "--heartbeat-ms=200"], cwd=self.folder, stderr=said)
 
@@ -55,10 +55,10 @@ class Site(Processes):
     def value_once(self, holds: Callable[[Any], object]) -> Any:
         """The first value in the slot for which `holds` is true."""
         seen: list[Any] = []
-        with self.cluster.client(0) as node:
+        with self.cluster.client(-1) as node:
 
             def look() -> object:
-                seen.append(json.loads(node.scan().slots[0].value or "null"))
+                seen.append(json.loads(node.scan().slots[-1].value or "null"))
                 return seen[-1] and holds(seen[-1])
 
             wait_for("the slot to change", look)
@@ -73,9 +73,14 @@ class Site(Processes):
 
 
 @pytest.fixture
-def site(tmp_path: Path) -> Iterator[Site]:
+def site(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Site]:
+    """With a parameter of 1, the node is a light site."""
+    light = getattr(request, "param", 0)
     ports, claims = claim_ports(2)
-    with claims, Cluster(tmp_path / "cluster", 1).serving() as cluster:
+    with (
+        claims,
+        Cluster(tmp_path / "cluster", 1, f"--light={light}", guests=light).serving() as cluster,
+    ):
         site = Site(tmp_path, cluster, ports)
         yield site
         site.kill_all()
@@ -161,6 +166,15 @@ def test_what_is_too_large_is_named_and_the_last_good_messages_stay(site: Site) 
     assert after == before | {"site/small": after["site/small"]}
     errors = [line for line in site.said().splitlines() if "too large" in line and "65536" in line]
     assert sorted(line.split('"')[1] for line in errors) == ["site/b", "site/huge"]
+
+
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_a_light_sites_lower_limit_is_kept_too(site: Site) -> None:
+    site.connect(BROKER, BRIDGE)
+    site.publish("site/long", b"a" * 300)
+    site.publish("site/short", b"1")
+    assert list(site.topics_with("site/short")) == ["site/short"]
+    assert "allows this light site 256" in site.said()
 
 
 def test_tls_and_a_password_are_checked(site: Site, tmp_path: Path) -> None:

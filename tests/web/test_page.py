@@ -7,7 +7,9 @@ import shutil
 import signal
 import threading
 from collections.abc import Iterator
+from pathlib import Path
 
+import harness
 import pytest
 from conftest import Cluster
 from playwright.sync_api import Page, ViewportSize, expect, sync_playwright
@@ -319,3 +321,45 @@ def test_another_site_cannot_write_the_slot(cluster: Cluster, page: Page) -> Non
     page.goto(f"http://rebound.example:{cluster.port}")
     assert page.evaluate(WRITE, ["/v1/slot", {"method": "PUT"}]) == 403
     assert json.loads(cluster.call(0, "/v1/scan"))["slots"][0]["seq"] == 0
+
+
+def test_a_node_with_no_vote_claims_to_know_nothing_of_the_voters(
+    tmp_path: Path, page: Page
+) -> None:
+    errors: list[object] = []
+    page.on("pageerror", lambda error: errors.append(error))
+    with harness.Cluster(
+        tmp_path / "fleet", 4, "--light=1", "--observers=1", guests=2
+    ).serving() as fleet:
+        with fleet.client(4) as light:
+            light.update("from a home")
+        for node, margin in [(0, "1"), (4, "–"), (5, "–")]:
+            page.goto(fleet.urls[node])
+            expect(page.locator("#state")).to_have_text("Serving")
+            expect(page.locator("#margin")).to_have_text(margin)
+            expect(page.locator("#calm")).to_be_visible(visible=node == 0)
+            expect(page.locator("#slot-name")).to_contain_text("Slot")
+            page.locator("#map section", has_text="Light sites").get_by_role(
+                "button"
+            ).click()
+            expect(page.locator("#slot-state")).to_have_text("Light site")
+            expect(page.locator("#slot-value")).to_have_text("from a home")
+    assert errors == []
+
+
+def test_one_of_ten_thousand_slots_can_be_found(cluster: Cluster, page: Page) -> None:
+    overview = json.loads(cluster.call(0, "/v1/overview"))
+    home = overview["slots"][0] | {
+        "light": True,
+        "address": "",
+        "seq": 4,
+        "age_min_ms": 0,
+    }
+    overview["slots"] += [home | {"age_ms": slot % 6000} for slot in range(9996)]
+    page.route("**/v1/overview*", lambda route: route.fulfill(json=overview))
+    page.goto(cluster.url(0))
+    expect(page.locator("#map .light")).to_have_count(9996)
+    page.locator("#query").fill("9999")
+    page.keyboard.press("Enter")
+    expect(page.locator("#slot-name")).to_have_text("Slot 9999")
+    expect(page.locator("#state")).to_have_text("Serving")

@@ -1,7 +1,9 @@
 // Polls /v1/overview and draws it. Whatever a node sends reaches the page only as text.
 
 const POLL_MS = 500;
-const STALE_MS = 2500;
+/** A large fleet's answer is large, so it is asked for less often. */
+const POLL_MS_A_SLOT = 0.2;
+const LATE_MS = 2000;
 const TREND_POINTS = 120;
 const FOUND_MAX = 8;
 const STATES = {
@@ -52,6 +54,8 @@ function element(tag, properties, ...children) {
 
 const number = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
 
+const pollMs = () => Math.max(POLL_MS, POLL_MS_A_SLOT * sites.length);
+
 function span(ms) {
   const units = [[86_400_000, "d"], [3_600_000, "h"], [60_000, "min"], [1000, "s"]];
   const [size, unit] = units.find(([size]) => ms >= size) ?? [1, "ms"];
@@ -83,17 +87,18 @@ function drawTrend(name, value) {
 
 function drawTiles({ status, round_in_roster: round }) {
   const { margin, members, quorum, roster } = status;
-  write("margin", Math.abs(margin));
-  write("margin-unit", margin < 0 ? "short of a quorum" : "more can fail");
+  const votes = status.kind === "voter";
+  write("margin", votes ? Math.abs(margin) : "–");
+  write("margin-unit", !votes ? "only a voter knows" : margin < 0 ? "short of a quorum" : "more can fail");
   const lost = [status.unheard, status.not_voting, status.shunned, status.equivocators].flat();
   const counted = members - new Set(lost.filter((slot) => !status.retired.includes(slot))).size;
-  write("heard", `${counted} of ${members} nodes count · quorum ${quorum}`);
-  $("heard-bar").style.width = `${(100 * counted) / members}%`;
+  write("heard", `${votes ? `${counted} of ${members} nodes count` : `${members} voters`} · quorum ${quorum}`);
+  $("heard-bar").style.width = `${votes ? (100 * counted) / members : 0}%`;
   $("quorum-mark").style.left = `${(100 * quorum) / members}%`;
 
   const now = performance.now();
   // A node that catches up passes rounds that were made long ago.
-  const isComparable = (seen) => seen.ready && seen.roster === roster && seen.round <= round && now - seen.at < 3000;
+  const isComparable = (seen) => seen.ready && seen.roster === roster && seen.round <= round && now - seen.at < 6 * pollMs();
   rounds = [...rounds.filter(isComparable), { roster, round, ready: status.ready, at: now }];
   const rate = (1000 * (round - rounds[0].round)) / Math.max(now - rounds[0].at, POLL_MS);
   write("round", round.toLocaleString("en"));
@@ -114,7 +119,7 @@ function statesOf({ status, slots }) {
   const states = slots.map((slot) => (slot.seq ? byAge(slot.age_min_ms, slot.age_ms ?? Infinity) : slot.seq === null ? "unknown" : "empty"));
   const voided = [...slots.keys()].filter((id) => slots[id].void);
   const { unheard, not_voting: unable, shunned, equivocators, retired } = status;
-  const lying = [...equivocators, ...voided];
+  const lying = [...equivocators, ...status.light_equivocators, ...voided];
   for (const [state, ids] of Object.entries({ unheard, unable, shunned, lying, retired })) ids.forEach((id) => (states[id] = state));
   return states;
 }
@@ -135,17 +140,20 @@ function search() {
   const named = words.length ? [...sites.keys()].filter(isNamed) : [];
   const found = named.length ? named : [...sites.keys()].filter(hasWords);
   found.sort((a, b) => isSlot(b) - isSlot(a) || sites[a].isRetired - sites[b].isRetired);
-  cells.forEach((cell, id) => cell.classList.toggle("unwanted", !found.includes(id)));
-  const label = (id) => [id, sites[id].address, sites[id].region, ...(sites[id].isRetired ? ["retired"] : [])].join(" · ");
+  const wanted = new Set(found);
+  cells.forEach((cell, id) => cell.classList.toggle("unwanted", !wanted.has(id)));
+  const label = (id) => [id, sites[id].address, sites[id].region, ...(sites[id].isRetired ? ["retired"] : [])].filter((part) => part !== "").join(" · ");
   const item = (id) => element("li", {}, element("button", { onclick: () => choose(id) }, label(id)));
   $("found").replaceChildren(...found.slice(0, words.length ? FOUND_MAX : 0).map(item));
   write("found-note", words.length ? `${found.length} of ${sites.length} found` : "");
 }
 
-/** Makes a button for each slot, grouped by region. */
+/** Makes a button for each slot, grouped by region. Light sites have groups of their own. */
 function layOut(slots) {
   cells = slots.map((_, id) => element("button", { className: "slot", onclick: () => choose(id) }, id));
-  const regions = [...Map.groupBy(cells, (_, id) => slots[id].region)];
+  cells.forEach((cell, id) => cell.classList.toggle("light", slots[id].light));
+  const heading = ({ region, light }) => [light && "Light sites", region].filter(Boolean).join(" · ");
+  const regions = [...Map.groupBy(cells, (_, id) => heading(slots[id]))];
   const group = ([region, members]) =>
     element("section", {}, element("h3", { hidden: regions.length < 2 }, region), element("div", {}, ...members));
   $("map").replaceChildren(...regions.map(group));
@@ -154,17 +162,20 @@ function layOut(slots) {
 }
 
 function drawMap(slots, states) {
-  sites = slots.map(({ address, region }, id) => ({ address, region, isRetired: states[id] === "retired" }));
+  sites = slots.map(({ address, region, light }, id) => ({ address, region, light, isRetired: states[id] === "retired" }));
   const wanted = JSON.stringify(sites);
   if (layout !== wanted) layOut(slots);
   layout = wanted;
+  const hasNotes = $("map").dataset.size === "large";
   cells.forEach((cell, id) => {
     const { age_min_ms: least, age_ms: most } = slots[id];
-    const bound = most === null || states[id] === "old" ? `≥ ${span(least ?? 0)}` : `≤ ${span(most)}`;
+    const bound = () => (most === null || states[id] === "old" ? `≥ ${span(least ?? 0)}` : `≤ ${span(most)}`);
+    // Among thousands of cells, only those that change may be touched.
+    if (hasNotes) cell.dataset.note = ["empty", "unsure"].includes(states[id]) || least === null ? STATES[states[id]] : bound();
+    if (cell.ariaPressed !== String(id === chosen)) cell.ariaPressed = id === chosen;
+    if (cell.dataset.state === states[id]) return;
     cell.dataset.state = states[id];
-    cell.dataset.note = ["empty", "unsure"].includes(states[id]) || least === null ? STATES[states[id]] : bound;
     cell.title = cell.ariaLabel = `Slot ${id}: ${STATES[states[id]]}`;
-    cell.ariaPressed = id === chosen;
   });
   const key = ([state, name]) => {
     const swatch = element("i", { className: "slot" });
@@ -206,7 +217,7 @@ function readable(base64) {
 function drawSlot({ status, slots, chosen: shown }, states, id) {
   const slot = slots[id];
   const isKnown = slot.seq !== null;
-  const heard = ["unheard", "unable", "shunned", "lying", "retired"].includes(states[id]) ? STATES[states[id]] : "Heard";
+  const heard = ["unheard", "unable", "shunned", "lying", "retired"].includes(states[id]) ? STATES[states[id]] : slot.light ? "Light site" : status.kind === "voter" ? "Heard" : "Voter";
   const least = span(slot.age_min_ms ?? 0);
   const between = (most) => (most === least ? `About ${most} ago` : `Between ${least} and ${most} ago`);
   const age = slot.age_ms === null ? `Unknown, but at least ${least} ago` : between(span(slot.age_ms));
@@ -218,7 +229,7 @@ function drawSlot({ status, slots, chosen: shown }, states, id) {
   write("slot-seq", slot.seq?.toLocaleString("en") ?? "–");
   const size = isKnown ? `${number(slot.bytes)} ${slot.bytes === 1 ? "byte" : "bytes"}` : "–";
   write("slot-size", slot.void ? "Void: its key signed two values for one seq" : size);
-  write("slot-address", slot.address);
+  write("slot-address", slot.address || "Only dials out");
   write("slot-region", slot.region);
   write("slot-value", readable(shown?.value ?? ""));
   // On a phone it lies below the map.
@@ -237,10 +248,10 @@ function draw(overview, asked) {
   drawTiles(overview);
   write("version", `Stillframe ${status.version}, wire version ${status.wire_version}.`);
   $("warnings").replaceChildren(...status.warnings.map((warning) => element("li", {}, warning)));
-  $("calm").hidden = status.warnings.length > 0;
+  $("calm").hidden = status.warnings.length > 0 || status.kind !== "voter";
   const states = statesOf(overview);
   if (overview.slots[asked]) drawSlot(overview, states, asked);
-  else chosen = status.slot;
+  else chosen = status.kind === "observer" ? 0 : status.slot;
   drawMap(overview.slots, states);
 }
 
@@ -265,7 +276,7 @@ async function refresh() {
   if (!response.ok) return drawStale("No answer", body.message);
   main.classList.remove("lost");
   draw(body, asked);
-  staleTimer = setTimeout(() => (document.hidden ? drawPaused() : drawSilent()), STALE_MS);
+  staleTimer = setTimeout(() => (document.hidden ? drawPaused() : drawSilent()), pollMs() + LATE_MS);
 }
 
 $("login").onsubmit = (event) => {
@@ -292,5 +303,5 @@ document.onvisibilitychange = () => document.hidden && drawPaused();
 
 for (;;) {
   if (!document.hidden) await refresh().catch(drawSilent);
-  await new Promise((resume) => setTimeout(resume, POLL_MS));
+  await new Promise((resume) => setTimeout(resume, pollMs()));
 }

@@ -78,6 +78,8 @@ struct Outline {
     age_ms: Option<u64>,
     /// It took effect at least this long ago.
     age_min_ms: Option<u64>,
+    /// Its site does not vote.
+    light: bool,
     address: String,
     region: String,
 }
@@ -123,6 +125,7 @@ pub(crate) async fn overview(
             void,
             age_ms: most.map(|age| age.as_micros().div_ceil(1000) as u64),
             age_min_ms: least.map(|age| age.as_millis() as u64),
+            light: roster.guest(slot).is_some(),
             address: member.address.clone(),
             region: member.region.clone(),
         }

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use stillframe_client::wire::Kind;
 use stillframe_client::{Latency, Slot, Status, View};
 use terminal_size::{Height, Width, terminal_size_of};
 
@@ -126,8 +127,18 @@ pub fn status(status: &Status) -> String {
         "" => "not stated".into(),
         version => format!("{} (wire version {})", escape(version), status.wire_version),
     };
+    // Only a voter knows how the others are.
+    let voters = match status.kind {
+        Kind::Voter => format!("{counted} of {members} count"),
+        Kind::Light | Kind::Observer => format!("{members} vote"),
+    };
+    let guests = match (status.light, status.observers) {
+        (0, 0) => String::new(),
+        (light, observers) => format!("light sites {light}, observers {observers}"),
+    };
     let rows = [
-        ("Nodes", format!("{counted} of {members} count, quorum {quorum}, up to {faults} faulty")),
+        ("Nodes", format!("{voters}, quorum {quorum}, up to {faults} faulty")),
+        ("No vote", guests),
         ("Round", format!("{round}{}", certified.unwrap_or_default())),
         ("Roster", format!("number {roster}")),
         ("Round trip", format!("{:.1} ms", status.round_trip_ms)),
@@ -136,7 +147,7 @@ pub fn status(status: &Status) -> String {
         ("Version", version),
     ];
     text.push('\n');
-    for (name, row) in rows {
+    for (name, row) in rows.into_iter().filter(|(_, row)| !row.is_empty()) {
         writeln!(text, "{name:<12}{row}").expect("writing to memory cannot fail");
     }
     text

@@ -89,6 +89,11 @@ class Status(msgspec.Struct, frozen=True):
     unheard: tuple[int, ...]
     equivocators: tuple[int, ...]
     rekeyed: tuple[NewKey, ...] = ()
+    kind: str = "voter"
+    """Or `light` or `observer`. Those know nothing of the others, and give a `margin` of 0."""
+    slots: int = 0
+    light: int = 0
+    observers: int = 0
 
 
 class Answer(View, frozen=True):
