@@ -34,6 +34,9 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [nat](nat.md) | Sites that can only dial out go through those that can be dialled |
 | [packet-size](packet-size.md) | Packets stay small, since some paths lose large ones |
 | [store](store.md) | How the log reaches the disk |
+| [values-ahead](values-ahead.md) | Handing a client its values while its scan waits |
+| [chosen-slots](chosen-slots.md) | Proving part of a view, and checking histories of parts |
+| [mqtt](mqtt.md) | What the MQTT bridge keeps |
 | [sending-a-view](sending-a-view.md) | How a view reaches a client |
 | [strangers](strangers.md) | Clients that attack a node, with or without a token |
 | [stuck-clients](stuck-clients.md) | Clients that hog a node |
