@@ -24,6 +24,15 @@ use stillframe_core::{NodeId, Roster};
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+fn has_aes() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return std::arch::is_x86_feature_detected!("aes");
+    #[cfg(target_arch = "aarch64")]
+    return std::arch::is_aarch64_feature_detected!("aes");
+    #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+    false
+}
+
 /// Both ends' settings under one roster.
 pub struct Tls {
     pub client: Arc<ClientConfig>,
@@ -33,9 +42,18 @@ pub struct Tls {
 
 impl Tls {
     pub fn new(roster: &Roster, keys: &SecretKeys) -> Result<Self, Error> {
+        Self::on_processor(has_aes(), roster, keys)
+    }
+
+    /// A connection uses AES only if both ends have instructions for it. In software it is slow.
+    fn on_processor(has_aes: bool, roster: &Roster, keys: &SecretKeys) -> Result<Self, Error> {
+        let aes = has_aes.then_some(ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
         let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            cipher_suites: aes
+                .into_iter()
+                .chain([ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256])
+                .collect(),
             kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
@@ -158,4 +176,27 @@ impl ClientCertVerifier for AnyKey {
     }
 
     verify_raw_ed25519!();
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::CipherSuite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
+
+    use super::*;
+
+    #[test]
+    fn chacha_is_used_if_either_end_has_no_aes() {
+        let roster = crate::testing::configs(&[(Ipv4Addr::LOCALHOST, 1).into()]).remove(0).roster;
+        let keys = crate::testing::keys(0);
+        let suite = |has_aes: [bool; 2]| {
+            let [client, server] = has_aes.map(|it| Tls::on_processor(it, &roster, &keys).unwrap());
+            let (mut hello, mut server) = (Vec::new(), server.accept().unwrap());
+            client.dial().unwrap().write_tls(&mut hello).unwrap();
+            server.read_tls(&mut &hello[..]).unwrap();
+            server.process_new_packets().unwrap();
+            server.negotiated_cipher_suite().unwrap().suite()
+        };
+        assert_eq!(suite([true, true]), TLS13_AES_128_GCM_SHA256);
+        assert_eq!([[true, false], [false, true]].map(suite), [TLS13_CHACHA20_POLY1305_SHA256; 2]);
+    }
 }
