@@ -29,7 +29,6 @@ pub(crate) struct Publisher {
     /// Since when, and since which round, the slot has had an uncovered entry without rising.
     uncovered_since: Option<(Time, Round)>,
     certified: u64,
-    passed_in: Round,
     /// How long that has lately lasted. Values may queue for the link while small messages pass them.
     to_cover: Samples<5>,
     are_links_full: bool,
@@ -63,19 +62,6 @@ impl Publisher {
             self.uncovered_since.iter().for_each(|(at, _)| self.to_cover.add(base.cx.now - *at));
             self.uncovered_since =
                 (base.kernel.uncovered() > 0).then_some((base.cx.now, round + lag));
-        }
-        if knob!("K_PASS", 0) > 0
-            && !base.kernel.has_unsigned_update()
-            && base.kernel.may_sign()
-            && self.passed_in < round
-            && stock.wave.awaited().contains(base.cx.me)
-            && base.cx.is_due(stock.wave.starts_at)
-        {
-            self.passed_in = round;
-            let mut to: crate::members::Members = (0..2).flat_map(|rank| Recaps::stand_in_at(base, rank)).collect();
-            to.extend(base.cx.row_mates());
-            to.insert(base.cx.me);
-            base.cx.send_all(to.iter().collect(), Message::Pass(round));
         }
         let Some(bytes) = base.kernel.waiting_bytes() else { return false };
         if self.may_sign(base)
@@ -159,15 +145,8 @@ impl Publisher {
         // A slow member is late for every wave.
         let has_missed = has_missed && !base.peers.slow.contains(base.cx.me);
         let latest = ready_at + base.pace.patience();
-        let has_begun = knob!("K_JOIN", 0) > 0 && wave.mates_in.len() * 2 > base.cx.grid.row_members(base.cx.row()).len();
-        let has_missed = match knob!("K_PASS", 0) > 0 && wave.awaited().contains(base.cx.me) {
-            true if self.passed_in == round && knob!("K_SIT", 0) > 0 && !wave.is_quiet() => has_missed || wave.first_entry_at.is_some(),
-            true if self.passed_in == round => has_missed,
-            true => has_missed && wave.cut_at.is_some(),
-            false => has_missed,
-        };
         base.cx.is_due(
-            if has_missed && ready_in == round { latest } else if has_begun { Time::ZERO } else { wave.starts_at }.max(spaced_at),
+            if has_missed && ready_in == round { latest } else { wave.starts_at }.max(spaced_at),
         )
     }
 

@@ -83,7 +83,6 @@ pub enum Message {
 
     /// To a cutter: in this round the sender vouches only for bare cuts from now on.
     Spent(Round) = 23,
-    Pass(Round) = 99,
 
     /// From a collector to a cutter: these voters have yet to vouch, and may have missed the cut.
     Unvouched {
@@ -173,7 +172,6 @@ impl Message {
             Self::Skipping => SKIPPING,
             Self::Slow { .. } | Self::Tracer(_) | Self::Pilot(_) | Self::Echo(_) => "slow",
             Self::Plea(_) => "plea",
-            Self::Pass(_) => "pass",
             Self::Probe { .. } | Self::Lacking { .. } => "probe",
             Self::Cut(_) | Self::Spent(_) | Self::Unvouched { .. } => "cut",
             Self::Share(_) => "share",

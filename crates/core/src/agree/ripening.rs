@@ -67,7 +67,7 @@ impl Ripening {
             (self.counted, self.first_at, self.most_at, self.here_at) = Default::default();
             self.turnouts <<= 1;
         }
-        let state = Some((stock.pool.changes + stock.wave.passes, base.kernel.seals().len()));
+        let state = Some((stock.pool.changes, base.kernel.seals().len()));
         // A count takes as long as a bundle, and a stand-in is in no hurry.
         let is_urgent = is_next || self.counted.is_none() || base.cx.grid.is_flat();
         let recount_at = self.counted_at + base.pace.linger();
@@ -98,7 +98,7 @@ impl Ripening {
         let here = if is_overdue { any } else { new };
         self.missing = awaited
             .iter()
-            .filter(|slot| !here.contains(*slot) && !stock.wave.passed[0].contains(*slot) && !base.peers.is_passed_over(*slot, base.cx.now))
+            .filter(|slot| !here.contains(*slot) && !base.peers.is_passed_over(*slot, base.cx.now))
             .collect();
         let snapshot = &base.kernel.snapshot().view;
         let last = awaited.iter().filter(|slot| round_of(snapshot.seq(*slot)) + 1 >= self.round);
@@ -117,9 +117,6 @@ impl Ripening {
         let (linger, started_at) = (pace.linger(), stock.wave.starts_at);
         if self.missing.is_empty() {
             // Empty rounds are paced like waves.
-            if knob!("K_PASS", 0) > 0 && self.has_news && !stock.wave.is_quiet() && stock.wave.awaited().len() + base.peers.absent.len() < base.cx.roster.voters().len() {
-                return base.cx.is_due(started_at + pace.trips.far / 2 + pace.trips.near + linger * knob!("K_REACH", 100) / 100);
-            }
             return self.has_news || base.cx.is_due(started_at);
         }
         let reached_at = (started_at + pace.trips.far / 2 + pace.trips.near + linger).max(first_at);
@@ -132,12 +129,7 @@ impl Ripening {
             .map(|at| at.max(reached_at))
             .map(|at| at + at.saturating_sub(started_at).min(pace.step()) / 2 + linger);
         let latest = by_most.unwrap_or(reached_at + pace.step() * 2 + stock.wave.period());
-        let mut ends_at = (quiet_at + linger).min(latest + linger);
-        if knob!("K_GRACE", 0) > 0 && is_next {
-            // Waiting costs all, and a miss costs the missing a round.
-            let worth = stock.wave.round_time() * self.missing.len() as u32 * knob!("K_GRACE", 0) / stock.wave.awaited().len() as u32;
-            ends_at = (reached_at.max(stock.pool.arrived_at) + worth).min(latest + linger);
-        }
+        let ends_at = (quiet_at + linger).min(latest + linger);
         if is_next
             && self.has_news
             && base.cx.is_due(quiet_at.min(latest))

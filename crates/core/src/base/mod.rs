@@ -59,18 +59,6 @@ impl Base {
         self.orders.entry(round).or_insert_with(make).clone()
     }
 
-    pub fn audience(&mut self, round: Round, is_first: bool) -> Vec<NodeId> {
-        let (order, grid, me) = (self.order(round), self.cx.grid.clone(), self.cx.me);
-        let all = order.collectors();
-        let Some(at) = all.iter().position(|id| *id == me).filter(|_| is_first && knob!("K_SUMS", 0) > 0 && !grid.is_flat()) else {
-            return grid.outward_from(me).collect();
-        };
-        let region = |step: usize| grid.region_of(all[(at + step) % all.len()]);
-        let mine = Vec::from_iter((0..knob!("K_SUMS", 0) as usize).map(region));
-        let others = Vec::from_iter((0..all.len()).map(region));
-        grid.outward_from(me).filter(|id| mine.contains(&grid.region_of(*id)) || !others.contains(&grid.region_of(*id))).collect()
-    }
-
     pub fn hidden(&self) -> &Members {
         &self.hidden
     }

@@ -99,12 +99,6 @@ impl Pace {
         measured.max(self.trips.far).max(self.needed_trip).max(self.crowding())
     }
 
-    /// The part of a round, from its cut on, that neither the network nor the disk explains.
-    pub fn work(&self) -> Duration {
-        let all = self.usual(&self.to_seal) + self.usual(&self.to_certify);
-        all.saturating_sub(self.trips.far + self.sync.usual() * 2)
-    }
-
     /// What a quorum takes if its processors are as full as this node's.
     pub fn crowding(&self) -> Duration {
         (self.lateness.level() * TURNS_A_QUORUM).min(SAMPLE_MAX)

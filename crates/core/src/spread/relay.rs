@@ -74,9 +74,6 @@ impl Relay {
         let mut subscribers: Vec<_> = all.iter().filter(subscribes).collect();
         // Each row starts with a different other, so that no one is sent to by all at once.
         subscribers.sort_by_key(|id| (grid.row_of(*id) + grid.rows() - row) % grid.rows());
-        if knob!("K_FAR", 0) > 0 {
-            subscribers.sort_by_key(|id| grid.region_of(*id) == grid.region_of(base.cx.me));
-        }
         subscribers
     }
 
@@ -108,7 +105,6 @@ impl Relay {
                 && let Some(held) = pool.take_pushed(base, from, &pushed)
             {
                 wave.note_entry(base, seq);
-                wave.mates_in.extend((is_mate && seq == seq_of(base.round())).then_some(slot));
                 if is_mate && self.pending.get(&slot).is_none_or(|(older, _)| older.seq <= seq) {
                     self.pending.insert(slot, (pushed, held));
                 }
@@ -149,15 +145,10 @@ impl Relay {
         let is_in = |id: &NodeId| {
             !wave.awaited().contains(*id)
                 || base.peers.slow.contains(*id)
-                || wave.passed[0].contains(*id)
                 || ready.contains(*id)
                 || self.relayed.get(id).is_some_and(|(seq, ..)| *seq >= seq_of(round))
         };
         let send_at = match base.cx.grid.row_members(base.cx.row()).iter().all(is_in) {
-            true if wave.is_quiet() && self.bundles.0 != round => Time::ZERO,
-            true if knob!("K_PASS", 0) > 0 && self.bundles.0 != round && base.cx.row_mates().any(|id| !ready.contains(id) && !wave.passed[0].contains(id)) => wave.starts_at + linger * knob!("K_MIN", 50) / 100,
-            false if self.bundles.0 == round && knob!("K_STRAG", 0) > 0 => since + linger * self.bundles.1 * knob!("K_STRAG", 0) / 100,
-            false if self.bundles.0 != round => since + linger * knob!("K_WAIT", 200) / 100,
             true if wave.awaited().is_empty() => self.sent_at + linger,
             true => self.sent_at + linger / 2,
             // Each bundle costs a message to every row, so stragglers gather for longer and longer.
@@ -182,19 +173,11 @@ impl Relay {
             base.stopwatch.end(Stage::Relay, base.cx.now);
         }
         Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng);
-        let (mut to, round) = (self.subscribers(base), base.round());
-        if knob!("K_FIRST", 999) < 999 {
-            let cutter = crate::agree::Recaps::stand_in_at(base, 0);
-            let is_it = |id: &NodeId| cutter.is_some_and(|it| it == *id || knob!("K_ROW", 0) > 0 && base.cx.grid.row_of(it) == base.cx.grid.row_of(*id));
-            if let Some(at) = to.iter().position(is_it) {
-                let id = to.remove(at);
-                to.insert(at * knob!("K_FIRST", 999) as usize / 100, id);
-            }
-        }
+        let (to, round) = (self.subscribers(base), base.round());
         self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });
         let all_bytes: usize = entries.iter().map(|(pushed, _)| pushed.bytes.len()).sum();
         let window = base.cx.time_for(all_bytes * base.cx.grid.rows()).min(wave.period())
-            * knob!("K_WIN", 30)
+            * u32::from(base.cx.tuning.relay_percent)
             / 100;
         let (mut bundle, mut bytes) = (Vec::new(), 0);
         for (pushed, held) in entries {

@@ -37,10 +37,6 @@ pub(crate) struct Wave {
     full_until: Time,
     /// Owners that have lately been in time for their round's cut.
     awaited: Members,
-    pub passed: [Members; 2],
-    pub passes: u64,
-    crowds: u8,
-    pub mates_in: Members,
 }
 
 /// The least time from a wave to the next. Waves run back to back would hardly speed updates up, and
@@ -58,17 +54,6 @@ impl Wave {
     /// That of the fullest recent wave.
     pub fn period(&self) -> Duration {
         self.periods.into_iter().max().unwrap_or_default()
-    }
-
-    pub fn is_quiet(&self) -> bool {
-        self.crowds & 15 == 0 && knob!("K_QUIET", 0) > 0
-    }
-
-    pub fn handle_pass(&mut self, base: &Base, from: crate::NodeId, round: Round) {
-        if let Some(passed) = round.checked_sub(base.round()).and_then(|it| self.passed.get_mut(it as usize)) {
-            self.passes += u64::from(!passed.contains(from));
-            passed.insert(from);
-        }
     }
 
     pub fn round_time(&self) -> Duration {
@@ -106,7 +91,7 @@ impl Wave {
     }
 
     /// The snapshot has risen from `old`.
-    pub fn note_snapshot(&mut self, base: &Base, old: &Snapshot, certified_at: Time) {
+    pub fn note_snapshot(&mut self, base: &Base, old: &Snapshot) {
         let (new, now) = (base.kernel.snapshot(), base.cx.now);
         let changed = || new.slots().filter(|(slot, seq, _)| *seq > old.view.seq(*slot));
         let is_in_time = |seq: Seq| round_of(seq) >= new.round();
@@ -119,7 +104,7 @@ impl Wave {
             {
                 false
             }
-            true => (is_in_time(seq) || was_cut_late) && (knob!("K_STEADY", 0) == 0 || round_of(old.view.seq(slot)) + knob!("K_STEADY", 0) as u64 > old.round()),
+            true => is_in_time(seq) || was_cut_late,
             false => self.awaited.contains(slot),
         };
         self.awaited = new
@@ -141,11 +126,6 @@ impl Wave {
         let took = now.saturating_sub(std::mem::replace(&mut self.ended_at, now));
         let took = took.div_f64((new.round() - old.round()) as f64).min(ROUND_TIME_MAX);
         self.round_time = (self.round_time * 3 + took) / 4;
-        self.crowds = self.crowds << 1 | u8::from(changed().count() > 1);
-        let period = if self.is_quiet() { base.cx.time_for(bytes).min(period) } else { period };
-        let [_, next] = std::mem::take(&mut self.passed);
-        self.passed[0] = if new.round() == old.round() + 1 { next } else { Members::default() };
-        self.mates_in = Members::default();
         self.periods.rotate_right(1);
         self.periods[0] = period;
         let wanted = self.next_at.take().unwrap_or(self.starts_at + period);
@@ -154,12 +134,7 @@ impl Wave {
             // A cutter can move the beat only so far.
             let began_at = self.starts_at.max(self.first_entry_at.unwrap_or_default());
             let wanted = wanted.clamp(self.starts_at + period / 2, began_at + period * 5 / 4);
-            let rest = (base.pace.work() * knob!("K_REST", 0) / 100).min(period / 2);
-            let rested_at = match self.cut_at.filter(|_| knob!("K_BYCUT", 0) > 0) {
-                Some(at) => at + base.pace.to_seal.usual() + base.pace.to_certify.usual() + rest,
-                None => certified_at + rest,
-            };
-            self.starts_at = wanted.max(rested_at).clamp(now, now + period);
+            self.starts_at = wanted.clamp(now, now + period);
         }
         (self.first_entry_at, self.cut_at) = (None, None);
     }
