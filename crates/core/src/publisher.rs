@@ -11,7 +11,8 @@ use self::gauge::Gauge;
 use crate::agree::{Recaps, Stock};
 use crate::base::Base;
 use crate::context::doubled;
-use crate::lattice::{LIVE_ROUNDS, Round, Seq, has_seq, may_cut};
+use crate::lattice::{LIVE_ROUNDS, Round, Seq, has_seq, may_cut, seq_of};
+use crate::members::Members;
 use crate::samples::{SAMPLE_MAX, Samples};
 use crate::spread::{Relay, is_own_turn};
 use crate::{Message, Time};
@@ -21,6 +22,8 @@ const IN_FLIGHT_MAX: usize = 3;
 const WAIT_MAX: Duration = Duration::from_secs(1);
 /// A plea to all costs about this for each voter, besides its bytes.
 const PLEA_TAKES: Duration = Duration::from_micros(500);
+/// A pass goes to this many of the round's first cutters. The rest stand in too rarely to be worth a message.
+const PASSED_TO_CUTTERS: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Publisher {
@@ -41,6 +44,8 @@ pub(crate) struct Publisher {
     has_pleaded_to_all: bool,
     /// The round and time since which there has been something to sign.
     ready: Option<(Round, Time)>,
+    /// The last round for whose wave it said that it had nothing.
+    passed_in: Round,
     pub gauge: Gauge,
 }
 
@@ -63,8 +68,10 @@ impl Publisher {
             self.uncovered_since =
                 (base.kernel.uncovered() > 0).then_some((base.cx.now, round + lag));
         }
-        let Some(bytes) = base.kernel.waiting_bytes() else { return false };
-        if self.may_sign(base)
+        // Once the seqs have run out, no round helps an update. It waits for the next roster.
+        let bytes = base.kernel.waiting_bytes().filter(|_| has_seq(round));
+        if let Some(bytes) = bytes
+            && self.may_sign(base)
             && self.has_reason(base)
             && is_own_turn(base, &stock.wave, bytes)
             && self.is_time(base, stock)
@@ -76,6 +83,8 @@ impl Publisher {
             let are_entries_slow = self.to_cover.usual() > base.cx.tuning.patience_min;
             self.gauge.follow_entry(base, bytes, are_entries_slow);
         }
+        (lag == 0).then(|| self.pass(base, stock));
+        let Some(bytes) = bytes else { return false };
         let is_below_floor = base.kernel.floor().is_some_and(|floor| round < floor);
         // A snapshot from before the entry went out says nothing about its fate.
         let is_too_old =
@@ -83,6 +92,24 @@ impl Publisher {
         // On full links, a node that is behind needs them for the view, which may well show the entry.
         let is_crowded = lag > 1 && self.are_links_full && self.gauge.has_bulk();
         (!is_too_old && !is_crowded && self.repeat(base, stock, relay, bytes)) || is_below_floor
+    }
+
+    /// Tells those who expect an entry that this wave has begun without one, so that they need not wait.
+    fn pass(&mut self, base: &mut Base, stock: &Stock) {
+        let round = base.round();
+        // A client that waits for each acknowledgment needs a moment to send its next update.
+        let due_at = stock.wave.starts_at.max(base.pace.round_at + base.pace.linger());
+        if stock.wave.awaited().contains(base.cx.me)
+            && self.passed_in < round
+            && base.kernel.signed_seq() < seq_of(round)
+            && base.cx.is_due(due_at)
+        {
+            self.passed_in = round;
+            let cutters = (0..PASSED_TO_CUTTERS).flat_map(|rank| Recaps::stand_in_at(base, rank));
+            let mut to = Members::from_iter(cutters);
+            to.extend(base.cx.row_mates().chain([base.cx.me]));
+            base.cx.send_all(to.iter().collect(), Message::Pass(round));
+        }
     }
 
     fn may_sign(&self, base: &Base) -> bool {

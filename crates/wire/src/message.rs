@@ -95,6 +95,9 @@ pub enum Message {
 
     /// Light sites' entries: from their gateway for its row, or from that row for a subscriber.
     Light(Vec<Published>) = 26,
+
+    /// From an owner that is expected in this round's wave: it has nothing for it, so do not wait.
+    Pass(Round) = 27,
 }
 
 impl From<Read> for Message {
@@ -153,6 +156,7 @@ impl Message {
             Self::Read(_)
                 | Self::Subscribe { .. }
                 | Self::Skipping
+                | Self::Pass(_)
                 | Self::Want { .. }
                 | Self::Recap(_)
                 | Self::Inquiry(_)
@@ -172,6 +176,7 @@ impl Message {
             Self::Skipping => SKIPPING,
             Self::Slow { .. } | Self::Tracer(_) | Self::Pilot(_) | Self::Echo(_) => "slow",
             Self::Plea(_) => "plea",
+            Self::Pass(_) => "pass",
             Self::Probe { .. } | Self::Lacking { .. } => "probe",
             Self::Cut(_) | Self::Spent(_) | Self::Unvouched { .. } => "cut",
             Self::Share(_) => "share",

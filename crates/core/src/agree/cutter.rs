@@ -158,7 +158,7 @@ impl Cutter {
                         self.check_ahead(base, stock);
                     }
                     let is_wanted = is_wanted || voter.is_waiting(base);
-                    let Some(at) = ripening.here_at(base, stock, is_wanted, self.rank == 0) else {
+                    let Some(at) = ripening.here_at(base, stock, is_wanted, self.rank) else {
                         return false;
                     };
                     (at, base.pace.cut_step(), After::Wave)

@@ -9,7 +9,7 @@ use super::Stock;
 use crate::base::Base;
 use crate::crypto::Digest;
 use crate::fetch::{Key, Route};
-use crate::lattice::{Round, Seq, View, round_of, seq_of};
+use crate::lattice::{Round, Seq, View, seq_of};
 use crate::members::Members;
 use crate::message::{Goods, Wanted};
 use crate::spread::Pool;
@@ -17,21 +17,22 @@ use crate::{NodeId, Time};
 
 /// The job that asks row mates for the awaited entries.
 const GLEANING: Key = Key::Other(Digest([1; 32]));
-/// Fewer owners than this may all have come by chance.
-const STEADY_OWNERS_MIN: usize = 100;
+/// An owner that misses the cut waits a further round, whereas all wait while the cut does. The longest waits
+/// matter most, so the time of the missing counts this many times as much.
+const MISS_WEIGHT: u32 = 10;
+/// A stand-in far down the order counts the wave only once in this many lingers.
+const RECOUNT_LINGERS_MAX: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Ripening {
     round: Round,
-    /// The pool's changes and the kernel's seals at the last count.
-    counted: Option<(u64, usize)>,
+    /// The pool's changes, the kernel's seals and the passes at the last count.
+    counted: Option<(u64, usize, usize)>,
     counted_at: Time,
     has_news: bool,
-    /// A bit for each recent round: nearly all of the awaited were in the cut before it.
-    turnouts: u8,
     /// The awaited owners that have nothing to cut yet.
     missing: Members,
-    /// When there was first a reason to cut, and when two thirds of the awaited were in.
+    /// When there was first a reason to cut, and when so few were missing that all of them may be liars.
     first_at: Option<Time>,
     most_at: Option<Time>,
     here_at: Option<Time>,
@@ -54,23 +55,25 @@ pub(super) fn news<'a>(
 }
 
 impl Ripening {
-    /// Since when there has been something to cut. `is_wanted`: even an empty cut is of use. `is_next`:
-    /// this node is about to make it.
+    /// Since when there has been something to cut. `is_wanted`: even an empty cut is of use. `rank` is
+    /// this node's place among the cutters.
     pub fn here_at(
         &mut self,
         base: &mut Base,
         stock: &mut Stock,
         is_wanted: bool,
-        is_next: bool,
+        rank: u32,
     ) -> Option<Time> {
         if std::mem::replace(&mut self.round, base.round()) != base.round() {
             (self.counted, self.first_at, self.most_at, self.here_at) = Default::default();
-            self.turnouts <<= 1;
         }
-        let state = Some((stock.pool.changes, base.kernel.seals().len()));
+        let state =
+            Some((stock.pool.changes, base.kernel.seals().len(), stock.wave.passed().len()));
+        let is_next = rank == 0;
         // A count takes as long as a bundle, and a stand-in is in no hurry.
         let is_urgent = is_next || self.counted.is_none() || base.cx.grid.is_flat();
-        let recount_at = self.counted_at + base.pace.linger();
+        let recount_at =
+            self.counted_at + base.pace.linger() * (rank / 2).clamp(1, RECOUNT_LINGERS_MAX);
         if self.counted != state && (is_urgent || base.cx.is_due(recount_at)) {
             (self.counted, self.counted_at) = (state, base.cx.now);
             self.count(base, stock);
@@ -98,14 +101,10 @@ impl Ripening {
         let here = if is_overdue { any } else { new };
         self.missing = awaited
             .iter()
+            .filter(|slot| stock.wave.expects(*slot))
             .filter(|slot| !here.contains(*slot) && !base.peers.is_passed_over(*slot, base.cx.now))
             .collect();
-        let snapshot = &base.kernel.snapshot().view;
-        let last = awaited.iter().filter(|slot| round_of(snapshot.seq(*slot)) + 1 >= self.round);
-        self.turnouts |= u8::from(
-            !base.cx.grid.is_flat() && last.count() * 6 >= awaited.len().max(STEADY_OWNERS_MIN) * 5,
-        );
-        if self.missing.len() * 3 <= awaited.len() {
+        if self.missing.len() <= base.cx.roster.faults() {
             self.most_at.get_or_insert(base.cx.now);
         }
     }
@@ -115,24 +114,28 @@ impl Ripening {
     fn is_here(&mut self, base: &mut Base, stock: &mut Stock, is_next: bool) -> bool {
         let (pace, first_at) = (&base.pace, *self.first_at.get_or_insert(base.cx.now));
         let (linger, started_at) = (pace.linger(), stock.wave.starts_at);
+        let window = stock.wave.window();
+        let reached_at = started_at + pace.trips.far / 2 + pace.trips.near + linger + window;
         if self.missing.is_empty() {
-            // Empty rounds are paced like waves.
-            return self.has_news || base.cx.is_due(started_at);
+            // Empty rounds are paced like waves. And an owner that is not expected may have signed on the beat.
+            let known = stock.wave.awaited().len() + base.peers.absent.len();
+            return (self.has_news && known >= base.cx.roster.owners().len())
+                || base.cx.is_due(if self.has_news { reached_at } else { started_at });
         }
-        let reached_at = (started_at + pace.trips.far / 2 + pace.trips.near + linger).max(first_at);
-        // If most of a steady wave is missing, the lull is at this node.
-        let is_steady = (self.turnouts & 0b1111).count_ones() >= 3;
-        let lull = if is_steady && self.most_at.is_none() { pace.step() } else { linger };
-        let quiet_at = reached_at.max(stock.pool.arrived_at) + lull;
-        let by_most = self
-            .most_at
-            .map(|at| at.max(reached_at))
-            .map(|at| at + at.saturating_sub(started_at).min(pace.step()) / 2 + linger);
-        let latest = by_most.unwrap_or(reached_at + pace.step() * 2 + stock.wave.period());
-        let ends_at = (quiet_at + linger).min(latest + linger);
+        let reached_at = reached_at.max(first_at);
+        let quiet_since = reached_at.max(stock.pool.arrived_at);
+        let latest = match self.most_at.map(|at| at.max(reached_at)) {
+            Some(at) => at + at.saturating_sub(started_at).min(pace.step()) / 2 + linger,
+            None => {
+                (quiet_since + pace.step()).min(reached_at + pace.step() * 2 + stock.wave.period())
+            }
+        };
+        let share = self.missing.len() as f64 / stock.wave.awaited().len().max(1) as f64;
+        let worth = (stock.wave.round_time() * MISS_WEIGHT).mul_f64(share);
+        let ends_at = (quiet_since + worth).min(latest + linger);
         if is_next
             && self.has_news
-            && base.cx.is_due(quiet_at.min(latest))
+            && base.cx.is_due((quiet_since + linger).min(latest))
             && stock.fetcher.tries(GLEANING) < 2
         {
             let wanted = self.missing.iter().map(|slot| Wanted {

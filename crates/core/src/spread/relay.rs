@@ -9,6 +9,7 @@ use stillframe_kernel::Held;
 use super::delta::whole;
 use super::intake::{entries_max, may_push};
 use super::outbox::Outbox;
+use super::wave::window;
 use super::{Pool, Wave};
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::lattice::{Round, Seq, seq_of};
@@ -143,13 +144,18 @@ impl Relay {
         }
         let (since, linger) = (*self.pending_since.get_or_insert(base.cx.now), base.pace.linger());
         let is_in = |id: &NodeId| {
-            !wave.awaited().contains(*id)
-                || base.peers.slow.contains(*id)
+            !wave.expects(*id)
+                || base.peers.is_passed_over(*id, base.cx.now)
                 || ready.contains(*id)
                 || self.relayed.get(id).is_some_and(|(seq, ..)| *seq >= seq_of(round))
         };
+        let may_come = |id: NodeId| !ready.contains(id) && !wave.passed().contains(id);
         let send_at = match base.cx.grid.row_members(base.cx.row()).iter().all(is_in) {
             true if wave.awaited().is_empty() => self.sent_at + linger,
+            // Owners that write seldom are not expected, but they too sign on the beat.
+            true if base.cx.row_mates().any(may_come) => {
+                self.sent_at.max(wave.starts_at) + linger / 2
+            }
             true => self.sent_at + linger / 2,
             // Each bundle costs a message to every row, so stragglers gather for longer and longer.
             false => since + linger * (2 + self.bundles.1 * u32::from(self.bundles.0 == round)),
@@ -176,9 +182,7 @@ impl Relay {
         let (to, round) = (self.subscribers(base), base.round());
         self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });
         let all_bytes: usize = entries.iter().map(|(pushed, _)| pushed.bytes.len()).sum();
-        let window = base.cx.time_for(all_bytes * base.cx.grid.rows()).min(wave.period())
-            * u32::from(base.cx.tuning.relay_percent)
-            / 100;
+        let window = window(&base.cx, all_bytes * base.cx.grid.rows(), wave.period());
         let (mut bundle, mut bytes) = (Vec::new(), 0);
         for (pushed, held) in entries {
             if held.verdict() != Some(true) {

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::lattice::{Round, Seq, round_of, seq_of};
 use crate::members::Members;
 use crate::samples::LAPSE_AFTER;
-use crate::{Snapshot, Time};
+use crate::{NodeId, Snapshot, Time};
 
 /// An owner is awaited until it has sat out this many rounds.
 const AWAITED_FOR_ROUNDS: Round = 3;
@@ -37,6 +37,10 @@ pub(crate) struct Wave {
     full_until: Time,
     /// Owners that have lately been in time for their round's cut.
     awaited: Members,
+    /// Owners that have said that they have nothing for this round's wave, and for the next round's.
+    passed: [Members; 2],
+    /// How long relays took to send the last wave.
+    window: Duration,
 }
 
 /// The least time from a wave to the next. Waves run back to back would hardly speed updates up, and
@@ -46,9 +50,33 @@ pub(crate) fn period(cx: &Context, entries: usize, value_bytes: usize) -> Durati
     gap.max(cx.time_for(value_bytes + entries * ENTRY_OVERHEAD_BYTES))
 }
 
+/// A relay spreads its sends over this long, in a wave of so many bytes.
+pub(super) fn window(cx: &Context, bytes: usize, period: Duration) -> Duration {
+    cx.time_for(bytes).min(period) * u32::from(cx.tuning.relay_percent) / 100
+}
+
 impl Wave {
     pub fn awaited(&self) -> &Members {
         &self.awaited
+    }
+
+    pub fn passed(&self) -> &Members {
+        &self.passed[0]
+    }
+
+    /// Whether an entry of `owner` for this round is worth waiting for.
+    pub fn expects(&self, owner: NodeId) -> bool {
+        self.awaited.contains(owner) && !self.passed().contains(owner)
+    }
+
+    pub fn handle_pass(&mut self, base: &Base, from: NodeId, round: Round) {
+        for (passed, of) in self.passed.iter_mut().zip(base.round()..) {
+            passed.extend((of == round).then_some(from));
+        }
+    }
+
+    pub fn window(&self) -> Duration {
+        self.window
     }
 
     /// That of the fullest recent wave.
@@ -118,11 +146,12 @@ impl Wave {
         }
         // A view that was fetched holds many waves' changes, and says nothing about their pace.
         let bytes = changed().flat_map(|(.., value)| value).map(|value| value.len()).sum();
-        let period = period(
-            &base.cx,
-            changed().count(),
-            if new.round() == old.round() + 1 { bytes } else { 0 },
-        );
+        let is_next = new.round() == old.round() + 1;
+        let bytes = if is_next { bytes } else { 0 };
+        let period = period(&base.cx, changed().count(), bytes);
+        self.window = window(&base.cx, bytes, period);
+        let [_, early] = std::mem::take(&mut self.passed);
+        self.passed[0] = if is_next { early } else { Members::default() };
         let took = now.saturating_sub(std::mem::replace(&mut self.ended_at, now));
         let took = took.div_f64((new.round() - old.round()) as f64).min(ROUND_TIME_MAX);
         self.round_time = (self.round_time * 3 + took) / 4;
