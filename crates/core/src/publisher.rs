@@ -8,7 +8,7 @@ use std::time::Duration;
 use stillframe_kernel::{Held, Standing};
 
 use self::gauge::Gauge;
-use crate::agree::{Recaps, Stock};
+use crate::agree::Stock;
 use crate::base::Base;
 use crate::context::doubled;
 use crate::lattice::{LIVE_ROUNDS, Round, Seq, has_seq, may_cut, seq_of};
@@ -105,7 +105,7 @@ impl Publisher {
             && base.cx.is_due(due_at)
         {
             self.passed_in = round;
-            let cutters = (0..PASSED_TO_CUTTERS).flat_map(|rank| Recaps::stand_in_at(base, rank));
+            let cutters = (0..PASSED_TO_CUTTERS).flat_map(|rank| base.cutter_at(rank));
             let mut to = Members::from_iter(cutters);
             to.extend(base.cx.row_mates().chain([base.cx.me]));
             base.cx.send_all(to.iter().collect(), Message::Pass(round));
@@ -225,7 +225,7 @@ impl Publisher {
             if self.has_pleaded_to_all {
                 base.cx.broadcast(plea);
             } else {
-                let cutter = Recaps::stand_in_at(base, self.repeats as usize);
+                let cutter = base.cutter_at(self.repeats as usize);
                 base.cx.send_all(Vec::from_iter(cutter), plea);
             }
             (self.repeats, self.repeated_at) = (self.repeats + 1, base.cx.now);

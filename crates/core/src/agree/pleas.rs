@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::{Filled, Held};
 
-use super::{Recaps, Stock};
+use super::Stock;
 use crate::base::{Base, Chore};
 use crate::lattice::{Cut, LIVE_ROUNDS, Published, Round, may_cut};
 use crate::members::Members;
@@ -111,7 +111,7 @@ impl Pleas {
         let (old, voters) = (Vec::from_iter(old), base.cx.roster.voters().len());
         if !old.is_empty() && base.cx.below(voters) < PASSED_ON_BY {
             let plea = old[base.cx.below(old.len())].highest.published();
-            let cutter = Recaps::stand_in_at(base, 0);
+            let cutter = base.cutter_at(0);
             base.cx.send_all(Vec::from_iter(cutter), Message::Plea(Box::new(plea)));
         }
     }

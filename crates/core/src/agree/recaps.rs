@@ -136,7 +136,7 @@ impl Recaps {
         }
         let wanted_round = if is_wanted { round } else { 0 };
         if is_wanted && !is_open && !std::mem::replace(&mut self.has_urged, true) {
-            let first = Self::stand_in_at(base, 0);
+            let first = base.cutter_at(0);
             base.cx.send_all(Vec::from_iter(first), recap(base, round, false, false));
         }
         if !is_wanted && !is_open {
@@ -148,7 +148,7 @@ impl Recaps {
             if base.cx.is_due(tick_at.max(voted_at.map_or(Time::ZERO, |at| at + step))) {
                 self.ticks += 1;
                 self.tick_at = Some(base.cx.after(doubled(step, self.ticks / 4, TICK_MAX)));
-                let next = Self::stand_in_at(base, self.ticks as usize);
+                let next = base.cutter_at(self.ticks as usize);
                 next.into_iter().for_each(|peer| voter.send_again(base, peer));
                 let any = base
                     .cx
@@ -171,13 +171,5 @@ impl Recaps {
             let any = base.cx.pick(&Vec::from_iter(base.cx.others()));
             base.cx.send_all(Vec::from_iter(any), recap(base, wanted_round, false, false));
         }
-    }
-
-    /// The member at `rank` in the current round, going round and round, unless that is this node.
-    pub fn stand_in_at(base: &mut Base, rank: usize) -> Option<NodeId> {
-        let order = base.order(base.round());
-        let present =
-            order.members().iter().filter(|id| !base.peers.is_passed_over(**id, base.cx.now));
-        present.cycle().nth(rank % order.members().len()).copied().filter(|id| *id != base.cx.me)
     }
 }

@@ -114,8 +114,9 @@ impl Ripening {
     fn is_here(&mut self, base: &mut Base, stock: &mut Stock, is_next: bool) -> bool {
         let (pace, first_at) = (&base.pace, *self.first_at.get_or_insert(base.cx.now));
         let (linger, started_at) = (pace.linger(), stock.wave.starts_at);
-        let window = stock.wave.window();
-        let reached_at = started_at + pace.trips.far / 2 + pace.trips.near + linger + window;
+        // Relays serve the cutter in the first half of their time, and its row mates in all of it.
+        let half = stock.wave.window() / 2;
+        let reached_at = started_at + pace.trips.far / 2 + pace.trips.near + linger + half;
         if self.missing.is_empty() {
             // Empty rounds are paced like waves. And an owner that is not expected may have signed on the beat.
             let known = stock.wave.awaited().len() + base.peers.absent.len();
@@ -135,7 +136,7 @@ impl Ripening {
         let ends_at = (quiet_since + worth).min(latest + linger);
         if is_next
             && self.has_news
-            && base.cx.is_due((quiet_since + linger).min(latest))
+            && base.cx.is_due((quiet_since + linger.max(half)).min(latest))
             && stock.fetcher.tries(GLEANING) < 2
         {
             let wanted = self.missing.iter().map(|slot| Wanted {

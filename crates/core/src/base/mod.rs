@@ -91,6 +91,14 @@ impl Base {
         (order.members().iter().filter(is_waited_for).count() + slow_before) as u32
     }
 
+    /// The member at `rank` in the current round, going round and round, unless that is this node.
+    pub fn cutter_at(&mut self, rank: usize) -> Option<NodeId> {
+        let order = self.order(self.round());
+        let present =
+            order.members().iter().filter(|id| !self.peers.is_passed_over(**id, self.cx.now));
+        present.cycle().nth(rank % order.members().len()).copied().filter(|id| *id != self.cx.me)
+    }
+
     /// What a hidden member serves may have to pass through a public one as well. It still comes before
     /// a public one that is gone.
     pub fn demerits(&self, id: NodeId) -> u32 {

@@ -78,6 +78,17 @@ impl Relay {
         subscribers
     }
 
+    /// The subscribers, ordered so that the cut reaches the voters together with the last of its values.
+    fn in_order_of_need(&self, base: &mut Base) -> Vec<NodeId> {
+        let (mut to, cutter) = (self.subscribers(base), base.cutter_at(0));
+        to.sort_by_key(|id| base.cx.grid.region_of(*id) == base.cx.grid.region_of(base.cx.me));
+        // If every relay served the cutter first, the whole wave would hit it at once.
+        if let Some(at) = to.iter().position(|id| Some(*id) == cutter) {
+            to[at / 2..=at].rotate_right(1);
+        }
+        to
+    }
+
     /// Sends this node's own entry. One that is sent `again` goes whole, in case its base was the trouble.
     pub fn publish(&mut self, base: &mut Base, pool: &mut Pool, held: Arc<Held>, again: bool) {
         let pushed =
@@ -179,7 +190,7 @@ impl Relay {
             base.stopwatch.end(Stage::Relay, base.cx.now);
         }
         Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng);
-        let (to, round) = (self.subscribers(base), base.round());
+        let (to, round) = (self.in_order_of_need(base), base.round());
         self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });
         let all_bytes: usize = entries.iter().map(|(pushed, _)| pushed.bytes.len()).sum();
         let window = window(&base.cx, all_bytes * base.cx.grid.rows(), wave.period());
