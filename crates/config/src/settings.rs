@@ -73,6 +73,7 @@ struct TuningSettings {
     code_from_bytes: Option<usize>,
     poll_gap_ms: Option<u32>,
     relay_percent: Option<u8>,
+    rest_percent: Option<u8>,
     poll_block: Option<NonZeroUsize>,
     cutter_rounds: Option<NonZeroU64>,
     patience_min_ms: Option<NonZeroU32>,
@@ -132,6 +133,7 @@ impl Settings {
         set(&mut tuning.checkpoint_after_bytes, given.checkpoint_after_bytes);
         set(&mut tuning.leaderless, given.leaderless);
         set(&mut tuning.relay_percent, given.relay_percent);
+        set(&mut tuning.rest_percent, given.rest_percent);
         set(&mut tuning.code_from_bytes, given.code_from_bytes);
         set(&mut tuning.cutter_rounds, given.cutter_rounds);
         set(&mut tuning.poll_gap, given.poll_gap_ms.map(ms));

@@ -195,10 +195,14 @@ pub struct Tuning {
     /// Paces waves of values, so that a node receives, and sends, about this much a second.
     pub wave_bytes_per_second: u64,
     /// Waves begin at least this far apart, and up to three times as far if they have many entries.
+    /// Updates that come one at a time need only a quarter of it.
     pub wave_gap_min: Duration,
     /// A relay spreads its bundles over this much of the time that their bytes take at
     /// `wave_bytes_per_second`, so that scans do not queue behind a burst. More delays updates.
     pub relay_percent: u8,
+    /// After a certificate, owners wait for this much of the time that a round costs the processors, so that
+    /// all can sign together and scans get the new view first. It is at most half of a wave's period.
+    pub rest_percent: u8,
     /// In a large cluster, a hub's turn lasts this long. Longer means fewer messages and slower scans.
     /// All members must agree on it.
     pub poll_gap: Duration,
@@ -231,6 +235,7 @@ impl Default for Tuning {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
             relay_percent: 30,
+            rest_percent: 30,
             poll_gap: Duration::from_millis(12),
             poll_block: 75,
             flat_voters_max: 12,

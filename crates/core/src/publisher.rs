@@ -98,7 +98,8 @@ impl Publisher {
     fn pass(&mut self, base: &mut Base, stock: &Stock) {
         let round = base.round();
         // A client that waits for each acknowledgment needs a moment to send its next update.
-        let due_at = stock.wave.starts_at.max(base.pace.round_at + base.pace.linger());
+        let moment = if stock.wave.is_quiet() { Duration::ZERO } else { base.pace.linger() };
+        let due_at = stock.wave.starts_at.max(base.pace.round_at + moment);
         if stock.wave.awaited().contains(base.cx.me)
             && self.passed_in < round
             && base.kernel.signed_seq() < seq_of(round)
@@ -162,6 +163,9 @@ impl Publisher {
         // Rounds that are hurried must not make more bytes.
         // And full links must carry the last entry to the slowest too, with room left for the rest.
         let space = (wave.period() * 2 / 3).max(base.pace.queueing * 2);
+        // Updates that come faster than rounds end are no lone ones, and a wave can take several of them.
+        let is_stream = wave.is_quiet() && (ready_in < round || ready_at <= base.pace.round_at);
+        let space = if is_stream { space.max(base.cx.tuning.wave_gap_min) } else { space };
         let spaced_at = self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + space);
         let spaced_at = spaced_at.max(base.pace.queued_until);
         // Alone it would cost a message to every node, and be too late for the cut.

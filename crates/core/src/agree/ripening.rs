@@ -120,7 +120,8 @@ impl Ripening {
         if self.missing.is_empty() {
             // Empty rounds are paced like waves. And an owner that is not expected may have signed on the beat.
             let known = stock.wave.awaited().len() + base.peers.absent.len();
-            return (self.has_news && known >= base.cx.roster.owners().len())
+            let is_whole = known >= base.cx.roster.owners().len() || stock.wave.is_quiet();
+            return (self.has_news && is_whole)
                 || base.cx.is_due(if self.has_news { reached_at } else { started_at });
         }
         let reached_at = reached_at.max(first_at);

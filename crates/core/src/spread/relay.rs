@@ -162,6 +162,7 @@ impl Relay {
         };
         let may_come = |id: NodeId| !ready.contains(id) && !wave.passed().contains(id);
         let send_at = match base.cx.grid.row_members(base.cx.row()).iter().all(is_in) {
+            true if wave.is_quiet() && self.bundles.0 != round => Time::ZERO,
             true if wave.awaited().is_empty() => self.sent_at + linger,
             // Owners that write seldom are not expected, but they too sign on the beat.
             true if base.cx.row_mates().any(may_come) => {

@@ -1,7 +1,8 @@
 //! When this round's wave of values starts, and who is expected in it.
 //!
 //! Owners sign together, so that relays send few bundles and one cut takes them all. The beat comes
-//! from the cuts, and no clock is shared.
+//! from messages, and no clock is shared: a cut says when the wave's bytes will have been paid for, and
+//! the certificate begins a rest in which slower nodes finish the round.
 
 use std::time::Duration;
 
@@ -14,6 +15,10 @@ use crate::{NodeId, Snapshot, Time};
 
 /// An owner is awaited until it has sat out this many rounds.
 const AWAITED_FOR_ROUNDS: Round = 3;
+/// A fleet is quiet once this many waves on end have had only one entry each.
+const QUIET_AFTER_WAVES: u8 = 4;
+/// Its waves may come this many times as often, which bounds the work that a lone liar can make.
+const QUIET_SPEED_UP: u32 = 4;
 /// Values that arrive this long after their wave began have queued.
 const QUEUED_AFTER: Duration = Duration::from_secs(1);
 /// A quiet spell counts as a round of this length.
@@ -41,6 +46,8 @@ pub(crate) struct Wave {
     passed: [Members; 2],
     /// How long relays took to send the last wave.
     window: Duration,
+    /// How many more waves of one entry it takes until the fleet is quiet.
+    quiet_in: u8,
 }
 
 /// The least time from a wave to the next. Waves run back to back would hardly speed updates up, and
@@ -73,6 +80,11 @@ impl Wave {
         for (passed, of) in self.passed.iter_mut().zip(base.round()..) {
             passed.extend((of == round).then_some(from));
         }
+    }
+
+    /// Whether updates come one at a time, so that waiting would gather no others.
+    pub fn is_quiet(&self) -> bool {
+        self.quiet_in == 0
     }
 
     pub fn window(&self) -> Duration {
@@ -118,8 +130,8 @@ impl Wave {
             .saturating_sub(base.cx.now)
     }
 
-    /// The snapshot has risen from `old`.
-    pub fn note_snapshot(&mut self, base: &Base, old: &Snapshot) {
+    /// The snapshot has risen from `old`, by a certificate that came at `certified_at`.
+    pub fn note_snapshot(&mut self, base: &Base, old: &Snapshot, certified_at: Time) {
         let (new, now) = (base.kernel.snapshot(), base.cx.now);
         let changed = || new.slots().filter(|(slot, seq, _)| *seq > old.view.seq(*slot));
         let is_in_time = |seq: Seq| round_of(seq) >= new.round();
@@ -148,7 +160,19 @@ impl Wave {
         let bytes = changed().flat_map(|(.., value)| value).map(|value| value.len()).sum();
         let is_next = new.round() == old.round() + 1;
         let bytes = if is_next { bytes } else { 0 };
-        let period = period(&base.cx, changed().count(), bytes);
+        let entries = changed().count();
+        self.quiet_in = match entries {
+            0 => self.quiet_in,
+            1 => self.quiet_in.saturating_sub(1),
+            _ => QUIET_AFTER_WAVES,
+        };
+        let (period, rest) = if self.is_quiet() && entries == 1 {
+            let gap = base.cx.tuning.wave_gap_min / QUIET_SPEED_UP;
+            (gap.max(base.cx.time_for(bytes)), Duration::ZERO)
+        } else {
+            let rest = base.pace.work() * u32::from(base.cx.tuning.rest_percent) / 100;
+            (period(&base.cx, entries, bytes), rest)
+        };
         self.window = window(&base.cx, bytes, period);
         let [_, early] = std::mem::take(&mut self.passed);
         self.passed[0] = if is_next { early } else { Members::default() };
@@ -162,8 +186,9 @@ impl Wave {
         if self.starts_at < now {
             // A cutter can move the beat only so far.
             let began_at = self.starts_at.max(self.first_entry_at.unwrap_or_default());
-            let wanted = wanted.clamp(self.starts_at + period / 2, began_at + period * 5 / 4);
-            self.starts_at = wanted.clamp(now, now + period);
+            let wanted = wanted.clamp(self.starts_at + period / 2, began_at + period * 9 / 8);
+            self.starts_at =
+                wanted.max(certified_at + rest.min(period / 2)).clamp(now, now + period);
         }
         (self.first_entry_at, self.cut_at) = (None, None);
     }
