@@ -1,8 +1,9 @@
-//! Decides to whom a collector sends a seal or a certificate.
+//! Decides to whom a collector sends a seal.
 //!
-//! Sending each to every voter keeps a collector from the next sum, and costs every voter four copies. So
+//! Sending it to every voter keeps a collector from the votes, and costs every voter four copies. So
 //! while all goes well, each voter hears from two collectors. A third of the members could often be both
 //! of those, so a node that has lately missed a copy itself sends to all when it collects.
+//! Certificates always go to all, because scans wait for them.
 
 use std::collections::BTreeMap;
 
@@ -14,37 +15,29 @@ use crate::members::Members;
 /// After a missing copy, it sends to all for this many rounds.
 const WIDE_FOR_ROUNDS: Round = 16;
 
-#[derive(Clone, Copy)]
-pub(crate) enum Sum {
-    Seal,
-    Certificate,
-}
-
 #[derive(Default)]
 pub(super) struct Audience {
-    /// For the rounds around this one, who has shown each kind of sum.
-    heard: BTreeMap<Round, [Members; 2]>,
-    /// The last round in which this node sent each kind.
-    sent_in: [Round; 2],
+    /// For the rounds around this one, who has shown a seal.
+    heard: BTreeMap<Round, Members>,
+    /// The last round in which this node sent one.
+    sent_in: Round,
     wide_until: Round,
 }
 
 impl Base {
-    pub fn note_sum(&mut self, from: NodeId, sum: Sum, round: Round) {
+    pub fn note_seal(&mut self, from: NodeId, round: Round) {
         if round.abs_diff(self.round()) <= 1 {
-            self.audience.heard.entry(round).or_default()[sum as usize].insert(from);
+            self.audience.heard.entry(round).or_default().insert(from);
         }
     }
 
     /// Looks for copies that are still missing a whole round after they were due.
-    pub fn review_sums(&mut self) {
+    pub fn review_seals(&mut self) {
         let (current, me) = (self.round(), self.cx.me);
         let open = self.audience.heard.split_off(&current.saturating_sub(1));
         for (round, heard) in std::mem::replace(&mut self.audience.heard, open) {
             let has_failed = |id: NodeId| {
-                id != me
-                    && !self.peers.is_passed_over(id, self.cx.now)
-                    && !heard.iter().all(|senders| senders.contains(id))
+                id != me && !self.peers.is_passed_over(id, self.cx.now) && !heard.contains(id)
             };
             let order = self.orders.get(&round);
             if order
@@ -55,13 +48,13 @@ impl Base {
         }
     }
 
-    /// Those to send this sum of `round` to, nearest first. Only a collector's first of each kind goes to fewer than all.
-    pub fn audience(&mut self, sum: Sum, round: Round) -> Vec<NodeId> {
+    /// Those to send a seal of `round` to, nearest first. Only a collector's first goes to fewer than all.
+    pub fn audience(&mut self, round: Round) -> Vec<NodeId> {
         let (current, me, now) = (self.round(), self.cx.me, self.cx.now);
         let (order, grid) = (self.order(current), &self.cx.grid);
         let collectors = order.collectors();
         let is_usual = round == current
-            && std::mem::replace(&mut self.audience.sent_in[sum as usize], round) < round
+            && std::mem::replace(&mut self.audience.sent_in, round) < round
             && round >= self.audience.wide_until
             && !self.pace.is_troubled(now)
             && !grid.is_flat()

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use audience::Audience;
-pub(crate) use audience::Sum;
 pub(crate) use order::COLLECTORS;
 pub use order::Order;
 pub(crate) use pace::{Pace, stagger};

@@ -77,7 +77,7 @@ impl Order {
         self.advocate
     }
 
-    /// The two collectors that always send `voter` their sums. The first is in its region, if any is.
+    /// The two collectors that always send `voter` their seals. The first is in its region, if any is.
     pub(super) fn collectors_for(&self, grid: &Grid, voter: NodeId) -> [NodeId; 2] {
         let all = &self.collectors;
         let near = (0..all.len()).filter(|at| grid.region_of(all[*at]) == grid.region_of(voter));
