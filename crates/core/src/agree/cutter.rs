@@ -1,6 +1,7 @@
 //! Cuts the round's batch, or stands in for those who should have finished the round.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stillframe_kernel::{Filled, Held};
 
@@ -24,6 +25,10 @@ const CODED_FOR_STEPS: u32 = 8;
 const OBJECTED_AFTER_STEPS_MAX: u32 = 4;
 /// A cut in which its cutter finds no flaw is offered about this often before another takes its place.
 const REPEATS_MIN: u32 = 64;
+/// Even cheap flash writes this much in a second, once a write has begun.
+const DISK_BYTES_PER_SECOND: f64 = 8e6;
+/// A sync that takes this long is a large part of a round.
+const SLOW_SYNC: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Cutter {
@@ -95,6 +100,21 @@ fn is_objected_to(base: &mut Base, state: &RoundState, filled: &Filled) -> bool 
     state.pleas.required(base).is_some_and(|plea| is_left_out(plea, filled))
         || base.kernel.has_convicted_owner(filled)
         || (must_be_bare(base, state.cuts) && !is_bare(base, base.round(), filled))
+}
+
+/// Coding spares the disks most of a batch's bytes, but costs the round a second sync. Where syncs are slow, a few
+/// large values must not impose that on the owners of small ones, if writing them whole is quicker.
+fn is_worth_coding(base: &Base, filled: &Filled) -> bool {
+    let (least, sync) = (base.cx.tuning.code_from_bytes, base.pace.sync.usual());
+    let sizes = filled.items().iter().map(|held| held.value().len());
+    let (all, large) = (filled.value_bytes(), sizes.filter(|size| *size >= least).sum::<usize>());
+    let are_large_ones_rare = || {
+        let values = base.kernel.snapshot().slots().flat_map(|(.., value)| value);
+        values.map(|value| if value.len() >= least { -1 } else { 1 }).sum::<i32>() >= 0
+    };
+    let is_whole_quicker =
+        sync >= SLOW_SYNC && large as f64 <= sync.as_secs_f64() * DISK_BYTES_PER_SECOND;
+    all >= least && !(all - large < least && is_whole_quicker && are_large_ones_rare())
 }
 
 /// To this node too, whose own vouch a liar's cuts may have pushed out of its collector.
@@ -356,7 +376,7 @@ impl Cutter {
     ) {
         let filled = Arc::new(Filled::new(entries).expect("they are in slot order"));
         let bytes = filled.value_bytes();
-        let is_coded = may_code && bytes >= base.cx.tuning.code_from_bytes;
+        let is_coded = may_code && is_worth_coding(base, &filled);
         let root = is_coded.then(|| base.kernel.code(&filled)).flatten();
         let wave_in = stock.wave.next_in(base, filled.items().len(), bytes);
         let proposal = Proposal {
