@@ -156,7 +156,6 @@ impl Message {
             Self::Read(_)
                 | Self::Subscribe { .. }
                 | Self::Skipping
-                | Self::Pass(_)
                 | Self::Want { .. }
                 | Self::Recap(_)
                 | Self::Inquiry(_)

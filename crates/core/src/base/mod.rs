@@ -1,6 +1,5 @@
 //! What the components of the update path share.
 
-mod audience;
 mod order;
 mod pace;
 mod peers;
@@ -9,7 +8,6 @@ mod rations;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use audience::Audience;
 pub(crate) use order::COLLECTORS;
 pub use order::Order;
 pub(crate) use pace::{Pace, stagger};
@@ -39,15 +37,14 @@ pub(crate) struct Base {
     /// Those that can only dial out. Waves wait for them, but they carry nothing for others.
     hidden: Members,
     rations: Rations,
-    audience: Audience,
     orders: BTreeMap<Round, Arc<Order>>,
 }
 
 impl Base {
     pub fn new(cx: Context, kernel: Kernel) -> Self {
         let (pace, peers, stopwatch) = (Pace::new(&cx), Peers::new(&cx), Stopwatch::new(cx.now));
-        let (hidden, rations, audience, orders) = Default::default();
-        Self { cx, kernel, pace, peers, stopwatch, hidden, rations, audience, orders }
+        let (hidden, rations, orders) = Default::default();
+        Self { cx, kernel, pace, peers, stopwatch, hidden, rations, orders }
     }
 
     pub fn round(&self) -> Round {

@@ -77,14 +77,6 @@ impl Order {
         self.advocate
     }
 
-    /// The two collectors that always send `voter` their seals. The first is in its region, if any is.
-    pub(super) fn collectors_for(&self, grid: &Grid, voter: NodeId) -> [NodeId; 2] {
-        let all = &self.collectors;
-        let near = (0..all.len()).filter(|at| grid.region_of(all[*at]) == grid.region_of(voter));
-        let first = near.clone().nth(usize::from(voter) % near.count().max(1));
-        [0, 1].map(|next| all[(first.unwrap_or(voter.into()) + next) % all.len()])
-    }
-
     /// Those to whom every voter sends its shares.
     pub fn collectors(&self) -> &[NodeId] {
         &self.collectors
