@@ -91,6 +91,22 @@ impl Base {
         (order.members().iter().filter(is_waited_for).count() + slow_before) as u32
     }
 
+    /// The collectors of `round`. For each that is absent, slow or a proven liar, another of its region collects
+    /// as well, or that region would wait for every sum to come from afar.
+    pub fn collectors(&mut self, round: Round) -> Vec<NodeId> {
+        let (order, grid) = (self.order(round), &self.cx.grid);
+        let is_fit = |id: &&NodeId| !self.peers.is_passed_over(**id, self.cx.now);
+        let mut all = order.collectors().to_vec();
+        for unfit in order.collectors().iter().filter(|id| !is_fit(id)) {
+            let is_near = |id: &&NodeId| grid.region_of(**id) == grid.region_of(*unfit);
+            if !all.iter().any(|id| is_near(&id) && is_fit(&id)) {
+                let public = order.members().iter().rev().filter(|id| !self.hidden.contains(**id));
+                all.extend(public.filter(is_near).find(is_fit));
+            }
+        }
+        all
+    }
+
     /// The member at `rank` in the current round, going round and round, unless that is this node.
     pub fn cutter_at(&mut self, rank: usize) -> Option<NodeId> {
         let order = self.order(self.round());
