@@ -9,7 +9,7 @@ use crate::disk::{Disk, Image};
 use crate::network::Cut;
 use crate::process::{Pid, Process, Running};
 use crate::undivided::Undivided;
-use crate::world::{World, Wrapper};
+use crate::world::{Event, World, Wrapper};
 
 impl World {
     fn note_fault(&self, pid: Pid, text: std::fmt::Arguments) {
@@ -58,6 +58,19 @@ impl World {
             self.note_fault(pid, format_args!("{}", if paused { "PAUSES" } else { "RESUMES" }));
             self.wake(pid, self.now);
         }
+    }
+
+    /// Lets the process run for only a tenth of each `period`, as a processor quota does, until it next crashes.
+    pub fn set_part_time(&mut self, pid: Pid, period: Duration) {
+        let phase = period.mul_f64(self.rng.f64());
+        self.schedule(self.now + phase, pid, Event::Shift(period));
+    }
+
+    pub(crate) fn shift(&mut self, pid: Pid, period: Duration) {
+        let pauses = !self.processes[pid].paused;
+        self.set_paused(pid, pauses);
+        let tenths = if pauses { 9 } else { 1 };
+        self.schedule(self.now + period * tenths / 10, pid, Event::Shift(period));
     }
 
     pub fn set_disk(&mut self, pid: Pid, latency: Duration, hung: bool) {

@@ -70,6 +70,8 @@ pub(crate) enum Event {
     /// The steady load's next request.
     Request(Kind),
     GiveUp(RequestId),
+    /// A part-time process stops or goes on. It runs for a tenth of this period.
+    Shift(Duration),
 }
 
 /// A cluster with its network and clients. Nothing runs until [`World::start`].
@@ -275,6 +277,7 @@ impl World {
             Event::Handshake(connection) => self.admit_handshake(pid, connection),
             Event::Request(kind) => self.continue_load(pid, kind),
             Event::GiveUp(request) => self.cancel(request),
+            Event::Shift(period) => self.shift(pid, period),
         }
     }
 

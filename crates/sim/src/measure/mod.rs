@@ -191,6 +191,7 @@ impl Options {
         let mut live: Vec<_> = (0..self.n).collect();
         world.rng.shuffle(&mut live);
         let groups = self.slow_down(world, &live);
+        self.side_by_side.then(|| live.sort_unstable());
         live.truncate(self.n.saturating_sub(self.dead));
         live.sort_unstable();
         world.scale_work(1.0 / self.start_speedup);
@@ -224,6 +225,13 @@ impl Options {
         let honest_for = if self.lie_late { self.warm_up } else { Duration::ZERO };
         let cast = self.corrupt(world, honest_for);
         live.retain(|pid| !world.watch.dishonest.contains(world.processes[*pid].id));
+        if self.part_time > 0 {
+            (!self.side_by_side).then(|| world.rng.shuffle(live));
+            for pid in live.split_off(live.len().saturating_sub(self.part_time)) {
+                world.set_part_time(pid, self.part_time_period.max(ms(10)));
+            }
+            live.sort_unstable();
+        }
         world.run_for(self.warm_up)?;
         world.clients.loads = self.loads(1.0);
         if self.blackout {

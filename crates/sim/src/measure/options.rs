@@ -187,6 +187,16 @@ pub struct Options {
     /// Members, picked at random, that never start
     #[arg(long, default_value_t = 0)]
     pub(super) dead: usize,
+    /// Members, picked at random, that run only a tenth of the time from the start of the warm-up.
+    /// Their waits are left out
+    #[arg(long, default_value_t = 0, conflicts_with_all = ["dead", "lie"])]
+    pub(super) part_time: usize,
+    /// They run once in this time
+    #[arg(long, default_value = "1s", value_parser = parse_duration)]
+    pub(super) part_time_period: Duration,
+    /// The dead or part-time members are the last ones, and not picked at random
+    #[arg(long)]
+    pub(super) side_by_side: bool,
     /// Have members lie from the start of the warm-up: `mixed`, or lies' names joined by `+`
     #[arg(long, conflicts_with = "dead")]
     pub(super) lie: Option<Choice>,
