@@ -103,7 +103,8 @@ impl Gauge {
             // A queue that is too long drops it.
             if tracer.piloted_at.is_some() && are_links_full {
                 (base.pace.queueing, self.measured_at) = (tracer.longest, base.cx.now);
-                self.met_at = base.cx.now;
+                // The links may have cleared at any time since it set out.
+                self.met_at = tracer.sent_at + tracer.longest / 2;
             }
             return self.open = None;
         }
