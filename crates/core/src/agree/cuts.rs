@@ -372,6 +372,7 @@ impl Cuts {
             }
             let (admitted_at, gain, cut) = (base.cx.now, offer.gain(base), offer.proposal.cut);
             if self.first.is_none_or(|it| stock.is_slight(it.gain) && !stock.is_slight(gain)) {
+                let rank = rank + u32::from(base.peers.is_banned(cutter, admitted_at));
                 self.first = Some(Foremost { admitted_at, rank, gain, is_filled: false, cut });
             }
         }
