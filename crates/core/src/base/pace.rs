@@ -99,11 +99,15 @@ impl Pace {
         measured.max(self.trips.far).max(self.needed_trip).max(self.crowding())
     }
 
-    /// What a round costs the processors: its time from the cut on, less two trips there and back again
+    /// How long a round takes from its cut to its certificate.
+    pub fn to_agree(&self) -> Duration {
+        self.usual(&self.to_seal) + self.usual(&self.to_certify)
+    }
+
+    /// What a round costs the processors: that time, less two trips there and back again
     /// to a collector and two syncs. Half of each trip stays within a region.
     pub fn work(&self) -> Duration {
-        let all = self.usual(&self.to_seal) + self.usual(&self.to_certify);
-        all.saturating_sub(self.trips.far + self.trips.near + self.sync.usual() * 2)
+        self.to_agree().saturating_sub(self.trips.far + self.trips.near + self.sync.usual() * 2)
     }
 
     /// What a quorum takes if its processors are as full as this node's.

@@ -19,6 +19,8 @@ const AWAITED_FOR_ROUNDS: Round = 3;
 const QUIET_AFTER_WAVES: u8 = 4;
 /// Its waves may come this many times as often, which bounds the work that a lone liar can make.
 const QUIET_SPEED_UP: u32 = 4;
+/// Rounds that are quick are open, from the cut to the certificate, for no more of the time than this.
+const OPEN_PERCENT: u32 = 40;
 /// Values that arrive this long after their wave began have queued.
 const QUEUED_AFTER: Duration = Duration::from_secs(1);
 /// A quiet spell counts as a round of this length.
@@ -55,6 +57,12 @@ pub(crate) struct Wave {
 pub(crate) fn period(cx: &Context, entries: usize, value_bytes: usize) -> Duration {
     let gap = cx.tuning.wave_gap_min + cx.tuning.wave_gap_min * 2 * entries.min(600) as u32 / 600;
     gap.max(cx.time_for(value_bytes + entries * ENTRY_OVERHEAD_BYTES))
+}
+
+/// That, or longer if scans would otherwise meet an open round too often, and the processors have no slack.
+fn slack_period(base: &Base, entries: usize, value_bytes: usize) -> Duration {
+    let slack = base.pace.to_agree() * 100 / OPEN_PERCENT;
+    period(&base.cx, entries, value_bytes).max(slack.min(base.cx.tuning.wave_gap_min * 5 / 2))
 }
 
 /// A relay spreads its sends over this long, in a wave of so many bytes.
@@ -126,7 +134,7 @@ impl Wave {
     /// What a cutter of such a batch tells the owners.
     pub fn next_in(&self, base: &Base, entries: usize, value_bytes: usize) -> Duration {
         let began_at = self.first_entry_at.unwrap_or_default().saturating_sub(base.pace.trips.near);
-        (self.starts_at.max(began_at) + period(&base.cx, entries, value_bytes))
+        (self.starts_at.max(began_at) + slack_period(base, entries, value_bytes))
             .saturating_sub(base.cx.now)
     }
 
@@ -171,7 +179,7 @@ impl Wave {
             (gap.max(base.cx.time_for(bytes)), Duration::ZERO)
         } else {
             let rest = base.pace.work() * u32::from(base.cx.tuning.rest_percent) / 100;
-            (period(&base.cx, entries, bytes), rest)
+            (slack_period(base, entries, bytes), rest)
         };
         self.window = window(&base.cx, bytes, period);
         let [_, early] = std::mem::take(&mut self.passed);
