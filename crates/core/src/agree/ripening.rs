@@ -114,9 +114,7 @@ impl Ripening {
     fn is_here(&mut self, base: &mut Base, stock: &mut Stock, is_next: bool) -> bool {
         let (pace, first_at) = (&base.pace, *self.first_at.get_or_insert(base.cx.now));
         let (linger, started_at) = (pace.linger(), stock.wave.starts_at);
-        // Relays serve the cutter in the first half of their time, and its row mates in all of it.
-        let half = stock.wave.window() / 2;
-        let reached_at = started_at + pace.trips.far / 2 + pace.trips.near + linger + half;
+        let reached_at = started_at + pace.trips.far / 2 + pace.trips.near + linger;
         if self.missing.is_empty() {
             // Empty rounds are paced like waves. And an owner that is not expected may have signed on the beat.
             let known = stock.wave.awaited().len() + base.peers.absent.len();
@@ -135,6 +133,8 @@ impl Ripening {
         let share = self.missing.len() as f64 / stock.wave.awaited().len().max(1) as f64;
         let worth = (stock.wave.round_time() * MISS_WEIGHT).mul_f64(share);
         let ends_at = (quiet_since + worth).min(latest + linger);
+        // Relays serve the cutter first, and its row mates within their window.
+        let half = stock.wave.window() / 2;
         if is_next
             && self.has_news
             && base.cx.is_due((quiet_since + linger.max(half)).min(latest))

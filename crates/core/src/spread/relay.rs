@@ -82,9 +82,8 @@ impl Relay {
     fn in_order_of_need(&self, base: &mut Base) -> Vec<NodeId> {
         let (mut to, cutter) = (self.subscribers(base), base.cutter_at(0));
         to.sort_by_key(|id| base.cx.grid.region_of(*id) == base.cx.grid.region_of(base.cx.me));
-        // If every relay served the cutter first, the whole wave would hit it at once.
         if let Some(at) = to.iter().position(|id| Some(*id) == cutter) {
-            to[at / 2..=at].rotate_right(1);
+            to[..=at].rotate_right(1);
         }
         to
     }
