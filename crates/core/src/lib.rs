@@ -41,7 +41,7 @@ pub mod stages;
 mod turnout;
 pub mod window;
 
-pub use base::Order;
+pub use base::{Order, Sum};
 pub use gateway::{Gateway, GatewayOutput, SeatId};
 pub use guest::{Guest, GuestOutput, LinkId};
 pub use handover::Site;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub(crate) use order::COLLECTORS;
-pub use order::Order;
+pub use order::{Order, Sum};
 pub(crate) use pace::{Pace, stagger};
 pub(crate) use peers::Peers;
 pub(crate) use rations::Chore;
@@ -93,11 +93,11 @@ impl Base {
 
     /// The collectors of `round`. For each that is absent, slow or a proven liar, another of its region collects
     /// as well, or that region would wait for every sum to come from afar.
-    pub fn collectors(&mut self, round: Round) -> Vec<NodeId> {
+    pub fn collectors(&mut self, round: Round, sum: Sum) -> Vec<NodeId> {
         let (order, grid) = (self.order(round), &self.cx.grid);
         let is_fit = |id: &&NodeId| !self.peers.is_passed_over(**id, self.cx.now);
-        let mut all = order.collectors().to_vec();
-        for unfit in order.collectors().iter().filter(|id| !is_fit(id)) {
+        let mut all = order.collectors(sum).to_vec();
+        for unfit in order.collectors(sum).iter().filter(|id| !is_fit(id)) {
             let is_near = |id: &&NodeId| grid.region_of(**id) == grid.region_of(*unfit);
             if !all.iter().any(|id| is_near(&id) && is_fit(&id)) {
                 let public = order.members().iter().rev().filter(|id| !self.hidden.contains(**id));

@@ -8,6 +8,7 @@ use crate::crypto::hash_of;
 use crate::grid::Grid;
 use crate::lattice::Round;
 use crate::members::Members;
+use crate::message::Subject;
 use crate::{NodeId, Roster, Tuning};
 
 /// With a third of the members faulty, all of these are in about one round of eighty.
@@ -15,9 +16,27 @@ pub(crate) const COLLECTORS: usize = 4;
 /// A site that has only just been listed may not be running, so it comes last for this many rounds.
 const NEW_FOR_ROUNDS: Round = 256;
 
+/// What collectors make of shares. Each has its own, since one that is still sending a seal to all would be
+/// late for the votes.
+#[derive(Clone, Copy)]
+pub enum Sum {
+    Seal,
+    Certificate,
+}
+
+impl From<&Subject> for Sum {
+    fn from(subject: &Subject) -> Self {
+        match subject {
+            Subject::Cut(_) => Self::Seal,
+            Subject::Ballot(_) => Self::Certificate,
+        }
+    }
+}
+
 pub struct Order {
     members: Vec<NodeId>,
-    collectors: Vec<NodeId>,
+    /// For each [`Sum`].
+    collectors: [Vec<NodeId>; 2],
     advocate: NodeId,
 }
 
@@ -46,24 +65,15 @@ impl Order {
         let mut candidates = members.clone();
         members.sort_by_key(|id| hidden.contains(*id));
         if grid.is_flat() || tuning.leaderless {
-            return Self { collectors: members.clone(), members, advocate };
+            return Self { collectors: [members.clone(), members.clone()], members, advocate };
         }
-        // A share then crosses regions once, and its result not at all. The first cutters are spared.
-        candidates.rotate_left(members.len() / 4);
-        if roster.voters().iter().any(|id| !hidden.contains(id)) {
-            candidates.retain(|id| !hidden.contains(*id));
-        }
-        let mut collectors = Vec::<NodeId>::new();
-        for is_picky in [true, false] {
-            for id in candidates.iter().take(16 * COLLECTORS) {
-                let clashes = |it: &NodeId| {
-                    it == id || (is_picky && grid.region_of(*it) == grid.region_of(*id))
-                };
-                if collectors.len() < COLLECTORS && !collectors.iter().any(clashes) {
-                    collectors.push(*id);
-                }
-            }
-        }
+        let has_public = roster.voters().iter().any(|id| !hidden.contains(id));
+        // The first cutters are spared.
+        let collectors = [(); 2].map(|()| {
+            candidates.rotate_left(members.len() / 4);
+            let is_public = |id: &NodeId| !has_public || !hidden.contains(*id);
+            one_a_region(grid, &Vec::from_iter(candidates.iter().copied().filter(is_public)))
+        });
         Self { members, collectors, advocate }
     }
 
@@ -77,8 +87,23 @@ impl Order {
         self.advocate
     }
 
-    /// Those to whom every voter sends its shares.
-    pub fn collectors(&self) -> &[NodeId] {
-        &self.collectors
+    /// Those to whom every voter sends its shares for such a sum.
+    pub fn collectors(&self, sum: Sum) -> &[NodeId] {
+        &self.collectors[sum as usize]
     }
+}
+
+/// The first few in different regions. A share then crosses regions once, and its sum not at all.
+fn one_a_region(grid: &Grid, candidates: &[NodeId]) -> Vec<NodeId> {
+    let mut collectors = Vec::<NodeId>::new();
+    for is_picky in [true, false] {
+        for id in candidates.iter().take(16 * COLLECTORS) {
+            let clashes =
+                |it: &NodeId| it == id || (is_picky && grid.region_of(*it) == grid.region_of(*id));
+            if collectors.len() < COLLECTORS && !collectors.iter().any(clashes) {
+                collectors.push(*id);
+            }
+        }
+    }
+    collectors
 }

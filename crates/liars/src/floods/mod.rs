@@ -23,7 +23,7 @@ pub(crate) use shares::Shares;
 use std::time::Duration;
 
 use stillframe_core::message::{Poll, Read, Request};
-use stillframe_core::{Message, NodeId};
+use stillframe_core::{Message, NodeId, Sum};
 
 use crate::context::Context;
 use crate::liar::Lie;
@@ -50,7 +50,8 @@ impl<V: Volley> Lie for Flood<V> {
 
     fn act(&mut self, cx: &mut Context) {
         if cx.every(VOLLEY_EVERY) {
-            let (mut to, collectors) = (vec![cx.cutter(), cx.any_dupe()], cx.collectors());
+            let collectors = [Sum::Seal, Sum::Certificate].map(|sum| cx.collectors(sum)).concat();
+            let mut to = vec![cx.cutter(), cx.any_dupe()];
             to.extend(cx.rng.choice(collectors));
             to.retain(|id| !cx.liars.contains(*id));
             self.0.fire(cx, to);

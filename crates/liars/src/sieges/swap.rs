@@ -6,7 +6,7 @@
 
 use stillframe_core::lattice::{Published, Round, Seal, seq_of};
 use stillframe_core::message::{Goods, Proposal, Subject, Want};
-use stillframe_core::{Message, NodeId};
+use stillframe_core::{Message, NodeId, Sum};
 
 use crate::context::Context;
 use crate::liar::Lie;
@@ -59,7 +59,7 @@ impl Lie for Swap {
         if round >= self.round + 6 && cx.best_rank() == (0, round) {
             let entry = Published { signature: [0; 64], ..cx.entry_of(seq_of(round), 8) };
             let (proposal, _) = cut_of(round, vec![entry.clone()]);
-            (self.round, self.collectors) = (round, cx.collectors());
+            (self.round, self.collectors) = (round, cx.collectors(Sum::Seal));
             self.rest =
                 cx.dupes.iter().copied().filter(|id| !self.collectors.contains(id)).collect();
             cx.tell(cx.dupes.clone(), Message::Cut(Box::new(proposal.clone())));

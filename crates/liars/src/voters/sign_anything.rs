@@ -19,7 +19,7 @@ impl Lie for SignAnything {
             _ => return Some(message),
         };
         if self.last.replace(subject) != Some(subject) {
-            cx.tell(cx.collectors(), cx.share(subject));
+            cx.tell(cx.collectors((&subject).into()), cx.share(subject));
         }
         Some(message)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stillframe_core::message::Subject;
-use stillframe_core::{Message, NodeId};
+use stillframe_core::{Message, NodeId, Sum};
 use stillframe_sim::process::Parcel;
 use stillframe_sim::wire;
 
@@ -15,6 +15,10 @@ fn round_of(message: &Message) -> Option<u64> {
         Message::Seal(seal) => Some(seal.warrant.cut()?.round),
         message => Some(wire::certificate(message)?.ballot.round),
     }
+}
+
+fn sum_of(message: &Message) -> Sum {
+    if matches!(message, Message::Seal(_)) { Sum::Seal } else { Sum::Certificate }
 }
 
 #[test]
@@ -34,7 +38,7 @@ fn a_member_that_hears_no_cutter_or_collector_learns_of_rounds_from_others() {
     let mut fleet = Fleet::busy();
     let orders = fleet.orders();
     fleet.drop_if(move |from, to, message| {
-        let collects = |round| orders(round).collectors().contains(&from);
+        let collects = |round| orders(round).collectors(sum_of(message)).contains(&from);
         to == X && (matches!(message, Message::Cut(_)) || round_of(message).is_some_and(collects))
     });
     for _ in 0..20 {
@@ -62,7 +66,8 @@ fn all_but_one_of_each_rounds_collectors_may_be_mute_at_no_cost() {
     let mut fleet = Fleet::busy();
     let (orders, calm) = (fleet.orders(), fleet.median_update(1000));
     fleet.drop_if(move |from, _, message| {
-        round_of(message).is_some_and(|round| orders(round).collectors()[1..].contains(&from))
+        round_of(message)
+            .is_some_and(|round| orders(round).collectors(sum_of(message))[1..].contains(&from))
     });
     assert!(fleet.median_update(1000) < calm * 5 / 4);
     fleet.finish();

@@ -186,7 +186,10 @@ fn a_seal_and_a_certificate_that_many_show_are_each_checked_once() {
     let mut fleet = Fleet::busy();
     fleet.line();
     let round = fleet.round();
-    fleet.drop_if(|_, to, it| to == X && matches!(it, Message::Seal(_) | Message::Certificate(_)));
+    // With the shares, X would make a sum itself if it collects in this round.
+    fleet.drop_if(|_, to, it| {
+        to == X && matches!(it, Message::Share(_) | Message::Seal(_) | Message::Certificate(_))
+    });
     let mut log = Vec::new();
     while fleet.round() == round {
         log.extend(fleet.watch(1));

@@ -2,7 +2,7 @@
 
 use stillframe_core::io::Standing;
 use stillframe_core::message::Subject;
-use stillframe_core::{Message, NodeId};
+use stillframe_core::{Message, NodeId, Sum};
 use stillframe_sim::load::Load;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
@@ -74,7 +74,7 @@ fn a_certificate_that_is_shown_to_one_voter_becomes_known_to_all() {
     let (line, round) = (fleet.line(), fleet.round());
     fleet.world.clients.loads.fill(Load::default());
     // One member adds up the votes, and no one hears of that.
-    let collector = fleet.orders()(round + 1).collectors()[0];
+    let collector = fleet.orders()(round + 1).collectors(Sum::Certificate)[0];
     fleet.world.watch.dishonest.insert(collector);
     fleet.drop_if(move |_, to, message| match wire::share(message) {
         Some(share) => to != collector && matches!(share.subject, Subject::Ballot(_)),
