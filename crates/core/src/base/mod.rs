@@ -91,17 +91,22 @@ impl Base {
         (order.members().iter().filter(is_waited_for).count() + slow_before) as u32
     }
 
-    /// The collectors of `round`. For each that is absent, slow or a proven liar, another of its region collects
-    /// as well, or that region would wait for every sum to come from afar.
+    /// The collectors of `round`. For each that is absent, slow or a proven liar, another of its region collects,
+    /// or that region would wait for every sum to come from afar. A slow one is spared the shares.
     pub fn collectors(&mut self, round: Round, sum: Sum) -> Vec<NodeId> {
         let (order, grid) = (self.order(round), &self.cx.grid);
         let is_fit = |id: &&NodeId| !self.peers.is_passed_over(**id, self.cx.now);
         let mut all = order.collectors(sum).to_vec();
         for unfit in order.collectors(sum).iter().filter(|id| !is_fit(id)) {
             let is_near = |id: &&NodeId| grid.region_of(**id) == grid.region_of(*unfit);
-            if !all.iter().any(|id| is_near(&id) && is_fit(&id)) {
-                let public = order.members().iter().rev().filter(|id| !self.hidden.contains(**id));
+            let has_near = |all: &[NodeId]| all.iter().any(|id| is_near(&id) && is_fit(&id));
+            if !has_near(&all) {
+                let after = order.members().iter().skip_while(|id| *id != unfit);
+                let public = after.chain(order.members()).filter(|id| !self.hidden.contains(**id));
                 all.extend(public.filter(is_near).find(is_fit));
+            }
+            if self.peers.slow.contains(*unfit) && has_near(&all) {
+                all.retain(|id| id != unfit || grid.is_flat() || self.cx.tuning.leaderless);
             }
         }
         all
