@@ -71,7 +71,7 @@ pub enum Message {
     Inquiry(Nonce) = 17,
     Answer(Box<Answer>) = 18,
 
-    /// The sender's quickest round trip. If that is slow, its turn comes last and no one waits for it.
+    /// The sender's quickest round trip, or more if it cannot keep up. If that is slow, its turn comes last and no one waits for it.
     Slow {
         millis: u16,
     } = 19,

@@ -1,4 +1,5 @@
-//! A member whose own link is slow says so. It still owns, votes and scans, but no one waits for it.
+//! A member whose link is slow, or that runs only part of the time, says so. It still owns, votes and scans,
+//! but no one waits for it.
 //!
 //! All must agree on whose turn it is, so they go by its own word and not by what each has measured.
 
@@ -10,8 +11,9 @@ use crate::samples::{SLOW_BY, is_slower};
 use crate::{Message, NodeId, Time};
 
 const SAID_FOR: Duration = Duration::from_secs(60);
-/// A liar's word counts once correct members are absent too.
-const NEEDED_TRIP_MAX: Duration = Duration::from_millis(500);
+/// A member that cannot keep up gives this as its round trip. No word stretches the waits further, since a
+/// liar's counts once correct members are absent too.
+const LAGGARD_TRIP: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Slowness {
@@ -19,7 +21,10 @@ pub(super) struct Slowness {
     said: BTreeMap<NodeId, (Duration, Time)>,
     is_counted: bool,
     /// What this node last said, and when.
-    own: Option<(Duration, Time)>,
+    own: (Duration, Option<Time>),
+    /// Whether it has said that only once, and whether it spoke as one that cannot keep up.
+    is_new: bool,
+    is_laggard: bool,
 }
 
 impl Slowness {
@@ -28,22 +33,45 @@ impl Slowness {
         self.is_counted = false;
     }
 
-    /// Call this when a round begins, so that an idle fleet says nothing.
-    pub fn note_round(&mut self, base: &mut Base) {
-        let (least, now) = (base.pace.trips.least, base.cx.now);
-        let (own, said_at) = self.own.unwrap_or_default();
-        let is_due = |wait| self.own.is_none() || now >= said_at + wait;
-        let has_changed = is_slower(least, own) || is_slower(own, least);
+    /// Call this when a round begins. A slow link is spoken of only then, so that an idle fleet says nothing.
+    pub fn note_round(&mut self, base: &mut Base, is_skipping: bool) {
+        let least = base.pace.trips.least;
         // Pings that wait for a processor say nothing about the link.
-        let is_telling = base.pace.lateness.level() * 2 <= least;
-        if is_telling
-            && ((has_changed && is_due(SAID_FOR / 30))
-                || (least >= SLOW_BY && is_due(SAID_FOR / 3)))
-        {
-            self.own = Some((least, now));
-            let millis = least.as_millis().try_into().unwrap_or(u16::MAX);
+        if !self.is_laggard && base.pace.lateness.level() * 2 <= least {
+            self.say(base, least);
+        }
+        self.look(base, is_skipping);
+    }
+
+    /// Call this at each look at the board. `is_skipping`: this node's link cannot carry the waves.
+    pub fn look(&mut self, base: &mut Base, is_skipping: bool) {
+        let least = base.pace.trips.least;
+        if is_skipping || base.pace.lateness.is_part_time() {
+            self.is_laggard = true;
+            self.say(base, least.max(LAGGARD_TRIP));
+        } else if self.is_laggard {
+            self.say(base, least);
+            self.is_laggard = is_slower(self.own.0, least);
+        }
+        self.heed(base);
+    }
+
+    fn say(&mut self, base: &mut Base, trip: Duration) {
+        let ((own, said_at), now) = (self.own, base.cx.now);
+        let is_due = |wait| said_at.is_none_or(|at| now >= at + wait);
+        let has_changed = is_slower(trip, own) || is_slower(own, trip);
+        // A node that missed the word would differ from the rest over whose turn it is, so one that
+        // counts is soon said again.
+        let is_pressing = has_changed || (self.is_new && base.peers.slow.contains(base.cx.me));
+        if (is_pressing && is_due(SAID_FOR / 30)) || (trip >= SLOW_BY && is_due(SAID_FOR / 3)) {
+            (self.own, self.is_new) = ((trip, Some(now)), has_changed);
+            let millis = trip.as_millis().try_into().unwrap_or(u16::MAX);
             base.cx.send_all(base.cx.roster.voters().iter().collect(), Message::Slow { millis });
         }
+    }
+
+    fn heed(&mut self, base: &mut Base) {
+        let now = base.cx.now;
         self.is_counted &= self.said.extract_if(.., |_, (_, until)| *until <= now).count() == 0;
         if !std::mem::replace(&mut self.is_counted, true) {
             self.count(base);
@@ -55,7 +83,7 @@ impl Slowness {
         let mut trips = Vec::from_iter(present.map(|id| self.said[&id].0));
         trips.sort_unstable();
         let needed = trips.into_iter().nth_back(spare.saturating_sub(peers.absent.len()));
-        base.pace.needed_trip = needed.unwrap_or_default().min(NEEDED_TRIP_MAX);
+        base.pace.needed_trip = needed.unwrap_or_default().min(LAGGARD_TRIP);
     }
 
     /// What a quorum cannot do without is the fleet's own pace.

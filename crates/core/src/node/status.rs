@@ -41,6 +41,7 @@ impl Node {
             notices.turnout.look(now, self.views.best(&self.base), is_round_open);
             self.take_vitals(&notices, now);
             self.base.pace.age(now);
+            self.slowness.look(&mut self.base, self.sources.is_skipping());
             let are_links_full = self.stock.wave.are_links_full(now);
             self.publisher.age(&mut self.base, are_links_full);
             let is_absent = |id: &NodeId| {
