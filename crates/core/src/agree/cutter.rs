@@ -282,7 +282,12 @@ impl Cutter {
                 older.filter(|it| may_cut(it.entry().seq, self.round))
             }
             slot if base.peers.slow.contains(slot) => {
-                stock.pool.newest_by(slot, self.round, spread_by)
+                // If the owner is this node's source, the rest get its entry one slow hop later.
+                let row = base.cx.grid.row_of(slot);
+                let is_direct =
+                    row != base.cx.row() && base.sources(base.cx.me, row).next() == Some(slot);
+                let hop = base.pace.patience() * u32::from(is_direct);
+                stock.pool.newest_by(slot, self.round, spread_by.saturating_sub(hop))
             }
             _ => Some(*held),
         });
