@@ -10,6 +10,7 @@ use std::time::Duration;
 use stillframe_kernel::{Filled, Held, NoVouch};
 
 use super::advocate::has_passed_over;
+use super::incumbent::Incumbency;
 use super::pleas::is_bare;
 use super::vouched::Vouched;
 use super::{Pleas, Stock, Voter};
@@ -130,6 +131,7 @@ pub(crate) struct Foremost {
 pub(crate) struct Cuts {
     offers: BTreeMap<NodeId, Offer>,
     vouched: Vouched,
+    pub incumbency: Incumbency,
     /// The first cutter's cut, and when it arrived. Any other waits for steps, so its time would feed on itself.
     timed: Option<(Cut, Time)>,
     round: Round,
@@ -170,6 +172,7 @@ impl Cuts {
     ) {
         let (cut, slots) = (proposal.cut, base.cx.roster.slots());
         let is_of_use = cut.round > base.round() || cut.is_live_in(base.round());
+        is_of_use.then(|| self.incumbency.note_cut(base, from, cut));
         if proposal.places.common.len() > slots || proposal.places.list(slots).is_none() {
             // It could be as long as a message, and the batch can be asked for.
             proposal.places = Places::default();
@@ -450,6 +453,7 @@ impl Cuts {
             Err(NoVouch::Miscoded) => base.ban(cutter),
             Ok(()) => {
                 (self.vouches, self.vouched_at) = (self.vouches + 1, base.cx.now);
+                self.incumbency.note_vouch(cutter, cut);
                 voter.forget_vouches(&self.vouched.push(cutter, cut, filled));
                 if cut.round < self.round {
                     self.old_vouches += 1;

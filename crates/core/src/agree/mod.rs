@@ -10,6 +10,7 @@ mod advocate;
 mod collector;
 mod cuts;
 mod cutter;
+mod incumbent;
 mod pleas;
 mod probe;
 mod recaps;

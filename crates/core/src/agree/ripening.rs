@@ -157,7 +157,7 @@ impl Ripening {
     }
 
     /// Takes an answer to its job, and says how many of its entries were of use.
-    pub fn handle_goods(&mut self, base: &mut Base, pool: &mut Pool, goods: Goods) -> usize {
+    pub fn handle_goods(&mut self, base: &mut Base, stock: &mut Stock, goods: Goods) -> usize {
         let Goods::Entries(entries) = goods else { return 0 };
         let wanted = entries
             .into_iter()
@@ -167,7 +167,9 @@ impl Ripening {
         gleaned
             .into_iter()
             .filter(|held| held.verdict() == Some(true))
-            .flat_map(|held| pool.insert(base, held, None))
+            .flat_map(|held| stock.pool.insert(base, held, None))
+            // An incumbent lacks nothing of its own cuts, so only this shows it a source that fails.
+            .inspect(|held| stock.batches.missed.insert(held.entry().slot))
             .count()
     }
 

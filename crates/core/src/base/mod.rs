@@ -36,6 +36,8 @@ pub(crate) struct Base {
     pub stopwatch: Stopwatch,
     /// Those that can only dial out. Waves wait for them, but they carry nothing for others.
     hidden: Members,
+    /// The member that cuts first, whatever the round's draw says.
+    incumbent: Option<NodeId>,
     rations: Rations,
     orders: BTreeMap<Round, Arc<Order>>,
 }
@@ -43,8 +45,8 @@ pub(crate) struct Base {
 impl Base {
     pub fn new(cx: Context, kernel: Kernel) -> Self {
         let (pace, peers, stopwatch) = (Pace::new(&cx), Peers::new(&cx), Stopwatch::new(cx.now));
-        let (hidden, rations, orders) = Default::default();
-        Self { cx, kernel, pace, peers, stopwatch, hidden, rations, orders }
+        let (hidden, incumbent, rations, orders) = Default::default();
+        Self { cx, kernel, pace, peers, stopwatch, hidden, incumbent, rations, orders }
     }
 
     pub fn round(&self) -> Round {
@@ -55,8 +57,23 @@ impl Base {
         let current = self.round();
         self.orders.retain(|held, _| held.abs_diff(current) < 4);
         let Context { roster, grid, tuning, .. } = &self.cx;
-        let make = || Arc::new(Order::sparing(&self.hidden, (roster, grid, tuning), round));
+        let make = || {
+            Arc::new(
+                Order::sparing(&self.hidden, (roster, grid, tuning), round).led_by(self.incumbent),
+            )
+        };
         self.orders.entry(round).or_insert_with(make).clone()
+    }
+
+    pub fn incumbent(&self) -> Option<NodeId> {
+        self.incumbent
+    }
+
+    /// It holds from the current round on.
+    pub fn set_incumbent(&mut self, incumbent: Option<NodeId>) {
+        if std::mem::replace(&mut self.incumbent, incumbent) != incumbent {
+            self.orders.split_off(&self.round());
+        }
     }
 
     pub fn hidden(&self) -> &Members {

@@ -77,6 +77,14 @@ impl Order {
         Self { members, collectors, advocate }
     }
 
+    /// The same order, but with `first` before all others. The collectors and the advocate stay.
+    pub fn led_by(mut self, first: Option<NodeId>) -> Self {
+        if let Some(at) = self.members.iter().position(|id| Some(*id) == first) {
+            self.members[..=at].rotate_right(1);
+        }
+        self
+    }
+
     /// Every voter. The first cuts the round's batch, and each other stands in if those before it fail.
     pub fn members(&self) -> &[NodeId] {
         &self.members

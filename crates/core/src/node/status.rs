@@ -166,7 +166,9 @@ impl Node {
             round: self.base.kernel.snapshot().round(),
             snapshot: self.base.kernel.snapshot().clone(),
             salvage: self.base.kernel.salvage(),
-            lead: Order::sparing(self.base.hidden(), layout, self.base.round()).members()[0],
+            lead: Order::sparing(self.base.hidden(), layout, self.base.round())
+                .led_by(self.base.incumbent())
+                .members()[0],
             quorum_heard_ago,
             ready: is_able && !self.vitals.is_stalled(),
             stalled: is_able && self.vitals.is_stalled(),

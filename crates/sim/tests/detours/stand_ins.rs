@@ -60,8 +60,10 @@ fn stand_ins_cut_again_for_a_voter_whose_clock_is_slow() {
     fleet.world.set_clock(slow.into(), ms(0), 10);
     fleet.hang(&line[..4]);
     fleet.hang(hung);
-    // Until the first turns are over, it hears no cutter.
-    fleet.drop_if(move |_, to, message| to == slow && matches!(message, Message::Cut(_)));
+    // Until the first turns are over, it hears no cutter, and no one hears its own cut.
+    fleet.drop_if(move |from, to, message| {
+        (to == slow || from == slow) && matches!(message, Message::Cut(_))
+    });
     assert!(!fleet.serves(live, 15_000));
     fleet.drop_if(|_, _, _| false);
     assert!(fleet.serves(live, 10_000));

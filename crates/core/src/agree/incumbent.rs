@@ -1,0 +1,81 @@
+//! A member that had to stand in for a failed cutter keeps the first turn, for as long as it does well.
+//!
+//! With a new order in every round, liars would cut first in a third of them, and cost a step each time.
+//! Nodes learn the **incumbent** from whose cuts are sealed, so one that has missed it knows a round later.
+
+use std::collections::BTreeMap;
+
+use super::Stock;
+use crate::base::Base;
+use crate::lattice::{Cut, Round};
+use crate::{NodeId, Time};
+
+/// Each multiple of this begins with no incumbent, so that one which only just does well enough is rid of.
+const TERM_ROUNDS: Round = 128;
+
+#[derive(Default)]
+pub(crate) struct Incumbency {
+    /// Each cutter's last cut, and when it came. A liar can offer another's cut, but hardly sooner.
+    cuts: BTreeMap<NodeId, (Cut, Time)>,
+    /// Whether the last round ended without its wave.
+    was_stifled: bool,
+}
+
+impl Incumbency {
+    pub fn note_cut(&mut self, base: &Base, cutter: NodeId, cut: Cut) {
+        if self.cuts.get(&cutter).is_none_or(|(last, _)| *last != cut) {
+            self.cuts.insert(cutter, (cut, base.cx.now));
+        }
+    }
+
+    /// The cutter that had its turn counts as the cut's author, before any whose copy came sooner.
+    pub fn note_vouch(&mut self, cutter: NodeId, cut: Cut) {
+        self.cuts.insert(cutter, (cut, Time::ZERO));
+    }
+
+    /// Call this when a round has begun, before the wave hears of it. Gives that round's incumbent.
+    pub fn choose(&mut self, base: &mut Base, stock: &Stock) -> Option<NodeId> {
+        let (ended, mut incumbent) = (base.round() - 1, base.incumbent());
+        let author = |cut: &Cut| {
+            let offers = self.cuts.iter().filter(|(_, (offered, _))| offered == cut);
+            offers.min_by_key(|(_, (_, at))| *at).map(|(cutter, _)| *cutter)
+        };
+        let sealed = Vec::from_iter(base.kernel.seals().iter().flat_map(|sealed| {
+            let cut = sealed.warrant().cut()?;
+            Some((*cut, author(cut)?, sealed.filled().items().len()))
+        }));
+        self.cuts.retain(|_, (cut, _)| {
+            (cut.round > ended || cut.is_live_in(ended)) && sealed.iter().all(|it| it.0 != *cut)
+        });
+        let was_stifled = std::mem::take(&mut self.was_stifled);
+        let (mut served, mut has_censored) = (Vec::new(), false);
+        for (cut, cutter, size) in sealed {
+            let is_first = base.rank(cut.round, cutter) == 0;
+            if cut.round == ended && !stock.is_slight(size) {
+                served.push((base.rank(ended, cutter), cutter));
+            } else if cut.round == ended && is_first {
+                self.was_stifled = stock.has_twice(base, size);
+            } else {
+                has_censored |= !is_first && base.order(cut.round).advocate() == cutter;
+            }
+        }
+        if let Some((_, cutter)) = served.into_iter().min() {
+            let stays = match incumbent == Some(cutter) {
+                true => !has_censored,
+                false => was_stifled || has_stood_in(base, ended, cutter),
+            };
+            incumbent = stays.then_some(cutter);
+        } else if self.was_stifled {
+            incumbent = None;
+        }
+        // Among a few, a failed cutter costs little.
+        incumbent.filter(|_| !base.round().is_multiple_of(TERM_ROUNDS) && !base.cx.grid.is_flat())
+    }
+}
+
+/// Whether a member that is neither absent nor slow came before `cutter`. Nodes differ over who is banned.
+fn has_stood_in(base: &mut Base, round: Round, cutter: NodeId) -> bool {
+    let order = base.order(round);
+    let mut before = order.members().iter().take_while(|id| **id != cutter);
+    before.any(|id| !base.peers.absent.contains(*id) && !base.peers.slow.contains(*id))
+}
