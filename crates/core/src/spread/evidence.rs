@@ -78,8 +78,8 @@ impl Evidence {
 
     pub fn advance(&mut self, base: &mut Base, relay: &Relay) {
         if !self.unchecked.is_empty() && base.cx.is_due(self.check_at) {
-            self.check_next(base);
-            // Each may take a pairing, and the round goes first.
+            // The round goes first, so a pairing ends the turn. But it may wait for an equivocator to be left out.
+            (0..PROOFS_PER_MESSAGE_MAX).all(|_| self.check_next(base));
             self.check_at = base.cx.after(base.pace.linger());
         }
         for proof in &base.peers.untold {
@@ -113,22 +113,25 @@ impl Evidence {
         }
     }
 
-    /// Peers take turns.
-    fn check_next(&mut self, base: &mut Base) {
+    /// Peers take turns. Says whether it has convicted an equivocator, which takes no pairing.
+    fn check_next(&mut self, base: &mut Base) -> bool {
         self.unchecked.retain(|_, place| {
             place.retain(|proof| !base.peers.has(proof));
             !place.is_empty()
         });
         let later = self.unchecked.range(self.checked_for + 1..).chain(&self.unchecked);
-        let Some(peer) = later.map(|(peer, _)| *peer).next() else { return };
+        let Some(peer) = later.map(|(peer, _)| *peer).next() else { return false };
         self.checked_for = peer;
         let Some(proof) = self.unchecked.get_mut(&peer).and_then(VecDeque::pop_front) else {
-            return;
+            return false;
         };
-        if !convict(base, proof) {
+        let is_equivocation = matches!(proof, Proof::Equivocation(_));
+        let holds = convict(base, proof);
+        if !holds {
             self.unchecked.remove(&peer);
             base.ban(peer);
         }
+        holds && is_equivocation
     }
 }
 
