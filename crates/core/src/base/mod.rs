@@ -148,8 +148,15 @@ impl Base {
     /// One of `among` other than this node, at random among those that have served it best.
     pub fn pick_peer(&mut self, among: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         let me = self.cx.me;
-        let mut best: Vec<_> =
-            among.filter(|id| *id != me).map(|id| (self.demerits(id), id)).collect();
+        // Row mates speak in every round in which they write, so one that has not may have just died.
+        let is_silent = |id| {
+            self.cx.grid.row_of(id) == self.cx.row()
+                && self.peers.heard_at(id).is_none_or(|at| at < self.pace.round_at)
+        };
+        let mut best: Vec<_> = among
+            .filter(|id| *id != me)
+            .map(|id| ((self.demerits(id), is_silent(id)), id))
+            .collect();
         let least = best.iter().map(|(demerits, _)| *demerits).min()?;
         best.retain(|(demerits, _)| *demerits == least);
         Some(best[self.cx.below(best.len())].1)
