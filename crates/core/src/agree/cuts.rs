@@ -450,7 +450,10 @@ impl Cuts {
         match base.kernel.vouch(&cut, &filled) {
             Err(NoVouch::NotYet) => return,
             Err(NoVouch::Never) => {}
-            Err(NoVouch::Miscoded) => base.ban(cutter),
+            Err(NoVouch::Miscoded) => {
+                base.ban(cutter);
+                self.first.take_if(|first| first.cut == cut);
+            }
             Ok(()) => {
                 (self.vouches, self.vouched_at) = (self.vouches + 1, base.cx.now);
                 self.incumbency.note_vouch(cutter, cut);
