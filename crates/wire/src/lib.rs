@@ -22,7 +22,7 @@ pub use codec::{DecodeError, NO_KIND};
 pub use envelope::Enclosed;
 pub use fetch::{Goods, Want, Wanted};
 pub use lane::Lane;
-pub use message::{Message, SKIPPING};
+pub use message::{Message, SKIPPING, URGENT_PROOFS_MAX};
 pub use nat::Nat;
 pub use note::Note;
 pub use read::{Poll, Read, Report, Request, Tags, Tick};

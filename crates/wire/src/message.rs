@@ -11,6 +11,8 @@ use crate::{Enclosed, Goods, Lane, Nat, Note, Proof, Proposal, Pushed, Read, Rec
 
 /// The kind of [`Message::Skipping`], on which a transport acts too.
 pub const SKIPPING: &str = "skipping";
+/// This many proofs need no connection, so that all voters can show them to a cutter at once.
+pub const URGENT_PROOFS_MAX: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
 #[strum_discriminants(name(MessageKind), vis(pub(crate)), derive(FromRepr))]
@@ -138,6 +140,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self.bare() {
             Self::Read(_) => Lane::Read,
+            Self::Proofs(proofs) if proofs.len() <= URGENT_PROOFS_MAX => Lane::Control,
             Self::Bundle(_) | Self::Light(_) | Self::Subscribe { .. } | Self::Proofs(_) => {
                 Lane::Bulk
             }

@@ -6,8 +6,9 @@ use stillframe_kernel::Filled;
 
 use super::Relay;
 use crate::base::Base;
+use crate::context::shuffle;
 use crate::members::Members;
-use crate::message::{Convicted, Proof};
+use crate::message::{Convicted, Proof, URGENT_PROOFS_MAX};
 use crate::{Message, NodeId, Output, Time};
 
 const PROOFS_PER_MESSAGE_MAX: usize = 64;
@@ -59,8 +60,11 @@ impl Evidence {
 
     /// Shows `cutter` why its batch gets no vouch: the proofs against the owners in it.
     pub fn explain_refusal(base: &mut Base, cutter: NodeId, filled: &Filled) {
-        let slots = filled.batch().entries().iter().map(|entry| entry.slot);
-        let proofs = Self::equivocations_of(base, slots);
+        let mut slots = Vec::from_iter(filled.batch().entries().iter().map(|entry| entry.slot));
+        // If there are many, so are the voters, and each shows other ones.
+        shuffle(&mut slots, &mut base.cx.rng);
+        let mut proofs = Self::equivocations_of(base, slots.into_iter());
+        proofs.truncate(URGENT_PROOFS_MAX);
         base.cx.send(cutter, Message::Proofs(proofs));
     }
 
