@@ -54,6 +54,12 @@ pub(super) fn news<'a>(
         .filter(|held| held.entry().seq > view.seq(held.entry().slot))
 }
 
+/// A cutter that will ask who holds its entries must leave the relays their time.
+fn has_spread(base: &mut Base, stock: &Stock) -> bool {
+    !base.pace.is_troubled(base.cx.now)
+        || base.cx.is_due(stock.wave.starts_at + stock.wave.window() + base.pace.linger())
+}
+
 impl Ripening {
     /// Since when there has been something to cut. `is_wanted`: even an empty cut is of use. `rank` is
     /// this node's place among the cutters.
@@ -80,7 +86,10 @@ impl Ripening {
         }
         if !self.has_news && !is_wanted {
             (self.first_at, self.here_at) = (None, None);
-        } else if self.here_at.is_none() && self.is_here(base, stock, is_next) {
+        } else if self.here_at.is_none()
+            && self.is_here(base, stock, is_next)
+            && has_spread(base, stock)
+        {
             self.here_at = Some(base.cx.now);
         }
         self.here_at
