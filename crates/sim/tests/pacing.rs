@@ -1,0 +1,79 @@
+//! What paces the rounds, in calm fleets and among late members. Times are simulated, so runs repeat exactly.
+
+use clap::Parser;
+use stillframe_sim::measure;
+
+#[derive(Parser)]
+#[command(args_override_self = true)]
+struct Arguments {
+    #[command(flatten)]
+    options: measure::Options,
+}
+
+struct Report(String);
+
+impl Report {
+    fn of(flags: &str) -> Self {
+        let line = format!(
+            "measure -n 31 --value-bytes 64 --scans 1 --sync 1ms --settle 1s --warm-up 1s --span 2s {flags}"
+        );
+        Self(measure::run(&Arguments::parse_from(line.split_whitespace()).options, None).unwrap())
+    }
+
+    fn figure(&self, row: &str, column: usize) -> f64 {
+        let line = self.0.lines().find(|line| line.contains(row)).unwrap();
+        line.split_whitespace().nth(column).unwrap().parse().unwrap()
+    }
+
+    fn update_p50(&self) -> f64 {
+        self.figure(" update  ", 2)
+    }
+
+    fn update_p99(&self) -> f64 {
+        self.figure(" update  ", 4)
+    }
+}
+
+/// A round is four hops of 10 ms and two syncs, and an update waits for two rounds at most.
+#[test]
+fn no_wave_waits_for_owners_that_have_nothing_new() {
+    for traffic in ["", "--busy 30%"] {
+        let report = Report::of(traffic);
+        assert!(report.update_p99() < 130.0, "{}", report.0);
+    }
+}
+
+#[test]
+fn quick_rounds_are_open_for_under_half_of_the_time() {
+    let report = Report::of("--updates 100");
+    let open = ["vouch", "seal", "vote", "certificate"];
+    let open: f64 = open.map(|stage| report.figure(&format!("round_{stage}"), 2)).iter().sum();
+    assert!(open * report.figure("rounds a second", 0) < 500.0, "{}", report.0);
+}
+
+#[test]
+fn a_lone_update_waits_for_no_wave() {
+    let report = Report::of("-n 16 --regions 1 --updates 0.5 --span 20s");
+    assert!(report.update_p50() < 4.0, "{}", report.0);
+}
+
+#[test]
+fn members_that_run_a_tenth_of_the_time_slow_updates_no_more_than_dead_ones() {
+    for seats in ["", "--side-by-side"] {
+        let flags = format!("--regions 1 --warm-up 4s {seats}");
+        let dead = Report::of(&format!("{flags} --dead 10"));
+        for period in ["100ms", "1s"] {
+            let late = Report::of(&format!("{flags} --part-time 10 --part-time-period {period}"));
+            assert!(late.update_p99() < dead.update_p99() * 1.25, "{}{}", dead.0, late.0);
+        }
+    }
+}
+
+#[test]
+fn cutters_that_fail_their_turns_soon_slow_updates_no_more_than_dead_ones() {
+    let dead = Report::of("--dead 10");
+    for lie in ["stall", "abandon", "stifle"] {
+        let lying = Report::of(&format!("--warm-up 2s --lie {lie}"));
+        assert!(lying.update_p99() < dead.update_p99() * 1.25, "{lie}\n{}{}", dead.0, lying.0);
+    }
+}
