@@ -32,6 +32,8 @@ pub(crate) struct Ripening {
     has_news: bool,
     /// The awaited owners that have nothing to cut yet.
     missing: Members,
+    /// When one of them last came in.
+    gained_at: Time,
     /// When there was first a reason to cut, and when so few were missing that all of them may be liars.
     first_at: Option<Time>,
     most_at: Option<Time>,
@@ -108,11 +110,15 @@ impl Ripening {
         let is_overdue =
             any.iter().filter(|slot| !new.contains(*slot)).count() * 3 >= awaited.len() * 2;
         let here = if is_overdue { any } else { new };
+        let were_missing = self.missing.len();
         self.missing = awaited
             .iter()
             .filter(|slot| stock.wave.expects(*slot))
             .filter(|slot| !here.contains(*slot) && !base.peers.is_passed_over(*slot, base.cx.now))
             .collect();
+        if self.missing.len() < were_missing {
+            self.gained_at = base.cx.now;
+        }
         if self.missing.len() <= base.cx.roster.faults() {
             self.most_at.get_or_insert(base.cx.now);
         }
@@ -123,16 +129,16 @@ impl Ripening {
     fn is_here(&mut self, base: &mut Base, stock: &mut Stock, is_next: bool) -> bool {
         let (pace, first_at) = (&base.pace, *self.first_at.get_or_insert(base.cx.now));
         let (linger, started_at) = (pace.linger(), stock.wave.starts_at);
-        let reached_at = started_at + pace.trips.far / 2 + pace.trips.near + linger;
+        let reached_at = started_at + pace.trips.far / 2 + pace.trips.near / 2 + linger;
         if self.missing.is_empty() {
             // Empty rounds are paced like waves. And an owner that is not expected may have signed on the beat.
             let known = stock.wave.awaited().len() + base.peers.absent.len();
-            let is_whole = known >= base.cx.roster.owners().len() || stock.wave.is_quiet();
+            let is_whole = known >= base.cx.roster.voters().len() || stock.wave.is_quiet();
             return (self.has_news && is_whole)
                 || base.cx.is_due(if self.has_news { reached_at } else { started_at });
         }
         let reached_at = reached_at.max(first_at);
-        let quiet_since = reached_at.max(stock.pool.arrived_at);
+        let quiet_since = reached_at.max(self.gained_at);
         let latest = match self.most_at.map(|at| at.max(reached_at)) {
             Some(at) => at + at.saturating_sub(started_at).min(pace.step()) / 2 + linger,
             None => {

@@ -49,7 +49,6 @@ pub(crate) struct Pool {
     ahead: Unpacked,
     /// Rises with every change, so that others need look only then.
     pub changes: u64,
-    pub arrived_at: Time,
     /// The slots that may have items which are not ripe.
     unripe: Members,
 }
@@ -72,7 +71,7 @@ impl Pool {
     pub fn new(slots: usize) -> Self {
         let (parked, packer, unpacked, ahead, unripe) = Default::default();
         let slots = (0..slots).map(|_| Vec::new()).collect();
-        Self { slots, parked, packer, unpacked, ahead, changes: 0, arrived_at: Time::ZERO, unripe }
+        Self { slots, parked, packer, unpacked, ahead, changes: 0, unripe }
     }
 
     /// With no digest, any entry at this slot and seq will do.
@@ -216,7 +215,7 @@ impl Pool {
         trim(base, items, |item| item.held.value().len());
         if !is_light {
             self.unripe.extend((!is_ripe).then_some(slot));
-            (self.changes, self.arrived_at) = (self.changes + 1, base.cx.now);
+            self.changes += 1;
         }
         Some(held)
     }

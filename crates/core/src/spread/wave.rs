@@ -146,6 +146,16 @@ impl Wave {
         // If most were late, it was the cut that was.
         let was_cut_late =
             changed().filter(|(_, seq, _)| is_in_time(*seq)).count() * 2 < changed().count();
+        // An owner that is awaited sends its row mates, and the first cutter, an entry or a pass.
+        let is_silent = |id: NodeId| {
+            let should_hear = base.incumbent() == Some(base.cx.me)
+                || (base.cx.roster.voters().contains(id)
+                    && base.cx.grid.row_of(id) == base.cx.row());
+            should_hear
+                && !was_cut_late
+                && id != base.cx.me
+                && base.peers.heard_at(id) < Some(self.ended_at)
+        };
         let is_awaited = |&(slot, seq, _): &(_, Seq, _)| match seq > old.view.seq(slot) {
             _ if round_of(seq) + AWAITED_FOR_ROUNDS <= new.round()
                 || base.peers.is_equivocator(slot) =>
@@ -153,7 +163,7 @@ impl Wave {
                 false
             }
             true => is_in_time(seq) || was_cut_late,
-            false => self.awaited.contains(slot),
+            false => self.awaited.contains(slot) && !is_silent(slot),
         };
         self.awaited = new
             .slots()
