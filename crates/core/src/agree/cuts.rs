@@ -97,6 +97,12 @@ impl Offer {
         if base.cx.tuning.leaderless || (rank == 0 && self.proposal.cut.round == base.round()) {
             return true;
         }
+        // A slow voter may not know who is absent, and its steps are long. Every seal also needs a quick
+        // correct voter, which keeps the turns.
+        let is_slow = base.peers.slow.contains(base.cx.me);
+        if is_slow && rank < SINGLE_FILE && !stock.is_slight(self.gain(base)) {
+            return true;
+        }
         if !Cuts::is_open_to(base, rank) {
             return false;
         }
