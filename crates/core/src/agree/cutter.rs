@@ -273,9 +273,7 @@ impl Cutter {
         // A slow owner's entry reaches the voters at very different times, and the rest should not wait.
         let spread_by = base.cx.now.saturating_sub(base.pace.quorum());
         // If a quorum needs slow voters, they would have to fetch whatever has not had a round to spread.
-        let is_quick = |id: &NodeId| !base.peers.is_passed_over(*id, base.cx.now);
-        let quick = base.cx.roster.voters().iter().filter(is_quick).count();
-        let needs_slow = !base.peers.slow.is_empty() && quick < base.cx.roster.quorum();
+        let needs_slow = base.needs_slow();
         let spread = all.iter().flat_map(|held| match held.entry().slot {
             slot if needs_slow => {
                 let older = stock.pool.newest(slot, self.round - 1);

@@ -30,6 +30,8 @@ pub(crate) struct Ripening {
     counted: Option<(u64, usize, usize)>,
     counted_at: Time,
     has_news: bool,
+    /// Whether the cut will have only the last round's wave, so that this round's is not worth waiting for.
+    cuts_last_wave: bool,
     /// The awaited owners that have nothing to cut yet.
     missing: Members,
     /// When one of them last came in.
@@ -107,8 +109,9 @@ impl Ripening {
             new.extend((entry.seq == seq_of(self.round)).then_some(entry.slot));
         }
         // If the last wave was never cut, it need not wait for the next.
-        let is_overdue =
-            any.iter().filter(|slot| !new.contains(*slot)).count() * 3 >= awaited.len() * 2;
+        let uncut = any.iter().filter(|slot| !new.contains(*slot)).count();
+        let is_overdue = uncut * 3 >= awaited.len() * 2;
+        self.cuts_last_wave = uncut * 2 > awaited.len() && base.needs_slow();
         let here = if is_overdue { any } else { new };
         let were_missing = self.missing.len();
         self.missing = awaited
@@ -130,6 +133,9 @@ impl Ripening {
         let (pace, first_at) = (&base.pace, *self.first_at.get_or_insert(base.cx.now));
         let (linger, started_at) = (pace.linger(), stock.wave.starts_at);
         let reached_at = started_at + pace.trips.far / 2 + pace.trips.near / 2 + linger;
+        if self.cuts_last_wave {
+            return base.cx.is_due(started_at);
+        }
         if self.missing.is_empty() {
             // Empty rounds are paced like waves. And an owner that is not expected may have signed on the beat.
             let known = stock.wave.awaited().len() + base.peers.absent.len();

@@ -108,6 +108,13 @@ impl Base {
         (order.members().iter().filter(is_waited_for).count() + slow_before) as u32
     }
 
+    /// Whether there is no quorum without some slow members.
+    pub fn needs_slow(&self) -> bool {
+        let is_quick = |id: &NodeId| !self.peers.is_passed_over(*id, self.cx.now);
+        let quick = self.cx.roster.voters().iter().filter(is_quick);
+        !self.peers.slow.is_empty() && quick.count() < self.cx.roster.quorum()
+    }
+
     /// The collectors of `round`. For each that is absent, slow or a proven liar, another of its region collects,
     /// or that region would wait for every sum to come from afar. A slow one is spared the shares.
     pub fn collectors(&mut self, round: Round, sum: Sum) -> Vec<NodeId> {
