@@ -30,9 +30,18 @@ pub(super) const CROSSING: Duration = Duration::from_secs(1);
 
 impl Transport {
     pub(super) fn dial(&mut self, id: LinkId) {
-        if !self.links[id].needs_dialling() || !self.may_dial(id) {
+        if !self.links[id].needs_dialling() {
             return;
         }
+        // Dials to peers that do not answer by UDP are rationed already.
+        if self.dials_left == 0 && !self.detours.silence.covers(id.peer) {
+            let is_new = !std::mem::replace(&mut self.links[id].awaits_room, true);
+            return self.undialled.extend(is_new.then_some(id));
+        }
+        if !self.may_dial(id) {
+            return;
+        }
+        self.dials_left = self.dials_left.saturating_sub(1);
         self.note_dialling(id);
         let later = self.later_address(id);
         let address = &self.directory.addresses[usize::from(id.peer)];
@@ -48,6 +57,18 @@ impl Transport {
             && let Err(fault) = self.connect(id, remote)
         {
             self.miss(id, remote.ip(), &fault);
+        }
+    }
+
+    /// Begins a turn's dials. Only handshakes that wait for this node hold them back, since members
+    /// that never answer could otherwise keep it from dialling the rest.
+    pub(super) fn dial_those_that_waited(&mut self) {
+        self.dials_left = self.room_for_handshakes();
+        while self.dials_left > 0
+            && let Some(id) = self.undialled.pop_front()
+        {
+            self.links[id].awaits_room = false;
+            self.dial(id);
         }
     }
 

@@ -48,6 +48,8 @@ pub struct Link {
     pub has_stalled_alone: bool,
     /// The peer has asked to be dialled, and that has yet to succeed or fail.
     pub is_called: bool,
+    /// Whether it is among those that wait for a turn with room for another dial.
+    pub awaits_room: bool,
     /// Whether the next flush will visit it.
     is_due: bool,
     /// When this node asked the peer to reset the connection. Meanwhile nothing more is put into it.

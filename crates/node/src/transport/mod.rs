@@ -159,7 +159,10 @@ pub struct Transport {
     strangers: HashMap<std::net::IpAddr, Vec<usize>>,
     strangers_max: usize,
     /// Connections with input, in the order in which they will be read: see [`receive::Line`].
-    lines: [VecDeque<usize>; 4],
+    lines: [VecDeque<usize>; 5],
+    /// How many more links may be dialled in this turn, and those that must wait for a later one.
+    dials_left: usize,
+    undialled: VecDeque<LinkId>,
     redials: BTreeSet<(Instant, LinkId)>,
     hints: Vec<(NodeId, bool)>,
     dials: Vec<Dial>,
@@ -220,6 +223,8 @@ impl Transport {
             strangers: HashMap::new(),
             strangers_max,
             lines: Default::default(),
+            dials_left: receive::OPENINGS_MAX,
+            undialled: VecDeque::new(),
             redials: BTreeSet::new(),
             hints: Vec::new(),
             dials: Vec::new(),
@@ -269,6 +274,7 @@ impl Transport {
         self.greeter.check_for_twin()?;
         let is_busy = self.listener_is_ready
             || !self.hints.is_empty()
+            || !self.undialled.is_empty()
             || self.lines.iter().any(|line| !line.is_empty());
         let redial_at = self.redials.first().map_or(deadline, |(at, _)| *at);
         let turn_at = self.detours.deadline().unwrap_or(deadline);
@@ -301,6 +307,7 @@ impl Transport {
             self.check_packet_size(key);
         }
         self.accept();
+        self.dial_those_that_waited();
         self.redial();
         self.give_turns();
         self.keep_up();

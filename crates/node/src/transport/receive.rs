@@ -14,7 +14,7 @@ const MESSAGES_MAX: usize = 16;
 
 const HELLO_BYTES_MAX: usize = 1024;
 
-/// Connections wait in four lines, which are served in this order.
+/// Connections wait in five lines, which are served in this order.
 #[derive(Clone, Copy)]
 pub enum Line {
     Control,
@@ -22,24 +22,32 @@ pub enum Line {
     /// Those with more messages than their last turn took. However many peers flood, they share
     /// one small budget, and the others go ahead of them.
     Backlog,
+    /// Handshakes that this node has put work into.
     Opening,
+    /// Those that it has only accepted. They get what the others leave, so that a busy node finishes
+    /// some handshakes, and does not let all of them time out together.
+    Accepted,
 }
 
 /// A turn stops serving bulk after this many bytes, and handshakes after this many steps, so that
 /// the next control message waits about a millisecond for each.
 const BULK_BYTES_MAX: usize = 1 << 20;
-const OPENINGS_MAX: usize = 16;
+pub const OPENINGS_MAX: usize = 16;
+/// So many handshakes may begin at each end in any turn, or strangers that never finish would bar
+/// the members. Their later steps just fill a turn.
+pub const BEGINNINGS_MIN: usize = 4;
 const BACKLOGS_MAX: usize = 4;
 /// A node that hundreds turn to at once must still get to its own timers between them.
 const CONTROLS_MAX: usize = 64;
 
 impl Connection {
     /// Joins the back of its line, if it has anything to do and is not in line already.
-    pub(super) fn line_up(&mut self, key: usize, lines: &mut [VecDeque<usize>; 4]) {
+    pub(super) fn line_up(&mut self, key: usize, lines: &mut [VecDeque<usize>; 5]) {
         let line = match self.stage {
             Stage::Open(_) if self.stream.has_frame() => Line::Backlog,
             Stage::Open(id) if id.lane == Lane::Control => Line::Control,
             Stage::Open(_) => Line::Bulk,
+            _ if self.dialled_for.is_none() && self.heard.is_none() => Line::Accepted,
             _ => Line::Opening,
         };
         let has_input = self.stream.has_input() && self.muted_until.is_none();
@@ -53,7 +61,8 @@ impl Connection {
 impl Transport {
     /// Hands `sink` one turn's share of what has arrived.
     pub fn receive(&mut self, sink: &mut impl Sink) {
-        for line in [Line::Control, Line::Bulk, Line::Backlog, Line::Opening] {
+        let beginnings = self.room_for_handshakes();
+        for line in [Line::Control, Line::Bulk, Line::Backlog, Line::Opening, Line::Accepted] {
             let mut bytes = 0;
             for served in 0..self.lines[line as usize].len() {
                 let is_spent = match line {
@@ -61,6 +70,7 @@ impl Transport {
                     Line::Bulk => bytes >= BULK_BYTES_MAX,
                     Line::Backlog => served >= BACKLOGS_MAX,
                     Line::Opening => served >= OPENINGS_MAX,
+                    Line::Accepted => served >= beginnings,
                 };
                 let next = if is_spent { None } else { self.lines[line as usize].pop_front() };
                 let Some(key) = next else { break };
@@ -68,6 +78,11 @@ impl Transport {
             }
         }
         self.hints.drain(..).for_each(|(peer, up)| sink.handle_link(peer, up));
+    }
+
+    /// How many handshakes may begin in this turn, beside those that wait for their next step.
+    pub(super) fn room_for_handshakes(&self) -> usize {
+        OPENINGS_MAX.saturating_sub(self.lines[Line::Opening as usize].len()).max(BEGINNINGS_MIN)
     }
 
     /// Returns the bytes read.

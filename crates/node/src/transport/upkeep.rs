@@ -35,6 +35,10 @@ impl Connection {
             let active = self.used.max(self.heard.unwrap_or(self.began));
             return (now - active > IDLE_TIME_MAX).then_some(Fault::Parted);
         }
+        // The peer has done its part, and it is this node that is late.
+        if self.dialled_for.is_some() && self.stream.has_input() {
+            return None;
+        }
         if !self.stream.writable && now - self.began > CONNECT_TIME_MAX {
             return Some(timed_out("it does not answer"));
         }
