@@ -15,7 +15,7 @@ const CROWDED_FOR: Duration = Duration::from_secs(2);
 /// A connection stalls for 4 s before it is given up, and nothing is measured meanwhile.
 const EXPLAINS_FOR: Duration = Duration::from_secs(15);
 /// No tunnel that needs smaller packets carries this much.
-const WIDE_SEGMENT_BYTES: u32 = 1200;
+pub const WIDE_SEGMENT_BYTES: u32 = 1200;
 /// The least grows by this at each measurement, in case the route has become longer.
 const DRIFT: Duration = Duration::from_micros(200);
 

@@ -14,8 +14,10 @@ use socket2::{Domain, SockRef, Socket, Type};
 use stillframe_core::NodeId;
 use stillframe_core::message::Lane;
 
+use super::crowding::WIDE_SEGMENT_BYTES;
 use super::link::LinkId;
 use super::stream::UNACKNOWLEDGED_MAX;
+use super::vitals::Vitals;
 use super::{Dial, Fault, LANES, Stage, Transport};
 
 /// Makes packets of at most 1,280 bytes, which every IPv6 path must carry and IPv4 paths do.
@@ -27,6 +29,8 @@ const ORDINARY_SEGMENT_BYTES: u32 = 1460;
 
 /// A connection that stalls this soon after its handshake got through has lost only large packets.
 pub(super) const YOUNG: Duration = Duration::from_secs(10);
+/// A socket that is not read takes at least this much before it holds its sender back.
+const UNREAD_BYTES_MIN: u64 = 32 << 10;
 /// Stalls with so many peers, or with half of them, show that this node's own line is narrow.
 const STALLED_PEERS_ENOUGH: usize = 8;
 
@@ -63,18 +67,24 @@ impl Transport {
         let (Stage::Open(id), Fault::Io(error)) = (connection.stage, fault) else { return };
         self.dials.push(Dial::Broken);
         let is_alone = self.detours.silence.answers(id.peer);
-        if error.kind() == ErrorKind::TimedOut && (is_alone || self.now - connection.began < YOUNG)
-        {
+        // The kernel also times out on a peer that has only stopped reading, but then it resent nothing.
+        let is_loss = error.kind() == ErrorKind::TimedOut
+            && Vitals::of(&connection.stream.socket).timeouts > 0;
+        if is_loss && (is_alone || self.now - connection.began < YOUNG) {
             self.shrink(key, id.peer, is_alone);
         }
     }
 
     /// The peer has given up a connection for bulk that this node dialled. If that was young, the peer's
-    /// packets stalled, and it may be unable to dial with smaller ones itself.
+    /// packets stalled, and it may be unable to dial with smaller ones itself. But if many large ones
+    /// have arrived, it was this node that did not read them in time.
     pub(super) fn note_given_up(&mut self, key: usize) {
         let connection = &self.connections[key];
         if let Stage::Open(id @ LinkId { lane: Lane::Bulk, .. }) = connection.stage
             && (UNACKNOWLEDGED_MAX..YOUNG).contains(&(self.now - connection.began))
+            && let vitals = Vitals::of(&connection.stream.socket)
+            && (vitals.received_segment_bytes < WIDE_SEGMENT_BYTES
+                || vitals.received_bytes < UNREAD_BYTES_MIN)
         {
             self.shrink(key, id.peer, self.detours.silence.answers(id.peer));
         }

@@ -1,5 +1,7 @@
 //! Transports on loopback, all turned by the test's own thread.
 
+mod busy;
+
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::AsFd;

@@ -17,6 +17,7 @@ pub struct Vitals {
     pub timeouts: u8,
     /// The kernel's guess at the peer's segment size, from the largest that have arrived.
     pub received_segment_bytes: u32,
+    pub received_bytes: u64,
 }
 
 impl Vitals {
@@ -38,6 +39,7 @@ impl Vitals {
             ),
             timeouts: info.tcpi_retransmits,
             received_segment_bytes: info.tcpi_rcv_mss,
+            received_bytes: info.tcpi_bytes_received,
         }
     }
 }
