@@ -1,5 +1,8 @@
 //! A member's keys.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+
 use blst::{BLST_ERROR, min_sig as bls};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -67,6 +70,9 @@ pub struct SecretKeys {
     signing: ed25519_zebra::SigningKey,
     voting: bls::SecretKey,
     exchange: x25519_dalek::StaticSecret,
+    /// The keys shared with members, by their exchange keys. Each takes 50 µs to derive, and polls,
+    /// datagrams and every new roster need them all.
+    shared: Arc<Mutex<BTreeMap<[u8; 32], [u8; 32]>>>,
     #[cfg(feature = "stand-in")]
     stand_in: Option<NodeId>,
 }
@@ -80,6 +86,7 @@ impl SecretKeys {
             voting: bls::SecretKey::key_gen(&derive("stillframe voting key"), &[])
                 .expect("32 bytes of key material are enough"),
             exchange: derive("stillframe exchange key").into(),
+            shared: Arc::default(),
             #[cfg(feature = "stand-in")]
             stand_in: None,
         }
@@ -111,14 +118,10 @@ impl SecretKeys {
         self.signing.to_bytes()
     }
 
-    /// The X25519 private key, for the handshakes of datagram sessions.
-    pub fn exchange_secret(&self) -> [u8; 32] {
-        self.exchange.to_bytes()
-    }
-
-    /// A key that only this member and `peer` know.
+    /// A key that only this member and `peer` know. It is remembered, so `peer` must be from a roster.
     pub fn shared_with(&self, peer: &PublicKeys) -> [u8; 32] {
-        self.shared_with_holder_of(peer.exchange)
+        let mut known = self.shared.lock().unwrap_or_else(PoisonError::into_inner);
+        *known.entry(peer.exchange).or_insert_with(|| self.shared_with_holder_of(peer.exchange))
     }
 
     pub(crate) fn shared_with_holder_of(&self, exchange: [u8; 32]) -> [u8; 32] {

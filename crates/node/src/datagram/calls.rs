@@ -97,8 +97,10 @@ impl Local {
         peer.parts.expire(now);
         peer.quality.review(now, &peer.path, &mut self.batch);
         let Some(calling) = peer.calling else {
-            let Some(route) = peer.path.route.load_full() else { return };
-            peer.needs_session |= route.cipher.is_worn();
+            if peer.path.route.load().is_none() {
+                return;
+            }
+            peer.needs_session |= peer.path.is_worn.get();
             if peer.needs_session || peer.keep_open_at.is_some_and(|at| at <= now) {
                 self.call(now, (id, peer), host);
             } else if peer.path.has_asked.get() {

@@ -9,7 +9,9 @@ use stillframe_core::crypto::{PublicKeys, SecretKeys, encode};
 
 use super::wire::{DATAGRAM_BYTES_MAX, PairKey};
 
-const PROTOCOL: &str = "Noise_KK_25519_AESGCM_SHA256";
+/// The pair's secret proves both ends, and one exchange of new keys keeps a session secret from a
+/// later thief. `KK` takes three more exchanges: see `journal/blackouts.md`.
+const PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 
 pub struct Noise {
     pub me: NodeId,
@@ -19,19 +21,19 @@ pub struct Noise {
 
 impl Noise {
     pub fn pair_key(&self, peer: &PublicKeys) -> PairKey {
-        let material = encode(&(self.cluster, self.keys.shared_with(peer)));
-        PairKey(blake3::derive_key("stillframe datagram tag key", &material))
+        PairKey(self.derive("stillframe datagram tag key", peer))
+    }
+
+    fn derive(&self, purpose: &str, peer: &PublicKeys) -> [u8; 32] {
+        blake3::derive_key(purpose, &encode(&(self.cluster, self.keys.shared_with(peer))))
     }
 
     pub fn start(&self, peer: NodeId, keys: &PublicKeys, initiates: bool) -> HandshakeState {
         let ends = if initiates { (self.me, peer) } else { (peer, self.me) };
         let prologue = encode(&("stillframe datagrams", self.cluster, ends));
-        let secret = self.keys.exchange_secret();
+        let secret = self.derive("stillframe datagram handshake key", keys);
         let build = || {
-            let builder = Builder::new(PROTOCOL.parse()?)
-                .prologue(&prologue)?
-                .local_private_key(&secret)?
-                .remote_public_key(&keys.exchange)?;
+            let builder = Builder::new(PROTOCOL.parse()?).prologue(&prologue)?.psk(0, &secret)?;
             if initiates { builder.build_initiator() } else { builder.build_responder() }
         };
         build().expect("the protocol is built in, and keys have one size")

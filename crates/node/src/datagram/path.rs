@@ -89,6 +89,8 @@ pub struct Path {
     pub is_crowded: Flag,
     pub is_wide: Flag,
     pub has_sent_large: Flag,
+    /// Its session needs renewing. The endpoint looks at every path often, and sessions are cold memory.
+    pub is_worn: Flag,
     /// Flags for the next datagram.
     untold: AtomicU8,
     /// Whether there has been a message for the peer since the endpoint last called it.
@@ -168,6 +170,7 @@ impl Path {
         let is_small = message.len() <= SMALL_PART_BYTES;
         let flags = flags | if is_small { self.untold.swap(0, Relaxed) } else { 0 };
         route.cipher.seal(flags, message, route.ends, batch);
+        self.is_worn.set(route.cipher.is_worn());
     }
 
     pub fn note_answered(&self) {

@@ -125,6 +125,7 @@ impl Peer {
         self.set_route(&session, ends);
         self.sessions.push(Session { heard_at: now, ..session });
         (self.needs_session, self.attempt) = (false, None);
+        self.path.is_worn.set(false);
         self.note_answered();
     }
 
