@@ -87,9 +87,9 @@ Two findings needed no change, and now have tests:
 | `fetch/fetcher` | Two budgets of a request each 4 ms | A request waits 4 ms for each other job in its line |
 | `fetch/batches` | 4 finished batches | A cache. Jobs, vouches and seals hold their own |
 | `fetch/views` | 16 certificates; one view, for 4 tries; one value a slot | The best is always kept, and values outlive a try |
-| `fetch/supply` | 8 requests a peer; the waves' byte rate | Whoever has had least goes first |
+| `fetch/supply` | 8 requests a peer, which beyond 6 MiB in all name 256 entries a peer; the waves' byte rate | Whoever has had least goes first. A request that is cut short is answered in part |
 | `fetch/pins` | 8 pins, 3 recent snapshots | A slow node gets an older pin, or none |
-| `spread/pool` | 4 entries and one parked difference a slot | A cache. Cuts fetch, and owners plead |
+| `spread/pool` | 12 entries and 12 parked differences a slot, of 256 KiB each. Beyond 16 MiB in all, an even share or the newest entry | A cache. Cuts fetch, and owners plead |
 | `spread/relay` | One entry a row mate, relayed twice a round; 6 sources a row | They hold up their own |
 | `spread/evidence` | 256 proofs a peer, one checked each linger | Peers take turns, and a false one is a ban |
 | `read/intake` | For each scanner two polls of its own and two passed on; one question a turn, and two a second out of turn | A liar in the block can push out one that was passed on, which costs a hedge |

@@ -4,9 +4,13 @@
 use std::alloc::System;
 
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
+use stillframe_core::grid::Grid;
+use stillframe_core::lattice::seq_of;
+use stillframe_core::message::Pushed;
+use stillframe_core::{Message, VALUE_BYTES_MAX};
 use stillframe_liars::{Kind, Liar, Plot, Told};
 use stillframe_sim::load::{Load, ValueKind};
-use stillframe_sim::{Setup, World, ms};
+use stillframe_sim::{Setup, Verdict, World, ms};
 
 #[global_allocator]
 static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
@@ -96,6 +100,30 @@ fn held_after_a_stockpile(seconds: u64) -> usize {
     change.bytes_deallocated - change.bytes_allocated
 }
 
+/// What a member of 100 holds once all its neighbours have sent it the largest entries for every slot
+/// that they may: whole ones, and differences from bases that it lacks.
+fn held_of_large_entries() -> usize {
+    let mut world = World::new(Setup { measuring: true, ..Setup::new(100) });
+    world.start_all();
+    world.filter(|parcel, _| match parcel.message {
+        Message::Bundle(_) => Verdict::Pass,
+        _ => Verdict::Drop,
+    });
+    let grid = Grid::new(&world.roster, &world.setup.tuning);
+    for (slot, round) in (1..100).flat_map(|slot| (10..20).map(move |round| (slot, round))) {
+        let row = grid.row_of(slot);
+        let from = if row == grid.row_of(0) { slot } else { grid.sources(0, row).next().unwrap() };
+        let (seq, base, bytes) = (seq_of(round), round % 2, vec![0; VALUE_BYTES_MAX].into());
+        let entry = Pushed { slot, seq, signature: [0; 64], base, bytes };
+        world.send(from.into(), &[0], Message::Bundle(vec![entry]));
+    }
+    world.run_for(ms(100)).unwrap();
+    let region = Region::new(ALLOCATOR);
+    world.crash(0);
+    let change = region.change();
+    change.bytes_deallocated - change.bytes_allocated
+}
+
 /// `cargo test -p stillframe-fuzzing --test memory -- --ignored`
 #[test]
 #[ignore = "has the heap to itself only on request"]
@@ -119,6 +147,8 @@ fn no_lie_makes_a_node_grow_at_rest() {
 
 #[test]
 fn no_flood_makes_a_node_grow() {
+    let bytes = held_of_large_entries();
+    assert!((16 << 20..24 << 20).contains(&bytes), "large entries: {bytes} bytes");
     for has_quorum in [true, false] {
         let [early, late] = [60, 240].map(|seconds| {
             let (held, is_reached) = held_at_rest("amass", has_quorum, seconds);

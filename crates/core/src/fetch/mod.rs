@@ -8,6 +8,7 @@ mod batches;
 mod fetcher;
 mod packing;
 mod pins;
+mod requests;
 mod supply;
 mod views;
 

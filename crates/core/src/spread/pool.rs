@@ -21,6 +21,8 @@ use crate::{NodeId, Time, VALUE_BYTES_MAX};
 /// A node that is some rounds behind needs each of their waves to catch up.
 const ENTRIES_PER_SLOT_MAX: usize = 12;
 const BYTES_PER_SLOT_MAX: usize = 4 * VALUE_BYTES_MAX;
+/// Liars can fill the place of every slot that they own or relay, so places shrink beyond this total.
+const SHARED_BYTES: usize = 16 << 20;
 const UNPACKING_SAVED: Duration = Duration::from_secs(1);
 /// A connection that has been quiet takes four round trips for the largest value.
 const RIPE_AFTER_TRIPS: u32 = 6;
@@ -42,6 +44,7 @@ pub(crate) struct Pool {
     slots: Vec<Vec<Item>>,
     /// Each slot's last few differences whose bases this node lacked, with their senders.
     parked: BTreeMap<NodeId, Vec<(NodeId, Pushed)>>,
+    total: Total,
     pub(super) packer: Packer,
     /// A few bytes can unpack to the largest value, so each peer's may yield only as much as all the waves do.
     unpacked: BTreeMap<NodeId, Budget>,
@@ -53,12 +56,30 @@ pub(crate) struct Pool {
     unripe: Members,
 }
 
-/// Drops the oldest of a slot's items until the rest fit its place.
-fn trim<T>(base: &Base, items: &mut Vec<T>, bytes: impl Fn(&T) -> usize) {
-    while items.len() > base.cx.cap(ENTRIES_PER_SLOT_MAX, 1)
-        || items.iter().map(&bytes).sum::<usize>() > BYTES_PER_SLOT_MAX
-    {
-        items.remove(0);
+/// The bytes of all items and parked differences. It is counted afresh with each snapshot, and may be
+/// too high in between.
+#[derive(Default)]
+struct Total(usize);
+
+impl Total {
+    /// Adds `item` to a slot's `items`, and drops the oldest until the rest fit its place. Once all
+    /// places together are full, that is an even share, or else the newest `kept` items.
+    fn push<T>(
+        &mut self,
+        base: &Base,
+        (items, kept): (&mut Vec<T>, usize),
+        item: T,
+        bytes: impl Fn(&T) -> usize,
+    ) {
+        self.0 += bytes(&item);
+        items.push(item);
+        let share = (SHARED_BYTES / base.cx.roster.voters().len()).min(BYTES_PER_SLOT_MAX);
+        let place = |total| if total > SHARED_BYTES { share } else { BYTES_PER_SLOT_MAX };
+        while items.len() > base.cx.cap(ENTRIES_PER_SLOT_MAX, 1)
+            || (items.len() > kept && items.iter().map(&bytes).sum::<usize>() > place(self.0))
+        {
+            self.0 -= bytes(&items.remove(0));
+        }
     }
 }
 
@@ -69,9 +90,9 @@ fn is_of_use(base: &Base, pushed: &Pushed) -> bool {
 
 impl Pool {
     pub fn new(slots: usize) -> Self {
-        let (parked, packer, unpacked, ahead, unripe) = Default::default();
+        let (parked, total, packer, unpacked, ahead, unripe) = Default::default();
         let slots = (0..slots).map(|_| Vec::new()).collect();
-        Self { slots, parked, packer, unpacked, ahead, changes: 0, unripe }
+        Self { slots, parked, total, packer, unpacked, ahead, changes: 0, unripe }
     }
 
     /// With no digest, any entry at this slot and seq will do.
@@ -121,8 +142,7 @@ impl Pool {
     ) -> Option<Arc<Held>> {
         let Some(earlier) = self.base_of(base, pushed) else {
             let parked = self.parked.entry(pushed.slot).or_default();
-            parked.push((from, pushed.clone()));
-            trim(base, parked, |(_, it)| it.bytes.len());
+            self.total.push(base, (parked, 0), (from, pushed.clone()), |(_, it)| it.bytes.len());
             return None;
         };
         self.bytes_left_for(base, from)?;
@@ -211,8 +231,8 @@ impl Pool {
         let items = &mut self.slots[usize::from(slot)];
         let is_ripe = held.value().len() <= LARGE_BYTES_MIN || base.cx.grid.is_flat();
         let (is_ripe, due_in) = (is_ripe && !is_light, round_of(seq));
-        items.push(Item { held: held.clone(), arrived_at: base.cx.now, is_ripe, due_in, sender });
-        trim(base, items, |item| item.held.value().len());
+        let item = Item { held: held.clone(), arrived_at: base.cx.now, is_ripe, due_in, sender };
+        self.total.push(base, (items, 1), item, |item| item.held.value().len());
         if !is_light {
             self.unripe.extend((!is_ripe).then_some(slot));
             self.changes += 1;
@@ -281,6 +301,9 @@ impl Pool {
         for (items, version) in self.slots.iter_mut().zip(&view.0) {
             items.retain(|item| item.held.entry().seq > version.seq);
         }
+        let held = self.slots.iter().flatten().map(|item| item.held.value().len());
+        let parked = self.parked.values().flatten().map(|(_, it)| it.bytes.len());
+        self.total = Total(held.chain(parked).sum());
         self.changes += 1;
     }
 }
