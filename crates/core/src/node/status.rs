@@ -6,7 +6,7 @@ use super::{LOOK_EVERY, Node};
 use crate::io::{DISK_HANGS_AFTER, Standing};
 use crate::members::Members;
 use crate::read::Notices;
-use crate::{NodeId, Order, Status, Time};
+use crate::{NodeId, Order, Output, Status, Time};
 
 /// A member or a quorum counts as heard for this long. Polls look for both about once a second.
 const HEARD_WITHIN: Duration = Duration::from_millis(2500);
@@ -28,6 +28,10 @@ impl Node {
         }
         self.seek_dates(&mut notices);
         (self.base.pace.trips, notices.abstains) = (notices.trips, !self.can_vote(now));
+        let is_starting = self.restart.is_fleet_starting(&self.base, self.silence_max());
+        if std::mem::replace(&mut notices.is_fleet_starting, is_starting) && !is_starting {
+            self.base.cx.outputs.push_back(Output::Wake);
+        }
         for id in notices.abstaining.iter() {
             if self.views.best(&self.base).votes.signers.contains(id) {
                 self.base.peers.note_voted(id, self.certified_at());

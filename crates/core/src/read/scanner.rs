@@ -187,6 +187,9 @@ impl Scanner {
         let is_starting = {
             let mut notices = board.notices();
             notices.scans = (self.freshness.has_scans(), self.served);
+            if notices.is_fleet_starting {
+                return;
+            }
             notices.abstains && notices.quorum_heard_at.is_none()
         };
         let mut gap = self.strain.gap(cx.now);

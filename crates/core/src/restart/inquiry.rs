@@ -1,0 +1,138 @@
+//! Gathers the voters' answers after a start, and gives this node's own (R11, R12).
+//!
+//! After a blackout everyone asks everyone, and answers are late because processors are full. So in
+//! a large fleet a question is repeated only to a sample, and to the rest once the sample shows a
+//! loss. A member whose answer did not count yet sends another unasked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stillframe_kernel::{Answer, Nonce};
+
+use crate::base::Base;
+use crate::context::{doubled, shuffle};
+use crate::members::Members;
+use crate::{Message, NodeId, Time};
+
+const INQUIRE_EVERY_MAX: Duration = Duration::from_millis(500);
+/// Asking more voters than this is heavy work for a fleet in which everyone does. A smaller one
+/// simply asks all again, until they have answered.
+const INQUIRED_MAX: usize = 100;
+/// A sample has at most this many voters that have been heard, and as many that have not.
+const SAMPLED_MAX: usize = 12;
+/// An answer that shows a loss has this many more voters asked.
+const TURNS_EARNED: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Inquiry {
+    /// This node's nonce, from when all voters have been asked until it needs no more answers.
+    nonce: Option<Nonce>,
+    repeats: u32,
+    repeat_at: Time,
+    /// Those that have answered, and those whose answer counts.
+    answered: Members,
+    counted: Members,
+    /// How many answers have added to those since the last repeat, and when the last did.
+    news: usize,
+    pub(super) news_at: Time,
+    /// Those that were asked again because they run and have not answered. They may have started later.
+    prompted: Members,
+    /// Those of the last sample whose answer has yet to come, and those that it may earn a turn.
+    awaited: Members,
+    left_out: Vec<NodeId>,
+    /// The inquiries that this node has yet to give an answer that counts.
+    owed: BTreeMap<NodeId, Nonce>,
+}
+
+impl Inquiry {
+    pub fn handle_inquiry(&mut self, base: &mut Base, from: NodeId, nonce: Nonce) {
+        answer(base, from, nonce);
+        if is_large(base) && !base.kernel.may_answer() {
+            self.owed.insert(from, nonce);
+        }
+    }
+
+    /// If a repeat has brought news, the same loss has likely struck others, as when a cut has healed.
+    pub fn note_answer(&mut self, base: &mut Base, from: NodeId, answer: &Answer) {
+        let known = if answer.counts { &self.counted } else { &self.answered };
+        if self.nonce != Some(answer.nonce) || known.contains(from) {
+            return;
+        }
+        self.answered.insert(from);
+        self.counted.extend(answer.counts.then_some(from));
+        (self.news, self.news_at) = (self.news + 1, base.cx.now);
+        if self.awaited.contains(from) {
+            let to = self.left_out.split_off(self.left_out.len().saturating_sub(TURNS_EARNED));
+            self.awaited.extend(to.iter().copied());
+            base.cx.send_all(to, Message::Inquiry(answer.nonce));
+        }
+    }
+
+    /// The others are likely to muster about now too, so a lost answer is soon worth a repeat.
+    pub(super) fn note_mustered(&mut self, base: &mut Base, repeat_at: Time) {
+        (self.repeats, self.repeat_at) = (0, repeat_at);
+        self.answer_again(base);
+    }
+
+    /// Sends the answers that are owed, once they count.
+    pub(super) fn answer_again(&mut self, base: &mut Base) {
+        while base.kernel.may_answer()
+            && let Some((to, nonce)) = self.owed.pop_first()
+        {
+            answer(base, to, nonce);
+        }
+    }
+
+    pub(super) fn advance(&mut self, base: &mut Base) {
+        if !base.cx.is_due(self.repeat_at) {
+            return;
+        }
+        let Some((nonce, settled)) = base.kernel.inquiry() else { return self.nonce = None };
+        let mut to =
+            Vec::from_iter(base.cx.roster.voters().iter().filter(|id| !settled.contains(*id)));
+        let mut wait = doubled(base.pace.step(), self.repeats / 4, INQUIRE_EVERY_MAX);
+        let is_heavy = is_large(base) && to.len() > base.cx.cap(2 * SAMPLED_MAX, 1);
+        if is_heavy {
+            wait = wait.max(INQUIRE_EVERY_MAX / 2);
+        }
+        self.left_out.clear();
+        if self.nonce.replace(nonce) == Some(nonce) && is_heavy {
+            self.narrow(base, &mut to);
+        }
+        (self.repeat_at, self.repeats, self.news) = (base.cx.after(wait), self.repeats + 1, 0);
+        base.cx.send_all(to, Message::Inquiry(nonce));
+    }
+
+    /// Leaves in `to` a sample, and those that are to be prompted.
+    fn narrow(&mut self, base: &mut Base, to: &mut Vec<NodeId>) {
+        shuffle(to, &mut base.cx.rng);
+        let is_heard = |id: NodeId| base.peers.heard_at(id).is_some();
+        let prompted = Vec::from_iter(to.extract_if(.., |id| {
+            is_heard(*id) && !self.answered.contains(*id) && !self.prompted.contains(*id)
+        }));
+        // A third of the voters may be dead, and must not take the turns of those that are not.
+        let mut counts = [0; 2];
+        self.left_out.extend(to.extract_if(.., |id| {
+            let count = &mut counts[usize::from(is_heard(*id))];
+            *count += 1;
+            *count > SAMPLED_MAX
+        }));
+        // While answers still come in numbers, one from the sample may only be late, and shows no loss.
+        if self.news > SAMPLED_MAX {
+            self.left_out.clear();
+        }
+        self.awaited = to.iter().copied().collect();
+        self.prompted.extend(prompted.iter().copied());
+        to.extend(prompted);
+    }
+}
+
+pub(super) fn is_large(base: &Base) -> bool {
+    base.cx.roster.voters().len() > base.cx.cap(INQUIRED_MAX, 1)
+}
+
+fn answer(base: &mut Base, to: NodeId, nonce: Nonce) {
+    if let Some(answer) = base.kernel.answer(to, nonce) {
+        base.cx.send(to, Message::Answer(Box::new(answer)));
+    }
+}
