@@ -227,6 +227,8 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [takeover-starves](bug-takeover-starves.md) | A new agent 60 ms from its node never took over from a running one |
 | [takeover-undoes-sale](bug-takeover-undoes-sale.md) | An agent that took over from a running one erased its last sale |
 | [thiefs-claim-outlives-its-mark](bug-thiefs-claim-outlives-its-mark.md) | A thief's claim was believed when too few agents had seen its mark |
+| [liars-fill-memory](bug-liars-fill-memory.md) | Nothing bounded the sum of waiting requests, or of pooled entries |
+| [unread-peer-shrinks-packets](bug-unread-peer-shrinks-packets.md) | A peer that stopped reading was taken for a path that loses large packets |
 | [thin-line-carries-twice](bug-thin-line-carries-twice.md) | A full line was taken for a lossy one, and carried every small message twice |
 | [thin-link-finishes-nothing](bug-thin-link-finishes-nothing.md) | A site on a very thin link finishes nothing |
 | [to-json-drops-evidence](bug-to-json-drops-evidence.md) | Python's `to_json()` dropped the evidence against a liar |
