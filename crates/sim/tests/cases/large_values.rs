@@ -16,7 +16,7 @@ fn largest(updates_per_second: f64) -> Load {
 fn a_bare_quorum_soon_serves_after_links_that_kept_changing() {
     let mut setup = spread_out(14, 4, 7);
     (setup.tuning.code_from_bytes, setup.tuning.least_caps) = (1, true);
-    with_seeds(0..8, &setup, |setup| {
+    with_seeds(0..24, &setup, |setup| {
         let mut rng = fastrand::Rng::with_seed(setup.seed);
         let (mut script, all) = (Script::settled(setup), Vec::from_iter(0..14));
         script.load(&all, largest(3.0));
