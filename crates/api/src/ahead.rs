@@ -14,13 +14,14 @@ use axum::http::request::Parts;
 use futures_util::{FutureExt, Stream, stream};
 use stillframe_client::wire::{HELD_HEADER, HOLDS_NOTHING};
 use stillframe_core::Snapshot;
+use stillframe_core::crypto::Digest;
 use stillframe_core::kernel::Filled;
 use stillframe_core::lattice::Entry;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::JoinSet;
 
 pub(crate) use self::holdings::Holdings;
-use self::holdings::{Holding, Token};
+use self::holdings::{Base, Holding, Token};
 use crate::account::{Account, Charge};
 use crate::app::App;
 use crate::body::Part;
@@ -28,6 +29,8 @@ use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::handle::Newest;
 use crate::operations::describe;
+use crate::request::ViewId;
+use crate::sent::Held;
 use crate::shown::{Row, Shown, value_in};
 
 /// A value that is no longer than a digest goes in the scan's end.
@@ -40,14 +43,24 @@ const GAIN_BYTES_MIN: usize = 48 << 10;
 /// Whether a scan of such a view is quicker with its values handed over ahead.
 pub(crate) fn pays_for(shown: &Shown) -> bool {
     let mut gain = 0;
-    values_of(shown).any(|(_, value)| {
+    values_of(shown.slots()).any(|(_, value)| {
         gain += value.len().saturating_sub(NAMING_BYTES);
         gain >= GAIN_BYTES_MIN
     })
 }
 
 /// A client's wish for values ahead, with the token of those that it holds.
-pub(crate) struct Wish(Option<Token>);
+pub(crate) struct Wish {
+    token: Option<Token>,
+    since: Option<Digest>,
+}
+
+impl Wish {
+    /// The client also holds that view. It counts only if the token came with it.
+    pub fn since(self, view: Option<ViewId>) -> Self {
+        Self { since: view.map(|id| id.0), ..self }
+    }
+}
 
 impl<S: Sync> OptionalFromRequestParts<S> for Wish {
     type Rejection = Failure;
@@ -57,7 +70,7 @@ impl<S: Sync> OptionalFromRequestParts<S> for Wish {
         let token = (held != HOLDS_NOTHING).then(|| hex::FromHex::from_hex(held)).transpose();
         let advice = "or the `held` of an earlier answer";
         let wrong = |_| format!("the {HELD_HEADER} header must be `{HOLDS_NOTHING}`, {advice}");
-        Ok(Some(Self(token.map_err(wrong).map_err(Failure::bad_request)?)))
+        Ok(Some(Self { token: token.map_err(wrong).map_err(Failure::bad_request)?, since: None }))
     }
 }
 
@@ -88,7 +101,7 @@ pub(crate) fn answer(
         newest: app.handle.newest(),
         expected: app.handle.expected(),
     };
-    let taker = Taker { app, account, token: wish.0, chosen, has_proof, holding: None };
+    let taker = Taker { app, account, wish, chosen, has_proof, holding: None, base: None };
     stream::unfold(Some((taker, Stage::Waiting(wait))), |state| async {
         let (mut taker, stage) = state?;
         let (item, next) = taker.next_item(stage).await?;
@@ -115,11 +128,13 @@ struct Wait {
 struct Taker {
     app: Arc<App>,
     account: Account,
-    token: Option<Token>,
+    wish: Wish,
     chosen: Chosen,
     has_proof: bool,
     /// It is looked up only once the scan has a turn, so that one which waits holds no memory.
     holding: Option<(Holding, Charge)>,
+    /// It is looked up with the holding.
+    base: Option<Base>,
 }
 
 impl Taker {
@@ -150,18 +165,33 @@ impl Taker {
             }
         };
         let size = self.account.slice_bytes();
-        let shown = Shown::new(view.0.clone(), &[]).only(&self.chosen);
-        let lacking = self.holding().take(values_of(&shown), size);
-        if lacking.is_empty() {
-            return Some((self.end(&view.0), None));
+        let (mut preamble, shown) = describe(&self.app, &view.0, &self.chosen, self.has_proof);
+        let base = self.base_for(&shown);
+        let rows = || Held::changes(base.as_ref().map(|base| &base.held), &shown);
+        let lacking = self.holding().take(values_of(rows()), size);
+        if !lacking.is_empty() {
+            return Some((items::values(&lacking), Some(Stage::Ending(view, turn))));
         }
-        Some((items::values(&lacking), Some(Stage::Ending(view, turn))))
+
+        // The client may pass this view as `since` without a token too.
+        self.app.sent.exchange(&shown, None);
+        let (holding, rows) = (std::mem::take(self.holding()), Vec::from_iter(rows()));
+        let listed = rows.iter().map(|row| row.slot).collect();
+        preamble.held =
+            Some(hex::encode(self.app.holdings.keep(self.wish.token, holding, &shown, &listed)));
+        preamble.since = base.as_ref().map(|base| hex::encode(base.id.0));
+        Some((items::end(&preamble, &rows), None))
     }
 
     /// Some of the values that the scan is likely to return, if the client lacks any.
     fn guess(&mut self, wait: &mut Wait) -> Option<Vec<u8>> {
         wait.turn.as_ref()?;
         let newest = wait.newest.borrow_and_update().shown().only(&self.chosen);
+        let base = self.base_for(&newest);
+        // A scan can return a view before the node takes it for its newest.
+        if base.as_ref().is_some_and(|base| base.height > newest.snapshot.height()) {
+            return None;
+        }
         let batches = wait.expected.borrow_and_update().clone();
         let expected = batches.iter().flat_map(|batch| batch.items());
         let expected = (expected.map(|held| {
@@ -169,26 +199,26 @@ impl Taker {
         }))
         .filter(|(entry, _)| chosen::has(&newest.chosen, entry.slot))
         .filter(|(entry, value)| is_named(value) && newest.snapshot.view.is_raised_by(entry));
+        let changes = Held::changes(base.as_ref().map(|base| &base.held), &newest);
         let size = self.account.slice_bytes();
-        let lacking = self.holding().take_guesses(values_of(&newest).chain(expected), size);
+        let lacking = self.holding().take_guesses(values_of(changes).chain(expected), size);
         (!lacking.is_empty()).then(|| items::values(&lacking))
     }
 
     fn holding(&mut self) -> &mut Holding {
         let look_up = || {
+            let (holding, base) = self.app.holdings.look_up(self.wish.token);
+            self.base = base.filter(|base| Some(base.id) == self.wish.since);
             let bytes = Holding::bytes_max(self.app.handle.roster().slots());
-            (self.app.holdings.look_up(self.token), self.account.charge_bytes(bytes))
+            (holding, self.account.charge_bytes(bytes))
         };
         &mut self.holding.get_or_insert_with(look_up).0
     }
 
-    fn end(&mut self, snapshot: &Arc<Snapshot>) -> Vec<u8> {
-        let (mut preamble, shown) = describe(&self.app, snapshot, &self.chosen, self.has_proof);
-        // The client may pass this view as `since` too.
-        self.app.sent.exchange(&shown, None);
-        let holding = std::mem::take(self.holding());
-        preamble.held = Some(hex::encode(self.app.holdings.keep(self.token, holding, &shown)));
-        items::end(&preamble, &shown)
+    /// The client's view, if `shown` can be sent as changes to it.
+    fn base_for(&mut self, shown: &Shown) -> Option<Base> {
+        self.holding();
+        self.base.clone().filter(|base| base.chosen == shown.chosen && base.held.fits(shown))
     }
 }
 
@@ -197,8 +227,8 @@ fn is_named(value: &[u8]) -> bool {
 }
 
 /// The values that an end with these slots names.
-fn values_of(shown: &Shown) -> impl Iterator<Item = (Entry, &[u8])> {
-    shown.slots().filter_map(|Row { slot, seq, digest, value, .. }| {
+fn values_of<'a>(rows: impl Iterator<Item = Row<'a>>) -> impl Iterator<Item = (Entry, &'a [u8])> {
+    rows.filter_map(|Row { slot, seq, digest, value, .. }| {
         Some((Entry { slot, seq, digest: *digest }, value.filter(|value| is_named(value))?))
     })
 }

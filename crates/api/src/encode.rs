@@ -73,10 +73,9 @@ impl Chunks {
         shown: Shown,
         held: Option<&Held>,
     ) -> Self {
-        let listed =
-            shown.slots().enumerate().filter(|(at, row)| !held.is_some_and(|it| it.has(*at, row)));
+        let listed = Held::changes(held, &shown);
         let (slots, sizes): (Vec<_>, Vec<_>) =
-            listed.map(|(_, row)| (row.slot, slot_length(format, row))).unzip();
+            listed.map(|row| (row.slot, slot_length(format, row))).unzip();
         let opening = preamble.map_or(Bytes::new(), |it| opening(format, it, slots.len()).into());
         let punctuation = match format {
             Format::Json => slots.len().saturating_sub(1) + JSON_CLOSING.len(),

@@ -182,7 +182,7 @@ pub(crate) async fn scan(
     let chosen =
         app.handle.by_roster(|it| chosen::among(it.slots(), query.slots.as_deref())).await?;
     let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown().only(&chosen));
-    if let (Some(wish), None, Format::Cbor) = (wish, query.since, reader.format)
+    if let (Some(wish), Format::Cbor) = (wish.map(|it| it.since(query.since)), reader.format)
         && is_large()
     {
         let (naming, node, slots) = (demand.naming(demand.round()), app.clone(), chosen.clone());

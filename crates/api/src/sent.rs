@@ -41,9 +41,15 @@ impl Held {
             == shown.chosen.as_ref().map_or(shown.snapshot.values.len(), |it| it.len())
     }
 
+    /// The rows of `shown` that a client lacks, if it holds the view `held`, which must fit.
+    pub fn changes<'a>(held: Option<&Self>, shown: &'a Shown) -> impl Iterator<Item = Row<'a>> {
+        let is_new = move |(at, row): &(usize, Row)| !held.is_some_and(|it| it.has(*at, row));
+        shown.slots().enumerate().filter(is_new).map(|(_, row)| row)
+    }
+
     /// A view's id does not fix its marks, so a slot that has one, or may have had, is sent again.
     /// `place` is the row's among those that are shown.
-    pub fn has(&self, place: usize, row: &Row) -> bool {
+    fn has(&self, place: usize, row: &Row) -> bool {
         self.versions[place] == version(row) && !row.equivocated && !self.marked.contains(row.slot)
     }
 }

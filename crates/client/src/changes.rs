@@ -5,42 +5,53 @@ use bytes::Bytes;
 use crate::wire::Answer;
 use crate::{Error, Slot, View};
 
+/// A value is a slice of the answer that brought it. After so many views it is copied out, or each idle
+/// slot could keep a whole answer in memory.
+const SLICED_VIEWS_MAX: u8 = 4;
+
+/// A value that has lasted so many `views`, after one more.
+pub(crate) fn aged(value: &Bytes, views: u8) -> (Bytes, u8) {
+    let views = views.saturating_add(1);
+    (if views == SLICED_VIEWS_MAX { Bytes::copy_from_slice(value) } else { value.clone() }, views)
+}
+
 pub(crate) struct Held {
     pub id: String,
     slots: Vec<Slot>,
-    /// For each slot, whether its value is a slice of the answer that brought it. One that
-    /// outlives that answer is copied out, or each idle slot could keep a whole answer in memory.
-    sliced: Vec<bool>,
+    /// For each slot, how many views its value has lasted.
+    ages: Vec<u8>,
 }
 
 impl Held {
     /// The whole view that `answer` makes of `base`, and what the next answer can build on.
     pub fn complete(base: Option<&Self>, answer: Answer) -> Result<(View, Self), Error> {
         let Answer { mut view, since, .. } = answer;
-        let mut sliced = vec![true; view.slots.len()];
+        let mut ages = vec![0; view.slots.len()];
         if let Some(since) = since {
             let base = base.filter(|base| base.id == since);
             let base = base.ok_or_else(|| Error::garbled("it builds on an unknown view"))?;
-            (view.slots, sliced) = base.with(view.slots)?;
+            (view.slots, ages) = base.with(view.slots)?;
         }
-        let held = Held { id: view.id.clone(), slots: view.slots.clone(), sliced };
+        let held = Held { id: view.id.clone(), slots: view.slots.clone(), ages };
         Ok((view, held))
     }
 
-    /// Every slot after `changes`, and which of them those brought.
-    fn with(&self, changes: Vec<Slot>) -> Result<(Vec<Slot>, Vec<bool>), Error> {
+    pub fn bytes(&self) -> usize {
+        self.slots.iter().flat_map(|slot| &slot.value).map(Bytes::len).sum()
+    }
+
+    /// Every slot after `changes`, and its age.
+    fn with(&self, changes: Vec<Slot>) -> Result<(Vec<Slot>, Vec<u8>), Error> {
         let mut changes = changes.into_iter().peekable();
-        let next = |(old, sliced): (&Slot, &bool)| match changes.next_if(|new| new.slot == old.slot)
-        {
-            Some(new) => (new, true),
+        let next = |(old, age): (&Slot, &u8)| match changes.next_if(|new| new.slot == old.slot) {
+            Some(new) => (new, 0),
             None => {
-                let keep =
-                    |it: &Bytes| if *sliced { Bytes::copy_from_slice(it) } else { it.clone() };
+                let (value, age) = old.value.as_ref().map(|value| aged(value, *age)).unzip();
                 // A node always lists a slot that it marks, and does not know what marks we hold.
-                (Slot { value: old.value.as_ref().map(keep), equivocated: false, ..*old }, false)
+                (Slot { value, equivocated: false, ..*old }, age.unwrap_or(0))
             }
         };
-        let merged = self.slots.iter().zip(&self.sliced).map(next).collect();
+        let merged = self.slots.iter().zip(&self.ages).map(next).collect();
         match changes.next() {
             None => Ok(merged),
             Some(stray) => Err(Error::garbled(format_args!("slot {} is out of place", stray.slot))),

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use http::HeaderValue;
 
 use crate::cbor::Item;
+use crate::changes::{Held, aged};
 use crate::wire::HOLDS_NOTHING;
 use crate::{Error, View};
 
@@ -15,9 +16,6 @@ use crate::{Error, View};
 const KEPT_BYTES_MAX: usize = 64 << 20;
 /// A correct node has handed over at most five values of a slot at a time, or six after a disaster.
 const PER_SLOT_MAX: u8 = 8;
-/// A value is a slice of the item that brought it. After so many scans it is copied out, or each idle
-/// slot could keep a whole item in memory.
-const SLICED_SCANS_MAX: u8 = 4;
 
 /// What a client holds between scans. It never changes, so scans that overlap can each build on one.
 #[derive(Default)]
@@ -26,6 +24,8 @@ pub(crate) struct Stock {
     token: Option<HeaderValue>,
     /// In the order of their slots.
     values: Vec<Kept>,
+    /// The view that the last scan returned.
+    view: Option<Held>,
 }
 
 #[derive(Clone)]
@@ -38,30 +38,31 @@ struct Kept {
 }
 
 impl Stock {
+    pub fn since(&self) -> Option<&str> {
+        self.view.as_ref().map(|view| &*view.id)
+    }
+
     pub fn token(&self) -> HeaderValue {
         self.token.clone().unwrap_or(HeaderValue::from_static(HOLDS_NOTHING))
     }
 }
 
 /// What one scan has so far.
-pub(crate) struct Intake {
-    /// In the order of their slots.
+pub(crate) struct Intake<'a> {
+    base: Option<&'a Held>,
     values: Vec<Kept>,
     /// How many have come for each slot during this scan.
     counts: Vec<u8>,
 }
 
-impl Intake {
-    pub fn new(stock: &Stock) -> Self {
-        let aged = |kept: &Kept| {
-            let scans = kept.scans.saturating_add(1);
-            let value = match scans {
-                SLICED_SCANS_MAX => Bytes::copy_from_slice(&kept.value),
-                _ => kept.value.clone(),
-            };
+impl<'a> Intake<'a> {
+    pub fn new(stock: &'a Stock) -> Self {
+        let older = |kept: &Kept| {
+            let (value, scans) = aged(&kept.value, kept.scans);
             Kept { value, scans, ..*kept }
         };
-        Self { values: stock.values.iter().map(aged).collect(), counts: Vec::new() }
+        let values = stock.values.iter().map(older).collect();
+        Self { base: stock.view.as_ref(), values, counts: Vec::new() }
     }
 
     /// Takes the values of `item`, which was read from `bytes`.
@@ -79,7 +80,6 @@ impl Intake {
             let value = bytes.slice_ref(value);
             self.values.push(Kept { slot, seq: handed.seq, digest, value, scans: 0 });
         }
-        self.values.sort_by_key(|kept| kept.slot);
         Ok(())
     }
 
@@ -89,28 +89,35 @@ impl Intake {
         end: Item,
         bytes: &Bytes,
     ) -> Result<Option<(View, Arc<Stock>)>, Error> {
-        let mut view = end.answer(bytes)?.view;
+        let mut answer = end.answer(bytes)?;
         let names = end.slots.unwrap_or_default();
+        self.values.sort_by_key(|kept| kept.slot);
         let mut place = 0;
-        self.values.retain(|kept| {
+        let fill = |kept: &Kept| {
             place += names[place..].iter().take_while(|name| name.slot < kept.slot).count();
-            let Some(name) = names.get(place).filter(|name| name.slot == kept.slot) else {
-                return false;
-            };
-            let is_named = name.digest == Some(&kept.digest);
+            let name = names.get(place).filter(|name| name.slot == kept.slot);
+            let is_named = name.is_some_and(|name| name.digest == Some(&kept.digest));
             if is_named {
-                view.slots[place].value = Some(kept.value.clone());
+                answer.view.slots[place].value = Some(kept.value.clone());
             }
-            is_named || kept.seq > name.seq
-        });
-        let mut slots = names.iter().zip(&view.slots);
+            is_named
+        };
+        let mut are_named = Vec::from_iter(self.values.iter().map(fill)).into_iter();
+        let mut slots = names.iter().zip(&answer.view.slots);
         if slots.any(|(name, slot)| name.digest.is_some() && slot.value.is_none()) {
             return Ok(None);
         }
-        let size: usize = self.values.iter().map(|kept| size_of::<Kept>() + kept.value.len()).sum();
-        let token = end.held.filter(|_| size <= KEPT_BYTES_MAX).and_then(|it| it.try_into().ok());
-        let stock = token
-            .map(|token| Stock { token: Some(token), values: std::mem::take(&mut self.values) });
+
+        let (view, held) = Held::complete(self.base, answer)?;
+        let (mut values, mut size) = (std::mem::take(&mut self.values), held.bytes());
+        values.retain(|kept| {
+            let is_named = are_named.next() == Some(true);
+            let is_later = !is_named && view.slot(kept.slot).is_some_and(|it| kept.seq > it.seq);
+            size += if is_later { kept.value.len() } else { 0 };
+            is_named || is_later
+        });
+        let token = end.held.and_then(|token| token.try_into().ok());
+        let stock = (size <= KEPT_BYTES_MAX).then_some(Stock { token, values, view: Some(held) });
         Ok(Some((view, Arc::new(stock.unwrap_or_default()))))
     }
 }
@@ -130,7 +137,8 @@ mod tests {
     #[test]
     fn an_end_gets_the_value_that_it_names_or_nothing() {
         let [first, rival, unsent] = [1, 2, 3].map(|byte| Bytes::from(vec![byte; 32]));
-        let mut intake = Intake::new(&Stock::default());
+        let empty = Stock::default();
+        let mut intake = Intake::new(&empty);
         intake.add(item(&first, None), &first).unwrap();
         intake.add(item(&rival, None), &rival).unwrap();
         let (view, stock) = intake.finish(item(&first, Some(1)), &first).unwrap().unwrap();
@@ -140,7 +148,8 @@ mod tests {
 
     #[test]
     fn a_node_cannot_hand_over_values_without_end() {
-        let (mut intake, value) = (Intake::new(&Stock::default()), Bytes::from(vec![1; 32]));
+        let empty = Stock::default();
+        let (mut intake, value) = (Intake::new(&empty), Bytes::from(vec![1; 32]));
         let taken = (0..1000).take_while(|_| intake.add(item(&value, None), &value).is_ok());
         assert_eq!(taken.count(), usize::from(PER_SLOT_MAX));
     }

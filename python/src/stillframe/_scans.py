@@ -24,15 +24,16 @@ class Scans:
     async def fetch(self, deadline: Deadline, query: Query, since: View | None) -> View:
         # With values ahead, no value travels twice either, and the scan ends sooner.
         if self._values_ahead and (since is None or is_large(since)):
-            read = partial(self._read, self._stock, self._transport.floors.known)
-            headers = self._stock.headers()
+            stock = self._stock
+            if stock.view is None or stock.view.chosen != query.get("slots"):
+                stock = msgspec.structs.replace(stock, view=since)
+            read = partial(self._read, stock, self._transport.floors.known)
             if view := await self._transport.exchange(
-                read, "GET", "v1/scan", deadline, query, None, headers
+                read, "GET", "v1/scan", deadline, _with(query, stock.view), None, stock.headers()
             ):
                 return view
             # The node has named a value that this client lacks.
-        query = query if since is None else {**query, "since": since.id}
-        answer = await self._transport.call(Answer, "GET", "v1/scan", deadline, query)
+        answer = await self._transport.call(Answer, "GET", "v1/scan", deadline, _with(query, since))
         with self._transport.own_errors(deadline.seconds):
             return answer.whole(since)
 
@@ -41,7 +42,7 @@ class Scans:
     ) -> View | None:
         if response.headers.get("Content-Type") != _CBOR_SEQUENCE:
             self._stock = Stock()
-            return (await read_as(Answer, response)).whole(None)
+            return (await read_as(Answer, response)).whole(stock.view)
         items, intake, end = Views(), Intake(stock), None
         # The connection can serve again only if the answer is read to its last byte.
         async for chunk, _ in response.content.iter_chunks():
@@ -60,3 +61,7 @@ class Scans:
         if view and (named := named_in(response.headers)):
             self._transport.accept((named[0], view.round), floors)
         return view
+
+
+def _with(query: Query, since: View | None) -> Query:
+    return query if since is None else {**query, "since": since.id}

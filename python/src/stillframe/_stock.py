@@ -9,7 +9,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from ._types import Slot, View, with_slots
+from ._types import Answer, Slot, View
 
 # A larger stock is dropped when its scan ends, and the next scan is sent every value.
 _KEPT_BYTES_MAX = 64 << 20
@@ -39,7 +39,7 @@ class _Named(msgspec.Struct, gc=False):
     void: bool = False
 
 
-class _End(View, frozen=True):
+class _End(Answer, frozen=True):
     held: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{1,128}\Z")] | None = None
 
 
@@ -50,6 +50,8 @@ class Stock(msgspec.Struct, frozen=True):
     """The node's name for exactly these values."""
     values: Mapping[tuple[int, bytes], _Handed] = {}
     """By slot and digest, since a liar can have two values for one seq."""
+    view: View | None = None
+    """What the last scan returned. The next end lists only the slots that differ from it."""
 
     def headers(self) -> dict[str, str]:
         return {"stillframe-held": self.token}
@@ -59,7 +61,7 @@ class Intake:
     """What one scan has so far."""
 
     def __init__(self, stock: Stock) -> None:
-        self._values = dict(stock.values)
+        self._values, self._base = dict(stock.values), stock.view
         self._counts: Counter[int] = Counter()
 
     def add(self, item: dict[str, Any]) -> None:
@@ -80,15 +82,21 @@ class Intake:
                     return None, Stock()
                 kept[key], name.value = handed, handed.value
             slots.append(Slot(name.slot, name.seq, name.value, name.equivocated, name.void))
-        seqs = {slot.slot: slot.seq for slot in slots} if self._values else {}
+        view = msgspec.structs.replace(end, slots=tuple(slots)).whole(self._base)
+        seqs = {slot.slot: slot.seq for slot in view.slots} if self._values else {}
+        size = _size(view)
         for key, handed in self._values.items():
             if handed.seq > seqs.get(handed.slot, handed.seq):
-                kept[key] = handed
-        view = with_slots(end, tuple(slots))
-        size = sum([len(handed.value) for handed in kept.values()])
-        return view, Stock(end.held, kept) if end.held and size <= _KEPT_BYTES_MAX else Stock()
+                kept[key], size = handed, size + len(handed.value)
+        return view, Stock(
+            end.held, kept, view
+        ) if end.held and size <= _KEPT_BYTES_MAX else Stock()
 
 
 def is_large(view: View) -> bool:
     """Whether a node is likely to hand over the values of such a view."""
-    return sum([len(slot.value or b"") for slot in view.slots]) >= _VIEW_BYTES_MIN
+    return _size(view) >= _VIEW_BYTES_MIN
+
+
+def _size(view: View) -> int:
+    return sum([len(slot.value or b"") for slot in view.slots])

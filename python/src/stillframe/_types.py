@@ -112,12 +112,9 @@ class Answer(View, frozen=True):
             )
             if changed:
                 raise msgspec.ValidationError(f"slot {min(changed)} is out of place")
-        return with_slots(self, slots)
-
-
-def with_slots(view: View, slots: tuple[Slot, ...]) -> View:
-    """A plain view with these slots, and the other fields of `view`."""
-    return View(view.round, view.id, slots, view.proof, view.retired, view.restarted, view.chosen)
+        return View(
+            self.round, self.id, slots, self.proof, self.retired, self.restarted, self.chosen
+        )
 
 
 def _unmarked(slot: Slot) -> Slot:

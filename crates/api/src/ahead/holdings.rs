@@ -6,15 +6,18 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
-use stillframe_core::lattice::Entry;
+use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::{Entry, Height};
+use stillframe_core::members::Members;
 
 use super::items::VALUE_HEAD_BYTES_MAX;
-use crate::chosen;
+use crate::chosen::{self, Chosen};
+use crate::sent::Held;
 use crate::shown::Shown;
 
 const TOKENS_MAX: usize = 256;
-/// The tokens name at most so many values together, which take 6 MiB.
-const ENTRIES_MAX: usize = 1 << 17;
+/// What all tokens stand for takes at most this much memory.
+const BYTES_MAX: usize = 6 << 20;
 /// A client that holds so many values of a slot is sent no more guesses for it. That bounds what a
 /// long wait, or a liar's cuts, can cost.
 const GUESSES_MAX: usize = 4;
@@ -30,6 +33,16 @@ struct Record {
     /// The token that its scan had shown.
     parent: Option<Token>,
     holding: Holding,
+    base: Base,
+}
+
+/// The view that a client's last scan returned. The next end need list only what differs from it.
+#[derive(Clone)]
+pub(super) struct Base {
+    pub id: Digest,
+    pub height: Height,
+    pub chosen: Chosen,
+    pub held: Held,
 }
 
 /// The values that one client holds, in the order of their slots.
@@ -41,33 +54,45 @@ impl Holdings {
         self.0.lock().expect("nothing panics under this lock")
     }
 
-    pub(super) fn look_up(&self, token: Option<Token>) -> Holding {
+    pub(super) fn look_up(&self, token: Option<Token>) -> (Holding, Option<Base>) {
         let mut records = self.records();
         let record = records.iter().find(|record| Some(record.token) == token);
-        let (parent, holding) =
-            record.map(|it| (it.parent, it.holding.clone())).unwrap_or_default();
+        let (parent, holding) = record
+            .map(|it| (it.parent, (it.holding.clone(), Some(it.base.clone()))))
+            .unwrap_or_default();
         // Its client has moved on, so one that scans often pushes no other's token out.
         records.retain(|record| Some(record.token) != parent);
         holding
     }
 
-    /// Notes what a client keeps after a scan that returned `shown`: its values, and their slots' later ones.
-    pub(super) fn keep(&self, parent: Option<Token>, mut holding: Holding, shown: &Shown) -> Token {
+    /// Notes what a client keeps after a scan that returned `shown`: the values of the slots that were
+    /// `listed`, and later ones of any.
+    pub(super) fn keep(
+        &self,
+        parent: Option<Token>,
+        mut holding: Holding,
+        shown: &Shown,
+        listed: &Members,
+    ) -> Token {
         holding.0.retain(|held| {
             let version = shown.snapshot.view.0.get(usize::from(held.slot));
             chosen::has(&shown.chosen, held.slot)
-                && version.is_some_and(|it| held.digest == it.digest || held.seq > it.seq)
+                && version.is_some_and(|it| {
+                    (held.digest == it.digest && listed.contains(held.slot)) || held.seq > it.seq
+                })
         });
         holding.0.shrink_to_fit();
         let mut token = Token::default();
         getrandom::fill(&mut token).expect("the operating system has a random source");
 
-        let (mut records, mut entries) = (self.records(), 0);
-        records.push_front(Record { token, parent, holding });
+        let (id, height) = (shown.snapshot.certificate.ballot.view, shown.snapshot.height());
+        let base = Base { id, height, chosen: shown.chosen.clone(), held: Held::of(shown) };
+        let (mut records, mut bytes) = (self.records(), 0);
+        records.push_front(Record { token, parent, holding, base });
         records.truncate(TOKENS_MAX);
         records.retain(|record| {
-            entries += record.holding.0.len();
-            entries <= ENTRIES_MAX
+            bytes += size_of_val(&record.holding.0[..]) + record.base.held.bytes();
+            bytes <= BYTES_MAX
         });
         token
     }

@@ -7,7 +7,7 @@ use stillframe_core::lattice::Entry;
 use super::is_named;
 use crate::encode::{IN_MEMORY, Preamble, opening, write_slot};
 use crate::failure::Failure;
-use crate::shown::Shown;
+use crate::shown::Row;
 
 /// The most that an item has for one value, besides the value.
 pub(super) const VALUE_HEAD_BYTES_MAX: usize = 88;
@@ -25,11 +25,10 @@ pub(super) fn values(values: &[(Entry, &[u8])]) -> Vec<u8> {
 }
 
 /// The usual answer, but with digests in place of the values that were handed over.
-pub(super) fn end(preamble: &Preamble, shown: &Shown) -> Vec<u8> {
-    let slots = shown.numbers().count();
-    let mut item = opening(Format::Cbor, preamble, slots);
-    item.reserve(slots * VALUE_HEAD_BYTES_MAX);
-    for row in shown.slots() {
+pub(super) fn end(preamble: &Preamble, rows: &[Row]) -> Vec<u8> {
+    let mut item = opening(Format::Cbor, preamble, rows.len());
+    item.reserve(rows.len() * VALUE_HEAD_BYTES_MAX);
+    for &row in rows {
         if row.value.is_some_and(is_named) {
             let entry = Entry { slot: row.slot, seq: row.seq, digest: *row.digest };
             let mut map = name(&mut item, &entry, row.marks().count());

@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
-use crate::fixture::{Served, ask, assert_shows, healthy};
+use crate::fixture::{Served, ask, assert_shows, equivocation, healthy};
 use crate::snapshots::{after, random, refilled};
 
 const SLOTS: usize = 100;
@@ -210,4 +210,21 @@ async fn a_value_comes_ahead_without_its_sites_claims() {
     let (scan, request) = (metered.begin_scan(), node.next_scan().await);
     node.inbox.scanned(request, third);
     assert!(scan.await.unwrap().slots[..2].iter().all(|slot| slot.value.as_ref() == Some(&value)));
+}
+
+#[tokio::test]
+async fn an_end_lists_only_what_has_changed_and_marks_come_and_go() {
+    let (mut node, metered, mut view) = with_a_view().await;
+    node.showing(&view, metered.client.scan()).await.unwrap();
+    for slot in 0..10 {
+        let is_marked = slot % 4 == 1;
+        node.inbox.set_evidence(Vec::from_iter(is_marked.then(|| equivocation(50))));
+        metered.take();
+        // The node's newest view stays behind, and its older values must not be sent.
+        view = after(&view, [(slot, random(100))]);
+        let scanned = node.showing(&view, metered.client.scan()).await.unwrap();
+        assert!(scanned.slots.iter().all(|it| it.value.as_deref() == view.value(it.slot)));
+        assert_eq!(scanned.slots[50].equivocated, is_marked);
+        assert!(metered.take() < 1000 + usize::from(is_marked) * VALUE_BYTES);
+    }
 }

@@ -22,7 +22,7 @@ impl Client {
         let (deadline, demand) = (Instant::now() + self.timeout, self.floors.demand());
         let stock = self.stock().clone();
         let asker = Self { held: Some(stock.token()), ..self.clone() };
-        let target = self.scan_target("/v1/scan", None);
+        let target = self.scan_target("/v1/scan", stock.since());
         let (body, named) = asker.open(Method::GET, &target, CBOR, Payload::NONE, deadline).await?;
 
         // A small view comes whole. So do all items together, through a proxy that buffers them.
@@ -51,7 +51,7 @@ impl Client {
     async fn take_items(
         &self,
         mut body: impl Body<Data = Bytes, Error = hyper::Error> + Unpin,
-        mut intake: Intake,
+        mut intake: Intake<'_>,
     ) -> Result<Option<(View, Arc<Stock>)>, Error> {
         let mut items = Items::default();
         while let Some(frame) = body.frame().await {
