@@ -101,6 +101,13 @@ impl Gate {
         self.handle.scan_of(chosen).await.inspect(|snapshot| self.note_fresh(snapshot))
     }
 
+    /// The same, once the node has ended that round. An update that is let in on a view which runs ahead
+    /// could be saved in that view's own round, and its client's next fence would be no higher.
+    async fn certified_scan(&self) -> Result<Arc<Snapshot>, Stopped> {
+        let fresh = self.handle.scan_of(&chosen::none()).await?;
+        self.handle.certified(fresh).await.inspect(|snapshot| self.note_fresh(snapshot))
+    }
+
     fn note_fresh(&self, snapshot: &Snapshot) {
         self.inherited.note(snapshot.round(), self.seq_in(snapshot));
     }
@@ -162,7 +169,7 @@ impl Gate {
         if !is_plain || self.within(rank, &newest).is_err() {
             let before = stamp.take().map(|(stamp, stamps)| (stamp, stamps.reached()));
             // The node may know less than its client, or more than still holds.
-            let fresh = self.scan(&chosen::none()).await?;
+            let fresh = self.certified_scan().await?;
             self.within(rank, &fresh)?;
             if let Some((own, reached)) = before {
                 stamp = Some((own, self.check_writer(own, reached, self.seq_in(&fresh)).await?));
@@ -213,7 +220,7 @@ impl Gate {
         let (writer, mut stamps) = (stamp.writer, self.stamps.lock().await);
         if seq < reached.min(stamps.reached()) {
             // The seq has gone back, but a program may have opened since that scan.
-            seq = self.seq_in(&*self.scan(&chosen::none()).await?);
+            seq = self.seq_in(&*self.certified_scan().await?);
             stamps.observe(seq);
         }
         match stamps.judge(stamp) {

@@ -178,7 +178,7 @@ pub(crate) async fn scan(
     wish: Option<Wish>,
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
-    let limit = query.timeout_ms.0;
+    let (limit, proof) = (query.timeout_ms.0, query.proof);
     let chosen =
         app.handle.by_roster(|it| chosen::among(it.slots(), query.slots.as_deref())).await?;
     let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown().only(&chosen));
@@ -186,11 +186,11 @@ pub(crate) async fn scan(
         && is_large()
     {
         let (naming, node, slots) = (demand.naming(demand.round()), app.clone(), chosen.clone());
-        let scan = async move { fresh_view(&node, &mut demand, limit, &slots).await };
+        let scan = async move { fresh_view(&node, &mut demand, limit, &slots, proof).await };
         let items = ahead::answer(app.clone(), reader.account, wish, chosen, query.proof, scan);
         return Ok((naming, unbuffered(CBOR_SEQUENCE, items)));
     }
-    let scan = fresh_view(&app, &mut demand, limit, &chosen);
+    let scan = fresh_view(&app, &mut demand, limit, &chosen, proof);
     let snapshot = match (query.since, &chosen) {
         (None, None) => app.prepared.during(&app.handle, reader.format, scan).await?,
         _ => scan.await?,
@@ -203,9 +203,14 @@ async fn fresh_view(
     demand: &mut Demand,
     limit: Duration,
     chosen: &Chosen,
+    has_proof: bool,
 ) -> Result<Arc<Snapshot>, Failure> {
     let start = Instant::now();
-    let scanned = timeout(limit, demand.scan(app, chosen, &mut None)).await;
+    let scan = async {
+        let fresh = demand.scan(app, chosen, &mut None).await?;
+        if has_proof { app.handle.certified(fresh).await } else { Ok(fresh) }
+    };
+    let scanned = timeout(limit, scan).await;
     app.scans.record(start.elapsed());
     let Ok(snapshot) = scanned else {
         demand.check(limit)?;

@@ -82,7 +82,7 @@ impl Census {
         let members = cx.grid.block_members(block);
         for part in report.parts.iter().filter(|_| is_timely) {
             for id in part.voters.iter().flat_map(|place| members.get(usize::from(place))) {
-                count.rounds.entry(*id).or_insert(part.voted.round);
+                count.rounds.entry(*id).or_insert(part.voted.height.round);
             }
         }
     }

@@ -72,27 +72,16 @@ pub trait Machine {
 #[derive(Debug)]
 pub enum Output {
     /// Send if possible. The node copes with loss, duplicates and reordering.
-    Send {
-        to: Vec<NodeId>,
-        message: Message,
-    },
+    Send { to: Vec<NodeId>, message: Message },
     /// Store the record, sync it, then call [`Machine::handle_synced`].
     /// Writes must become durable in the order in which they were given out.
     Write(Write),
     /// The other half of a site whose [`Reader`](crate::Reader) was taken out has work to do.
     Wake,
     /// The update is saved (R2). `snapshot` shows it, and is a valid scan for the same request.
-    Updated {
-        request: RequestId,
-        seq: Seq,
-        superseded: bool,
-        snapshot: Arc<Snapshot>,
-    },
-    Scanned {
-        request: RequestId,
-        snapshot: Arc<Snapshot>,
-        stages: ScanStages,
-    },
+    Updated { request: RequestId, seq: Seq, superseded: bool, snapshot: Arc<Snapshot> },
+    /// The view may be [confirmed only](Snapshot::is_confirmed_only).
+    Scanned { request: RequestId, snapshot: Arc<Snapshot>, stages: ScanStages },
     /// The node holds a newer certified view. It covers all earlier ones, but may not be fresh.
     Advanced {
         snapshot: Arc<Snapshot>,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::crypto::Digest;
 use crate::lattice::{Ballot, Certificate, Entry, Height, Round, Seq, View, is_last};
-use crate::{Certified, Held, Kernel, NodeId, Sealed, Snapshot, Subject, Time};
+use crate::{Certified, Held, Kernel, LastVote, NodeId, Sealed, Snapshot, Subject, Time};
 
 /// The last few views voted for are kept, since a certificate for any of them may yet come. One that
 /// has been forgotten is fetched, or passed by a higher one.
@@ -87,6 +87,8 @@ pub(crate) struct Acceptor {
     pub voted: Height,
     /// What it tells scans of its last vote: a vote counts only once it is synced and can leave.
     pub stated: Height,
+    /// The last vote that this process has synced and given out.
+    pub cast: LastVote,
     /// The seals of the last vote that the snapshot does not cover, while that vote is above it.
     pub lock: Vec<Sealed>,
     /// The same of other members' votes, each with its height (R12).
@@ -105,6 +107,7 @@ impl Acceptor {
             seals: Vec::new(),
             voted,
             stated: voted,
+            cast: LastVote::default(),
             lock: Vec::new(),
             inherited: Vec::new(),
             last_ballot: None,
@@ -141,6 +144,10 @@ impl Acceptor {
             None => sealed.filled().raises(view),
         });
         self.earlier.retain(|contents| contents.view.weight() > height.weight);
+    }
+
+    pub fn voted_contents(&self, ballot: &Ballot) -> Option<Arc<Contents>> {
+        self.earlier.iter().find(|it| it.hash == ballot.view).cloned()
     }
 
     fn live(&self) -> impl Iterator<Item = &Sealed> {
@@ -232,6 +239,7 @@ impl Kernel {
         // R8.
         let write = self.save_state();
         self.sign_after(write, Subject::Ballot(ballot));
+        self.publish();
         Ok(ballot)
     }
 
@@ -249,8 +257,8 @@ impl Kernel {
     /// The ballot's view, if the kernel has voted for it or can make it from what it holds.
     pub fn contents_of(&self, ballot: &Ballot) -> Option<Arc<Contents>> {
         let acceptor = &self.acceptor;
-        if let Some(voted) = acceptor.earlier.iter().find(|it| it.hash == ballot.view) {
-            return Some(voted.clone());
+        if let Some(voted) = acceptor.voted_contents(ballot) {
+            return Some(voted);
         }
         let snapshot = &acceptor.snapshot;
         let may_be_in = |sealed: &&Sealed| {

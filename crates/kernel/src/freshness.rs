@@ -1,168 +1,17 @@
-//! Shows that a certified view is no older than a scan (R10, R13).
+//! Shows that a view is no older than a scan (R10, R13, R18).
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use rand_chacha::rand_core::CryptoRng;
 
-use crate::crypto::{SecretKeys, encode};
-use crate::dating::{AnsweredPolls, is_timely};
+use crate::confirmation::Named;
+use crate::dating::is_timely;
 use crate::lattice::{Height, Round};
 use crate::members::Members;
-use crate::secrets::Secrets;
 use crate::waiting::Waiting;
-use crate::{Answer, Dated, NodeId, RequestId, Roster, Snapshot, Time};
-
-/// 96 bits, so that a relay that has stored answers for years still has none for the next scan.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub struct Nonce(pub [u8; 12]);
-
-impl Nonce {
-    pub fn draw(rng: &mut impl CryptoRng) -> Self {
-        let mut nonce = Self::default();
-        rng.fill_bytes(&mut nonce.0);
-        nonce
-    }
-}
-
-#[derive(Clone)]
-struct State {
-    /// The last synced vote, if the member may answer.
-    stated: Option<Height>,
-    snapshot: Arc<Snapshot>,
-    /// When the member first had the snapshot's certificate.
-    seen_at: Time,
-}
-
-/// The part of a kernel that the read path needs. Only the kernel changes it.
-pub struct Witness {
-    roster: Arc<Roster>,
-    me: NodeId,
-    pub(crate) keys: Arc<Secrets>,
-    /// The nonce of this start, and the number of polls since.
-    polls: (Nonce, AtomicU64),
-    state: Mutex<State>,
-    answered_polls: Mutex<AnsweredPolls>,
-    /// No certificate from before the first poll that was served has a higher round (H12).
-    first_fresh_round: OnceLock<Round>,
-}
-
-impl Witness {
-    pub(crate) fn new(
-        roster: Arc<Roster>,
-        me: NodeId,
-        keys: &SecretKeys,
-        nonce: Nonce,
-        snapshot: Arc<Snapshot>,
-    ) -> Self {
-        let keys = Arc::new(Secrets::new(&roster, keys));
-        let (polls, state) =
-            ((nonce, 0.into()), Mutex::new(State { stated: None, snapshot, seen_at: Time::ZERO }));
-        let (answered_polls, first_fresh_round) = Default::default();
-        Self { roster, me, keys, polls, state, answered_polls, first_fresh_round }
-    }
-
-    #[cfg(feature = "lies")]
-    pub(crate) fn fork(&self) -> Self {
-        let (roster, keys) = (self.roster.clone(), self.keys.clone());
-        let polls = (self.polls.0, self.polls.1.load(Ordering::Relaxed).into());
-        let (state, first_fresh_round) =
-            (Mutex::new(self.state().clone()), self.first_fresh_round.clone());
-        let answered_polls = Mutex::new(self.answered_polls().clone());
-        Self { roster, me: self.me, keys, polls, state, answered_polls, first_fresh_round }
-    }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub(crate) fn answered_polls(&self) -> MutexGuard<'_, AnsweredPolls> {
-        self.answered_polls.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub(crate) fn publish(&self, stated: Option<Height>, snapshot: Arc<Snapshot>, seen_at: Time) {
-        // The old snapshot is freed outside the lock.
-        let _old = std::mem::replace(&mut *self.state(), State { stated, snapshot, seen_at });
-    }
-
-    pub fn roster(&self) -> &Arc<Roster> {
-        &self.roster
-    }
-
-    pub fn snapshot(&self) -> Arc<Snapshot> {
-        self.state().snapshot.clone()
-    }
-
-    /// The last synced vote, if the member may answer.
-    pub(crate) fn stated(&self) -> Option<Height> {
-        self.state().stated
-    }
-
-    pub(crate) fn first_fresh_round(&self) -> Option<Round> {
-        self.first_fresh_round.get().copied()
-    }
-
-    pub fn height(&self) -> Height {
-        self.state().snapshot.height()
-    }
-
-    /// R13: the last vote and a tag for each scanner. `None` if the member may not answer, or a
-    /// scanner is neither a peer nor a guest.
-    pub fn answer(&self, scanners: &[(NodeId, Nonce)]) -> Option<(Height, Vec<u64>)> {
-        let voted = self.stated()?;
-        let tag = |&(scanner, nonce): &(NodeId, Nonce)| {
-            (self.roster.peers().contains(scanner) || self.roster.guest(scanner).is_some())
-                .then(|| self.tag(scanner, self.me, nonce, voted))
-        };
-        Some((voted, scanners.iter().map(tag).collect::<Option<_>>()?))
-    }
-
-    /// A tag that no rule has allowed.
-    #[cfg(feature = "lies")]
-    pub fn forge_tag(&self, scanner: NodeId, nonce: Nonce, voted: Height) -> u64 {
-        self.tag(scanner, self.me, nonce, voted)
-    }
-
-    /// The answer to `to`'s inquiry, with a tag that no rule has allowed.
-    #[cfg(feature = "lies")]
-    pub fn forge_answer(&self, to: NodeId, answer: Answer) -> Answer {
-        Answer { tag: self.answer_tag(to, self.me, &answer), ..answer }
-    }
-
-    /// `voter`'s tag on its answer to an inquiry, under the key that this member shares with `peer`.
-    pub(crate) fn answer_tag(&self, peer: NodeId, voter: NodeId, answer: &Answer) -> u64 {
-        let Answer { nonce, voted, counts, is_wary, base, seals, tag: _ } = answer;
-        let said = (nonce, voted, counts, is_wary, base, seals);
-        u64::from_le_bytes(self.mac(peer, &encode(&("answer", self.roster.digest(), voter, said))))
-    }
-
-    /// R10: one that no poll has had, and that no other member can foresee, whatever was drawn.
-    fn next_nonce(&self, drawn: Nonce) -> Nonce {
-        let number = self.polls.1.fetch_add(1, Ordering::Relaxed);
-        Nonce(self.mac(self.me, &encode(&("poll", self.polls.0, number, drawn))))
-    }
-
-    fn mac<const N: usize>(&self, peer: NodeId, message: &[u8]) -> [u8; N] {
-        let mac = blake3::keyed_hash(&self.keys.shared_with(&self.roster, peer), message);
-        *mac.as_bytes().first_chunk().expect("a hash is longer than a tag or a nonce")
-    }
-
-    /// `voter`'s tag, under the key that this member shares with `peer`. Naming the voter keeps a
-    /// member's own tag from being handed back to it as the peer's.
-    fn tag(&self, peer: NodeId, voter: NodeId, nonce: Nonce, voted: Height) -> u64 {
-        let mut message = [0; 62];
-        message[..32].copy_from_slice(&self.roster.digest().0);
-        message[32..44].copy_from_slice(&nonce.0);
-        message[44..52].copy_from_slice(&voted.round.to_le_bytes());
-        message[52..60].copy_from_slice(&voted.weight.to_le_bytes());
-        message[60..].copy_from_slice(&voter.to_le_bytes());
-        u64::from_le_bytes(self.mac(peer, &message))
-    }
-}
+use crate::witness::WitnessState;
+use crate::{Dated, LastVote, NodeId, Nonce, RequestId, Snapshot, Time, Witness};
 
 /// The last votes that voters stated after they saw one nonce.
 #[derive(Clone, Debug, Default)]
@@ -206,12 +55,15 @@ struct Poll {
     scans: u64,
     sent_at: Time,
     answers: Answers,
+    named: Named,
 }
 
-/// The outcome of a poll that the snapshot is fresh for.
+/// The outcome of a poll.
 pub enum Release {
     /// These scans return that view.
     Served { nonce: Nonce, view: Dated, scans: Vec<RequestId> },
+    /// R18: the same, for a view with no certificate yet. It is not [`Dated`], so it acknowledges nothing.
+    Confirmed { nonce: Nonce, view: Arc<Snapshot>, scans: Vec<RequestId> },
     /// R17: the snapshot's certificate came too long after the poll, whose scans now need another.
     Undated { nonce: Nonce },
 }
@@ -276,6 +128,7 @@ impl Freshness {
             scans: self.polled,
             sent_at: now,
             answers: Answers::default(),
+            named: Named::default(),
         });
         nonce
     }
@@ -291,18 +144,19 @@ impl Freshness {
     pub fn take_tags(
         &mut self,
         nonce: Nonce,
-        voted: Height,
+        voted: impl Into<LastVote>,
         voters: &[NodeId],
         tags: &[u64],
     ) -> Vec<NodeId> {
-        let witness = &self.witness;
+        let (witness, voted) = (&self.witness, voted.into());
         let distinct: Members = voters.iter().copied().collect();
         let poll = self.polls.iter_mut().find(|poll| poll.nonce == nonce);
         // A voter that is named twice would cancel its own tag.
         let are_voters =
-            distinct.len() == voters.len() && witness.roster.voters().contains_all(&distinct);
+            distinct.len() == voters.len() && witness.roster().voters().contains_all(&distinct);
         let Some(poll) = poll.filter(|_| are_voters) else { return Vec::new() };
-        let expected = voters.iter().map(|id| witness.tag(*id, *id, nonce, voted));
+        let said = witness.digest_of(voted);
+        let expected = voters.iter().map(|id| witness.tag(*id, *id, nonce, said));
         let right: Vec<_> = if tags.len() == voters.len() {
             let pairs = voters.iter().zip(expected.zip(tags));
             pairs.filter(|(_, (own, tag))| own == *tag).map(|(id, _)| *id).collect()
@@ -311,8 +165,11 @@ impl Freshness {
         } else {
             Vec::new()
         };
-        right.iter().for_each(|voter| poll.answers.insert(*voter, voted));
-        if let Some(height) = poll.answers.fresh_from(witness.roster.quorum()) {
+        for voter in &right {
+            poll.answers.insert(*voter, voted.height);
+            poll.named.insert(*voter, voted);
+        }
+        if let Some(height) = poll.answers.fresh_from(witness.roster().quorum()) {
             witness.answered_polls().note(poll.sent_at, height);
         }
         right
@@ -326,18 +183,18 @@ impl Freshness {
 
     /// H8: a restart's view has no votes, so a scan waits for the first that a proof can show.
     fn lowest_for(&self, poll: &Poll) -> Option<Height> {
-        let roster = &self.witness.roster;
+        let roster = self.witness.roster();
         let round = roster.first_round() + Round::from(roster.number() > 0);
         Some(poll.answers.fresh_from(roster.quorum())?.max(Height { round, weight: 0 }))
     }
 
     /// Settles the newest poll that the snapshot is fresh for, if there is one.
     pub fn release(&mut self) -> Option<Release> {
-        let State { snapshot, seen_at, .. } = self.witness.state().clone();
+        let WitnessState { snapshot, seen_at, .. } = self.witness.state().clone();
         let is_fresh =
             |poll: &&Poll| self.lowest_for(poll).is_some_and(|it| it <= snapshot.height());
         let poll = self.polls.iter().rfind(is_fresh)?;
-        self.lowest_for(poll).inspect(|it| _ = self.witness.first_fresh_round.set(it.round));
+        self.lowest_for(poll).inspect(|it| self.witness.note_fresh_round(it.round));
         let is_dated = is_timely(poll.sent_at, seen_at)
             || self.witness.answered_polls().date(snapshot.height(), seen_at);
         let (nonce, scans) = (poll.nonce, self.waiting.take_up_to(poll.scans).into_values());
@@ -346,5 +203,17 @@ impl Freshness {
             return Some(Release::Undated { nonce });
         }
         Some(Release::Served { nonce, view: Dated(snapshot), scans: scans.collect() })
+    }
+
+    /// R18: settles the newest poll in which a quorum has named this member's open ballot, if a scan
+    /// waits for it. `now` must have been read after the last answer came.
+    pub fn release_confirmed(&mut self, now: Time) -> Option<Release> {
+        let (open, quorum) = (self.witness.state().open.clone()?, self.witness.roster().quorum());
+        let confirms =
+            |it: &&Poll| it.named.voters_for(open.ballot) >= quorum && is_timely(it.sent_at, now);
+        let &Poll { nonce, scans, .. } =
+            self.polls.iter().rfind(confirms).filter(|it| self.has_scans_for(it.nonce))?;
+        let scans = self.waiting.take_up_to(scans).into_values().collect();
+        Some(Release::Confirmed { nonce, view: open.to_snapshot().into(), scans })
     }
 }

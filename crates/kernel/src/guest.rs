@@ -13,6 +13,7 @@ use crate::crypto::SecretKeys;
 use crate::lattice::{Certificate, Entry, Equivocation, Height, Part, Round, Seq, View, ViewTree};
 use crate::members::Members;
 use crate::owner::{Owner, Tenure};
+use crate::witness::WitnessState;
 use crate::{
     Certified, Dated, Effect, Freshness, Held, NodeId, Nonce, Release, RequestId, Roster, Snapshot,
     Time, Witness,
@@ -283,7 +284,7 @@ impl GuestKernel {
         }
         let mut scans = Vec::new();
         if self.may_settle(&snapshot) {
-            self.witness.publish(None, snapshot.clone(), seen_at);
+            self.witness.publish(WitnessState { stated: None, snapshot: snapshot.clone(), seen_at, open: None });
             scans = self.settle_poll();
         }
         self.show(&snapshot, seen_at);

@@ -16,6 +16,7 @@ use crate::overrun::Overrun;
 use crate::owner::Owner;
 use crate::recovery::Recovery;
 use crate::voucher::Shards;
+use crate::witness::WitnessState;
 use crate::{Entrance, NodeId, Nonce, Roster, Salvage, Share, Snapshot, Time, Witness, Write};
 
 /// The driver's name for a client's request. It must not be used twice in a node's life.
@@ -250,7 +251,11 @@ impl Kernel {
 
     /// Tells the witness. It must run before a vote leaves, and before a closed member's write.
     pub(crate) fn publish(&self) {
-        let stated = self.may_answer().then_some(self.acceptor.stated);
-        self.witness.publish(stated, self.snapshot().clone(), self.dating.seen_at);
+        self.witness.publish(WitnessState {
+            stated: self.may_answer().then(|| self.last_vote()),
+            snapshot: self.snapshot().clone(),
+            seen_at: self.dating.seen_at,
+            open: self.open_vote(),
+        });
     }
 }

@@ -13,7 +13,9 @@
 //! | `voucher` | its shards | vouches |
 //! | `convictions` | proofs against owners | whose entries get no vouch |
 //! | `acceptor` | the snapshot, the seals, the last vote | votes |
+//! | `witness` | the keys shared with peers | tags, on any thread |
 //! | `freshness` | nonces and answers | which scans may return which view |
+//! | `confirmation` | the ballots that answers name | views that a scan may return ahead of their certificates |
 //! | `dating` | when certificates came and polls left | which views clients may see |
 //! | `settling` | when R11 ended | when the member stops counting among the f |
 //! | `recovery` | the steps of a restart | the floor, the right to vote |
@@ -37,6 +39,7 @@ mod branch;
 mod choice;
 mod closing;
 mod coding;
+mod confirmation;
 mod convictions;
 pub mod crypto;
 mod dating;
@@ -63,13 +66,15 @@ mod share;
 mod verified;
 mod voucher;
 mod waiting;
+mod witness;
 
 pub use acceptor::{Contents, NoVote};
 pub use choice::{Bid, Decision, NotTaken, Pledge};
 pub use coding::{Code, Shard};
+pub use confirmation::LastVote;
 pub use dating::{DATE_HOLDS_FOR, Dated, Time};
 pub use doubt::Progress;
-pub use freshness::{Freshness, Nonce, Release, Witness};
+pub use freshness::{Freshness, Release};
 pub use guest::{Chosen, GuestKernel, Taken};
 pub use kernel::{Effect, Halt, Kernel, RequestId, Storage};
 pub use lattice::{Snapshot, VALUE_BYTES_MAX};
@@ -82,3 +87,4 @@ pub use salvage::Salvage;
 pub use share::{Share, Subject};
 pub use verified::{Certified, Entrance, Filled, HandOver, Held, Quorate, Sealed};
 pub use voucher::NoVouch;
+pub use witness::{Nonce, Witness};

@@ -211,8 +211,10 @@ impl World {
             "client",
             format_args!("answers {request}: round {round}, saved {saved:?}"),
         );
-        self.watch.answered(id, snapshot);
-        if saved.is_none() {
+        if saved.is_some() {
+            self.watch.answered(id, snapshot);
+        } else {
+            self.watch.scanned(id, snapshot);
             self.meter.scanned(self.now, snapshot, &self.clients.operations);
         }
         let (at, clients) = (self.now, &mut self.clients);

@@ -329,6 +329,12 @@ impl World {
 
     fn end_turn(&mut self, pid: Pid) {
         self.processes[pid].due = false;
+        // A scan may count a vote of the same turn.
+        for output in &self.processes[pid].outbox {
+            if let Output::Send { message, .. } = output {
+                self.watch.given_out(&self.processes[pid], message);
+            }
+        }
         for output in std::mem::take(&mut self.processes[pid].outbox) {
             match &mut self.processes[pid].outputs_left {
                 _ if matches!(output, Output::Timed(_) | Output::Expected(_)) => {}

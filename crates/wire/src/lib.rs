@@ -27,5 +27,5 @@ pub use nat::Nat;
 pub use note::Note;
 pub use read::{Poll, Read, Report, Request, Tags, Tick};
 pub use round::{Convicted, Proof, Proposal, Pushed, Recap};
-pub use stillframe_kernel::{Answer, Nonce, Shard, Share, Subject};
+pub use stillframe_kernel::{Answer, LastVote, Nonce, Shard, Share, Subject};
 pub use versions::{Versions, WIRE_VERSION};

@@ -1,9 +1,8 @@
 //! The messages by which a scanner polls the voters.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stillframe_kernel::lattice::Height;
 use stillframe_kernel::members::Members;
-use stillframe_kernel::{NodeId, Nonce};
+use stillframe_kernel::{LastVote, NodeId, Nonce};
 use strum::{EnumDiscriminants, FromRepr};
 
 /// The messages of polls (R13).
@@ -25,7 +24,7 @@ pub enum Read {
     /// From a voter to a hub: its last vote and a tag for each scanner, if it may answer.
     Stated {
         number: u64,
-        voted: Height,
+        voted: LastVote,
         tags: Vec<u64>,
         /// It cannot vote. This is for operators' eyes only.
         abstains: bool,
@@ -78,7 +77,7 @@ pub struct Report {
 /// Says that `voters` all stated `voted`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tags {
-    pub voted: Height,
+    pub voted: LastVote,
     pub voters: Members,
     /// The XOR of the voters' tags, or each in turn.
     pub tags: Vec<u64>,

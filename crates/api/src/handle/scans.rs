@@ -33,6 +33,7 @@ impl Inbox {
 }
 
 impl Handle {
+    /// A fresh view, which may be [confirmed only](Snapshot::is_confirmed_only).
     pub(crate) async fn scan(&self) -> Result<Arc<Snapshot>, Stopped> {
         self.scan_of(&None).await
     }
@@ -56,6 +57,18 @@ impl Handle {
         let mut scanned = self.scanned();
         *scanned = scanned.max(snapshot.height());
         Ok(snapshot)
+    }
+
+    /// The view itself if it has a certificate, and otherwise the first with one that is as high (R18).
+    pub(crate) async fn certified(&self, view: Arc<Snapshot>) -> Result<Arc<Snapshot>, Stopped> {
+        if !view.is_confirmed_only() {
+            return Ok(view);
+        }
+        let (mut newest, height) = (self.newest(), view.height());
+        drop(view);
+        let reached = newest.wait_for(|newest| newest.snapshot.height() >= height);
+        let reached = reached.map_ok(|newest| newest.snapshot.clone());
+        self.while_member(reached.map_err(|_| self.0.stopped())).await
     }
 
     /// The highest round that the node has shown, or would.

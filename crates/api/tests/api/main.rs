@@ -3,6 +3,7 @@
 mod access;
 mod ahead;
 mod chosen;
+mod confirmed;
 mod fences;
 mod fixture;
 mod floors;

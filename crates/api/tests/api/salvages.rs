@@ -9,6 +9,7 @@ use crate::snapshots::refilled;
 
 /// As the view that restart `number` begins from.
 fn restart(number: u64, mut snapshot: Arc<Snapshot>) -> Arc<Snapshot> {
+    Arc::make_mut(&mut snapshot).certificate.votes.signers = Default::default();
     let ballot = &mut Arc::make_mut(&mut snapshot).certificate.ballot;
     (ballot.round, ballot.weight) = (number << 36, 1);
     snapshot

@@ -42,6 +42,7 @@ pub fn after(base: &Snapshot, writes: impl IntoIterator<Item = (usize, Bytes)>) 
         next.view.0[slot] = Version { seq, digest: Digest::of(&value) };
         next.values[slot] = value;
     }
+    next.certificate.votes.signers.insert(0);
     next.certificate.ballot.round = seq;
     next.certificate.ballot.view = next.view.hash();
     Arc::new(next)

@@ -100,7 +100,7 @@ impl Task {
         };
         let parts = Vec::from_iter(report.parts.iter().map(by_id));
         for part in &parts {
-            self.claimed.entry(part.voted).or_default().extend(part.voters.iter());
+            self.claimed.entry(part.voted.height).or_default().extend(part.voters.iter());
         }
         // Only the lowest can make a quorum, and liars can state any number of heights.
         while self.claimed.len() > members.len() * grid.blocks() {

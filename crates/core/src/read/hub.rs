@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
+use stillframe_kernel::LastVote;
 
 use super::rota::Rota;
 use super::{RoundTrips, gap};
@@ -33,7 +34,7 @@ struct Question {
     /// The scanners with a poll that another member passed on.
     relayed: Members,
     /// The voters' tags, by what they stated and their place in the block.
-    stated: BTreeMap<Height, BTreeMap<NodeId, Vec<u64>>>,
+    stated: BTreeMap<LastVote, BTreeMap<NodeId, Vec<u64>>>,
     answered: Members,
     /// The answers after which only thorough requests get further reports.
     enough: usize,
@@ -68,7 +69,7 @@ impl Hub {
         &mut self,
         place: NodeId,
         number: u64,
-        (voted, tags): (Height, Vec<u64>),
+        (voted, tags): (LastVote, Vec<u64>),
         abstains: bool,
     ) {
         let Some(question) = self.open.iter_mut().rfind(|it| it.number == number) else { return };
@@ -158,7 +159,7 @@ impl Hub {
         let is_at_mark = marks.iter().any(|mark| (question.reported + 1..=count).contains(mark));
         let is_due = count > question.reported && (is_overdue || is_at_mark);
         // Votes for the next round are no reason to report again: its certificate is about to come.
-        let near = question.stated.iter().filter(|(voted, _)| voted.round <= held.round + 2);
+        let near = question.stated.iter().filter(|(voted, _)| voted.height.round <= held.round + 2);
         let usable: usize = near.map(|(_, voters)| voters.len()).sum();
         for index in 0..question.scanners.len() {
             let (scanner, Some(request)) = question.scanners[index] else { continue };
@@ -199,7 +200,7 @@ impl Hub {
 
 impl Question {
     fn report(&self, block: usize, index: usize, request: Request, beat: u64) -> Report {
-        let part = |(voted, voters): (&Height, &BTreeMap<NodeId, Vec<u64>>)| {
+        let part = |(voted, voters): (&LastVote, &BTreeMap<NodeId, Vec<u64>>)| {
             let own = voters.values().map(|tags| tags[index]);
             let tags = if request.singly { own.collect() } else { vec![own.fold(0, |a, b| a ^ b)] };
             Tags { voted: *voted, voters: voters.keys().copied().collect(), tags }

@@ -145,7 +145,8 @@ impl Reader {
         }
     }
 
-    /// Does all the work that events and time have made due.
+    /// Does all the work that events and time have made due. `now` must have been read after the last
+    /// message came (R18).
     pub fn advance(&mut self, now: Time) {
         self.begin(now);
         let excused = self.board.notices().excused.take();

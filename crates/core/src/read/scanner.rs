@@ -138,9 +138,9 @@ impl Scanner {
             let right =
                 self.freshness.take_tags(*nonce, part.voted, &ids(&part.voters), &part.tags);
             // Votes of rounds that are far off will not be certified in time.
-            let near = right.iter().filter(|_| part.voted.round <= round + 2);
+            let near = right.iter().filter(|_| part.voted.height.round <= round + 2);
             usable.extend(near.map(|id| cx.grid.place_in_block(*id) as NodeId));
-            heard.extend(right.into_iter().map(|id| (id, part.voted.round)));
+            heard.extend(right.into_iter().map(|id| (id, part.voted.height.round)));
         }
         let mut notices = board.notices();
         notices.note_report(cx, (from, poll.sent_at), &heard, &ids(&report.abstaining));
@@ -252,19 +252,35 @@ impl Scanner {
         if self.polls.iter().all(|poll| poll.is_served || poll.quorum_at.is_none()) {
             return;
         }
-        let Some(release) = self.freshness.release() else { return };
-        let (Release::Served { nonce, .. } | Release::Undated { nonce }) = release;
+        if let Some(release) = self.freshness.release() {
+            self.serve(cx, release);
+        }
+        // The node's own scan is to acknowledge an update, which takes a certificate (R18).
+        if !self.begun_at.contains_key(&OWN)
+            && let Some(release) = self.freshness.release_confirmed(cx.now)
+        {
+            self.serve(cx, release);
+        }
+    }
+
+    fn serve(&mut self, cx: &mut Context, release: Release) {
+        let (nonce, served) = match release {
+            Release::Served { nonce, view, scans } => {
+                if scans.contains(&OWN) {
+                    self.own_view = Some(view.clone());
+                }
+                (nonce, Some((view.snapshot().clone(), scans)))
+            }
+            Release::Confirmed { nonce, view, scans } => (nonce, Some((view, scans))),
+            Release::Undated { nonce } => (nonce, None),
+        };
         let at =
             self.polls.iter().position(|poll| poll.request.nonce == nonce).expect("both have it");
         self.polls.range_mut(..=at).for_each(|poll| poll.is_served = true);
         let (sent_at, quorum_at) =
             (self.polls[at].sent_at, self.polls[at].quorum_at.unwrap_or(cx.now));
         self.served += 1;
-        let Release::Served { view, scans, .. } = release else { return };
-        if scans.contains(&OWN) {
-            self.own_view = Some(view.clone());
-        }
-        let snapshot = view.snapshot();
+        let Some((snapshot, scans)) = served else { return };
         for request in scans {
             let stages = ScanStages {
                 queued: sent_at.saturating_sub(self.begun_at.remove(&request).unwrap_or(sent_at)),

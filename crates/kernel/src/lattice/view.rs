@@ -132,6 +132,12 @@ impl Snapshot {
         self.certificate.height()
     }
 
+    /// Whether only a poll has confirmed it (R18). Its certificate then has no votes, and proves nothing.
+    pub fn is_confirmed_only(&self) -> bool {
+        self.certificate.votes.signers.is_empty()
+            && self.round() > crate::roster::first_round_at(self.round())
+    }
+
     /// Whether the slot's owner signed two values for the seq below the slot's (R5).
     pub fn is_void(&self, slot: NodeId) -> bool {
         self.view.0.get(usize::from(slot)).is_some_and(|version| version.digest == Digest::VOID)

@@ -165,11 +165,14 @@ impl Kernel {
             self.acceptor.stated = self.acceptor.stated.max(voted);
         }
         self.note_saved_bids();
-        // R10: scans are told of a vote before anyone can count it.
-        self.publish();
         while let Some((_, share)) = self.log.held.pop_front_if(|(write, _)| *write <= number) {
+            if let Subject::Ballot(ballot) = share.subject {
+                self.acceptor.cast = ballot.into();
+            }
             self.effects.push_back(Effect::Share(Box::new(share)));
         }
+        // R10: scans are told of a vote before the caller can take it.
+        self.publish();
     }
 
     /// A record of this roster would now put the store back to it. The shares that wait go with them.

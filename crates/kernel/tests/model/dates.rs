@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stillframe_kernel::lattice::{Height, View};
-use stillframe_kernel::{Effect, Freshness, Release, Standing, Time};
+use stillframe_kernel::lattice::View;
+use stillframe_kernel::{Effect, Freshness, LastVote, Nonce, Release, Standing, Time};
 
 use crate::member::Member;
 use crate::refusals::{ballot_for, entrance, view_of};
@@ -22,6 +22,8 @@ const HOUR: Duration = Duration::from_secs(3600);
 enum Outlet {
     Acknowledgment,
     Scan,
+    /// One that needs no certificate (R18).
+    ConfirmedScan,
     Watch,
 }
 
@@ -30,6 +32,7 @@ struct Node {
     owner: Member,
     scans: Freshness,
     requests: u64,
+    nonces: Vec<Nonce>,
     /// The true time. The node's own clock runs slow, nearly as far as R17 allows.
     time: Time,
 }
@@ -41,7 +44,7 @@ impl Node {
         owner.kernel.handle_update(1, vec![1].into());
         let view = view_of(&[*owner.kernel.sign_update(Time::ZERO).unwrap().entry()]);
         let scans = Freshness::new(owner.kernel.witness().clone());
-        (Self { owner, scans, requests: 1, time: Time::ZERO }, view)
+        (Self { owner, scans, requests: 1, nonces: Vec::new(), time: Time::ZERO }, view)
     }
 
     fn now(&self) -> Time {
@@ -53,12 +56,23 @@ impl Node {
         self.requests += 1;
         self.scans.handle_scan(self.requests);
         let nonce = self.scans.begin_poll(self.now(), &mut world::rng());
+        self.nonces.push(nonce);
         for voter in others.iter().chain([&self.owner]) {
-            let lie = (has_liar && voter.slot == LIAR).then(Height::default);
-            let Some(voted) = lie.or(voter.stated()) else { continue };
+            let lie = (has_liar && voter.slot == LIAR).then(LastVote::default);
+            let Some(voted) = lie.or(voter.kernel.witness().stated()) else { continue };
             let tag = voter.kernel.witness().forge_tag(OWNER, nonce, voted);
             self.scans.take_tags(nonce, voted, &[voter.slot], &[tag]);
         }
+    }
+
+    /// The liar tells every poll so far that it has voted for `view`.
+    fn confirm(&mut self, view: &View) -> Option<Outlet> {
+        let ballot = ballot_for(5, view, None);
+        for &nonce in &self.nonces {
+            let tag = world::liar(0).witness().forge_tag(OWNER, nonce, ballot);
+            self.scans.take_tags(nonce, ballot, &[LIAR], &[tag]);
+        }
+        self.scans.release_confirmed(self.now()).map(|_| Outlet::ConfirmedScan)
     }
 
     /// The certificate of `view` comes now, and its values after `delay`.
@@ -147,8 +161,9 @@ fn attack(mut picks: u32, keeps_to_f: bool) -> Vec<Outlet> {
         node.time += TICK;
     }
     interlude(&mut node, &mut others, true);
+    let confirmed = node.confirm(&view);
     node.adopt(&view, delay);
-    node.outlets()
+    node.outlets().into_iter().chain(confirmed).collect()
 }
 
 fn all_attacks(keeps_to_f: bool) -> Vec<Outlet> {
@@ -166,7 +181,8 @@ fn no_client_gets_a_view_that_rests_on_a_forgotten_vote() {
 /// So the search above would notice each kind of leak.
 #[test]
 fn clients_get_it_in_every_way_if_the_liar_is_a_second_fault() {
-    assert_eq!(all_attacks(false), EVERY_OUTLET);
+    let [acknowledgment, scan, watch] = EVERY_OUTLET;
+    assert_eq!(all_attacks(false), [acknowledgment, scan, Outlet::ConfirmedScan, watch]);
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 mod choices;
 mod cluster;
+mod confirmations;
 mod convictions;
 mod copies;
 mod dates;

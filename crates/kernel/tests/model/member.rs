@@ -104,6 +104,9 @@ impl Member {
                 Effect::Halt(_) => return Err("P5: a correct member took itself for a twin"),
             }
         }
+        let named = self.kernel.witness().stated().filter(|it| it.view.is_some());
+        let has_left = named.is_none() || named == self.last_vote.map(Into::into);
+        ensure(has_left, "R18: an answer names a vote that has not left this process")?;
         let is_accused = self.kernel.served_past_end().is_some();
         ensure(!is_accused, "H12: a member says that it served past its roster's end")?;
         Ok(shares)
@@ -122,7 +125,7 @@ impl Member {
 
     /// What it tells a scan.
     pub fn stated(&self) -> Option<Height> {
-        Some(self.kernel.witness().answer(&[])?.0)
+        Some(self.kernel.witness().answer(&[])?.0.height)
     }
 
     pub fn adopt(&mut self, ballot: Ballot, view: &View) {

@@ -16,6 +16,7 @@ impl Cluster {
         let (certificates, hand_overs) = self.certified(state);
         self.check_chain(state, &certificates, &hand_overs)?;
         self.check_scans(state, &certificates)?;
+        self.check_confirmations(state, &certificates)?;
         let is_sound = |who| state.lost == Some(who) || self.kernel(state, who).is_sound();
         ensure((0..state.members.len()).all(is_sound), "P1: a good disk was taken for damaged")?;
         // A member with a lost disk is the one fault, so the liar may not fall silent then.
@@ -88,6 +89,20 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// R18: a poll confirms only a ballot that the liar could certify, so every other check covers it.
+    fn check_confirmations(
+        &mut self,
+        state: &State,
+        certificates: &[BallotId],
+    ) -> Result<(), Violation> {
+        state.members.iter().try_for_each(|&scanner| {
+            let Some(open) = self.table.members[scanner].open else { return Ok(()) };
+            let is_safe = certificates.iter().any(|it| self.table.ballots[*it].0 == open)
+                || !self.table.is_confirmed(scanner, &state.members);
+            ensure(is_safe, "P2: a scan returns a view that has too few votes for a certificate")
+        })
     }
 
     /// R16: each correct voter of a certificate can give all its values, running or from its disk.

@@ -292,7 +292,7 @@ fn a_member_that_has_mustered_states_the_highest_vote_that_it_heard_of() {
     member.hear_from(2, voted, &[&sealed], false);
     assert!(member.kernel.muster());
     member.flush();
-    assert_eq!(member.kernel.witness().answer(&[]).map(|(stated, _)| stated), Some(voted));
+    assert_eq!(member.kernel.witness().stated(), Some(voted.into()));
 }
 
 impl Member {

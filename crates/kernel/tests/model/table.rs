@@ -11,6 +11,7 @@ use stillframe_kernel::lattice::{Ballot, Cut, Entry, Height, Round, View};
 use stillframe_kernel::{Entrance, Filled, Freshness, HandOver, NodeId, Salvage, Sealed, Subject};
 
 use crate::cluster::Bounds;
+use crate::confirmations::confirmed_by;
 use crate::member::{Disk, Member, Violation};
 use crate::world::{self, FORGED, LIAR, OWNER};
 
@@ -98,6 +99,8 @@ pub struct Known {
     pub is_anonymous: bool,
     pub height: Height,
     pub stated: Option<Height>,
+    /// Its ballot that a poll could confirm (R18).
+    pub open: Option<Ballot>,
     pub snapshot: BallotId,
     pub last_vote: Option<BallotId>,
     pub joined: View,
@@ -135,6 +138,7 @@ pub struct Table {
     sealed_cuts: FxHashMap<(CutId, bool), Option<SealId>>,
     hand_overs: FxHashMap<BallotId, Option<SealId>>,
     scans: FxHashMap<(BallotId, Answers), bool>,
+    confirmations: FxHashMap<Digest, bool>,
 }
 
 impl Table {
@@ -152,6 +156,7 @@ impl Table {
             sealed_cuts: FxHashMap::default(),
             hand_overs: FxHashMap::default(),
             scans: FxHashMap::default(),
+            confirmations: FxHashMap::default(),
         }
     }
 
@@ -169,6 +174,7 @@ impl Table {
         let (seals, joined, height) =
             (seals.collect(), kernel.joined_view(), kernel.snapshot().height());
         let (number, stated) = (member.number(), member.stated());
+        let open = kernel.witness().open_ballot();
         self.members.number(key, || Known {
             member,
             number,
@@ -176,6 +182,7 @@ impl Table {
             is_anonymous,
             height,
             stated,
+            open,
             snapshot,
             last_vote,
             joined,
@@ -237,6 +244,17 @@ impl Table {
             }
             scans.release().is_some()
         })
+    }
+
+    /// Whether a poll confirms the scanner's open ballot, if `voters` answer and the liar names that ballot.
+    pub fn is_confirmed(&mut self, scanner: MemberId, voters: &[MemberId]) -> bool {
+        let Known { member, number, open, .. } = &self.members[scanner];
+        let Some(ballot) = *open else { return false };
+        let voters = voters.iter().map(|it| &self.members[*it]).filter(|it| it.number == *number);
+        let stated = |it: &Known| Some((it.member.slot, it.member.kernel.witness().stated()?));
+        let answers = Vec::from_iter(voters.flat_map(stated).chain([(LIAR, ballot.into())]));
+        let known = self.confirmations.entry(hash_of("", &(ballot, &answers)));
+        *known.or_insert_with(|| confirmed_by(&member.clone(), &[&answers], world::NOW).is_some())
     }
 
     /// Gives the member the input, and adds what comes out to `outputs`.

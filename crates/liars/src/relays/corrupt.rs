@@ -33,7 +33,7 @@ impl Lie for Corrupt {
             Message::Seal(seal) => seal.vouchers.sum = cx.keys.share(cx.me, Digest::VOID).sum,
             Message::Certificate(certificate) => certificate.ballot.view = cx.digest(),
             Message::Read(Read::Report(report)) => {
-                report.parts.iter_mut().for_each(|part| part.voted = Height::default());
+                report.parts.iter_mut().for_each(|part| part.voted = Height::default().into());
             }
             _ => return cx.send(to, message),
         }

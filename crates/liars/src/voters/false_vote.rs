@@ -21,7 +21,10 @@ impl Lie for FalseVote {
             (Height { round, weight: cx.me.into() }, cx.kernel().witness().clone());
         let scanners = scanners.into_iter().filter(|(id, _)| cx.roster.peers().contains(*id));
         let tags = scanners.map(|(id, nonce)| witness.forge_tag(id, nonce, voted)).collect();
-        cx.tell(vec![from], Read::Stated { number, voted, tags, abstains: false }.into());
+        cx.tell(
+            vec![from],
+            Read::Stated { number, voted: voted.into(), tags, abstains: false }.into(),
+        );
         None
     }
 }

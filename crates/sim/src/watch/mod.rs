@@ -65,6 +65,8 @@ pub struct Watch {
     last_snapshots: BTreeMap<NodeId, Arc<Snapshot>>,
     /// Those who have been shown to an operator as equivocators, or shunned.
     pub caught: BTreeSet<NodeId>,
+    /// How many scans have returned a view ahead of its certificate (R18).
+    pub confirmed_scans: usize,
 }
 
 impl Watch {
@@ -87,6 +89,7 @@ impl Watch {
             held: BTreeMap::new(),
             last_snapshots: BTreeMap::new(),
             caught: BTreeSet::new(),
+            confirmed_scans: 0,
         }
     }
 
@@ -172,6 +175,7 @@ impl Watch {
                 self.report(entry.slot, "equivocation", format!("signed seq {} twice", entry.seq));
             }
         }
+        self.given_out(sender, message);
         if let Some(share) = wire::share(message).filter(|share| share.voter == id) {
             self.share(sender, share.subject);
         }
@@ -208,9 +212,24 @@ impl Watch {
         if last.is_some_and(|last| Arc::ptr_eq(&last, snapshot)) {
             return;
         }
-        let Snapshot { certificate, view, values, .. } = &**snapshot;
+        self.check(id, snapshot, snapshot.certificate.is_valid(&self.roster));
+    }
+
+    /// R18: a scan's view may lack a certificate, if the votes for one have been signed and synced.
+    pub(crate) fn scanned(&mut self, id: NodeId, snapshot: &Arc<Snapshot>) {
+        if !snapshot.is_confirmed_only() {
+            return self.answered(id, snapshot);
+        }
+        self.confirmed_scans += 1;
+        if self.enabled && !self.dishonest.contains(id) {
+            self.check(id, snapshot, self.has_synced_quorum(snapshot.certificate.ballot));
+        }
+    }
+
+    fn check(&mut self, id: NodeId, snapshot: &Snapshot, has_quorum: bool) {
+        let Snapshot { certificate, view, values, .. } = snapshot;
         let ballot = certificate.ballot;
-        if !certificate.is_valid(&self.roster)
+        if !has_quorum
             || (ballot.view, ballot.weight) != (view.hash(), view.weight())
             || values.len() != self.roster.slots()
         {

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use stillframe_core::NodeId;
 use stillframe_core::crypto::{Digest, encode};
 use stillframe_core::lattice::{Ballot, Cut, LIVE_ROUNDS, Round};
 use stillframe_core::members::Members;
-use stillframe_core::message::Subject;
+use stillframe_core::message::{LastVote, Subject};
+use stillframe_core::{Message, NodeId};
 
 use super::Watch;
 use super::chain::Chain;
 use crate::process::Process;
+use crate::wire;
 
 #[derive(Default)]
 pub(super) struct Shares {
@@ -21,6 +22,8 @@ pub(super) struct Shares {
     /// Under each roster, the ballots that liars could certify with the votes that have been sent,
     /// whether or not anyone has shown a certificate.
     certifiable: BTreeMap<u32, Chain>,
+    /// Who has signed each vote and has it on disk, even if a crash then kept it from leaving.
+    synced: BTreeMap<LastVote, Members>,
 }
 
 impl Watch {
@@ -31,6 +34,23 @@ impl Watch {
 
     pub(crate) fn forget_votes(&mut self, id: NodeId) {
         self.shares.votes.retain(|(voter, _), _| *voter != id);
+    }
+
+    /// `voter` has given the message out, and it is yet to be sent.
+    pub(crate) fn given_out(&mut self, voter: &Process, message: &Message) {
+        let own = wire::share(message).filter(|share| self.enabled && share.voter == voter.id);
+        if let Some(Subject::Ballot(ballot)) = own.map(|share| share.subject)
+            && voter.disk.voted().is_some_and(|voted| voted >= ballot.height())
+        {
+            self.shares.synced.entry(ballot.into()).or_default().insert(voter.id);
+        }
+    }
+
+    /// R18: whether liars and those who have synced an ordinary vote for the ballot are a quorum.
+    pub(super) fn has_synced_quorum(&self, ballot: Ballot) -> bool {
+        let mut voters = self.shares.synced.get(&ballot.into()).cloned().unwrap_or_default();
+        voters.extend(self.dishonest.iter().filter(|id| self.roster.voters().contains(*id)));
+        ballot.successor.is_none() && voters.len() >= self.roster.quorum()
     }
 
     pub(super) fn share(&mut self, voter: &Process, subject: Subject) {

@@ -3,6 +3,7 @@
 //! X, Y and Z are correct. B is the first cutter at the start, and lies in some scripts. Each test
 //! asserts that it reached the situation that it is about. The simulator checks its invariants throughout.
 
+mod confirmed;
 mod cutters;
 mod duels;
 mod forgotten;

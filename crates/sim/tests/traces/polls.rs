@@ -25,7 +25,7 @@ pub fn from_the_past(liar: &Witness, message: &Message) -> Option<Message> {
     let Message::Read(Read::Question { number, scanners, .. }) = message else { return None };
     let voted = Height::default();
     let tags = scanners.iter().map(|(id, nonce)| liar.forge_tag(*id, *nonce, voted)).collect();
-    Some(Read::Stated { number: *number, voted, tags, abstains: false }.into())
+    Some(Read::Stated { number: *number, voted: voted.into(), tags, abstains: false }.into())
 }
 
 /// The node was cut off while an update was acknowledged, and is then fed all that it ever heard.
@@ -132,7 +132,11 @@ fn tag(world: &World, voter: Pid, nonce: Nonce, voted: Height) -> u64 {
 
 /// Says that the whole block has never voted.
 fn whole_block(block: &[NodeId], tags: Vec<u64>) -> Vec<Tags> {
-    vec![Tags { voted: Height::default(), voters: (0..block.len() as NodeId).collect(), tags }]
+    vec![Tags {
+        voted: Height::default().into(),
+        voters: (0..block.len() as NodeId).collect(),
+        tags,
+    }]
 }
 
 /// The voters' true tags for that height, one by one or as their sum.
@@ -190,8 +194,8 @@ fn the_scanners_own_tags_handed_back_to_it() {
 fn one_voter_that_states_several_heights() {
     assert!(!is_fooled(|world, hub, nonce, block| {
         let place = block.iter().position(|id| usize::from(*id) == hub).unwrap() as NodeId;
-        let part = |voted| Tags {
-            voted,
+        let part = |voted: Height| Tags {
+            voted: voted.into(),
             voters: [place].into_iter().collect(),
             tags: vec![tag(world, hub, nonce, voted)],
         };

@@ -101,7 +101,7 @@ fn a_lock_that_grows_within_a_round_is_written_before_the_next_vote() {
     assert!(!votes_of(&script, x).any(|it| it.height() > first));
     assert!(script.processes[x].disk.unsynced() > 0);
     let stated = sent_by(&script, x).find_map(|it| match it {
-        Message::Read(Read::Stated { voted, .. }) => Some(*voted),
+        Message::Read(Read::Stated { voted, .. }) => Some(voted.height),
         _ => None,
     });
     assert_eq!(stated, Some(first), "a vote that a power cut can undo must hold up no scan");

@@ -1,0 +1,177 @@
+//! The part of a kernel that answers polls, on any thread (R13).
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand_chacha::rand_core::CryptoRng;
+
+use crate::confirmation::OpenVote;
+use crate::crypto::{Digest, SecretKeys, encode, hash_of};
+use crate::dating::AnsweredPolls;
+use crate::lattice::{Ballot, Height, Round};
+use crate::secrets::Secrets;
+use crate::{Answer, LastVote, NodeId, Roster, Snapshot, Time};
+
+/// 96 bits, so that a relay that has stored answers for years still has none for the next scan.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Nonce(pub [u8; 12]);
+
+impl Nonce {
+    pub fn draw(rng: &mut impl CryptoRng) -> Self {
+        let mut nonce = Self::default();
+        rng.fill_bytes(&mut nonce.0);
+        nonce
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct WitnessState {
+    /// The last synced vote, if the member may answer.
+    pub stated: Option<LastVote>,
+    pub snapshot: Arc<Snapshot>,
+    /// When the member first had the snapshot's certificate.
+    pub seen_at: Time,
+    pub open: Option<OpenVote>,
+}
+
+/// The part of a kernel that the read path needs. Only the kernel changes it.
+pub struct Witness {
+    roster: Arc<Roster>,
+    me: NodeId,
+    pub(crate) keys: Arc<Secrets>,
+    /// The nonce of this start, and the number of polls since.
+    polls: (Nonce, AtomicU64),
+    state: Mutex<WitnessState>,
+    answered_polls: Mutex<AnsweredPolls>,
+    /// No certificate from before the first poll that was served has a higher round (H12).
+    first_fresh_round: OnceLock<Round>,
+}
+
+impl Witness {
+    pub(crate) fn new(
+        roster: Arc<Roster>,
+        me: NodeId,
+        keys: &SecretKeys,
+        nonce: Nonce,
+        snapshot: Arc<Snapshot>,
+    ) -> Self {
+        let keys = Arc::new(Secrets::new(&roster, keys));
+        let state = WitnessState { stated: None, snapshot, seen_at: Time::ZERO, open: None };
+        let (polls, state) = ((nonce, 0.into()), Mutex::new(state));
+        let (answered_polls, first_fresh_round) = Default::default();
+        Self { roster, me, keys, polls, state, answered_polls, first_fresh_round }
+    }
+
+    #[cfg(feature = "lies")]
+    pub(crate) fn fork(&self) -> Self {
+        let (roster, keys) = (self.roster.clone(), self.keys.clone());
+        let polls = (self.polls.0, self.polls.1.load(Ordering::Relaxed).into());
+        let (state, first_fresh_round) =
+            (Mutex::new(self.state().clone()), self.first_fresh_round.clone());
+        let answered_polls = Mutex::new(self.answered_polls().clone());
+        Self { roster, me: self.me, keys, polls, state, answered_polls, first_fresh_round }
+    }
+
+    pub(crate) fn state(&self) -> MutexGuard<'_, WitnessState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn answered_polls(&self) -> MutexGuard<'_, AnsweredPolls> {
+        self.answered_polls.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn publish(&self, state: WitnessState) {
+        // The old snapshot is freed outside the lock.
+        let _old = std::mem::replace(&mut *self.state(), state);
+    }
+
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    pub fn snapshot(&self) -> Arc<Snapshot> {
+        self.state().snapshot.clone()
+    }
+
+    /// The last synced vote, if the member may answer.
+    pub fn stated(&self) -> Option<LastVote> {
+        self.state().stated
+    }
+
+    /// The ballot whose view a poll could now confirm (R18).
+    pub fn open_ballot(&self) -> Option<Ballot> {
+        self.state().open.as_ref().map(|open| open.ballot)
+    }
+
+    pub(crate) fn note_fresh_round(&self, round: Round) {
+        self.first_fresh_round.get_or_init(|| round);
+    }
+
+    pub(crate) fn first_fresh_round(&self) -> Option<Round> {
+        self.first_fresh_round.get().copied()
+    }
+
+    pub fn height(&self) -> Height {
+        self.state().snapshot.height()
+    }
+
+    /// R13: the last vote and a tag for each scanner. `None` if the member may not answer, or a
+    /// scanner is neither a peer nor a guest.
+    pub fn answer(&self, scanners: &[(NodeId, Nonce)]) -> Option<(LastVote, Vec<u64>)> {
+        let voted = self.stated()?;
+        let said = self.digest_of(voted);
+        let tag = |&(scanner, nonce): &(NodeId, Nonce)| {
+            (self.roster.peers().contains(scanner) || self.roster.guest(scanner).is_some())
+                .then(|| self.tag(scanner, self.me, nonce, said))
+        };
+        Some((voted, scanners.iter().map(tag).collect::<Option<_>>()?))
+    }
+
+    /// A tag that no rule has allowed.
+    #[cfg(feature = "lies")]
+    pub fn forge_tag(&self, scanner: NodeId, nonce: Nonce, voted: impl Into<LastVote>) -> u64 {
+        self.tag(scanner, self.me, nonce, self.digest_of(voted.into()))
+    }
+
+    /// The answer to `to`'s inquiry, with a tag that no rule has allowed.
+    #[cfg(feature = "lies")]
+    pub fn forge_answer(&self, to: NodeId, answer: Answer) -> Answer {
+        Answer { tag: self.answer_tag(to, self.me, &answer), ..answer }
+    }
+
+    /// `voter`'s tag on its answer to an inquiry, under the key that this member shares with `peer`.
+    pub(crate) fn answer_tag(&self, peer: NodeId, voter: NodeId, answer: &Answer) -> u64 {
+        let Answer { nonce, voted, counts, is_wary, base, seals, tag: _ } = answer;
+        let said = (nonce, voted, counts, is_wary, base, seals);
+        u64::from_le_bytes(self.mac(peer, &encode(&("answer", self.roster.digest(), voter, said))))
+    }
+
+    /// R10: one that no poll has had, and that no other member can foresee, whatever was drawn.
+    pub(crate) fn next_nonce(&self, drawn: Nonce) -> Nonce {
+        let number = self.polls.1.fetch_add(1, Ordering::Relaxed);
+        Nonce(self.mac(self.me, &encode(&("poll", self.polls.0, number, drawn))))
+    }
+
+    fn mac<const N: usize>(&self, peer: NodeId, message: &[u8]) -> [u8; N] {
+        let mac = blake3::keyed_hash(&self.keys.shared_with(&self.roster, peer), message);
+        *mac.as_bytes().first_chunk().expect("a hash is longer than a tag or a nonce")
+    }
+
+    /// What all tags on `voted` have in common. Hashing it once keeps each tag to one block of BLAKE3.
+    pub(crate) fn digest_of(&self, voted: LastVote) -> Digest {
+        hash_of("last vote", &(self.roster.digest(), voted))
+    }
+
+    /// `voter`'s tag, under the key that this member shares with `peer`. Naming the voter keeps a
+    /// member's own tag from being handed back to it as the peer's.
+    pub(crate) fn tag(&self, peer: NodeId, voter: NodeId, nonce: Nonce, said: Digest) -> u64 {
+        let mut message = [0; 46];
+        message[..32].copy_from_slice(&said.0);
+        message[32..44].copy_from_slice(&nonce.0);
+        message[44..].copy_from_slice(&voter.to_le_bytes());
+        u64::from_le_bytes(self.mac(peer, &message))
+    }
+}
