@@ -7,17 +7,22 @@ use rand_chacha::rand_core::Rng;
 use stillframe_kernel::LastVote;
 
 use super::rota::Rota;
-use super::{RoundTrips, gap};
+use super::{RoundTrips, follow_up_for, gap, strained_gap};
 use crate::context::Context;
 use crate::lattice::Height;
 use crate::members::Members;
 use crate::message::{Read, Report, Request, Tags};
 use crate::{NodeId, Time};
 
+/// What busy machines add to the round trip of a question.
+const SLACK: Duration = Duration::from_millis(4);
 const OPEN_FOR: Duration = Duration::from_secs(4);
 const OPEN_MAX: usize = 256;
 /// A hub with more polls a second than this tells its scanners to hold back.
 pub(super) const POLLS_PER_SECOND_MAX: u32 = 6000;
+
+/// A voter answers a question at once, and again if it votes soon after.
+pub(super) const ANSWERS_EACH_MAX: usize = 2;
 
 /// The polls for one question.
 #[derive(Default)]
@@ -29,24 +34,23 @@ pub(super) struct Gathered {
 struct Question {
     number: u64,
     asked_at: Time,
-    /// A request is taken out once it has had enough.
-    scanners: Vec<(NodeId, Option<Request>)>,
+    scanners: Vec<(NodeId, Request)>,
     /// The scanners with a poll that another member passed on.
     relayed: Members,
     /// The voters' tags, by what they stated and their place in the block.
     stated: BTreeMap<LastVote, BTreeMap<NodeId, Vec<u64>>>,
     answered: Members,
-    /// The answers after which only thorough requests get further reports.
-    enough: usize,
     abstaining: Members,
-    /// How many had answered at the last look, and at the last report to other nodes.
-    seen: usize,
-    reported: usize,
-    /// The wait after which there is a report in any case. It doubles each time.
-    wait: Duration,
-    /// When half of those that usually answer had.
-    half_at: Option<Time>,
-    is_timed: bool,
+    has_news: bool,
+    /// The answers after which only thorough requests get further reports, and whether they have come.
+    enough: usize,
+    is_served: bool,
+    /// At the last report: how many had answered, and how many had named one ballot above the snapshot.
+    reported: (usize, usize),
+    /// When it next reports whatever has come. The gaps double.
+    report_at: Time,
+    /// Second answers may come until then.
+    follow_ups_until: Time,
     is_crowded: bool,
 }
 
@@ -54,40 +58,36 @@ struct Question {
 pub(super) struct Hub {
     block: usize,
     open: VecDeque<Question>,
-    /// How many answered the last few questions promptly, and at all.
-    prompt: [usize; 4],
-    total: [usize; 4],
 }
 
 impl Hub {
-    pub fn new(cx: &Context, block: usize) -> Self {
-        let size = [cx.grid.block_members(block).len(); 4];
-        Self { block, open: VecDeque::new(), prompt: size, total: size }
+    pub fn new(block: usize) -> Self {
+        Self { block, open: VecDeque::new() }
     }
 
     pub fn handle_stated(
         &mut self,
         place: NodeId,
         number: u64,
-        (voted, tags): (LastVote, Vec<u64>),
+        (voted, tags): (LastVote, &[u64]),
         abstains: bool,
     ) {
         let Some(question) = self.open.iter_mut().rfind(|it| it.number == number) else { return };
-        if question.answered.contains(place) {
-            return;
+        let given = question.stated.values().filter(|voters| voters.contains_key(&place)).count();
+        if !question.answered.contains(place) {
+            question.answered.insert(place);
+            question.abstaining.extend(abstains.then_some(place));
+            question.has_news = true;
         }
-        question.answered.insert(place);
-        question.abstaining.extend(abstains.then_some(place));
-        if tags.len() == question.scanners.len() {
-            question.stated.entry(voted).or_default().insert(place, tags);
+        if given < ANSWERS_EACH_MAX && tags.len() == question.scanners.len() {
+            let old = question.stated.entry(voted).or_default().insert(place, tags.to_vec());
+            question.has_news |= old.is_none();
         }
     }
 
     /// `held` is the height of this node's snapshot, and `beat` its block's.
     pub fn advance(&mut self, cx: &mut Context, held: Height, beat: u64) {
-        let mut open = std::mem::take(&mut self.open);
-        open.retain_mut(|question| self.look_at(cx, question, held, beat));
-        self.open = open;
+        self.open.retain_mut(|question| question.advance(cx, self.block, held, beat));
     }
 
     pub fn ask(
@@ -104,101 +104,98 @@ impl Hub {
         let (number, scanners) =
             (cx.rng.next_u64(), polls.iter().map(|(id, it)| (it.guest.unwrap_or(*id), it.nonce)));
         let (voters, beat) = (cx.grid.block_members(self.block).to_vec(), rota.beat(cx));
-        // With nine tenths of each block, a scanner can do without a quarter of the hubs.
-        let mut enough = voters.len() - voters.len() / 10;
-        if rota.excused.len() + cx.roster.quorum() <= cx.roster.voters().len() {
-            enough =
-                enough.min(voters.iter().filter(|id| !rota.excused.contains(**id)).count()).max(1);
-        }
+        let enough = enough_of(cx, &voters, &rota.excused);
         cx.send_all(voters, Read::Question { number, beat, scanners: scanners.collect() });
         if self.open.len() >= cx.cap(OPEN_MAX, 2) {
             // The older ones have had the most time, if the voters are only slow.
-            self.open.remove(self.open.len() / 2);
+            let served = self.open.iter().position(|it| it.is_served);
+            self.open.remove(served.unwrap_or(self.open.len() / 2));
         }
+        let report_at = cx.now + trips.near * 2 + SLACK + strained_gap(cx);
         self.open.push_back(Question {
             number,
             asked_at: cx.now,
-            scanners: polls.into_iter().map(|(id, request)| (id, Some(request))).collect(),
-            stated: BTreeMap::new(),
+            scanners: polls,
             relayed,
+            stated: BTreeMap::new(),
             answered: Members::default(),
-            enough,
             abstaining: Members::default(),
-            seen: 0,
-            reported: 0,
-            wait: trips.near * 2 + Duration::from_millis(4),
-            half_at: None,
-            is_timed: false,
+            has_news: false,
+            enough,
+            is_served: false,
+            reported: (0, 0),
+            report_at,
+            follow_ups_until: report_at + follow_up_for(cx, trips),
             is_crowded,
         });
     }
+}
 
-    /// Reports if that is due, and says whether the question stays open.
-    fn look_at(
-        &mut self,
-        cx: &mut Context,
-        question: &mut Question,
-        held: Height,
-        beat: u64,
-    ) -> bool {
-        let (count, size) = (question.answered.len(), cx.grid.block_members(self.block).len());
-        let is_news = std::mem::replace(&mut question.seen, count) < count;
-        if !is_news && !cx.is_due(question.asked_at + question.wait) {
-            return true;
-        }
-        let enough = question.enough;
-        let most = |counts: [usize; 4]| counts.into_iter().fold(0, usize::max);
-        let marks = [enough, most(self.total), most(self.prompt)];
-        // The rest are worth waiting for about as long again as the first half took.
-        if question.half_at.is_none() && count * 2 >= marks[1] {
-            question.half_at = Some(cx.now);
-            question.wait = question.wait.max(cx.now.saturating_sub(question.asked_at) * 2);
-        }
-        let is_late = cx.is_due(question.asked_at + question.wait);
-        let is_overdue = is_late && (question.half_at.is_some() || question.wait > OPEN_FOR / 32);
-        let is_at_mark = marks.iter().any(|mark| (question.reported + 1..=count).contains(mark));
-        let is_due = count > question.reported && (is_overdue || is_at_mark);
-        // Votes for the next round are no reason to report again: its certificate is about to come.
-        let near = question.stated.iter().filter(|(voted, _)| voted.height.round <= held.round + 2);
-        let usable: usize = near.map(|(_, voters)| voters.len()).sum();
-        for index in 0..question.scanners.len() {
-            let (scanner, Some(request)) = question.scanners[index] else { continue };
-            let is_own = scanner == cx.me;
-            if if is_own { is_news } else { is_due } {
-                cx.send(
-                    scanner,
-                    Read::Report(Box::new(question.report(self.block, index, request, beat))),
-                );
-                question.scanners[index]
-                    .1
-                    .take_if(|it| !is_own && !it.thorough && usable >= enough);
-            }
-        }
-        if is_due {
-            question.reported = count;
-        }
-        if (is_overdue || count == size) && !std::mem::replace(&mut question.is_timed, true) {
-            self.prompt.rotate_right(1);
-            self.prompt[0] = count;
-        }
-        if is_late {
-            question.wait = cx.now.saturating_sub(question.asked_at) * 2;
-        }
-        let is_served = question.scanners.iter().all(|(_, request)| request.is_none());
-        let is_over = (count == size && question.reported == size)
-            || (is_served && is_late)
-            || cx.now >= question.asked_at + OPEN_FOR;
-        if is_over {
-            self.total.rotate_right(1);
-            self.total[0] = count;
-        } else {
-            cx.is_due(question.asked_at + question.wait);
-        }
-        !is_over
-    }
+/// How many answers of a block make a report. It leaves out three tenths of the share of the members
+/// that a quorum can spare. With all of them up that is a tenth, and a scanner can do without a quarter of its hubs.
+fn enough_of(cx: &Context, block: &[NodeId], excused: &Members) -> usize {
+    let (voters, quorum) = (cx.roster.voters().len(), cx.roster.quorum());
+    let (present, awaited) = match voters.saturating_sub(excused.len()) {
+        fit if fit >= quorum => (fit, block.iter().filter(|id| !excused.contains(**id)).count()),
+        _ => (voters, block.len()),
+    };
+    (awaited - awaited * (present - quorum) * 3 / (present * 10)).max(1)
 }
 
 impl Question {
+    /// Reports if that is due, and says whether the question stays open.
+    fn advance(&mut self, cx: &mut Context, block: usize, held: Height, beat: u64) -> bool {
+        let is_late = cx.now >= self.report_at;
+        if is_late {
+            self.report_at = cx.now + cx.now.saturating_sub(self.asked_at);
+        }
+        if self.has_news || is_late {
+            self.send_reports(cx, block, (held, beat), is_late);
+        }
+        let is_whole = self.answered.len() == cx.grid.block_members(block).len();
+        let is_wanted = || !self.is_served || self.scanners.iter().any(|(_, it)| it.thorough);
+        if self.answered.len() > self.reported.0 && is_wanted() {
+            cx.is_due(self.report_at);
+        }
+        cx.now <= self.follow_ups_until
+            || (!is_whole && is_wanted() && cx.now < self.asked_at + OPEN_FOR)
+    }
+
+    fn send_reports(
+        &mut self,
+        cx: &mut Context,
+        block: usize,
+        (held, beat): (Height, u64),
+        is_late: bool,
+    ) {
+        let (count, size) = (self.answered.len(), cx.grid.block_members(block).len());
+        // Votes of rounds that are far off will not be certified in time.
+        let near = self.stated.iter().filter(|(voted, _)| voted.height.round <= held.round + 2);
+        let open = near.clone().filter(|(voted, _)| voted.height > held && voted.view.is_some());
+        let agreed = open.map(|(_, voters)| voters.len()).max().unwrap_or(0);
+        let passes =
+            |(before, now), marks: [usize; 2]| marks.iter().any(|it| before < *it && *it <= now);
+        let has_more = (is_late && count > self.reported.0)
+            || passes((self.reported.0, count), [self.enough, size]);
+        let share = (size * cx.roster.quorum()).div_ceil(cx.roster.voters().len());
+        let has_moved =
+            self.reported.0 > 0 && passes((self.reported.1, agreed), [share, self.enough]);
+        for (index, &(scanner, request)) in self.scanners.iter().enumerate() {
+            let is_due =
+                (has_more && (request.thorough || !self.is_served)) || (has_moved && !request.idle && request.guest.is_none());
+            if if scanner == cx.me { self.has_news } else { is_due } {
+                cx.send(scanner, Read::Report(Box::new(self.report(block, index, request, beat))));
+            }
+        }
+        self.has_news = false;
+        if has_more || has_moved {
+            self.reported = (count, agreed.max(self.reported.1));
+            self.is_served |= count >= self.enough
+                && near.flat_map(|(_, it)| it.keys().copied()).collect::<Members>().len()
+                    >= self.enough;
+        }
+    }
+
     fn report(&self, block: usize, index: usize, request: Request, beat: u64) -> Report {
         let part = |(voted, voters): (&LastVote, &BTreeMap<NodeId, Vec<u64>>)| {
             let own = voters.values().map(|tags| tags[index]);

@@ -6,6 +6,7 @@
 //!
 //! It shares only the kernel's witness and a [`Board`] with the rest of the node.
 
+mod answering;
 mod board;
 mod choice;
 mod confirm;
@@ -64,6 +65,11 @@ fn gap(cx: &Context, trips: RoundTrips, is_idle: bool) -> Duration {
         (false, true) => IDLE_GAP.max(strained_gap(cx)),
         (false, false) => busy.max(strained_gap(cx)),
     })
+}
+
+/// How long after a question a vote is worth a second answer. The votes of a round lie about that far apart.
+fn follow_up_for(cx: &Context, trips: RoundTrips) -> Duration {
+    trips.far.max(tick_length(cx) * 2)
 }
 
 /// Fewer polls spare the voters little for as long as each has a question of its own.

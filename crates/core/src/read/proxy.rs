@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::hub::Gathered;
+use super::hub::ANSWERS_EACH_MAX;
 use super::rota::{Rota, stride};
 use super::scanner::direct_cost;
 use super::{Board, RoundTrips, gap, tick_length};
@@ -92,7 +93,7 @@ impl Proxy {
         let block = usize::from(report.block);
         let sizes = report.parts.iter().map(|part| part.voters.len().max(part.tags.len()).max(1));
         if (hub == cx.me || cx.grid.block_of(hub) == block)
-            && sizes.sum::<usize>() <= cx.grid.block_members(block).len()
+            && sizes.sum::<usize>() <= cx.grid.block_members(block).len() * ANSWERS_EACH_MAX
         {
             board.desk().add_report(hub, report);
         }

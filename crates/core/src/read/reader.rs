@@ -1,26 +1,22 @@
-//! Wires the read path together, and answers hubs as a voter.
+//! Wires the read path together.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use stillframe_kernel::Freshness;
 
+use super::Board;
+use super::answering::Answering;
 use super::confirm::Confirmations;
 use super::hub::{Gathered, Hub};
 use super::intake::Intake;
 use super::pings::Pings;
-use super::proxy::{GUESTS_PER_QUESTION_MAX, Proxy};
+use super::proxy::Proxy;
 use super::rota::Rota;
 use super::scanner::Scanner;
-use super::{Board, tick_length};
-use crate::context::{Budget, Context};
-use crate::message::{Nonce, Read};
+use crate::context::Context;
+use crate::message::Read;
 use crate::{Message, NodeId, Output, RequestId, Time, Tuning};
-
-/// A member of another block may ask only for itself, and once in this time.
-const STRANGER_EVERY: Duration = Duration::from_millis(20);
-const QUESTIONS_SAVED: u32 = 64;
 
 /// A site's scans, and its part in everyone else's. It is driven like a [`Machine`](crate::Machine),
 /// and takes the messages of [`Lane::Read`](crate::message::Lane).
@@ -36,7 +32,7 @@ pub struct Reader {
     /// By block, and by whether it serves only this node's own polls. Those have their own place, so that
     /// no flood of others' can push them out.
     hubs: BTreeMap<(usize, bool), Hub>,
-    askers: BTreeMap<NodeId, Budget>,
+    answering: Answering,
 }
 
 impl Reader {
@@ -49,7 +45,7 @@ impl Reader {
     ) -> Self {
         let cx = Context::new(board.witness.roster().clone(), me, tuning, entropy, now);
         let scanner = Scanner::new(&cx, Freshness::new(board.witness.clone()), BTreeMap::new());
-        let (rota, (pings, intake, proxy, confirmations, hubs, askers)) =
+        let (rota, (pings, intake, proxy, confirmations, hubs, answering)) =
             (Rota::new(&cx), Default::default());
         Self {
             cx,
@@ -61,7 +57,7 @@ impl Reader {
             scanner: Some(scanner),
             confirmations,
             hubs,
-            askers,
+            answering,
         }
     }
 
@@ -78,7 +74,7 @@ impl Reader {
             cx.outputs =
                 self.cx.outputs.drain(..).filter(|it| !matches!(it, Output::Send { .. })).collect();
             self.scanner = self.scanner.take().map(|scanner| scanner.move_to(&cx, &board));
-            (self.rota, self.intake) = (Rota::new(&cx), Intake::default());
+            (self.rota, (self.intake, self.answering)) = (Rota::new(&cx), Default::default());
             (self.cx, self.board, self.hubs) = (cx, board, BTreeMap::new());
         }
     }
@@ -111,36 +107,28 @@ impl Reader {
                 self.board.notices().trips = self.pings.trips();
             }
             Read::Poll(poll) => self.intake.handle_poll(cx, (&self.rota, trips), from, poll),
-            Read::Question { number, beat, scanners } => self.answer(from, number, beat, &scanners),
+            Read::Question { number, beat, scanners } => {
+                if self.answering.handle_question(
+                    cx,
+                    (&self.board, trips),
+                    (from, number),
+                    scanners,
+                ) && cx.grid.block_of(from) == cx.grid.block_of(cx.me)
+                {
+                    self.rota.note_beat(cx, trips, from, beat);
+                }
+            }
             Read::Stated { number, voted, tags, abstains } => {
                 let block = cx.grid.block_of(from);
                 for (_, hub) in self.hubs.range_mut((block, false)..=(block, true)) {
                     let place = cx.grid.place_in_block(from) as NodeId;
-                    hub.handle_stated(place, number, (voted, tags.clone()), abstains);
+                    hub.handle_stated(place, number, (voted, &tags), abstains);
                 }
             }
             Read::Report(it) if it.is_for_guest => Proxy::handle_report(cx, &self.board, from, *it),
             Read::Report(report) => {
                 let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
                 scanner.handle_report(cx, &self.board, (&mut self.rota, trips), from, *report);
-            }
-        }
-    }
-
-    fn answer(&mut self, hub: NodeId, number: u64, beat: u64, scanners: &[(NodeId, Nonce)]) {
-        let cx = &mut self.cx;
-        let is_mate = cx.grid.block_of(hub) == cx.grid.block_of(cx.me);
-        let (most, every) = match is_mate {
-            true => (cx.roster.voters().len() + GUESTS_PER_QUESTION_MAX, tick_length(cx) * 3 / 4),
-            false => (1, STRANGER_EVERY),
-        };
-        let budget = self.askers.entry(hub).or_default();
-        if scanners.len() <= most && budget.try_spend(cx.now, every, every * QUESTIONS_SAVED) {
-            let (voted, tags) = self.board.witness.answer(scanners).unwrap_or_default();
-            let abstains = self.board.notices().abstains;
-            cx.send(hub, Read::Stated { number, voted, tags, abstains });
-            if is_mate {
-                self.rota.note_beat(cx, self.pings.trips(), hub, beat);
             }
         }
     }
@@ -157,6 +145,7 @@ impl Reader {
         loop {
             self.cx.deadline = Time::MAX;
             self.pings.advance(&mut self.cx);
+            self.answering.advance(&mut self.cx, &self.board);
             let (trips, held) = (self.pings.trips(), self.board.witness.height());
             let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
             let outputs = self.cx.outputs.len();
@@ -176,7 +165,7 @@ impl Reader {
             let guests = self.proxy.advance(&mut self.cx, &self.board, (&self.rota, trips));
             let guests = guests.into_iter().map(|(block, polls)| ((block, false), polls));
             for (key, polls) in own.chain(turn).chain(guests) {
-                let hub = self.hubs.entry(key).or_insert_with(|| Hub::new(&self.cx, key.0));
+                let hub = self.hubs.entry(key).or_insert_with(|| Hub::new(key.0));
                 hub.ask(&mut self.cx, trips, &self.rota, polls);
             }
             self.hubs.values_mut().for_each(|hub| hub.advance(&mut self.cx, held, beat));

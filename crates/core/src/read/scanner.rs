@@ -7,7 +7,7 @@ use stillframe_kernel::{DATE_HOLDS_FOR, Dated, Freshness, Release};
 
 use super::choice::Choice;
 use super::confirm::OWN;
-use super::hub::POLLS_PER_SECOND_MAX;
+use super::hub::{ANSWERS_EACH_MAX, POLLS_PER_SECOND_MAX};
 use super::poll::Poll;
 use super::rota::Rota;
 use super::strain::Strain;
@@ -126,7 +126,7 @@ impl Scanner {
         };
         let members = cx.grid.block_members(block);
         let claimed = parts.iter().map(|part| part.voters.len()).sum();
-        if members.len() < claimed {
+        if members.len() * ANSWERS_EACH_MAX < claimed {
             return;
         }
         let ids = |places: &Members| {
@@ -161,7 +161,7 @@ impl Scanner {
 
         poll.note_answers(cx, from, &report, &usable);
         // Any voter has seen the nonce, so hints count only from one hub that has done the work.
-        if heard.len() * 2 > members.len()
+        if Members::from_iter(heard.iter().map(|(id, _)| *id)).len() * 2 > members.len()
             && from != cx.me
             && !std::mem::replace(&mut poll.blocks[block].is_reached, true)
         {

@@ -1,0 +1,81 @@
+//! Answers hubs' questions, as a voter.
+//!
+//! While between a third and two thirds of the voters have voted, their answers show neither the snapshot
+//! fresh nor the ballot confirmed (R18). So a voter that votes soon after a question answers it again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::proxy::GUESTS_PER_QUESTION_MAX;
+use super::{Board, RoundTrips, follow_up_for, tick_length};
+use crate::context::{Budget, Context};
+use crate::message::{LastVote, Nonce, Read};
+use crate::{NodeId, Time};
+
+/// A member of another block may ask only for itself, and once in this time.
+const STRANGER_EVERY: Duration = Duration::from_millis(20);
+const QUESTIONS_SAVED: u32 = 64;
+const RECENT_MAX: usize = 16;
+
+struct Answered {
+    hub: NodeId,
+    number: u64,
+    scanners: Vec<(NodeId, Nonce)>,
+    voted: LastVote,
+    until: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Answering {
+    askers: BTreeMap<NodeId, Budget>,
+    /// The questions that a vote would now answer again, oldest first.
+    recent: VecDeque<Answered>,
+}
+
+impl Answering {
+    /// Says whether the question was within the hub's ration.
+    pub fn handle_question(
+        &mut self,
+        cx: &mut Context,
+        (board, trips): (&Board, RoundTrips),
+        (hub, number): (NodeId, u64),
+        scanners: Vec<(NodeId, Nonce)>,
+    ) -> bool {
+        let (most, every) = match cx.grid.block_of(hub) == cx.grid.block_of(cx.me) {
+            true => (cx.roster.voters().len() + GUESTS_PER_QUESTION_MAX, tick_length(cx) * 3 / 4),
+            false => (1, STRANGER_EVERY),
+        };
+        let budget = self.askers.entry(hub).or_default();
+        if scanners.len() > most || !budget.try_spend(cx.now, every, every * QUESTIONS_SAVED) {
+            return false;
+        }
+        let voted = answer(cx, board, (hub, number), &scanners);
+        let until = cx.now + follow_up_for(cx, trips);
+        self.recent.push_back(Answered { hub, number, scanners, voted, until });
+        while self.recent.len() > RECENT_MAX || self.recent[0].until < cx.now {
+            self.recent.pop_front();
+        }
+        true
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, board: &Board) {
+        let Some(voted) = board.witness.stated().filter(|it| it.view.is_some()) else { return };
+        while let Some(old) = self.recent.pop_front_if(|it| it.voted < voted) {
+            if cx.now <= old.until {
+                answer(cx, board, (old.hub, old.number), &old.scanners);
+            }
+        }
+    }
+}
+
+fn answer(
+    cx: &mut Context,
+    board: &Board,
+    (hub, number): (NodeId, u64),
+    scanners: &[(NodeId, Nonce)],
+) -> LastVote {
+    let (voted, tags) = board.witness.answer(scanners).unwrap_or_default();
+    let abstains = board.notices().abstains;
+    cx.send(hub, Read::Stated { number, voted, tags, abstains });
+    voted
+}
