@@ -192,7 +192,7 @@ impl Scanner {
             }
             notices.abstains && notices.quorum_heard_at.is_none()
         };
-        let mut gap = self.strain.gap(cx.now);
+        let mut gap = self.strain.gap(cx);
         (self.is_strained, cx.strain) = (!gap.is_zero(), gap);
         // In a lull every scanner has an old poll, and would ask all the voters at once.
         if self.is_strained {

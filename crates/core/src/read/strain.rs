@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use super::LOOK_EVERY;
 use crate::Time;
+use crate::context::Context;
 
 /// A machine that is only busy can be this late every time.
 const GRACE: Duration = Duration::from_millis(100);
 /// The gap grows this many times as fast as time passes while the node is overdue.
 const RISE: u32 = 4;
-/// The most that it grows in one turn. That much is free, since a pause holds up the whole node alike.
-const STEP_MAX: Duration = Duration::from_millis(800);
+/// This much of the level costs nothing, so that one long turn of the node holds back no poll.
+const FREE: Duration = Duration::from_millis(800);
 const GAP_MAX: Duration = Duration::from_secs(10);
 /// While the node keeps up, the gap at least halves in this time.
 const HALF_LIFE: Duration = Duration::from_secs(1);
@@ -23,21 +24,28 @@ pub(super) struct Strain {
     level: Duration,
     seen_at: Time,
     due_at: Option<Time>,
+    /// When the read path has asked to be woken.
+    wake_at: Option<Time>,
 }
 
 impl Strain {
     /// The rest of the node has looked at the board since the read path's last turn.
     pub fn note_look(&mut self, now: Time) {
-        self.due_at = Some(now + LOOK_EVERY + GRACE);
+        (self.due_at, self.wake_at) = (Some(now + LOOK_EVERY + GRACE), None);
     }
 
-    pub fn gap(&mut self, now: Time) -> Duration {
+    pub fn gap(&mut self, cx: &mut Context) -> Duration {
+        let now = cx.now;
         let passed = now.saturating_sub(std::mem::replace(&mut self.seen_at, now));
         // After a start, polls can keep the rest of the node from its very first look.
-        let due_at = *self.due_at.get_or_insert(now + LOOK_EVERY + GRACE);
-        let overdue = now.saturating_sub(due_at).min(passed);
+        let due_at = self.due_at.get_or_insert(now + LOOK_EVERY + GRACE);
+        // Time in which the read path did not run either is a pause, which fewer polls would not shorten.
+        let paused = self.wake_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
+        *due_at += paused;
+        let overdue = now.saturating_sub(*due_at).min(passed.saturating_sub(paused));
+        self.wake_at = Some(cx.after(due_at.saturating_sub(now).max(GRACE)));
         let kept = self.level.mul_f64(HALF_LIFE.div_duration_f64(HALF_LIFE + passed - overdue));
-        self.level = (kept + (overdue * RISE).min(STEP_MAX)).min(STEP_MAX + GAP_MAX);
-        self.level.saturating_sub(STEP_MAX)
+        self.level = (kept + overdue * RISE).min(FREE + GAP_MAX);
+        self.level.saturating_sub(FREE)
     }
 }
