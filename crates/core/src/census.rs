@@ -1,7 +1,7 @@
-//! Finds the members that keep missing polls, or lagging in their votes, where their neighbours do not.
+//! Finds the members that keep missing polls, or lagging in their votes, where a quorum does not.
 //!
 //! A certificate leaves out a third of a healthy fleet, and whole regions. A census asks everyone, so
-//! each member can be held against those of its own block and region. It is only for operators.
+//! each member can be held against the others. It is only for operators.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -57,15 +57,17 @@ pub(crate) struct Census {
 
 impl Census {
     /// A poll that wants every voter's answer has gone out, and should take no longer than `wait`.
-    /// Members that are not `expected` get no verdict on the last one.
+    /// Members that are not `expected` get no verdict on the last one. In a block that sent no report,
+    /// only those that other polls have found `late` do.
     pub fn note_poll(
         &mut self,
         cx: &Context,
         (nonce, wait): (Nonce, Duration),
+        late: &Members,
         expected: impl Fn(NodeId) -> bool,
     ) {
         if let Some(last) = self.open.take_if(|it| cx.now >= it.until) {
-            self.judge(cx, &last, expected);
+            self.judge(cx, &last, late, expected);
         }
         let (sent_at, until, (hubs, rounds)) = (cx.now, cx.now + wait, Default::default());
         self.open.get_or_insert(Count { nonce, sent_at, until, hubs, rounds });
@@ -87,14 +89,21 @@ impl Census {
         }
     }
 
-    fn judge(&mut self, cx: &Context, count: &Count, expected: impl Fn(NodeId) -> bool) {
+    fn judge(
+        &mut self,
+        cx: &Context,
+        count: &Count,
+        late: &Members,
+        expected: impl Fn(NodeId) -> bool,
+    ) {
         let round = |id: &NodeId| count.rounds.get(id).copied();
         for block in 0..cx.grid.blocks() {
-            self.blocks.entry(block).or_default().add(!count.hubs.contains_key(&block));
+            let has_report = count.hubs.contains_key(&block);
+            self.blocks.entry(block).or_default().add(!has_report);
+            let is_judged = |id: &&NodeId| expected(**id) && (has_report || late.contains(**id));
             for group in groups(cx, block) {
-                let group = Vec::from_iter(group.iter().copied().filter(|id| expected(*id)));
-                let Some(Some(usual)) = median(group.iter().map(round)) else { continue };
-                for id in &group {
+                let usual = median(group.iter().flat_map(round)).unwrap_or_default();
+                for id in group.iter().filter(is_judged) {
                     let behind = round(id).map(|it| usual.saturating_sub(it));
                     self.misses.entry(*id).or_default().add(behind.is_none());
                     self.lags.entry(*id).or_default().add(behind >= Some(ROUNDS_BEHIND));
@@ -103,17 +112,14 @@ impl Census {
         }
     }
 
+    /// What is usual is taken from the whole fleet, so that slow neighbours cannot raise their own bar.
     pub fn slow(&self, cx: &Context) -> Members {
-        let mut slow = Members::default();
-        for (block, lost) in &self.blocks {
-            let kinds = [(&self.misses, MISSES_MIN, lost.count()), (&self.lags, LAGS_MIN, 0)];
-            for (all, least, own) in kinds {
-                let marks = |id: &NodeId| all.get(id).map_or(0, |it| it.count());
-                for group in groups(cx, *block) {
-                    let usual = median(group.iter().map(marks)).unwrap_or_default().max(own);
-                    slow.extend(group.iter().copied().filter(|id| marks(id) >= least + 3 * usual));
-                }
-            }
+        let lost = median(self.blocks.values().map(|it| it.count())).unwrap_or_default();
+        let (mut slow, voters) = (Members::default(), || cx.roster.voters().iter());
+        for (all, least, own) in [(&self.misses, MISSES_MIN, lost), (&self.lags, LAGS_MIN, 0)] {
+            let marks = |id: NodeId| all.get(&id).map_or(0, |it| it.count());
+            let usual = median(voters().map(marks)).unwrap_or_default().max(own);
+            slow.extend(voters().filter(|id| marks(*id) >= least + 3 * usual));
         }
         slow
     }

@@ -94,10 +94,16 @@ impl Notices {
         (self.heard_at[at], self.asked_at[at]) = (Some(now), self.asked_at[at].max(Some(sent_at)));
     }
 
-    pub(super) fn note_census(&mut self, cx: &Context, trips: RoundTrips, request: Request) {
+    pub(super) fn note_census(
+        &mut self,
+        cx: &Context,
+        trips: RoundTrips,
+        request: Request,
+        late: &Members,
+    ) {
         let wait = gap(cx, trips, request.idle) + (trips.far + trips.near * 2) * 2 + CENSUS_SLACK;
         let Self { census, heard_at, abstaining, .. } = self;
-        census.note_poll(cx, (request.nonce, wait), |id| {
+        census.note_poll(cx, (request.nonce, wait), late, |id| {
             let is_up = heard_at[usize::from(id)].is_some_and(|at| cx.now < at + DOWN_AFTER);
             is_up && !abstaining.contains(id)
         });

@@ -1,97 +1,121 @@
-//! Which turns a scanner uses.
+//! Which hubs a scanner asks, and how many of each block.
 //!
-//! A late poll proves nothing, since the whole fleet may be late. So a hub rests only if it brought less
-//! than its block usually gives, or was slow, while most other blocks did not. A scanner then waits for the turn after
-//! that hub's, which costs no one a further question.
+//! A hedge costs a timeout and a second round trip, where the next turn's hub costs a tick, and asks its
+//! block anyway. So a scanner sends each poll to as many turns as it takes, at the rate at which its hubs
+//! have lately failed. A hub that has failed is still asked, but does not count.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
+use super::poll::SLACK;
 use super::rota::Rota;
-use crate::context::{Context, doubled};
+use super::tick_length;
+use crate::NodeId;
+use crate::context::Context;
 use crate::message::Tick;
-use crate::{NodeId, Time};
 
-/// Each further loss makes the rest four times as long.
-const REST: Duration = Duration::from_secs(30);
-const REST_MAX: Duration = Duration::from_secs(300);
-/// A scanner lets no more turns than this go by.
+/// The share of polls that may need a hedge.
+const RISK: f64 = 0.003;
+const HUBS_MAX: i32 = 4;
+/// Hubs that are only slow may be so because the whole fleet is busy, so they get no third beside them.
+const HUBS_WHILE_SLOW_MAX: i32 = 2;
+/// The rates follow about this many polls.
+const POLLS_WEIGHED: usize = 6;
+/// A scanner lets no more turns than this go by, unless they are very short.
 const SKIPPED_MAX: usize = 6;
+const OWED_MAX: u8 = 64;
 
-#[derive(Clone, Copy, Default)]
-struct Record {
-    losses: u32,
-    rests_until: Time,
-    /// Polls that it must serve beside another hub before it is relied on again.
-    owed: u32,
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Outcome {
+    Prompt,
+    Slow,
+    /// It brought too few answers, which may be its voters' fault.
+    Short,
+    Lost,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    pub hub: NodeId,
+    pub tick: Tick,
+    pub is_relied_on: bool,
+}
+
+#[derive(Default)]
 pub(super) struct Choice {
-    records: BTreeMap<NodeId, Record>,
-    /// The most answers that each block has lately given to one poll in time.
-    usual: Vec<usize>,
+    /// The polls that each hub must serve before it is relied on again.
+    owed: BTreeMap<NodeId, u8>,
+    /// The shares of the hubs that were relied on, and failed, or failed or were slow.
+    failing: f64,
+    lagging: f64,
 }
 
 impl Choice {
-    pub fn new(cx: &Context) -> Self {
-        Self { records: BTreeMap::new(), usual: vec![0; cx.grid.blocks()] }
+    /// How many hubs of each block to rely on, if a quorum can do without `spare` blocks.
+    pub fn hubs(&self, cx: &Context, spare: usize) -> usize {
+        let needed = |rate: f64, most| {
+            let risk = |hubs| chance_of_over(spare, cx.grid.blocks(), rate.powi(hubs));
+            (1..most).find(|hubs| risk(*hubs) < RISK).unwrap_or(most)
+        };
+        needed(self.failing, HUBS_MAX).max(needed(self.lagging, HUBS_WHILE_SLOW_MAX)) as usize
     }
 
-    /// The best `count` turns of different hubs from `first` on, and those between of hubs on trial.
+    /// The turns of different hubs from `first` on, until `count` can be relied on.
     pub fn pick(
         &self,
         cx: &Context,
         rota: &Rota,
         (block, first): (usize, Tick),
         count: usize,
-    ) -> Vec<(NodeId, Tick)> {
-        let (mut picks, mut relied_on) = (Vec::<(NodeId, Tick)>::new(), 0);
-        for tick in (0..(count + SKIPPED_MAX) as u64).map(|later| first.wrapping_add(later)) {
+    ) -> Vec<Turn> {
+        let skipped_max = SKIPPED_MAX.max(SLACK.div_duration_f64(tick_length(cx) * 2) as usize);
+        let (mut turns, mut relied_on) = (Vec::<Turn>::new(), 0);
+        for tick in (0..(count + skipped_max) as u64).map(|later| first.wrapping_add(later)) {
             let hub = rota.hub(cx, block, tick);
-            let record = self.records.get(&hub).copied().unwrap_or_default();
-            if cx.now >= record.rests_until && picks.iter().all(|(picked, _)| *picked != hub) {
-                picks.push((hub, tick));
-                relied_on += usize::from(record.owed == 0);
+            if turns.iter().all(|turn| turn.hub != hub) {
+                let is_relied_on =
+                    !self.owed.contains_key(&hub) && rota.attendance.misses(hub) == 0;
+                turns.push(Turn { hub, tick, is_relied_on });
+                relied_on += usize::from(is_relied_on);
             }
             if relied_on == count {
-                return picks;
+                return turns;
             }
         }
-        let first = (rota.hub(cx, block, first), first);
-        picks.extend(Some(first).filter(|it| !picks.contains(it)));
-        picks
+        // Few of the block are any better than the first.
+        let others = turns.iter_mut().filter(|turn| !turn.is_relied_on);
+        others.take(count - relied_on).for_each(|turn| turn.is_relied_on = true);
+        turns.retain(|turn| turn.is_relied_on);
+        turns
     }
 
-    pub fn is_short(&self, block: usize, answers: usize) -> bool {
-        answers * 8 <= self.usual[block] * 7
-    }
-
-    /// Whether it is so few that lying voters do not explain it.
-    pub fn is_poor(&self, block: usize, answers: usize) -> bool {
-        answers * 8 <= self.usual[block] * 5
-    }
-
-    pub fn note_answers(&mut self, block: usize, answers: usize) {
-        self.usual[block] = answers.max(self.usual[block] * 15 / 16);
-    }
-
-    /// Any machine is busy now and then, so a hub that is slow only goes on trial at first.
-    pub fn note_speed(&mut self, cx: &Context, hub: NodeId, is_prompt: bool) {
-        let record = self.records.entry(hub).or_default();
-        match (is_prompt, record.owed) {
-            (true, owed) => record.owed = owed.saturating_sub(1),
-            (false, 0) => record.owed = 1,
-            (false, _) => self.note_loss(cx, hub),
+    pub fn note(&mut self, cx: &Context, turn: &Turn, outcome: Outcome) {
+        let owed = self.owed.remove(&turn.hub).unwrap_or(0);
+        let owed = match outcome {
+            Outcome::Prompt => owed.saturating_sub(1),
+            Outcome::Slow | Outcome::Short => owed.max(1),
+            Outcome::Lost => (owed * 2 + 4).min(OWED_MAX),
+        };
+        self.owed.extend((owed > 0).then_some((turn.hub, owed)));
+        if turn.is_relied_on {
+            let asks = (POLLS_WEIGHED * cx.grid.blocks()) as f64;
+            let follow = |rate: &mut f64, is_so: bool| *rate += (f64::from(is_so) - *rate) / asks;
+            follow(&mut self.failing, matches!(outcome, Outcome::Short | Outcome::Lost));
+            follow(&mut self.lagging, outcome != Outcome::Prompt);
         }
     }
+}
 
-    pub fn note_loss(&mut self, cx: &Context, hub: NodeId) {
-        let record = self.records.entry(hub).or_default();
-        if cx.now >= record.rests_until {
-            let is_forgiven = cx.now >= record.rests_until + REST_MAX;
-            let losses = if is_forgiven { 0 } else { record.losses };
-            let rests_until = cx.now + doubled(REST, 2 * losses, REST_MAX);
-            *record = Record { losses: losses + 1, rests_until, owed: 4 << losses.min(4) };
-        }
+/// The chance that over `spare` of `blocks` fail, if each does with the chance `each`.
+fn chance_of_over(spare: usize, blocks: usize, each: f64) -> f64 {
+    let (mut ways, mut at_most) = (1.0, 0.0);
+    for failed in 0..=spare.min(blocks) {
+        at_most += ways * each.powi(failed as i32) * (1.0 - each).powi((blocks - failed) as i32);
+        ways *= (blocks - failed) as f64 / (failed + 1) as f64;
     }
+    1.0 - at_most
+}
+
+#[test]
+fn the_chance_is_that_of_a_binomial_tail() {
+    assert_eq!([0, 1, 2, 3].map(|spare| chance_of_over(spare, 3, 0.5)), [0.875, 0.5, 0.125, 0.0]);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand_chacha::rand_core::Rng;
 use stillframe_kernel::LastVote;
 
-use super::rota::Rota;
+use super::rota::{Awaited, Rota};
 use super::{RoundTrips, follow_up_for, gap, strained_gap};
 use crate::context::Context;
 use crate::lattice::Height;
@@ -42,8 +42,11 @@ struct Question {
     answered: Members,
     abstaining: Members,
     has_news: bool,
-    /// The answers after which only thorough requests get further reports, and whether they have come.
-    enough: usize,
+    awaited: Awaited,
+    is_met: bool,
+    /// A quorum needs members that are not awaited.
+    needs_all: bool,
+    /// Only thorough requests get further reports.
     is_served: bool,
     /// At the last report: how many had answered, and how many had named one ballot above the snapshot.
     reported: (usize, usize),
@@ -104,7 +107,6 @@ impl Hub {
         let (number, scanners) =
             (cx.rng.next_u64(), polls.iter().map(|(id, it)| (it.guest.unwrap_or(*id), it.nonce)));
         let (voters, beat) = (cx.grid.block_members(self.block).to_vec(), rota.beat(cx));
-        let enough = enough_of(cx, &voters, &rota.excused);
         cx.send_all(voters, Read::Question { number, beat, scanners: scanners.collect() });
         if self.open.len() >= cx.cap(OPEN_MAX, 2) {
             // The older ones have had the most time, if the voters are only slow.
@@ -121,7 +123,9 @@ impl Hub {
             answered: Members::default(),
             abstaining: Members::default(),
             has_news: false,
-            enough,
+            awaited: rota.awaited(cx, self.block),
+            is_met: false,
+            needs_all: rota.spare(cx).is_none(),
             is_served: false,
             reported: (0, 0),
             report_at,
@@ -129,17 +133,6 @@ impl Hub {
             is_crowded,
         });
     }
-}
-
-/// How many answers of a block make a report. It leaves out three tenths of the share of the members
-/// that a quorum can spare. With all of them up that is a tenth, and a scanner can do without a quarter of its hubs.
-fn enough_of(cx: &Context, block: &[NodeId], excused: &Members) -> usize {
-    let (voters, quorum) = (cx.roster.voters().len(), cx.roster.quorum());
-    let (present, awaited) = match voters.saturating_sub(excused.len()) {
-        fit if fit >= quorum => (fit, block.iter().filter(|id| !excused.contains(**id)).count()),
-        _ => (voters, block.len()),
-    };
-    (awaited - awaited * (present - quorum) * 3 / (present * 10)).max(1)
 }
 
 impl Question {
@@ -173,13 +166,12 @@ impl Question {
         let near = self.stated.iter().filter(|(voted, _)| voted.height.round <= held.round + 2);
         let open = near.clone().filter(|(voted, _)| voted.height > held && voted.view.is_some());
         let agreed = open.map(|(_, voters)| voters.len()).max().unwrap_or(0);
-        let passes =
-            |(before, now), marks: [usize; 2]| marks.iter().any(|it| before < *it && *it <= now);
-        let has_more = (is_late && count > self.reported.0)
-            || passes((self.reported.0, count), [self.enough, size]);
+        let was_met = std::mem::replace(&mut self.is_met, self.awaited.is_met_by(&self.answered));
+        let has_more =
+            count > self.reported.0 && (is_late || count == size || self.is_met != was_met);
         let share = (size * cx.roster.quorum()).div_ceil(cx.roster.voters().len());
-        let has_moved =
-            self.reported.0 > 0 && passes((self.reported.1, agreed), [share, self.enough]);
+        let is_passed = |mark: &usize| (self.reported.1 + 1..=agreed).contains(mark);
+        let has_moved = self.reported.0 > 0 && [share, self.awaited.enough].iter().any(is_passed);
         for (index, &(scanner, request)) in self.scanners.iter().enumerate() {
             let is_due =
                 (has_more && (request.thorough || !self.is_served)) || (has_moved && !request.idle && request.guest.is_none());
@@ -190,9 +182,8 @@ impl Question {
         self.has_news = false;
         if has_more || has_moved {
             self.reported = (count, agreed.max(self.reported.1));
-            self.is_served |= count >= self.enough
-                && near.flat_map(|(_, it)| it.keys().copied()).collect::<Members>().len()
-                    >= self.enough;
+            let usable = near.flat_map(|(_, voters)| voters.keys().copied());
+            self.is_served = !self.needs_all && self.awaited.is_met_by(&usable.collect());
         }
     }
 

@@ -7,6 +7,7 @@
 //! It shares only the kernel's witness and a [`Board`] with the rest of the node.
 
 mod answering;
+mod attendance;
 mod board;
 mod choice;
 mod confirm;

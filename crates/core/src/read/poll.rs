@@ -2,35 +2,50 @@
 
 use std::time::Duration;
 
-use super::choice::Choice;
+use super::choice::{Choice, Outcome, Turn};
+use super::rota::{Awaited, Rota};
 use super::{RoundTrips, gap};
 use crate::context::{Context, doubled};
 use crate::members::Members;
-use crate::message::{self, Read, Report, Request, Tick};
+use crate::message::{self, Read, Report, Request};
 use crate::{NodeId, Time};
 
 /// What a busy machine adds to a poll.
-const SLACK: Duration = Duration::from_millis(12);
+pub(super) const SLACK: Duration = Duration::from_millis(12);
 const HEDGE_AFTER_MAX: Duration = Duration::from_millis(500);
 
 struct Ask {
-    hub: NodeId,
-    /// The most right answers that it brought.
+    turn: Turn,
+    /// The most awaited answers that it brought.
     brought: usize,
-    /// When it would have brought half of its block on idle machines, and how much later it did.
+    /// When it would have reported on idle machines, and the most that it had brought soon after.
     due_at: Time,
-    delay: Option<Duration>,
+    brought_promptly: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Block {
     asks: Vec<Ask>,
-    /// The places of the voters whose tags were right.
+    awaited: Awaited,
+    /// The places of the voters whose tags were right, and of those that came before a hedge was due.
     pub right: Members,
-    /// The most that came of a poll that had been passed on. That excuses the hubs that were asked.
-    relayed: usize,
-    /// A report has had half of the block's tags right.
+    timely: Members,
+    /// The rest have been noted as missing.
+    is_counted: bool,
+    /// The poll was passed on, and then answered. That excuses the hubs that were asked.
+    is_relayed: bool,
+    /// A report has had over half of the awaited tags right.
     pub is_reached: bool,
+}
+
+impl Block {
+    pub fn is_short(&self) -> bool {
+        !self.awaited.is_met_by(&self.right)
+    }
+
+    pub fn is_most(&self, places: &Members) -> bool {
+        self.awaited.count(places) * 2 > self.awaited.enough
+    }
 }
 
 pub(super) struct Poll {
@@ -43,19 +58,23 @@ pub(super) struct Poll {
     pub asked_at: Time,
     pub quorum_at: Option<Time>,
     pub is_served: bool,
+    /// When its first hubs have all had their time, until they have been judged.
+    pub judge_at: Option<Time>,
 }
 
 impl Poll {
-    pub fn new(cx: &Context, request: Request, is_census: bool) -> Self {
+    pub fn new(cx: &Context, rota: &Rota, request: Request, is_census: bool) -> Self {
+        let block = |at| Block { awaited: rota.awaited(cx, at), ..Block::default() };
         Self {
             request,
             sent_at: cx.now,
-            blocks: (0..cx.grid.blocks()).map(|_| Block::default()).collect(),
+            blocks: (0..cx.grid.blocks()).map(block).collect(),
             is_census,
             hedges: 0,
             asked_at: cx.now,
             quorum_at: None,
             is_served: false,
+            judge_at: None,
         }
     }
 
@@ -79,63 +98,87 @@ impl Poll {
         (trips.far + trips.near * 2 + gap) * 5 / 4 + SLACK
     }
 
+    /// How many blocks a quorum can do without.
+    pub fn spare_blocks(&self, cx: &Context) -> usize {
+        let answers = || self.blocks.iter().map(|block| block.awaited.enough);
+        let spare = answers().sum::<usize>().saturating_sub(cx.roster.quorum());
+        spare / answers().fold(1, usize::max)
+    }
+
     /// The hub's turn comes at most `gathering` after the poll has reached it.
     pub fn ask(
         &mut self,
         cx: &mut Context,
         trips: RoundTrips,
         block: usize,
-        (hub, tick): (NodeId, Tick),
+        turn: Turn,
         gathering: Duration,
     ) {
-        let asks = &mut self.blocks[block].asks;
-        if asks.iter().all(|ask| ask.hub != hub) {
+        let (asks, Turn { hub, tick, .. }) = (&mut self.blocks[block].asks, turn);
+        if asks.iter().all(|ask| ask.turn.hub != hub) && cx.now == self.sent_at {
             let due_at = cx.now + trips.to(cx, hub) + trips.near * 2 + gathering;
-            asks.push(Ask { hub, brought: 0, due_at, delay: None });
+            asks.push(Ask { turn, brought: 0, due_at, brought_promptly: 0 });
+            self.judge_at = self.judge_at.max(Some(due_at + SLACK));
         }
         let poll = message::Poll { scanner: cx.me, tick, hops: 0, request: self.request };
         cx.send(hub, Read::Poll(poll));
     }
 
-    /// `hub` has brought the `right` answers of its block.
-    pub fn note_answers(&mut self, cx: &Context, hub: NodeId, report: &Report, right: &Members) {
-        let is_most = right.len() * 2 > cx.grid.block_members(report.block.into()).len();
+    /// `hub` has brought the `right` answers of its block, within `wait` of the last ask or not.
+    pub fn note_answers(
+        &mut self,
+        cx: &Context,
+        (rota, wait): (&mut Rota, Duration),
+        (hub, report): (NodeId, &Report),
+        right: &Members,
+    ) {
+        let members = cx.grid.block_members(report.block.into());
         let block = &mut self.blocks[usize::from(report.block)];
         block.right.extend(right.iter());
-        if report.is_relayed {
-            block.relayed = block.relayed.max(right.len());
+        block.is_relayed |= report.is_relayed && block.is_most(right);
+        if let Some(ask) = block.asks.iter_mut().find(|ask| ask.turn.hub == hub) {
+            ask.brought = ask.brought.max(block.awaited.count(right));
+            if cx.now <= ask.due_at + SLACK / 2 {
+                ask.brought_promptly = ask.brought;
+            }
         }
-        if let Some(ask) = block.asks.iter_mut().find(|ask| ask.hub == hub) {
-            ask.brought = ask.brought.max(right.len());
-            ask.delay = ask.delay.or(is_most.then(|| cx.now.saturating_sub(ask.due_at)));
+        if self.judge_at.is_none_or(|at| cx.now > at) && cx.now > self.asked_at + wait {
+            return;
+        }
+        for place in right.iter() {
+            // A hedge shows that the first hub was at fault. One note undoes the miss, and one counts.
+            if block.is_counted && !block.timely.contains(place) {
+                (0..2).for_each(|_| rota.attendance.note(members[usize::from(place)], true));
+            }
+            block.timely.insert(place);
         }
     }
 
-    /// Tells `choice` how its hubs did, and says how many blocks' worth of trouble they were. One that
-    /// failed could have cost the poll a hedge, so it counts for all.
-    pub fn judge(&self, cx: &Context, choice: &mut Choice) -> usize {
-        let best = |it: &Block| it.asks.iter().map(|ask| ask.brought).fold(it.relayed, usize::max);
-        let blocks = || self.blocks.iter().enumerate();
-        blocks().for_each(|(at, block)| choice.note_answers(at, best(block)));
-        let good = blocks().filter(|(at, block)| !choice.is_poor(*at, best(block))).count();
-        if good * 2 < self.blocks.len() {
-            return 0;
+    /// Notes how its first hubs and their voters did. If few have answered at all, the fault is this node's.
+    pub fn judge(&mut self, cx: &Context, rota: &mut Rota, choice: &mut Choice) {
+        let answers: usize = self.blocks.iter().map(|block| block.timely.len()).sum();
+        if answers * 4 <= cx.roster.voters().len() {
+            return;
         }
-        let asks = || blocks().flat_map(|(at, block)| block.asks.iter().map(move |it| (at, it)));
-        let mut delays = Vec::from_iter(asks().flat_map(|(_, ask)| ask.delay));
-        delays.sort_unstable();
-        let usual = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        let mut trouble = 0;
-        for (at, ask) in asks() {
-            if choice.is_poor(at, ask.brought.max(self.blocks[at].relayed)) {
-                choice.note_loss(cx, ask.hub);
-                trouble += self.blocks.len();
-            } else if let Some(delay) = ask.delay {
-                let is_prompt = delay <= usual * 2 + SLACK;
-                choice.note_speed(cx, ask.hub, is_prompt);
-                trouble += usize::from(!is_prompt);
+        let has_spare = self.spare_blocks(cx) > 0;
+        for (at, block) in self.blocks.iter_mut().enumerate() {
+            // Otherwise the hub may not have waited for the rest.
+            block.is_counted = self.request.thorough || block.is_short();
+            for (place, id) in (0..).zip(cx.grid.block_members(at)).filter(|_| block.is_counted) {
+                rota.attendance.note(*id, *id == cx.me || block.timely.contains(place));
+            }
+            let enough = block.awaited.enough;
+            let needed = if has_spare { enough - enough / 8 } else { enough };
+            for ask in &block.asks {
+                let outcome = match ask.brought {
+                    0 if block.is_relayed || enough == 0 => continue,
+                    _ if ask.brought_promptly >= needed => Outcome::Prompt,
+                    brought if brought >= needed => Outcome::Slow,
+                    brought if brought * 2 >= needed => Outcome::Short,
+                    _ => Outcome::Lost,
+                };
+                choice.note(cx, &ask.turn, outcome);
             }
         }
-        trouble.min(self.blocks.len())
     }
 }

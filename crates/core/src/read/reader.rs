@@ -44,7 +44,7 @@ impl Reader {
         now: Time,
     ) -> Self {
         let cx = Context::new(board.witness.roster().clone(), me, tuning, entropy, now);
-        let scanner = Scanner::new(&cx, Freshness::new(board.witness.clone()), BTreeMap::new());
+        let scanner = Scanner::new(Freshness::new(board.witness.clone()), BTreeMap::new());
         let (rota, (pings, intake, proxy, confirmations, hubs, answering)) =
             (Rota::new(&cx), Default::default());
         Self {
@@ -73,7 +73,7 @@ impl Reader {
             let mut cx = Context::new(roster, self.cx.me, self.cx.tuning.clone(), entropy, now);
             cx.outputs =
                 self.cx.outputs.drain(..).filter(|it| !matches!(it, Output::Send { .. })).collect();
-            self.scanner = self.scanner.take().map(|scanner| scanner.move_to(&cx, &board));
+            self.scanner = self.scanner.take().map(|scanner| scanner.move_to(&board));
             (self.rota, (self.intake, self.answering)) = (Rota::new(&cx), Default::default());
             (self.cx, self.board, self.hubs) = (cx, board, BTreeMap::new());
         }
@@ -150,7 +150,7 @@ impl Reader {
             let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
             let outputs = self.cx.outputs.len();
             self.confirmations.follow(&self.cx, &self.board, scanner);
-            scanner.advance(&mut self.cx, &self.board, &self.rota, trips);
+            scanner.advance(&mut self.cx, &self.board, &mut self.rota, trips);
             let has_acted = self.cx.outputs.len() > outputs;
             for output in self.cx.outputs.split_off(outputs) {
                 let output = self.confirmations.sift(&self.board, scanner, output);

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::attendance::Attendance;
 use super::{RoundTrips, tick_length};
 use crate::context::Context;
 use crate::members::Members;
@@ -28,8 +29,26 @@ struct Beat {
 
 pub(super) struct Rota {
     beats: Vec<Beat>,
-    /// Members whose turns go to others.
+    /// The turns of these members go to others, and so do those of the late.
     pub excused: Members,
+    pub attendance: Attendance,
+}
+
+#[derive(Default)]
+pub(super) struct Awaited {
+    places: Members,
+    pub enough: usize,
+}
+
+impl Awaited {
+    /// How many of `places` are awaited.
+    pub fn count(&self, places: &Members) -> usize {
+        places.iter().filter(|it| self.places.contains(*it)).count()
+    }
+
+    pub fn is_met_by(&self, places: &Members) -> bool {
+        self.count(places) >= self.enough
+    }
 }
 
 fn micros(time: Duration) -> u64 {
@@ -43,7 +62,11 @@ pub(super) fn stride(cx: &Context, gap: Duration) -> Tick {
 
 impl Rota {
     pub fn new(cx: &Context) -> Self {
-        Self { beats: vec![Beat::default(); cx.grid.blocks()], excused: Members::default() }
+        Self {
+            beats: vec![Beat::default(); cx.grid.blocks()],
+            excused: Members::default(),
+            attendance: Attendance::new(cx.roster.slots()),
+        }
     }
 
     /// The present reading of the beat of this node's block.
@@ -84,10 +107,44 @@ impl Rota {
         (self.beat_of(cx, block).wrapping_add(micros(way)) / length / stride + 1) * stride
     }
 
+    pub fn is_fit(&self, id: NodeId) -> bool {
+        !self.excused.contains(id) && !self.attendance.late().contains(id)
+    }
+
     pub fn hub(&self, cx: &Context, block: usize, tick: Tick) -> NodeId {
-        let mut hubs = cx.grid.hubs(block, tick).peekable();
-        let first = *hubs.peek().expect("a block has members");
-        hubs.find(|id| !self.excused.contains(*id)).unwrap_or(first)
+        let hubs = || cx.grid.hubs(block, tick);
+        let faults = |id: &NodeId| (self.excused.contains(*id), self.attendance.misses(*id));
+        let best = hubs().find(|id| self.is_fit(*id)).or_else(|| hubs().min_by_key(faults));
+        best.expect("a block has members")
+    }
+
+    /// Whether a scanner may have had cause to pass over all who come before this node. It may have polled
+    /// more often than this node has, so one miss is enough here.
+    fn may_be_own(&self, cx: &Context, tick: Tick) -> bool {
+        let block = cx.grid.block_of(cx.me);
+        let is_sure = |id: &NodeId| {
+            !self.excused.contains(*id) && (*id == cx.me || self.attendance.misses(*id) == 0)
+        };
+        cx.grid.hubs(block, tick).find(is_sure).unwrap_or_else(|| self.hub(cx, block, tick))
+            == cx.me
+    }
+
+    /// How many fit members a quorum can spare, unless it needs others too.
+    pub fn spare(&self, cx: &Context) -> Option<usize> {
+        let late = self.attendance.late().iter().filter(|id| !self.excused.contains(*id)).count();
+        cx.roster.voters().len().checked_sub(cx.roster.quorum() + self.excused.len() + late)
+    }
+
+    /// The places in `block` that are worth waiting for, and how many of their answers make a report.
+    /// That leaves out three tenths of the block's share of the spare members. With all members up it
+    /// is a tenth of the block, and a scanner can do without a quarter of its hubs.
+    pub fn awaited(&self, cx: &Context, block: usize) -> Awaited {
+        let (spare, members) = (self.spare(cx), (0..).zip(cx.grid.block_members(block)));
+        let fit = members.filter(|(_, id)| self.is_fit(**id));
+        let places: Members = fit.map(|(place, _)| place).collect();
+        let left_out =
+            spare.map_or(0, |it| places.len() * it * 3 / ((cx.roster.quorum() + it) * 10));
+        Awaited { enough: places.len() - left_out, places }
     }
 
     /// When this node is to ask for `tick`, if that is its own and about now.
@@ -95,8 +152,7 @@ impl Rota {
         let length = tick_length(cx);
         let ahead = tick.wrapping_mul(micros(length)).wrapping_sub(self.beat(cx)) as i64;
         let horizon = (length * HORIZON_TICKS).max(Duration::from_secs(1) / 4);
-        let is_own = ahead.unsigned_abs() <= micros(horizon)
-            && self.hub(cx, cx.grid.block_of(cx.me), tick) == cx.me;
+        let is_own = ahead.unsigned_abs() <= micros(horizon) && self.may_be_own(cx, tick);
         is_own.then(|| cx.now + Duration::from_micros(ahead.max(0) as u64))
     }
 }

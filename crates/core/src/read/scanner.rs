@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stillframe_kernel::{DATE_HOLDS_FOR, Dated, Freshness, Release};
 
-use super::choice::Choice;
+use super::choice::{Choice, Turn};
 use super::confirm::OWN;
 use super::hub::{ANSWERS_EACH_MAX, POLLS_PER_SECOND_MAX};
 use super::poll::Poll;
@@ -26,13 +26,12 @@ const SINGLY_FOR: Duration = Duration::from_secs(60);
 const THOROUGH_FOR: Duration = Duration::from_secs(3);
 /// Further asks may cost, over time, as many messages as five polls a second do.
 const SPARE_POLL_EVERY: Duration = Duration::from_millis(200);
+/// One more hub of each block from the start is charged less, since it spares hedges.
+const FURTHER_HUBS_COST: Duration = SPARE_POLL_EVERY.checked_div(2).expect("two is not zero");
 const SPARE_SAVED: Duration = Duration::from_secs(6);
 /// Asking the voters directly is charged this for each of them, so that a whole fleet may do it at once.
 const DIRECT_ASK_COSTS: Duration = Duration::from_millis(8);
 const DIRECT_SAVED: Duration = Duration::from_secs(1);
-/// A scanner is troubled while about one poll in this many meets a hub that fails.
-const TROUBLE_STEP: u32 = 8;
-const TROUBLE_MAX: u32 = 32;
 /// In a larger fleet, a node that has just started asks hubs only once in this time for each voter.
 const PATIENT_FROM_VOTERS: usize = 100;
 const START_GAP: Duration = Duration::from_millis(2);
@@ -51,8 +50,6 @@ pub(super) struct Scanner {
     took: Samples<9>,
     /// Up by one for each report from a crowded hub, and down for each other.
     crowding: usize,
-    /// Up for each poll that met a failing hub, and down for each other.
-    trouble: u32,
     pacing: Budget,
     asked_at: Option<Time>,
     pub strain: Strain,
@@ -68,18 +65,17 @@ pub(super) struct Scanner {
 }
 
 impl Scanner {
-    pub fn new(cx: &Context, freshness: Freshness, begun_at: BTreeMap<RequestId, Time>) -> Self {
+    pub fn new(freshness: Freshness, begun_at: BTreeMap<RequestId, Time>) -> Self {
         Self {
             freshness,
             begun_at,
             polls: VecDeque::new(),
             pressed: None,
-            choice: Choice::new(cx),
+            choice: Choice::default(),
             spare: Budget::default(),
             direct: Budget::default(),
             took: Samples::default(),
             crowding: 0,
-            trouble: 0,
             pacing: Budget::default(),
             asked_at: None,
             strain: Strain::default(),
@@ -93,11 +89,11 @@ impl Scanner {
         }
     }
 
-    /// Goes on under the roster of `cx` and `board`, with the scans that wait.
-    pub fn move_to(self, cx: &Context, board: &Board) -> Self {
+    /// Goes on under the roster of `board`, with the scans that wait.
+    pub fn move_to(self, board: &Board) -> Self {
         let Self { mut freshness, begun_at, .. } = self;
         freshness.move_to(board.witness.clone());
-        Self::new(cx, freshness, begun_at)
+        Self::new(freshness, begun_at)
     }
 
     pub fn handle_scan(&mut self, now: Time, request: RequestId) {
@@ -153,15 +149,15 @@ impl Scanner {
             poll.quorum_at = Some(cx.now);
             if !poll.request.idle {
                 self.took.add(cx.now.saturating_sub(poll.sent_at));
-                self.trouble = self.trouble.saturating_sub(1);
             }
             notices.quorum_heard_at = notices.quorum_heard_at.max(Some(poll.sent_at));
         }
         drop(notices);
 
-        poll.note_answers(cx, from, &report, &usable);
+        let wait = poll.wait(cx, trips, self.took.usual());
+        poll.note_answers(cx, (rota, wait), (from, &report), &usable);
         // Any voter has seen the nonce, so hints count only from one hub that has done the work.
-        if Members::from_iter(heard.iter().map(|(id, _)| *id)).len() * 2 > members.len()
+        if poll.blocks[block].is_most(&usable)
             && from != cx.me
             && !std::mem::replace(&mut poll.blocks[block].is_reached, true)
         {
@@ -180,8 +176,13 @@ impl Scanner {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, board: &Board, rota: &Rota, trips: RoundTrips) {
+    pub fn advance(&mut self, cx: &mut Context, board: &Board, rota: &mut Rota, trips: RoundTrips) {
         self.release(cx);
+        for poll in &mut self.polls {
+            if poll.judge_at.take_if(|at| cx.now >= *at).is_some() {
+                poll.judge(cx, rota, &mut self.choice);
+            }
+        }
         self.retire(cx, trips);
         // After a blackout no poll can succeed, and hundreds of scanners would keep the voters from coming back.
         let is_starting = {
@@ -322,13 +323,17 @@ impl Scanner {
             idle,
             guest: None,
         };
-        self.polls.push_back(Poll::new(cx, request, is_census));
-        // While first hubs keep failing, a second from the start is quicker than a hedge.
-        let is_troubled = !idle && !self.is_strained && self.trouble > TROUBLE_STEP;
-        let is_doubled =
-            is_troubled && self.spare.try_spend(cx.now, SPARE_POLL_EVERY, SPARE_SAVED / 2);
-        let (at, blocks) = (self.polls.len() - 1, 0..cx.grid.blocks());
-        self.ask(cx, (rota, trips), at, blocks, 1 + usize::from(is_doubled));
+        self.polls.push_back(Poll::new(cx, rota, request, is_census));
+        let (at, blocks) = (self.polls.len() - 1, cx.grid.blocks());
+        let wanted = match idle || self.is_strained {
+            true => 1,
+            false => self.choice.hubs(cx, self.polls[at].spare_blocks(cx)),
+        };
+        let is_troubled = wanted > 1;
+        let mut can_pay =
+            |_: &usize| self.spare.try_spend(cx.now, FURTHER_HUBS_COST, SPARE_SAVED / 2);
+        let count = 1 + (1..wanted).filter(&mut can_pay).count();
+        self.ask(cx, (rota, trips), at, 0..blocks, count);
         // In a small fleet on slow links, so is asking the voters. A block may have no fit hub at all.
         let lacks_hubs =
             |block| cx.grid.block_members(block).iter().all(|id| rota.excused.contains(*id));
@@ -339,7 +344,7 @@ impl Scanner {
         }
         if is_census {
             self.census_at = cx.now + CENSUS_EVERY;
-            board.notices().note_census(cx, trips, request);
+            board.notices().note_census(cx, trips, request, rota.attendance.late());
         }
         if !idle {
             self.pacing.spend(cx.now, pace);
@@ -372,17 +377,22 @@ impl Scanner {
             let gap = gap(cx, trips, poll.request.idle);
             let tick = rota.next_tick(cx, trips, block, gap);
             let mut turns = self.choice.pick(cx, rota, (block, tick), count);
+            let trial_cost = FURTHER_HUBS_COST / cx.grid.blocks() as u32;
+            let mut can_try =
+                || !self.is_strained && self.spare.try_spend(cx.now, trial_cost, SPARE_SAVED / 2);
+            turns.retain(|turn| turn.is_relied_on || can_try());
             // Hubs that hide their rivals' answers must not become the only ones that are asked.
             let first = cx.grid.hubs(block, tick).next().filter(|_| poll.is_census);
-            turns.extend(first.filter(|id| rota.excused.contains(*id)).map(|id| (id, tick)));
-            for (hub, turn) in turns {
-                let skipped = tick_length(cx) * turn.wrapping_sub(tick) as u32;
-                poll.ask(cx, trips, block, (hub, turn), gap + skipped);
+            let unfit = first.filter(|id| !rota.is_fit(*id));
+            turns.extend(unfit.map(|hub| Turn { hub, tick, is_relied_on: false }));
+            for turn in turns {
+                let skipped = tick_length(cx) * turn.tick.wrapping_sub(tick) as u32;
+                poll.ask(cx, trips, block, turn, gap + skipped);
             }
         }
     }
 
-    /// The first time, it tries further hubs where a block has brought less than it usually does. After
+    /// The first time, it tries further hubs where a block has brought too few answers. After
     /// that it does so wherever a voter is missing, and at last is its own hub. The pressed poll goes on
     /// when the budget is spent, but with one hub a block.
     fn hedge(&mut self, cx: &mut Context, rota: (&Rota, RoundTrips), at: usize, is_pressed: bool) {
@@ -394,13 +404,10 @@ impl Scanner {
         if is_deep {
             (poll.request.thorough, self.thorough_until) = (true, cx.now + THOROUGH_FOR);
         }
-        if is_awaited && step == 0 && poll.quorum_at.is_none() {
-            self.trouble = (self.trouble + TROUBLE_STEP).min(TROUBLE_MAX);
-        }
         let size = |block: usize| cx.grid.block_members(block).len();
         let is_needy = |block: &usize| {
             let answers = poll.blocks[*block].right.len();
-            self.choice.is_short(*block, answers)
+            poll.blocks[*block].is_short()
                 || ((is_deep || cx.grid.is_flat()) && answers < size(*block))
         };
         let mut needy = Vec::from_iter((0..cx.grid.blocks()).filter(is_needy));
@@ -442,14 +449,10 @@ impl Scanner {
                 true => poll.asked_at + (wait * 3).max(CENSUS_EVERY),
                 false => poll.asked_at + wait * 2,
             };
-            let is_in_time = cx.is_due(ends_at);
-            if !is_in_time && self.polls.len() <= KEPT_MAX {
+            if !cx.is_due(ends_at.max(poll.judge_at.unwrap_or_default()))
+                && self.polls.len() <= KEPT_MAX
+            {
                 return;
-            }
-            if is_in_time {
-                let share = poll.judge(cx, &mut self.choice) as u32;
-                let rise = TROUBLE_STEP * share / cx.grid.blocks() as u32;
-                self.trouble = (self.trouble + rise).min(TROUBLE_MAX);
             }
             self.freshness.end_poll(poll.request.nonce);
             self.polls.pop_front();
