@@ -7,7 +7,7 @@ use rand_chacha::rand_core::Rng;
 use stillframe_kernel::LastVote;
 
 use super::rota::{Awaited, Rota};
-use super::{RoundTrips, follow_up_for, gap, strained_gap};
+use super::{RoundTrips, fair_gap, follow_up_for, gap, strained_gap};
 use crate::context::Context;
 use crate::lattice::Height;
 use crate::members::Members;
@@ -18,8 +18,6 @@ use crate::{NodeId, Time};
 const SLACK: Duration = Duration::from_millis(4);
 const OPEN_FOR: Duration = Duration::from_secs(4);
 const OPEN_MAX: usize = 256;
-/// A hub with more polls a second than this tells its scanners to hold back.
-pub(super) const POLLS_PER_SECOND_MAX: u32 = 6000;
 
 /// A voter answers a question at once, and again if it votes soon after.
 pub(super) const ANSWERS_EACH_MAX: usize = 2;
@@ -100,7 +98,7 @@ impl Hub {
         rota: &Rota,
         Gathered { polls, relayed }: Gathered,
     ) {
-        let usual = (gap(cx, trips, false) * POLLS_PER_SECOND_MAX).as_secs_f64();
+        let usual = gap(cx, trips, false).div_duration_f64(fair_gap(cx)) * cx.roster.voters().len() as f64;
         let is_crowded = polls.iter().filter(|(_, it)| !it.idle && it.guest.is_none()).count()
             as f64
             > (usual * 0.9).max(16.0);

@@ -57,6 +57,12 @@ fn tick_length(cx: &Context) -> Duration {
     by_size.max(Duration::from_micros(100))
 }
 
+/// A scanner may always poll this often, which is ten times a second in a fleet of 600 or more. It may
+/// poll at every tick while the fleet as a whole stays below that.
+fn fair_gap(cx: &Context) -> Duration {
+    tick_length(cx) * 8
+}
+
 /// How long this node's polls may be gathered. Less than its round trips would gain it little.
 fn gap(cx: &Context, trips: RoundTrips, is_idle: bool) -> Duration {
     let most = cx.tuning.poll_gap;

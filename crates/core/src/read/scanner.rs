@@ -7,11 +7,11 @@ use stillframe_kernel::{DATE_HOLDS_FOR, Dated, Freshness, Release};
 
 use super::choice::{Choice, Turn};
 use super::confirm::OWN;
-use super::hub::{ANSWERS_EACH_MAX, POLLS_PER_SECOND_MAX};
+use super::hub::ANSWERS_EACH_MAX;
 use super::poll::Poll;
 use super::rota::Rota;
 use super::strain::Strain;
-use super::{Board, RoundTrips, gap, tick_length};
+use super::{Board, RoundTrips, fair_gap, gap, tick_length};
 use crate::context::{Budget, Context};
 use crate::io::ScanStages;
 use crate::members::Members;
@@ -300,14 +300,12 @@ impl Scanner {
         if is_needless && !self.needs_date(cx) {
             return;
         }
-        let crowded =
-            Duration::from_secs(1) * cx.roster.voters().len() as u32 / POLLS_PER_SECOND_MAX;
         // The places for polls should last for as long as one takes.
         let gap = gap(cx, trips, false);
         let pace = (gap / 2)
             .max(tick_length(cx))
             .max(self.took.usual() * awaited as u32 / (4 * UNSERVED_MAX as u32))
-            .max(if self.crowding > 8 { crowded } else { Duration::ZERO });
+            .max(if self.crowding > 8 { fair_gap(cx) } else { Duration::ZERO });
         if !cx.is_due(if idle {
             self.census_at + CENSUS_EVERY / 4
         } else {
