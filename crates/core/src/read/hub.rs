@@ -7,15 +7,13 @@ use rand_chacha::rand_core::Rng;
 use stillframe_kernel::LastVote;
 
 use super::rota::{Awaited, Rota};
-use super::{RoundTrips, fair_gap, follow_up_for, gap, strained_gap};
+use super::{RoundTrips, fair_gap, follow_up_for, gap, hub_wait, strained_gap};
 use crate::context::Context;
 use crate::lattice::Height;
 use crate::members::Members;
 use crate::message::{Read, Report, Request, Tags};
 use crate::{NodeId, Time};
 
-/// What busy machines add to the round trip of a question.
-const SLACK: Duration = Duration::from_millis(4);
 const OPEN_FOR: Duration = Duration::from_secs(4);
 const OPEN_MAX: usize = 256;
 
@@ -111,7 +109,7 @@ impl Hub {
             let served = self.open.iter().position(|it| it.is_served);
             self.open.remove(served.unwrap_or(self.open.len() / 2));
         }
-        let report_at = cx.now + trips.near * 2 + SLACK + strained_gap(cx);
+        let report_at = cx.now + hub_wait(trips) + strained_gap(cx);
         self.open.push_back(Question {
             number,
             asked_at: cx.now,

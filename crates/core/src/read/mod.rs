@@ -74,6 +74,11 @@ fn gap(cx: &Context, trips: RoundTrips, is_idle: bool) -> Duration {
     })
 }
 
+/// How long a hub waits for its block before it reports what it has. It allows for busy machines.
+fn hub_wait(trips: RoundTrips) -> Duration {
+    trips.near * 2 + poll::SLACK / 3
+}
+
 /// How long after a question a vote is worth a second answer. The votes of a round lie about that far apart.
 fn follow_up_for(cx: &Context, trips: RoundTrips) -> Duration {
     trips.far.max(tick_length(cx) * 2)

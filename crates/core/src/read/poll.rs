@@ -1,10 +1,11 @@
 //! One nonce: where it has been sent, and what has come back.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::choice::{Choice, Outcome, Turn};
 use super::rota::{Awaited, Rota};
-use super::{RoundTrips, gap};
+use super::{RoundTrips, gap, hub_wait};
 use crate::context::{Context, doubled};
 use crate::members::Members;
 use crate::message::{self, Read, Report, Request};
@@ -27,9 +28,11 @@ struct Ask {
 pub(super) struct Block {
     asks: Vec<Ask>,
     awaited: Awaited,
-    /// The places of the voters whose tags were right, and of those that came before a hedge was due.
+    /// The places of the voters whose tags were right, and of those that kept no hub waiting.
     pub right: Members,
     timely: Members,
+    /// When each hub first reported.
+    reported_at: BTreeMap<NodeId, Time>,
     /// The rest have been noted as missing.
     is_counted: bool,
     /// The poll was passed on, and then answered. That excuses the hubs that were asked.
@@ -128,7 +131,7 @@ impl Poll {
     pub fn note_answers(
         &mut self,
         cx: &Context,
-        (rota, wait): (&mut Rota, Duration),
+        (rota, trips, wait): (&mut Rota, RoundTrips, Duration),
         (hub, report): (NodeId, &Report),
         right: &Members,
     ) {
@@ -145,7 +148,12 @@ impl Poll {
         if self.judge_at.is_none_or(|at| cx.now > at) && cx.now > self.asked_at + wait {
             return;
         }
-        for place in right.iter() {
+        let since = cx.now.saturating_sub(*block.reported_at.entry(hub).or_insert(cx.now));
+        let is_timely = |place: &NodeId| {
+            let is_far = cx.grid.region_of(members[usize::from(*place)]) != cx.grid.region_of(hub);
+            since <= hub_wait(trips) + trips.far * u32::from(is_far)
+        };
+        for place in right.iter().filter(is_timely) {
             // A hedge shows that the first hub was at fault. One note undoes the miss, and one counts.
             if block.is_counted && !block.timely.contains(place) {
                 (0..2).for_each(|_| rota.attendance.note(members[usize::from(place)], true));

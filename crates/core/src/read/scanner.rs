@@ -155,7 +155,7 @@ impl Scanner {
         drop(notices);
 
         let wait = poll.wait(cx, trips, self.took.usual());
-        poll.note_answers(cx, (rota, wait), (from, &report), &usable);
+        poll.note_answers(cx, (rota, trips, wait), (from, &report), &usable);
         // Any voter has seen the nonce, so hints count only from one hub that has done the work.
         if poll.blocks[block].is_most(&usable)
             && from != cx.me

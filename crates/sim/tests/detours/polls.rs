@@ -253,8 +253,7 @@ fn a_scanner_from_which_the_nearest_collectors_keep_certificates_gets_them_from_
 }
 
 #[test]
-#[should_panic(expected = "against")]
-fn known_issue_withheld_certificates_slow_a_scanner_by_over_half() {
+fn withheld_certificates_slow_a_scanner_by_less_than_half() {
     let (longest, calm) = without_near_certificates();
     assert!(longest < calm * 3 / 2, "{longest:?} against {calm:?}");
 }
