@@ -1,7 +1,7 @@
-//! Finds the members that keep missing polls, or lagging in their votes, where a quorum does not.
+//! Finds the members that keep missing polls, or lagging in their votes, where their neighbours do not.
 //!
 //! A certificate leaves out a third of a healthy fleet, and whole regions. A census asks everyone, so
-//! each member can be held against the others. It is only for operators.
+//! each member can be held against those of its own region. It is only for operators.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -101,7 +101,7 @@ impl Census {
             let has_report = count.hubs.contains_key(&block);
             self.blocks.entry(block).or_default().add(!has_report);
             let is_judged = |id: &&NodeId| expected(**id) && (has_report || late.contains(**id));
-            for group in groups(cx, block) {
+            for group in regions(cx, cx.grid.block_members(block)) {
                 let usual = median(group.iter().flat_map(round)).unwrap_or_default();
                 for id in group.iter().filter(is_judged) {
                     let behind = round(id).map(|it| usual.saturating_sub(it));
@@ -112,22 +112,26 @@ impl Census {
         }
     }
 
-    /// What is usual is taken from the whole fleet, so that slow neighbours cannot raise their own bar.
+    /// What is usual is taken from the whole region, since slow neighbours can be most of a block.
     pub fn slow(&self, cx: &Context) -> Members {
         let lost = median(self.blocks.values().map(|it| it.count())).unwrap_or_default();
-        let (mut slow, voters) = (Members::default(), || cx.roster.voters().iter());
+        let voters =
+            Vec::from_iter((0..cx.grid.blocks()).flat_map(|it| cx.grid.block_members(it)).copied());
+        let mut slow = Members::default();
         for (all, least, own) in [(&self.misses, MISSES_MIN, lost), (&self.lags, LAGS_MIN, 0)] {
-            let marks = |id: NodeId| all.get(&id).map_or(0, |it| it.count());
-            let usual = median(voters().map(marks)).unwrap_or_default().max(own);
-            slow.extend(voters().filter(|id| marks(*id) >= least + 3 * usual));
+            let marks = |id: &NodeId| all.get(id).map_or(0, |it| it.count());
+            for region in regions(cx, &voters) {
+                let usual = median(region.iter().map(marks)).unwrap_or_default().max(own);
+                slow.extend(region.iter().copied().filter(|id| marks(id) >= least + 3 * usual));
+            }
         }
         slow
     }
 }
 
-/// A block's members, region by region.
-fn groups(cx: &Context, block: usize) -> impl Iterator<Item = &[NodeId]> {
-    cx.grid.block_members(block).chunk_by(|a, b| cx.grid.region_of(*a) == cx.grid.region_of(*b))
+/// `members` must be in the grid's order.
+fn regions<'a>(cx: &'a Context, members: &'a [NodeId]) -> impl Iterator<Item = &'a [NodeId]> {
+    members.chunk_by(|a, b| cx.grid.region_of(*a) == cx.grid.region_of(*b))
 }
 
 /// Of two in the middle, the lower.

@@ -7,7 +7,7 @@ use crate::message::Tick;
 use crate::{NodeId, Roster, Tuning};
 
 /// A quorum then does without any one block.
-const BLOCKS_MIN: usize = 4;
+pub(crate) const BLOCKS_MIN: usize = 4;
 /// A member may subscribe to only this many of a row, so that liars cannot all lean on one relay.
 const SOURCES_MAX: usize = 6;
 

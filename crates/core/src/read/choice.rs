@@ -11,13 +11,12 @@ use super::rota::Rota;
 use super::tick_length;
 use crate::NodeId;
 use crate::context::Context;
+use crate::grid::BLOCKS_MIN;
 use crate::message::Tick;
 
 /// The share of polls that may need a hedge.
-const RISK: f64 = 0.003;
+const RISK: f64 = 0.001;
 const HUBS_MAX: i32 = 4;
-/// Hubs that are only slow may be so because the whole fleet is busy, so they get no third beside them.
-const HUBS_WHILE_SLOW_MAX: i32 = 2;
 /// The rates follow about this many polls.
 const POLLS_WEIGHED: usize = 6;
 /// A scanner lets no more turns than this go by, unless they are very short.
@@ -28,7 +27,7 @@ const OWED_MAX: u8 = 64;
 pub(super) enum Outcome {
     Prompt,
     Slow,
-    /// It brought too few answers, which may be its voters' fault.
+    /// It brought too few answers, but no other hub brought many more.
     Short,
     Lost,
 }
@@ -56,7 +55,10 @@ impl Choice {
             let risk = |hubs| chance_of_over(spare, cx.grid.blocks(), rate.powi(hubs));
             (1..most).find(|hubs| risk(*hubs) < RISK).unwrap_or(most)
         };
-        needed(self.failing, HUBS_MAX).max(needed(self.lagging, HUBS_WHILE_SLOW_MAX)) as usize
+        // Hubs may be slow because the whole fleet is busy. So that earns one more hub at most, and none
+        // in a small fleet, where each poll has a question of its own.
+        let while_slow = if cx.grid.blocks() > BLOCKS_MIN { 2 } else { 1 };
+        needed(self.failing, HUBS_MAX).max(needed(self.lagging, while_slow)) as usize
     }
 
     /// The turns of different hubs from `first` on, until `count` can be relied on.
@@ -81,7 +83,8 @@ impl Choice {
                 return turns;
             }
         }
-        // Few of the block are any better than the first.
+        // Few of the block have a clean record, so the least bad must do.
+        turns.sort_by_key(|turn| self.owed.get(&turn.hub));
         let others = turns.iter_mut().filter(|turn| !turn.is_relied_on);
         others.take(count - relied_on).for_each(|turn| turn.is_relied_on = true);
         turns.retain(|turn| turn.is_relied_on);
@@ -92,8 +95,9 @@ impl Choice {
         let owed = self.owed.remove(&turn.hub).unwrap_or(0);
         let owed = match outcome {
             Outcome::Prompt => owed.saturating_sub(1),
-            Outcome::Slow | Outcome::Short => owed.max(1),
-            Outcome::Lost => (owed * 2 + 4).min(OWED_MAX),
+            Outcome::Short => owed,
+            Outcome::Slow => owed + u8::from(owed < 4),
+            Outcome::Lost => (owed * 2 + 8).min(OWED_MAX),
         };
         self.owed.extend((owed > 0).then_some((turn.hub, owed)));
         if turn.is_relied_on {

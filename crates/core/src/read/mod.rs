@@ -36,7 +36,7 @@ const IDLE_GAP: Duration = Duration::from_millis(100);
 /// A hub would not honour a turn that is much further off.
 const STRAINED_GAP_MAX: Duration = Duration::from_millis(200);
 
-/// Round trips to a quorum, and within the node's row.
+/// Round trips to a quorum, and within the node's region, or its row if that is larger.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RoundTrips {
     pub far: Duration,

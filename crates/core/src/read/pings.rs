@@ -61,6 +61,8 @@ impl Pings {
         let (own, others): (Vec<_>, Vec<_>) =
             cx.others().partition(|id| cx.grid.region_of(*id) == region);
         let among = match is_near {
+            // A few slow neighbours can be most of a row, and would then set the pace.
+            true if own.len() >= cx.row_mates().count() => own,
             true => cx.row_mates().collect(),
             false if own.len() + 1 >= cx.roster.quorum() => own,
             false => others,

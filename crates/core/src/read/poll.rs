@@ -31,6 +31,8 @@ pub(super) struct Block {
     /// The places of the voters whose tags were right, and of those that kept no hub waiting.
     pub right: Members,
     timely: Members,
+    /// A report that comes later is from a slow hub, and says little about its voters.
+    late_at: Time,
     /// When each hub first reported.
     reported_at: BTreeMap<NodeId, Time>,
     /// The rest have been noted as missing.
@@ -61,7 +63,7 @@ pub(super) struct Poll {
     pub asked_at: Time,
     pub quorum_at: Option<Time>,
     pub is_served: bool,
-    /// When its first hubs have all had their time, until they have been judged.
+    /// When its first hubs have all had their time, until their voters have been judged.
     pub judge_at: Option<Time>,
 }
 
@@ -103,9 +105,12 @@ impl Poll {
 
     /// How many blocks a quorum can do without.
     pub fn spare_blocks(&self, cx: &Context) -> usize {
-        let answers = || self.blocks.iter().map(|block| block.awaited.enough);
-        let spare = answers().sum::<usize>().saturating_sub(cx.roster.quorum());
-        spare / answers().fold(1, usize::max)
+        self.spare_answers(cx) / self.blocks.iter().map(|it| it.awaited.enough).fold(1, usize::max)
+    }
+
+    fn spare_answers(&self, cx: &Context) -> usize {
+        let answers: usize = self.blocks.iter().map(|block| block.awaited.enough).sum();
+        answers.saturating_sub(cx.roster.quorum())
     }
 
     /// The hub's turn comes at most `gathering` after the poll has reached it.
@@ -117,17 +122,18 @@ impl Poll {
         turn: Turn,
         gathering: Duration,
     ) {
-        let (asks, Turn { hub, tick, .. }) = (&mut self.blocks[block].asks, turn);
+        let (Block { asks, late_at, .. }, Turn { hub, tick, .. }) = (&mut self.blocks[block], turn);
+        let due_at = cx.now + trips.to(cx, hub) + trips.near * 2 + gathering;
+        *late_at = (due_at + SLACK).max(*late_at);
         if asks.iter().all(|ask| ask.turn.hub != hub) && cx.now == self.sent_at {
-            let due_at = cx.now + trips.to(cx, hub) + trips.near * 2 + gathering;
             asks.push(Ask { turn, brought: 0, due_at, brought_promptly: 0 });
-            self.judge_at = self.judge_at.max(Some(due_at + SLACK));
+            self.judge_at = self.judge_at.max(Some(*late_at));
         }
         let poll = message::Poll { scanner: cx.me, tick, hops: 0, request: self.request };
         cx.send(hub, Read::Poll(poll));
     }
 
-    /// `hub` has brought the `right` answers of its block, within `wait` of the last ask or not.
+    /// `hub` has brought the `right` answers of its block. The node's own questions may take `wait`.
     pub fn note_answers(
         &mut self,
         cx: &Context,
@@ -145,7 +151,7 @@ impl Poll {
                 ask.brought_promptly = ask.brought;
             }
         }
-        if self.judge_at.is_none_or(|at| cx.now > at) && cx.now > self.asked_at + wait {
+        if cx.now > if hub == cx.me { self.asked_at + wait } else { block.late_at } {
             return;
         }
         let since = cx.now.saturating_sub(*block.reported_at.entry(hub).or_insert(cx.now));
@@ -162,27 +168,36 @@ impl Poll {
         }
     }
 
-    /// Notes how its first hubs and their voters did. If few have answered at all, the fault is this node's.
-    pub fn judge(&mut self, cx: &Context, rota: &mut Rota, choice: &mut Choice) {
+    /// If so few have answered, the fault may well be this node's.
+    fn is_telling(&self, cx: &Context) -> bool {
         let answers: usize = self.blocks.iter().map(|block| block.timely.len()).sum();
-        if answers * 4 <= cx.roster.voters().len() {
-            return;
-        }
-        let has_spare = self.spare_blocks(cx) > 0;
+        answers * 4 > cx.roster.voters().len()
+    }
+
+    pub fn judge_voters(&mut self, cx: &Context, rota: &mut Rota) {
+        let is_telling = self.is_telling(cx);
         for (at, block) in self.blocks.iter_mut().enumerate() {
             // Otherwise the hub may not have waited for the rest.
-            block.is_counted = self.request.thorough || block.is_short();
+            block.is_counted = is_telling && (self.request.thorough || block.is_short());
             for (place, id) in (0..).zip(cx.grid.block_members(at)).filter(|_| block.is_counted) {
                 rota.attendance.note(*id, *id == cx.me || block.timely.contains(place));
             }
+        }
+    }
+
+    /// Call this when the poll ends, so that a hub that was only slow has been heard.
+    pub fn judge_hubs(&self, cx: &Context, choice: &mut Choice) {
+        let (spare, is_telling) = (self.spare_answers(cx) / self.blocks.len(), self.is_telling(cx));
+        for block in self.blocks.iter().filter(|_| is_telling) {
             let enough = block.awaited.enough;
-            let needed = if has_spare { enough - enough / 8 } else { enough };
+            let needed = enough - spare.min(enough / 4);
+            let best = block.awaited.count(&block.right);
             for ask in &block.asks {
                 let outcome = match ask.brought {
                     0 if block.is_relayed || enough == 0 => continue,
                     _ if ask.brought_promptly >= needed => Outcome::Prompt,
                     brought if brought >= needed => Outcome::Slow,
-                    brought if brought * 2 >= needed => Outcome::Short,
+                    brought if brought > 0 && brought * 4 >= best * 3 => Outcome::Short,
                     _ => Outcome::Lost,
                 };
                 choice.note(cx, &ask.turn, outcome);

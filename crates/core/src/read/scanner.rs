@@ -180,7 +180,7 @@ impl Scanner {
         self.release(cx);
         for poll in &mut self.polls {
             if poll.judge_at.take_if(|at| cx.now >= *at).is_some() {
-                poll.judge(cx, rota, &mut self.choice);
+                poll.judge_voters(cx, rota);
             }
         }
         self.retire(cx, trips);
@@ -452,6 +452,7 @@ impl Scanner {
             {
                 return;
             }
+            poll.judge_hubs(cx, &mut self.choice);
             self.freshness.end_poll(poll.request.nonce);
             self.polls.pop_front();
         }
