@@ -56,7 +56,7 @@ impl OpenVote {
 }
 
 /// The ballots that voters named in answer to one nonce.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Named(BTreeMap<LastVote, Members>);
 
 impl Named {

@@ -15,8 +15,8 @@ use crate::members::Members;
 use crate::owner::{Owner, Tenure};
 use crate::witness::WitnessState;
 use crate::{
-    Certified, Dated, Effect, Freshness, Held, NodeId, Nonce, Release, RequestId, Roster, Snapshot,
-    Time, Witness,
+    Certified, Dated, Effect, Freshness, Held, LastVote, NodeId, Nonce, Release, RequestId, Roster,
+    Snapshot, Time, Witness,
 };
 
 /// The slots that a request is for. `None` is all of them.
@@ -229,7 +229,12 @@ impl GuestKernel {
     }
 
     /// [`Freshness::take_tags`], for the open poll.
-    pub fn take_tags(&mut self, voted: Height, voters: &[NodeId], tags: &[u64]) -> Vec<NodeId> {
+    pub fn take_tags(
+        &mut self,
+        voted: impl Into<LastVote>,
+        voters: &[NodeId],
+        tags: &[u64],
+    ) -> Vec<NodeId> {
         self.poll().map_or(Vec::new(), |nonce| self.freshness.take_tags(nonce, voted, voters, tags))
     }
 
@@ -284,7 +289,12 @@ impl GuestKernel {
         }
         let mut scans = Vec::new();
         if self.may_settle(&snapshot) {
-            self.witness.publish(WitnessState { stated: None, snapshot: snapshot.clone(), seen_at, open: None });
+            self.witness.publish(WitnessState {
+                stated: None,
+                snapshot: snapshot.clone(),
+                seen_at,
+                open: None,
+            });
             scans = self.settle_poll();
         }
         self.show(&snapshot, seen_at);

@@ -96,7 +96,8 @@ impl Hub {
         rota: &Rota,
         Gathered { polls, relayed }: Gathered,
     ) {
-        let usual = gap(cx, trips, false).div_duration_f64(fair_gap(cx)) * cx.roster.voters().len() as f64;
+        let usual =
+            gap(cx, trips, false).div_duration_f64(fair_gap(cx)) * cx.roster.voters().len() as f64;
         let is_crowded = polls.iter().filter(|(_, it)| !it.idle && it.guest.is_none()).count()
             as f64
             > (usual * 0.9).max(16.0);
@@ -169,8 +170,8 @@ impl Question {
         let is_passed = |mark: &usize| (self.reported.1 + 1..=agreed).contains(mark);
         let has_moved = self.reported.0 > 0 && [share, self.awaited.enough].iter().any(is_passed);
         for (index, &(scanner, request)) in self.scanners.iter().enumerate() {
-            let is_due =
-                (has_more && (request.thorough || !self.is_served)) || (has_moved && !request.idle && request.guest.is_none());
+            let is_due = (has_more && (request.thorough || !self.is_served))
+                || (has_moved && !request.idle && request.guest.is_none());
             if if scanner == cx.me { self.has_news } else { is_due } {
                 cx.send(scanner, Read::Report(Box::new(self.report(block, index, request, beat))));
             }

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::hub::Gathered;
 use super::hub::ANSWERS_EACH_MAX;
+use super::hub::Gathered;
 use super::rota::{Rota, stride};
 use super::scanner::direct_cost;
 use super::{Board, RoundTrips, gap, tick_length};

@@ -10,8 +10,8 @@ use stillframe_kernel::lattice::{
 use stillframe_kernel::members::Members;
 use stillframe_kernel::roster::{GuestEdit, Limits};
 use stillframe_kernel::{
-    Effect, Filled, GuestKernel, Held, Kernel, NodeId, Nonce, Quorate, Roster, Snapshot, Storage,
-    Subject, Taken, Time,
+    Effect, Filled, GuestKernel, Held, Kernel, LastVote, NodeId, Nonce, Quorate, Roster, Snapshot,
+    Storage, Subject, Taken, Time,
 };
 
 use crate::world::{self, LIAR, NOW};
@@ -141,7 +141,7 @@ impl Hosts {
     /// Gives `guest` the voter's answer to its open poll. The liar says that it has never voted.
     pub fn answer(&self, voter: NodeId, guest: &mut GuestKernel) {
         let (witness, nonce) = (self.kernels[usize::from(voter)].witness(), guest.poll().unwrap());
-        let lie = (Default::default(), vec![witness.forge_tag(LIGHT, nonce, Default::default())]);
+        let lie = (Default::default(), vec![witness.forge_tag(LIGHT, nonce, LastVote::default())]);
         let (voted, tags) =
             if voter == LIAR { lie } else { witness.answer(&[(LIGHT, nonce)]).unwrap() };
         assert_eq!(guest.take_tags(voted, &[voter], &tags), [voter]);
