@@ -21,6 +21,8 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | **Speed** | |
 | [polls](polls.md) † | Scans ask voters under pairwise keys, not through the lead |
 | [hubs](hubs.md) | A block's members take turns as its hub |
+| [poll-for-certificate](poll-for-certificate.md) | A scan returns a view that a quorum names, ahead of its certificate |
+| [late-members](late-members.md) | Polls find late members, and ask as many hubs as failures call for |
 | [blackouts](blackouts.md) | What kept a fleet of 600 from coming back |
 | [pacing-waves](pacing-waves.md) | How waves of values are paced |
 | [shards](shards.md) † | A voter stores one shard of each wave |

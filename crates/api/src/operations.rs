@@ -286,7 +286,7 @@ pub(crate) async fn watch(
     // A guest holds no recent view of these slots until it asks for one.
     let interest = app.handle.choose(Purpose::Watch, &chosen).await?;
     if interest.is_some() {
-        fresh_view(&app, &mut demand, limit, &chosen::none()).await?;
+        fresh_view(&app, &mut demand, limit, &chosen::none(), false).await?;
     }
     // A node that has not caught up, or that has no quorum, sends heartbeats for as long as that lasts.
     let has_caught_up = app.handle.newest().borrow().is_known();
