@@ -214,7 +214,7 @@ impl World {
         if saved.is_some() {
             self.watch.answered(id, snapshot);
         } else {
-            self.watch.scanned(id, snapshot);
+            self.watch.scanned(&self.processes[pid], snapshot);
             self.meter.scanned(self.now, snapshot, &self.clients.operations);
         }
         let (at, clients) = (self.now, &mut self.clients);

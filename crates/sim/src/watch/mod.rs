@@ -216,13 +216,14 @@ impl Watch {
     }
 
     /// R18: a scan's view may lack a certificate, if the votes for one have been signed and synced.
-    pub(crate) fn scanned(&mut self, id: NodeId, snapshot: &Arc<Snapshot>) {
+    pub(crate) fn scanned(&mut self, scanner: &Process, snapshot: &Arc<Snapshot>) {
+        let id = scanner.id;
         if !snapshot.is_confirmed_only() {
             return self.answered(id, snapshot);
         }
         self.confirmed_scans += 1;
         if self.enabled && !self.dishonest.contains(id) {
-            self.check(id, snapshot, self.has_synced_quorum(snapshot.certificate.ballot));
+            self.check(id, snapshot, self.has_synced_quorum(scanner, snapshot.certificate.ballot));
         }
     }
 
