@@ -217,6 +217,19 @@ pub fn create_cluster(
     })
 }
 
+/// Each folder takes several syncs, so thousands are made side by side, and share them.
+fn create_guests(folders: &[Folder], apis: &[SocketAddr]) -> Result<Vec<GuestKeys>> {
+    let each = folders.len().div_ceil(32).max(1);
+    let create = |(folders, apis): (&[Folder], &[SocketAddr])| {
+        Vec::from_iter(folders.iter().zip(apis).map(|(it, api)| Ok((&it.create(*api)?).into())))
+    };
+    std::thread::scope(|scope| {
+        let shares = folders.chunks(each).zip(apis.chunks(each));
+        let threads = Vec::from_iter(shares.map(|share| scope.spawn(move || create(share))));
+        threads.into_iter().flat_map(|it| it.join().expect("a panic ends the process")).collect()
+    })
+}
+
 fn create_members(
     dir: &Path,
     places: &[Place],
@@ -230,9 +243,7 @@ fn create_members(
     let keys = folders.iter().zip(apis).map(|(folder, api)| create_in(cluster, folder, *api));
     let members = places.iter().zip(keys).map(|(place, keys)| Ok(place.member(keys?)));
     let members = members.collect::<Result<_>>()?;
-    let keys = folders.iter().zip(apis).skip(places.len());
-    let keys = keys.map(|(folder, api)| Ok(GuestKeys::from(&folder.create(*api)?)));
-    let keys = keys.collect::<Result<Vec<_>>>()?;
+    let keys = create_guests(&folders[places.len()..], &apis[places.len()..])?;
     let (light, observers) = keys.split_at(guests.light);
     let kinds = [(light, Some(Limits::default())), (observers, None)].into_iter();
     let kinds = kinds.filter(|(keys, _)| !keys.is_empty());

@@ -19,6 +19,9 @@ pub const KNOCK: [u8; 2] = [b'G', 1];
 pub const TO_GATEWAY_BYTES_MAX: usize = 8192 + 18 * SLOTS_MAX;
 pub const TO_GUEST_BYTES_MAX: usize = (256 << 10) + 40 * SLOTS_MAX;
 
+/// The most proofs that come with one view.
+pub const MARKS_MAX: usize = 256;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -109,7 +112,7 @@ pub enum ToGuest {
     Unlisted(u32) = 5,
 }
 
-/// One written slot of a view.
+/// One slot of a view. Its seq is 0 if the guest holds an entry that a restart has lost (H8).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Shown {
     pub slot: NodeId,
@@ -130,7 +133,7 @@ impl Runs {
     }
 
     pub fn contains(&self, slot: NodeId) -> bool {
-        self.0.iter().any(|(first, last)| (*first..=*last).contains(&slot))
+        self.0.get(self.0.partition_point(|run| run.1 < slot)).is_some_and(|run| run.0 <= slot)
     }
 
     /// `None` unless they rise, and fit among `slots` slots.

@@ -6,14 +6,13 @@ use stillframe_kernel::{Held, Witness};
 
 use super::desk::{Marks, Work};
 use crate::lattice::{Path, ViewTree};
-use crate::message::guest::{Ask, Errand, Shown, ToGuest};
+use crate::message::guest::{Ask, Errand, MARKS_MAX, Shown, ToGuest};
 use crate::{NodeId, Roster, Snapshot};
 
 /// On a thin link, a guest sees progress after each message of about this size.
 const SLOTS_BYTES: usize = 16 << 10;
 /// What a slot takes besides its value.
 pub(super) const SLOT_BYTES: usize = 15;
-const MARKS_MAX: usize = 256;
 
 /// What the gateway answers from.
 pub(super) struct Stock {
@@ -74,7 +73,7 @@ impl Stock {
         let mut messages = vec![ToGuest::View { number, certificate, path, marks }];
         let (mut slots, mut bytes) = (Vec::new(), 0);
         for (slot, seq) in chosen.iter().map(|slot| (slot, snapshot.view.seq(slot))) {
-            if seq == 0 || held.binary_search(&(slot, seq)).is_ok() {
+            if seq == held.binary_search_by_key(&slot, |it| it.0).map_or(0, |at| held[at].1) {
                 continue;
             }
             if bytes >= SLOTS_BYTES {

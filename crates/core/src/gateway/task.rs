@@ -30,6 +30,8 @@ pub(super) struct Task {
     /// That of the last view that it has shown.
     shown: Option<Height>,
     has_shown_roster: bool,
+    /// Whether the last view that it made needs room.
+    is_large: bool,
     outbox: VecDeque<(ToGuest, usize)>,
     outbox_bytes: usize,
 }
@@ -52,6 +54,7 @@ impl Task {
             claimed,
             shown,
             has_shown_roster,
+            is_large: false,
             outbox,
             outbox_bytes,
         }
@@ -138,14 +141,16 @@ impl Task {
             self.has_shown_roster = true;
             self.queue(stock.news_since(self.ask.roster));
         }
-        if self.ask.roster != number || !is_listed || !self.is_ready(stock) {
+        let must_wait = self.is_large && !has_room;
+        if self.ask.roster != number || !is_listed || must_wait || !self.is_ready(stock) {
             return 0;
         }
         let (view, slots) = match self.shown < Some(height) {
             true => stock.view_for(&self.ask).unwrap_or((Vec::new(), stock.roster.slots())),
             false => Default::default(),
         };
-        if has_room || view.iter().map(length_of).sum::<usize>() <= SMALL_BYTES_MAX {
+        self.is_large = view.iter().map(length_of).sum::<usize>() > SMALL_BYTES_MAX;
+        if has_room || !self.is_large {
             let parts = Vec::from_iter(std::mem::take(&mut self.reports).into_values().flatten());
             let number = self.ask.number;
             self.queue((!parts.is_empty()).then_some(ToGuest::Tags { number, parts }));

@@ -26,7 +26,7 @@ use crate::crypto::SecretKeys;
 use crate::io::Halt;
 use crate::lattice::{Certificate, Equivocation, Height, Round, Seq, has_seq};
 use crate::message::Tags;
-use crate::message::guest::{Errand, ToGateway, ToGuest};
+use crate::message::guest::{Errand, MARKS_MAX, ToGateway, ToGuest};
 use crate::{NodeId, RequestId, Roster, Snapshot, Time};
 
 /// [`Errand::lane`] of each kind of request.
@@ -38,6 +38,8 @@ const WATCHES: usize = 2;
 const IDLE_POLL_EVERY: Duration = Duration::from_secs(60);
 /// After a spoilt sum it asks for single tags, and after a late poll for more hubs, for this long.
 const WARY_FOR: Duration = Duration::from_secs(60);
+/// Several hubs may report one voter. A liar must not keep the guest hashing for longer than that takes.
+const TAGS_PER_VOTER_MAX: usize = 16;
 /// A light site may save up this many entries. Voters allow more, so that delays do not cost it one.
 const ENTRIES_SAVED: u32 = 3;
 
@@ -82,7 +84,7 @@ pub struct Guest {
     links: Links,
     jobs: [Option<Job>; Errand::LANES],
     paces: [Pace; Errand::LANES],
-    /// The newest entry that it has seen certified in each slot, which no gateway need send again.
+    /// The last entry that it has seen certified in each slot, which no gateway need send again.
     held: BTreeMap<NodeId, Arc<Held>>,
     /// When it last began a poll that also serves watches, and the last poll that was served.
     own_poll_at: Option<Time>,
@@ -206,8 +208,10 @@ impl Guest {
     }
 
     fn take_tags(&mut self, now: Time, link: LinkId, parts: &[Tags]) {
+        let mut left = self.roster().voters().len() * TAGS_PER_VOTER_MAX;
         for Tags { voted, voters, tags } in parts {
-            let voters = Vec::from_iter(voters.iter());
+            let voters = Vec::from_iter(voters.iter().take(left));
+            left -= voters.len();
             if self.kernel.take_tags(*voted, &voters, tags).len() < voters.len() {
                 self.singly_until = now + WARY_FOR;
             }
@@ -220,7 +224,7 @@ impl Guest {
 
     fn take_marks(&mut self, marks: Vec<Equivocation>) -> Option<()> {
         let known = self.kernel.equivocations().len();
-        let are_true = marks.into_iter().all(|proof| self.kernel.convict(proof));
+        let are_true = marks.into_iter().take(MARKS_MAX).all(|proof| self.kernel.convict(proof));
         if self.kernel.equivocations().len() > known {
             self.give_marks();
         }
@@ -233,10 +237,11 @@ impl Guest {
     }
 
     fn keep(&mut self, snapshot: &Snapshot, items: BTreeMap<NodeId, Arc<Held>>) {
-        for (slot, item) in items.into_iter().filter(|(_, it)| snapshot.view.holds(it.entry())) {
-            if self.held.get(&slot).is_none_or(|old| old.entry().seq < item.entry().seq) {
-                self.held.insert(slot, item);
-            }
+        for (slot, item) in items {
+            match snapshot.view.holds(item.entry()) {
+                true => self.held.insert(slot, item),
+                false => self.held.remove(&slot),
+            };
         }
     }
 

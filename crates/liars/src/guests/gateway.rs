@@ -26,10 +26,11 @@ pub enum GatewayLie {
     Slander,
     /// Says that it does not know the guest.
     Disown,
+    Garble,
 }
 
 impl GatewayLie {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Silent,
         Self::Dawdle,
         Self::Stale,
@@ -39,6 +40,7 @@ impl GatewayLie {
         Self::OnlyPolls,
         Self::Slander,
         Self::Disown,
+        Self::Garble,
     ];
 }
 
@@ -47,6 +49,7 @@ type AskId = (NodeId, u32);
 
 pub struct LyingGateway {
     lie: GatewayLie,
+    rng: fastrand::Rng,
     /// The slots of each guest's asks, by number, and the first answer for each choice of slots.
     asked: BTreeMap<AskId, Option<Runs>>,
     first_views: Vec<(Option<Runs>, AskId, Vec<ToGuest>)>,
@@ -54,7 +57,12 @@ pub struct LyingGateway {
 
 impl LyingGateway {
     pub fn new(lie: GatewayLie) -> Self {
-        Self { lie, asked: BTreeMap::new(), first_views: Vec::new() }
+        Self {
+            lie,
+            rng: fastrand::Rng::with_seed(0),
+            asked: BTreeMap::new(),
+            first_views: Vec::new(),
+        }
     }
 
     /// How long it holds each message back.
@@ -81,6 +89,7 @@ impl LyingGateway {
     pub fn tell(&mut self, guest: NodeId, mut message: ToGuest) -> Vec<ToGuest> {
         match (self.lie, &mut message) {
             (GatewayLie::Silent, _) => return Vec::new(),
+            (GatewayLie::Garble, _) => message = super::garbled(&mut self.rng, message),
             (GatewayLie::Disown, _) => message = ToGuest::Unlisted(0),
             (GatewayLie::Stale, ToGuest::View { number, .. } | ToGuest::Slots { number, .. }) => {
                 return self.replay((guest, *number), message);

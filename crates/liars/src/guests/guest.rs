@@ -19,11 +19,12 @@ pub enum GuestLie {
     Usurp,
     /// Slots that do not exist, and a round that is far off.
     Overreach,
+    Garble,
 }
 
 impl GuestLie {
-    pub const ALL: [Self; 5] =
-        [Self::Flood, Self::Equivocate, Self::Bloat, Self::Usurp, Self::Overreach];
+    pub const ALL: [Self; 6] =
+        [Self::Flood, Self::Equivocate, Self::Bloat, Self::Usurp, Self::Overreach, Self::Garble];
 
     /// What one voter gets in place of `ask`.
     pub fn twist(self, ask: &Ask, roster: &Roster, keys: &SecretKeys, rng: &mut Rng) -> Ask {
@@ -43,6 +44,7 @@ impl GuestLie {
             (Self::Usurp, Errand::Publish(it)) => *it = sign(it.slot - 1, it.seq, vec![0]),
             (Self::Overreach, errand @ Errand::Publish(_)) => *errand = Errand::Reach(u64::MAX),
             (Self::Overreach, _) => ask.slots = Some(Runs(vec![(rng.u16(..), rng.u16(..))])),
+            (Self::Garble, _) => ask = super::garbled(rng, ask),
             _ => {}
         }
         ask

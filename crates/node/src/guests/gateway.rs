@@ -11,6 +11,7 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use rustix::time::{ClockId, clock_gettime};
 use stillframe_api::Clock;
 use stillframe_config::Config;
 use stillframe_core::message::guest::{KNOCK, TO_GATEWAY_BYTES_MAX, ToGateway, ToGuest};
@@ -65,6 +66,21 @@ impl Toll {
     /// Whether so many wait that one more would have to give way before its turn.
     fn is_overdrawn(&self) -> bool {
         self.0.get() > Instant::now() + TOLL_SAVED + HANDSHAKE_COSTS * OPENING_MAX as u32 / 2
+    }
+}
+
+/// Keeps the thread to a fifth of a core, whatever guests find to ask of it.
+#[derive(Default)]
+struct Effort {
+    used: Duration,
+    paid_at: Duration,
+}
+
+impl Effort {
+    fn rest(&mut self, now: Duration) {
+        let used = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or(self.used);
+        self.paid_at = self.paid_at.max(now) + (used - std::mem::replace(&mut self.used, used)) * 5;
+        std::thread::sleep(self.paid_at.saturating_sub(now + TOLL_SAVED));
     }
 }
 
@@ -133,7 +149,7 @@ impl GatewayThread {
         let [handshakes, messages] = [(); 2].map(|()| Toll(Instant::now().into()));
         let hall = Rc::new(Hall { tls, events, handshakes, messages, metrics });
         let (mut opening, mut seats) = (VecDeque::<(SeatId, AbortHandle)>::new(), HashMap::new());
-        let (mut last_seat, mut news) = (0, Vec::new());
+        let (mut last_seat, mut news, mut effort) = (0, Vec::new(), Effort::default());
         loop {
             tokio::select! {
                 socket = sockets.recv() => {
@@ -183,6 +199,7 @@ impl GatewayThread {
                 }
             }
             hall.metrics.guests.set(gateway.seats() as i64);
+            effort.rest(clock.now());
         }
     }
 }
