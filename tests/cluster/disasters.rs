@@ -10,12 +10,12 @@ use crate::common::{Cluster, Process, until};
 use crate::rosters::assert_says;
 
 impl Cluster {
-    fn lose_data(&mut self, node: usize) {
+    pub fn lose_data(&mut self, node: usize) {
         self.kill(node);
         fs::remove_dir_all(self.folder(node).join("data")).unwrap();
     }
 
-    fn salvage(&self, node: usize, file: &str) -> Result<(), String> {
+    pub fn salvage(&self, node: usize, file: &str) -> Result<(), String> {
         let url = format!("http://127.0.0.1:{}", self.ports.api(node));
         let view = self.operate(&format!("roster salvage --node={url}"))?;
         fs::write(self.dir.path().join(file), view).unwrap();
@@ -23,7 +23,7 @@ impl Cluster {
     }
 
     /// `view` is empty, or a space and a file's name.
-    fn begin(&mut self, node: usize, view: &str) -> Result<String, String> {
+    pub fn begin(&mut self, node: usize, view: &str) -> Result<String, String> {
         self.kill(node);
         self.copy("roster.toml", &format!("node-{node}/roster.toml"));
         self.operate(&format!("roster begin --dir=node-{node}{view}"))

@@ -220,3 +220,19 @@ async fn bench_drives_each_kind_of_node_and_checks_their_history_together() {
     assert_eq!(kinds.map(|kind| kind["scan"]["max_ms"].is_number()), [true; 3]);
     assert_eq!(kinds.map(|kind| kind["acknowledgment"].is_object()), [true, true, false]);
 }
+
+#[tokio::test]
+async fn guests_follow_a_restart_that_loses_a_value_they_hold() {
+    let mut cluster = running().await;
+    cluster.update(LIGHT, "kept").await;
+    cluster.scan(0).await;
+    cluster.salvage(0, "old.json").unwrap();
+    cluster.update(5, "lost").await;
+    assert_eq!(cluster.scan(OBSERVER).await[5], "lost");
+    (0..4).for_each(|node| cluster.lose_data(node));
+    cluster.operate("roster restart old.json").unwrap();
+    (0..4).for_each(|node| drop(cluster.begin(node, " old.json").unwrap()));
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(OBSERVER).await[LIGHT..], ["kept", ""]);
+    cluster.update(5, "again").await;
+}
