@@ -12,7 +12,7 @@ use crate::fetch::{Key, Route};
 use crate::lattice::{Round, Seq, View, seq_of};
 use crate::members::Members;
 use crate::message::{Goods, Wanted};
-use crate::spread::Pool;
+use crate::spread::{Pool, is_light_round_due};
 use crate::{NodeId, Time};
 
 /// The job that asks row mates for the awaited entries.
@@ -30,6 +30,8 @@ pub(crate) struct Ripening {
     counted: Option<(u64, usize, usize)>,
     counted_at: Time,
     has_news: bool,
+    /// Light sites' entries, which are news only once no wave has come to take them along.
+    has_light: bool,
     /// Whether the cut will have only the last round's wave, so that this round's is not worth waiting for.
     cuts_last_wave: bool,
     /// The awaited owners that have nothing to cut yet.
@@ -88,6 +90,7 @@ impl Ripening {
             (self.counted, self.counted_at) = (state, base.cx.now);
             self.count(base, stock);
         }
+        self.has_news |= self.has_light && is_light_round_due(base);
         if !self.has_news && !is_wanted {
             (self.first_at, self.here_at) = (None, None);
         } else if self.here_at.is_none()
@@ -102,9 +105,11 @@ impl Ripening {
     fn count(&mut self, base: &Base, stock: &Stock) {
         let (view, awaited) = (base.kernel.joined_view(), stock.wave.awaited());
         let (mut new, mut any) = (Members::default(), Members::default());
-        self.has_news = false;
+        (self.has_news, self.has_light) = (false, false);
         for entry in news(base, &stock.pool, &view).map(|held| held.entry()) {
-            self.has_news |= self.unripe.get(&entry.slot) != Some(&entry.seq);
+            let is_voters = base.cx.roster.voters().contains(entry.slot);
+            let has_any = if is_voters { &mut self.has_news } else { &mut self.has_light };
+            *has_any |= self.unripe.get(&entry.slot) != Some(&entry.seq);
             any.extend(awaited.contains(entry.slot).then_some(entry.slot));
             new.extend((entry.seq == seq_of(self.round)).then_some(entry.slot));
         }

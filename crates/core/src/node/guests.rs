@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::Node;
+use crate::spread::is_light_round_due;
 
 impl Node {
     /// Spreads the light sites' entries. Says whether one of them needs the current round to end.
@@ -16,7 +17,7 @@ impl Node {
             desk.wanted_round
         };
         self.lights.advance(&mut self.base, &mut self.stock.pool, &self.relay);
-        self.base.round() <= wanted_round
+        self.base.round() <= wanted_round && is_light_round_due(&mut self.base)
     }
 
     /// Gives the gateway any new proofs of equivocation. It copies them all, so call it rarely.

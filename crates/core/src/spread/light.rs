@@ -28,6 +28,12 @@ const RELAY_AGAIN_AFTER: Duration = Duration::from_millis(900);
 const GATHER_PER_ROW: Duration = Duration::from_millis(4);
 const ENTRIES_PER_MESSAGE_MAX: usize = 128;
 
+/// Whether light sites alone may open the round. Each round makes some of the voters' scans and updates
+/// wait, so they get only a few a second.
+pub(crate) fn is_light_round_due(base: &mut Base) -> bool {
+    base.cx.is_due(base.pace.round_at + Duration::from_millis(150))
+}
+
 /// How much of one gateway's time an entry with that many bytes uses up.
 pub(crate) fn light_cost(roster: &Roster, value_bytes: usize) -> Duration {
     let bytes =

@@ -18,7 +18,7 @@ mod wave;
 
 pub(crate) use evidence::Evidence;
 pub(crate) use intake::plan_unpacking;
-pub(crate) use light::{Lights, light_cost};
+pub(crate) use light::{Lights, is_light_round_due, light_cost};
 pub(crate) use pool::Pool;
 pub(crate) use relay::Relay;
 pub(crate) use sources::Sources;
