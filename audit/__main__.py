@@ -51,6 +51,8 @@ FULL = [
         7, 60, fleet_paths=True, lie="equivocate+fork+sign-anything+false-answer", liars=2, changes=True
     ),
     Scenario(13, 60, lie="equivocate+fork+sign-anything", liars=3, changes=True, large=True),
+    Scenario(7, 90, fleet_paths=True, reserves=True),
+    Scenario(13, 60, lie="mixed", liars=1, changes=True, reserves=True),
     Scenario(16, 150, round_trip_ms=80),
     Scenario(25, 120, fleet_paths=True, one_order=True, round_trip_ms=80),
     Scenario(7, 120, fleet_paths=True, round_trip_ms=80),
@@ -170,6 +172,7 @@ def arguments() -> argparse.Namespace:
     one.add_argument("--one-order", action="store_true", help="keep one cutter and one set of collectors")
     one.add_argument("--changes", action="store_true", help="also change the roster")
     one.add_argument("--large", action="store_true", help="pad values, so that scans take them ahead")
+    one.add_argument("--reserves", action="store_true", help="also reserve from a pool at every site")
     one.add_argument("--round-trip-ms", type=int, help="slow every link, and at times some of them further")
     one.add_argument("--lie", default="mixed")
     one.add_argument("--liars", type=int, default=0)
@@ -215,7 +218,7 @@ def main() -> bool:
             plan = Scenario(options.nodes, options.seconds, options.fleet_paths, options.lie, options.liars)
             plan = replace(plan, changes=options.changes, round_trip_ms=options.round_trip_ms)
             plan = replace(plan, one_order=options.one_order, only=tuple(options.only), large=options.large)
-            return run_all([plan], options)
+            return run_all([replace(plan, reserves=options.reserves)], options)
         case "quick":
             return run_all(QUICK, options)
         case _:

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Set
 from itertools import pairwise
 from operator import attrgetter, ge
 
+from .market import oversold
 from .parts import off_the_chain, stale
 from .record import ROSTER_SPAN, VOID, History, Part, Roster, Update, View
 
@@ -51,6 +52,7 @@ class Checker:
         self.scans = [v for v in self.views if v.kind != "watch"]
         self.chain = sorted(self.views, key=lambda v: sum(v.seqs))
         self.parts = [p for p in history.parts if p.node not in liars]
+        self.grants = [g for g in history.grants if g.node not in liars]
         # Only these slots' writers are on record.
         self.driven = set(history.last_seen) - liars
         self.sent: dict[tuple[int, str], list[Update]] = defaultdict(list)
@@ -78,6 +80,7 @@ class Checker:
             self.progress,
         ):
             yield from rule()
+        yield from (("oversold", evidence) for evidence in oversold(self.grants))
 
     def answers(self) -> Iterator[Violation]:
         """What can be judged from one answer alone."""
@@ -306,6 +309,7 @@ class Checker:
             f"{len(self.updates)} updates {dict(updates)}, {views.total()} views {dict(views)}, "
             f"longest time with no scan {gap / 1e6:.1f} s"
             + f", {len(self.history.rosters)} rosters" * (len(self.history.rosters) > 1)
+            + f", {len(self.grants)} grants" * bool(self.grants)
             + f", caught lying {named}" * bool(named)
             + f", {len(collectors)} sent seals" * bool(collectors)
             + ", some slots void" * any(value == VOID for _, _, value in self.first_seen)

@@ -148,7 +148,10 @@ class Site:
 class Fleet:
     """Sites go by their slots. One whose key has been shut out goes by a negative number."""
 
-    def __init__(self, program: Path, folder: Path, size: int, network: type[Network] | None) -> None:
+    def __init__(
+        self, program: Path, folder: Path, size: int, network: type[Network] | None, flags: list[str]
+    ) -> None:
+        """`flags` are for the command that makes the roster."""
         self.program, self.folder, self.size = program, folder, size
         self.network = network(size + SPARE_HOSTS) if network else None
         self.settings: list[str] = []
@@ -163,9 +166,10 @@ class Fleet:
             for i in range(size)
         }
         if self.network:
-            self.set_up_sites()
+            self.set_up_sites(flags)
         else:
-            self.run("init", "--nodes", size, "--dir", folder, "--api-port", port, "--peer-port", port + size)
+            ports = ["--api-port", port, "--peer-port", port + size]
+            self.run("init", "--nodes", size, "--dir", folder, *ports, *flags)
 
     def run(self, *arguments: object) -> None:
         subprocess.run([self.program, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
@@ -174,7 +178,7 @@ class Fleet:
         """Lets a stopped node vote from restored data, as it would from an image of its disk."""
         self.run("trust-copy", "--dir", self.site(node))
 
-    def set_up_sites(self) -> None:
+    def set_up_sites(self, flags: list[str]) -> None:
         """Follows "Set up a fleet" in docs/operations.md: only public keys travel."""
         keys, hosts = self.folder / "keys", self.folder / "hosts.csv"
         keys.mkdir(parents=True)
@@ -182,7 +186,7 @@ class Fleet:
             self.run("keygen", "--dir", self.site(node))
             shutil.copy(self.site(node) / "public.key", keys / f"{Network.ip(node)}.key")
         hosts.write_text("host,region\n" + "".join(f"{Network.ip(i)},r{i % 2}\n" for i in range(self.size)))
-        self.run("roster", "--hosts", hosts, "--keys", keys, "--out", self.roster)
+        self.run("roster", "--hosts", hosts, "--keys", keys, "--out", self.roster, *flags)
         for node in range(self.size):
             self.copy_roster(node)
 

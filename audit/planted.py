@@ -6,7 +6,8 @@ from dataclasses import replace
 from itertools import pairwise
 
 from .checker import Checker
-from .record import ROSTER_SPAN, VOID, History, Part, Roster, Update, View, Window, digest
+from .market import LIMIT, RATING
+from .record import ROSTER_SPAN, VOID, Grant, History, Part, Roster, Update, View, Window, digest
 
 Plants = list[tuple[str, Callable[[Checker], None]]]
 PLANTS: Plants = []
@@ -90,6 +91,16 @@ def rival_value(c: Checker) -> None:
 @plant("two-values")
 def ack_for_another_value(c: Checker) -> None:
     shown_ack(c)[0].value = "another"
+
+
+@plant("oversold")
+def grants_just_over_the_limit(c: Checker) -> None:
+    c.history.grants = [Grant(node, 0, LIMIT // 4 + (node == 0)) for node in range(4)]
+
+
+@plant("oversold")
+def grants_just_over_a_rating(c: Checker) -> None:
+    c.history.grants = [Grant(0, 0, RATING), Grant(0, 0, 1)]
 
 
 @plant("forged")

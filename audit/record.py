@@ -112,6 +112,13 @@ class Part:
 
 
 @dataclass(slots=True)
+class Grant:
+    node: int
+    period: int
+    amount: int
+
+
+@dataclass(slots=True)
 class Roster:
     """What the operator signed."""
 
@@ -139,6 +146,7 @@ class History:
     updates: list[Update] = field(default_factory=list)
     views: list[View] = field(default_factory=list)
     parts: list[Part] = field(default_factory=list)
+    grants: list[Grant] = field(default_factory=list)
     windows: list[Window] = field(default_factory=list)
     rosters: dict[int, Roster] = field(default_factory=dict)
     errors: list[tuple[int, int, str]] = field(default_factory=list)  # node, status, code
@@ -181,6 +189,8 @@ def read(paths: Sequence[Path]) -> History:
                     history.rosters[number] = Roster(number, *fields)
                 case ["in-force", number, at]:
                     history.rosters[number].in_force = at
+                case ["grant", *fields]:
+                    history.grants.append(Grant(*fields))
                 case ["window", *fields]:
                     history.windows.append(Window(*fields))
                 case ["error", node, status, code]:

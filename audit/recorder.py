@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from .ahead import Stock
+from .market import reserve
 from .record import NO_ANSWER, VOID, Entry, Writer, digest, now
 from .values import LIMIT, Values
 from .wire import LOST, Address, Http1, Http2, Pool, cbor
@@ -42,6 +43,7 @@ class Load:
     proofs: Path | None = None
     padding: int = 0  # Bytes added to each value.
     chosen_scans: float = 1  # A second. Releases up to 0.3.0 refuse them.
+    reservations: float = 0  # A second.
 
 
 class Client:
@@ -205,6 +207,11 @@ class Client:
         # A stale scan is likeliest just after an acknowledgment elsewhere.
         if self.rng.random() * self.load.updates < self.load.scans / 3 and not self.recorder.resting:
             await self.rng.choice(list(self.recorder.clients.values())).scan()
+
+    async def reserve(self) -> None:
+        # A claim signs the slot's value again, and the rules know only values that this key was sent.
+        if self.updated:
+            await reserve(self.slot, self.pool, self.out, self.rng)
 
     async def write(self, kind: str) -> None:
         try:
@@ -411,6 +418,7 @@ class Recorder:
             group.create_task(repeat(client.update, self.load.updates, MAX_IN_FLIGHT)),
             group.create_task(repeat(client.scan, self.load.scans, MAX_IN_FLIGHT)),
             group.create_task(repeat(client.scan_chosen, self.load.chosen_scans, MAX_IN_FLIGHT)),
+            group.create_task(repeat(client.reserve, self.load.reservations, MAX_IN_FLIGHT)),
             group.create_task(repeat(client.watch, 4 if self.load.watch_ms else 0, 1)),
             group.create_task(repeat(client.note_accusations, 1, 1)),
             group.create_task(repeat(client.note_metrics, 1, 1)),

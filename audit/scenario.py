@@ -8,13 +8,14 @@ import re
 import signal
 import subprocess
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from . import checker, planted, record
 from .changes import CHANGES, Changes
 from .faults import CRASHES, CUTS, DISKS, USURPS_AFTER, StallError
 from .fleet import Fleet, Network, SlowNetwork
+from .market import POOL_FLAGS
 from .recorder import Load, Recorder
 
 # Turns on, at small sizes, the paths that large fleets use.
@@ -34,6 +35,7 @@ class Scenario:
     cuts: bool = True
     changes: bool = False  # Change the roster between the other faults.
     large: bool = False  # Views are so large that scans are handed their values ahead.
+    reserves: bool = False  # Every site also reserves from one pool.
     plant: bool = False  # Also test the checker, on this run's record.
     only: tuple[str, ...] = ()  # Faults to use, in place of all that fit.
     one_order: bool = False  # The cutter and collectors never change, so a fault that is aimed at them lasts.
@@ -47,7 +49,7 @@ class Scenario:
         flags = "-fleet-paths" * self.fleet_paths + "-changes" * self.changes + "-large" * self.large
         flags += "-one-order" * self.one_order + "-upgraded" * bool(self.previous) + "-half" * self.mixed
         flags += f"-{self.round_trip_ms}ms" * (self.round_trip_ms is not None)
-        flags += "".join(f"-{name}" for name in self.only)
+        flags += "-reserves" * self.reserves + "".join(f"-{name}" for name in self.only)
         return f"n{self.nodes}{flags}{lies}-seed{self.seed}"
 
 
@@ -156,7 +158,13 @@ def verify_proofs(fleet: Fleet, proofs: Path, out: record.Writer) -> int:
 
 def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     network = SlowNetwork if scenario.round_trip_ms is not None else Network if scenario.cuts else None
-    fleet = Fleet(scenario.previous or program, folder / "fleet", scenario.nodes, network)
+    fleet = Fleet(
+        scenario.previous or program,
+        folder / "fleet",
+        scenario.nodes,
+        network,
+        POOL_FLAGS * scenario.reserves,
+    )
     if isinstance(fleet.network, SlowNetwork):
         fleet.network.usual = (scenario.round_trip_ms or 0) / 1000
         fleet.network.slow_down({})
@@ -170,6 +178,7 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     load = Load(
         20 * share, 5 * share, int(100 * scenario.nodes / 4), proofs, padding, share * (not scenario.previous)
     )
+    load = replace(load, reservations=4 * share * scenario.reserves)
     addresses = {node: fleet.address(node) for node in fleet.sites}
     recorder = Recorder(out, addresses, load, random.Random(f"load {scenario}"))
     faults = Changes(fleet, recorder, liars, random.Random(f"faults {scenario}"))
@@ -190,6 +199,8 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
         return False, f"{report}\nbut no equivocator was named, so no proof had to spread"
     if passed and scenario.large and not any(view.kind == "ahead" for view in history.views):
         return False, f"{report}\nbut no scan was handed values ahead"
+    if passed and scenario.reserves and not history.grants:
+        return False, f"{report}\nbut nothing was granted"
     if passed and scenario.nodes >= RELAYS_FROM:
         if liars and not told:
             return False, f"{report}\nbut no lie was told"
