@@ -3,7 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
-use crate::common::PATIENCE;
+use rustix::process::Signal;
+use stillframe_client::fleet::{Cause, SiteState};
+
+use crate::common::{Cluster, PATIENCE, until};
 use crate::disks::with_faulty_disk;
 
 #[tokio::test]
@@ -42,4 +45,52 @@ async fn a_member_on_a_slow_disk_is_named() {
         () = slow_disk => {}
         named = named => named.expect("node 2 is never named"),
     }
+}
+
+/// Waits, under load, until node 0 gives node 2 this cause.
+async fn is_blamed(cluster: &Cluster, cause: Cause, fault: impl Future<Output = ()>) {
+    let load = async {
+        loop {
+            cluster.update(1, "busy").await;
+        }
+    };
+    let blamed = until("the cause", async || {
+        cluster.client(0).fleet().await.unwrap().sites[2].cause == Some(cause)
+    });
+    tokio::select! {
+        () = load => {}
+        () = fault => unreachable!("the fault lasts"),
+        () = blamed => {}
+    }
+}
+
+#[tokio::test]
+async fn a_hung_disk_is_given_as_the_cause_and_a_dead_site_has_none() {
+    let (mut cluster, faults) = with_faulty_disk(2).await;
+    fs::write(faults.join("hang"), "").unwrap();
+    is_blamed(&cluster, Cause::Disk, std::future::pending()).await;
+
+    cluster.kill(2);
+    until("the dead site's row", async || {
+        let site = cluster.client(0).fleet().await.unwrap().sites.remove(2);
+        (site.state, site.cause, site.own_word) == (SiteState::Unheard, None, None)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_starved_processor_is_given_as_the_cause_and_its_node_owns_up() {
+    let cluster = Cluster::running(4).await;
+    let starve = async {
+        loop {
+            for (signal, millis) in [(Signal::STOP, 900), (Signal::CONT, 100)] {
+                cluster.nodes[2].as_ref().unwrap().signal(signal);
+                tokio::time::sleep(Duration::from_millis(millis)).await;
+            }
+        }
+    };
+    is_blamed(&cluster, Cause::Processor, starve).await;
+    cluster.nodes[2].as_ref().unwrap().signal(Signal::CONT);
+    let warnings = cluster.client(2).status().await.unwrap().warnings;
+    assert!(warnings[0].starts_with("This node has lately stood still"), "{warnings:?}");
 }

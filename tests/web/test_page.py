@@ -219,6 +219,7 @@ def test_a_search_puts_an_exact_name_first(cluster: Cluster, page: Page) -> None
         ("de", [5, 4]),
         ("zone 2", [2]),
         ("zone", [1, 2]),
+        ("one 1", [1]),
         ("node 1", [1]),
         ("1", [1]),
         ("10.0.0.1", [2]),
@@ -363,3 +364,34 @@ def test_one_of_ten_thousand_slots_can_be_found(cluster: Cluster, page: Page) ->
     page.keyboard.press("Enter")
     expect(page.locator("#slot-name")).to_have_text("Slot 9999")
     expect(page.locator("#state")).to_have_text("Serving")
+
+
+def test_a_slow_site_is_marked_and_a_node_in_doubt_claims_no_margin(
+    cluster: Cluster, page: Page
+) -> None:
+    cluster.call(0, "/v1/slot", b"old")
+    overview = json.loads(cluster.call(0, "/v1/overview"))
+    overview["status"]["slow"] = [1]
+    page.route("**/v1/overview*", lambda route: route.fulfill(json=overview))
+    page.goto(cluster.url(0))
+    page.get_by_label("Slot 1: Slow").click()
+    expect(page.locator("#slot-state")).to_have_text("Slow")
+    expect(page.locator("#slot-doubt")).to_be_hidden()
+    expect(page.locator("#updates-trend")).not_to_have_attribute("points", "")
+
+    overview["state"] = "no_quorum"
+    expect(page.locator("#margin-unit")).to_have_text("not known here")
+    expect(page.locator("#updates-note")).to_have_text("None can finish")
+    expect(page.locator("#updates-trend")).to_have_attribute("points", "")
+    expect(page.locator("#slot-doubt")).to_be_visible()
+
+
+def test_the_table_of_sites_puts_those_in_trouble_first(
+    cluster: Cluster, page: Page
+) -> None:
+    cluster.kill(2)
+    page.goto(cluster.url(0))
+    page.get_by_text("Which site is slow").click()
+    rows = page.locator("#fleet-rows tr")
+    expect(rows.first).to_have_text(re.compile("^2.*Unheard"))
+    expect(rows.filter(has_text="%")).to_have_count(3)

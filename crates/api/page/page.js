@@ -4,6 +4,7 @@ const POLL_MS = 500;
 /** A large fleet's answer is large, so it is asked for less often. */
 const POLL_MS_A_SLOT = 0.2;
 const LATE_MS = 2000;
+const SURVEY_MS = 5000;
 const TREND_POINTS = 120;
 const FOUND_MAX = 8;
 const STATES = {
@@ -13,6 +14,7 @@ const STATES = {
   unsure: "Age unknown",
   empty: "Never written",
   unknown: "Not known here",
+  slow: "Slow",
   unheard: "Unheard",
   unable: "Cannot vote",
   shunned: "Ignored",
@@ -77,19 +79,22 @@ function drawStale(state, why) {
   drawHeader(state, state === "Paused" ? "warn" : "bad", `What is shown is out of date: ${why}`);
 }
 
+/** With no value, the line ends. */
 function drawTrend(name, value) {
-  const trend = (trends[name] = [...trends[name], value].slice(-TREND_POINTS));
+  const trend = (trends[name] = value === undefined ? [] : [...trends[name], value].slice(-TREND_POINTS));
   const top = Math.max(...trend) || 1;
   const step = (TREND_POINTS - 1) / Math.max(trend.length - 1, 1);
   const points = trend.map((value, at) => `${at * step},${32 - (28 * value) / top}`);
   $(`${name}-trend`).setAttribute("points", points.join(" "));
 }
 
-function drawTiles({ status, round_in_roster: round }) {
+function drawTiles({ status, state, round_in_roster: round }) {
   const { margin, members, quorum, roster } = status;
   const votes = status.kind === "voter";
-  write("margin", votes ? Math.abs(margin) : "–");
-  write("margin-unit", !votes ? "only a voter knows" : margin < 0 ? "short of a quorum" : "more can fail");
+  // A node that stands still can have heard each member lately, and yet no quorum in time.
+  const isInDoubt = state === "no_quorum" && margin >= 0;
+  write("margin", votes && !isInDoubt ? Math.abs(margin) : "–");
+  write("margin-unit", !votes ? "only a voter knows" : isInDoubt ? "not known here" : margin < 0 ? "short of a quorum" : "more can fail");
   const lost = [status.unheard, status.not_voting, status.shunned, status.equivocators].flat();
   const counted = members - new Set(lost.filter((slot) => !status.retired.includes(slot))).size;
   write("heard", `${votes ? `${counted} of ${members} nodes count` : `${members} voters`} · quorum ${quorum}`);
@@ -107,10 +112,11 @@ function drawTiles({ status, round_in_roster: round }) {
   if (rounds.length > 1) drawTrend("round", rate);
 
   for (const kind of ["scans", "updates"]) {
-    const waits = status[kind];
+    // Without a quorum nothing finishes, so the last waits are those of a better time.
+    const waits = state === "no_quorum" ? null : status[kind];
     write(kind, waits ? number(waits.p99_ms) : "–");
-    write(`${kind}-note`, waits ? `Median ${span(waits.p50_ms)} · the last ${waits.samples}` : "None in the last minute");
-    if (waits) drawTrend(kind, waits.p99_ms);
+    write(`${kind}-note`, waits ? `Median ${span(waits.p50_ms)} · the last ${waits.samples}` : state === "no_quorum" ? "None can finish" : "None in the last minute");
+    drawTrend(kind, waits?.p99_ms);
   }
 }
 
@@ -118,9 +124,9 @@ function statesOf({ status, slots }) {
   const byAge = (least, most) => (most < 1000 ? "fresh" : most < 10_000 ? "recent" : least >= 10_000 ? "old" : "unsure");
   const states = slots.map((slot) => (slot.seq ? byAge(slot.age_min_ms, slot.age_ms ?? Infinity) : slot.seq === null ? "unknown" : "empty"));
   const voided = [...slots.keys()].filter((id) => slots[id].void);
-  const { unheard, not_voting: unable, shunned, equivocators, retired } = status;
+  const { slow, unheard, not_voting: unable, shunned, equivocators, retired } = status;
   const lying = [...equivocators, ...status.light_equivocators, ...voided];
-  for (const [state, ids] of Object.entries({ unheard, unable, shunned, lying, retired })) ids.forEach((id) => (states[id] = state));
+  for (const [state, ids] of Object.entries({ slow, unheard, unable, shunned, lying, retired })) ids.forEach((id) => (states[id] = state));
   return states;
 }
 
@@ -135,7 +141,12 @@ function search() {
   const words = wordsOf($("query").value);
   const names = ({ address, region }, id) => [`${id}`, `slot ${id}`, `node ${id}`, address, address.replace(/^\[|]?:\d+$/g, ""), region];
   const isNamed = (id) => names(sites[id], id).some((name) => wordsOf(name).join(" ") === words.join(" "));
-  const hasWords = (id) => words.every((word) => word === String(id) || `${sites[id].address} ${sites[id].region}`.toLowerCase().includes(word));
+  const hasWords = (id) => {
+    const text = `${sites[id].address} ${sites[id].region}`.toLowerCase();
+    // Most addresses have any small number, so one that follows a word must follow it there too.
+    const follows = (digits, word) => text.split(word).slice(1).some((rest) => rest.match(/^[^a-z\d]?(\d+)/)?.[1] === digits);
+    return words.every((word, at) => (at > 0 && /^\d+$/.test(word) ? follows(word, words[at - 1]) : word === String(id) || text.includes(word)));
+  };
   const isSlot = (id) => String(id) === words.at(-1);
   const named = words.length ? [...sites.keys()].filter(isNamed) : [];
   const found = named.length ? named : [...sites.keys()].filter(hasWords);
@@ -214,10 +225,10 @@ function readable(base64) {
   }
 }
 
-function drawSlot({ status, slots, chosen: shown }, states, id) {
+function drawSlot({ status, state, slots, chosen: shown }, states, id) {
   const slot = slots[id];
   const isKnown = slot.seq !== null;
-  const heard = ["unheard", "unable", "shunned", "lying", "retired"].includes(states[id]) ? STATES[states[id]] : slot.light ? "Light site" : status.kind === "voter" ? "Heard" : "Voter";
+  const heard = ["slow", "unheard", "unable", "shunned", "lying", "retired"].includes(states[id]) ? STATES[states[id]] : slot.light ? "Light site" : status.kind === "voter" ? "Heard" : "Voter";
   const least = span(slot.age_min_ms ?? 0);
   const between = (most) => (most === least ? `About ${most} ago` : `Between ${least} and ${most} ago`);
   const age = slot.age_ms === null ? `Unknown, but at least ${least} ago` : between(span(slot.age_ms));
@@ -231,6 +242,7 @@ function drawSlot({ status, slots, chosen: shown }, states, id) {
   write("slot-size", slot.void ? "Void: its key signed two values for one seq" : size);
   write("slot-address", slot.address || "Only dials out");
   write("slot-region", slot.region);
+  $("slot-doubt").hidden = state === "serving" || !isKnown;
   write("slot-value", readable(shown?.value ?? ""));
   // On a phone it lies below the map.
   if (isChoiceNew && id === chosen) {
@@ -249,6 +261,7 @@ function draw(overview, asked) {
   write("version", `Stillframe ${status.version}, wire version ${status.wire_version}.`);
   $("warnings").replaceChildren(...status.warnings.map((warning) => element("li", {}, warning)));
   $("calm").hidden = status.warnings.length > 0 || status.kind !== "voter";
+  $("fleet").hidden = status.kind !== "voter";
   const states = statesOf(overview);
   if (overview.slots[asked]) drawSlot(overview, states, asked);
   else chosen = status.kind === "observer" ? 0 : status.slot;
@@ -278,6 +291,28 @@ async function refresh() {
   draw(body, asked);
   staleTimer = setTimeout(() => (document.hidden ? drawPaused() : drawSilent()), pollMs() + LATE_MS);
 }
+
+/** Sites in trouble come first. */
+function drawFleet({ sites }) {
+  const states = { voting: "Voting", not_voting: STATES.unable, ...STATES };
+  const time = (ms) => (ms == null ? null : span(ms));
+  const row = ({ slot, address, region, state, cause, answer_ms, own_word: word }) => {
+    const said = [word?.lag, time(word?.round_trip_ms), time(word?.sync_ms), word && `${word.paused_percent}%`, word?.version];
+    const texts = [slot, address, region, states[state], cause, time(answer_ms), ...said];
+    return element("tr", { className: isWell({ state, cause }) ? "" : "troubled" }, ...texts.map((text) => element("td", {}, text ?? "–")));
+  };
+  const isWell = ({ state, cause }) => state === "voting" && !cause;
+  $("fleet-rows").replaceChildren(...sites.toSorted((a, b) => isWell(a) - isWell(b)).map(row));
+}
+
+/** Each survey sends a message to every voter, so there is none unless the table is open. */
+async function survey() {
+  if (!$("fleet").open || document.hidden) return;
+  await ask("/v1/fleet").then((response) => response.json()).then(drawFleet).catch(() => drawFleet({ sites: [] }));
+}
+
+$("fleet").ontoggle = survey;
+setInterval(survey, SURVEY_MS);
 
 $("login").onsubmit = (event) => {
   event.preventDefault();

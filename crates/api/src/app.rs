@@ -26,7 +26,7 @@ use crate::probe::{Probe, probe};
 use crate::reserve::{self, Clerk};
 use crate::sent::SentViews;
 use crate::waits::Waits;
-use crate::{Handle, guard, monitor, operations, page, roster, status};
+use crate::{Handle, fleet, guard, monitor, operations, page, roster, status};
 
 /// How long the driver may take to describe itself.
 const STATUS_WAIT: Duration = Duration::from_secs(2);
@@ -56,6 +56,7 @@ impl App {
         if condition.status.standing == stillframe_core::io::Standing::CatchingUp {
             report.warnings.extend(self.handle.doubt());
         }
+        report.warnings.splice(..0, fleet::own_warning(&self.handle));
         if let Some(why) = self.handle.retirement() {
             report.summary = format!("Node {} serves no more: {why}.", report.slot);
             report.warnings.clear();
@@ -82,6 +83,7 @@ pub(crate) fn router(handle: Handle) -> Router {
         .routes(routes!(roster::submit))
         .routes(routes!(roster::salvage))
         .routes(routes!(monitor::status))
+        .routes(routes!(fleet::fleet))
         .routes(routes!(monitor::overview))
         .routes(routes!(monitor::healthz))
         .routes(routes!(monitor::readyz))

@@ -4,6 +4,7 @@ mod ages;
 mod bell;
 mod guests;
 mod scans;
+mod surveys;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,6 +23,7 @@ use self::ages::{Ages, Fresh};
 use self::bell::{Bell, Ear, bell};
 pub(crate) use self::guests::Interest;
 pub use self::guests::Purpose;
+pub(crate) use self::surveys::Word;
 use crate::chosen;
 use crate::clock::since_boot;
 use crate::shown::Shown;
@@ -140,6 +142,7 @@ pub fn channel(
     let is_guest = roster.guest(slot).is_some();
     let (roster, in_force) = (watch::Sender::new(roster), watch::Sender::new(None));
     let (caller, expected) = (watch::Sender::new(None), watch::Sender::default());
+    let surveys = surveys::Surveys::default();
     let handle = Handle(Arc::new(Shared {
         slot,
         keys,
@@ -161,6 +164,7 @@ pub fn channel(
         caller: caller.subscribe(),
         metrics: Box::new(metrics),
         halted: halted.clone(),
+        surveys: surveys.clone(),
     }));
     let (waiters, findings, fresh) = Default::default();
     (
@@ -176,6 +180,7 @@ pub fn channel(
             caller,
             halted,
             findings,
+            surveys,
             fresh,
             is_guest,
         },
@@ -194,6 +199,7 @@ pub struct Inbox {
     in_force: watch::Sender<Option<Certificate>>,
     caller: watch::Sender<Option<(SigningKey, Time)>>,
     findings: Findings,
+    surveys: surveys::Surveys,
     fresh: Fresh,
     /// A guest's watch begins with a scan, and only its core knows which views watches may get.
     is_guest: bool,
@@ -376,6 +382,7 @@ struct Shared {
     roster: watch::Receiver<Arc<Roster>>,
     in_force: watch::Receiver<Option<Certificate>>,
     caller: watch::Receiver<Option<(SigningKey, Time)>>,
+    surveys: surveys::Surveys,
     metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
 

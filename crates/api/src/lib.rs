@@ -14,6 +14,7 @@ mod encode;
 mod entrance;
 mod failure;
 mod fence;
+mod fleet;
 mod floor;
 mod frames;
 mod gate;

@@ -156,7 +156,7 @@ fn warnings(report: &Report) -> Vec<String> {
             format!(
                 "Running, but unable to vote: {nodes}. The status there says whether the disk is \
                  empty, behind or hung. If it is none of those, the link or the processor there \
-                 cannot keep up."
+                 cannot keep up: `stillframe status --fleet` says which."
             )
         }),
         nodes(&report.hidden)
@@ -169,8 +169,8 @@ fn warnings(report: &Report) -> Vec<String> {
             }),
         nodes(&report.slow).map(|nodes| {
             format!(
-                "Slow: {nodes}. A quorum that needs them has to wait. Check for lost packets, a \
-                 full link, a slow disk or a busy processor there."
+                "Slow: {nodes}. A quorum that needs them has to wait. `stillframe status --fleet` \
+                 gives the likely cause."
             )
         }),
         nodes(&sorted([&report.equivocators[..], &report.light_equivocators].concat().into_iter())).map(|nodes| {

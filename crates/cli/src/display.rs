@@ -98,7 +98,7 @@ pub fn value(value: &[u8]) -> String {
 }
 
 /// Spells out control characters, and those that are invisible or reorder text.
-fn escape(text: &str) -> String {
+pub fn escape(text: &str) -> String {
     const KEPT: [char; 3] = ['"', '\'', '\\'];
     let mut escaped = String::with_capacity(text.len());
     for piece in text.split_inclusive(KEPT) {

@@ -5,6 +5,7 @@
 
 mod connection;
 mod display;
+mod fleet;
 mod json;
 mod read;
 mod receipt;

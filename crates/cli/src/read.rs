@@ -112,12 +112,24 @@ fn changes_since(base: Option<View>, mut view: View) -> Answer {
 
 #[derive(Debug, clap::Args)]
 pub struct Status {
+    /// Print a row for each voter, with the likely cause if it is slow
+    #[arg(long)]
+    fleet: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Status {
     pub async fn run(self) -> Result<()> {
+        if self.fleet {
+            let fleet = self.connection.client()?.fleet().await?;
+            let printed = if self.connection.json {
+                print_json(&fleet)
+            } else {
+                print(crate::fleet::table(&fleet))
+            };
+            return crate::until_output_closes(printed);
+        }
         let status = self.connection.client()?.status().await?;
         let printed = if self.connection.json {
             print_json(&status)

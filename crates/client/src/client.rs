@@ -222,6 +222,11 @@ impl Client {
         serde_json::from_slice(&self.get("/v1/status").await?).map_err(Error::garbled)
     }
 
+    /// Has the node ask every voter how it is doing. That takes 2 s if any does not answer.
+    pub async fn fleet(&self) -> Result<crate::fleet::Fleet, Error> {
+        serde_json::from_slice(&self.get("/v1/fleet").await?).map_err(Error::garbled)
+    }
+
     /// Puts the next roster in force. `change` is the operator's signed change, in its binary form.
     pub async fn submit_roster(&self, change: impl Into<Bytes>) -> Result<Status, Error> {
         let target = format!("/v1/roster?timeout_ms={}", self.node_timeout_ms());

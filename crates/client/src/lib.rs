@@ -13,6 +13,7 @@ mod changes;
 mod choice;
 mod client;
 mod error;
+pub mod fleet;
 mod floors;
 mod gather;
 mod items;

@@ -189,6 +189,7 @@ fn serve<P: Machine + Send>(
         wakes_rounds,
         orders: Orders::new(transport.waker()),
         greeter: transport.greeter(),
+        surveys: Default::default(),
         outcome: None,
         config,
     };

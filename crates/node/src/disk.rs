@@ -20,6 +20,7 @@ struct Mailbox {
     /// Whether to copy the log before those are written.
     is_restarted: bool,
     busy_since: Option<Instant>,
+    last_took: Option<Duration>,
     /// The newest write that is durable, or why there will be no more.
     outcome: Option<Result<u64>>,
     closed: bool,
@@ -80,6 +81,12 @@ impl Store {
         self.0.mailbox.lock().outcome.take().transpose()
     }
 
+    /// The time of the last commit since this was asked, or of the one in progress if that is longer.
+    pub fn take_write_time(&self) -> Option<Duration> {
+        let mut mailbox = self.0.mailbox.lock();
+        mailbox.last_took.take().max(mailbox.busy_since.map(|since| since.elapsed()))
+    }
+
     /// How long the commit in progress has taken.
     pub fn busy_for(&self) -> Duration {
         self.0.mailbox.lock().busy_since.map_or(Duration::ZERO, |since| since.elapsed())
@@ -123,6 +130,7 @@ fn commit_all(
         let has_failed = outcome.is_err();
 
         let mut mailbox = shared.mailbox.lock();
+        mailbox.last_took = Some(start.elapsed());
         (mailbox.busy_since, mailbox.outcome) = (None, Some(outcome));
         drop(mailbox);
         waker.wake_by_ref();

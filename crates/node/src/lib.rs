@@ -15,6 +15,7 @@ mod disk;
 mod driver;
 mod evidence;
 mod guests;
+mod health;
 mod metrics;
 mod notify;
 mod post;

@@ -16,6 +16,7 @@ pub mod nat;
 mod note;
 mod read;
 mod round;
+mod survey;
 mod versions;
 
 pub use codec::{DecodeError, NO_KIND};
@@ -28,4 +29,5 @@ pub use note::Note;
 pub use read::{Poll, Read, Report, Request, Tags, Tick};
 pub use round::{Convicted, Proof, Proposal, Pushed, Recap};
 pub use stillframe_kernel::{Answer, LastVote, Nonce, Shard, Share, Subject};
+pub use survey::{Health, Survey};
 pub use versions::{Versions, WIRE_VERSION};

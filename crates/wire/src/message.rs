@@ -7,7 +7,9 @@ use stillframe_kernel::members::Members;
 use stillframe_kernel::{Answer, Nonce, Share};
 use strum::{EnumDiscriminants, FromRepr};
 
-use crate::{Enclosed, Goods, Lane, Nat, Note, Proof, Proposal, Pushed, Read, Recap, Want};
+use crate::{
+    Enclosed, Goods, Health, Lane, Nat, Note, Proof, Proposal, Pushed, Read, Recap, Survey, Want,
+};
 
 /// The kind of [`Message::Skipping`], on which a transport acts too.
 pub const SKIPPING: &str = "skipping";
@@ -100,6 +102,10 @@ pub enum Message {
 
     /// From an owner that is expected in this round's wave: it has nothing for it, so do not wait.
     Pass(Round) = 27,
+
+    /// For the recipient's driver, under no roster.
+    Survey(Survey) = 28,
+    Health(Survey, Box<Health>) = 29,
 }
 
 impl From<Read> for Message {
@@ -177,6 +183,7 @@ impl Message {
             Self::Subscribe { .. } => "subscribe",
             Self::Skipping => SKIPPING,
             Self::Slow { .. } | Self::Tracer(_) | Self::Pilot(_) | Self::Echo(_) => "slow",
+            Self::Survey(_) | Self::Health(..) => "survey",
             Self::Plea(_) => "plea",
             Self::Pass(_) => "pass",
             Self::Probe { .. } | Self::Lacking { .. } => "probe",

@@ -86,7 +86,11 @@ impl<P: Machine> Driver<P> {
         };
         let mute_for = self.allowances.note_received(now, from, &message, length);
         let is_skipping = matches!(message.bare(), Message::Skipping);
-        if message.lane() == Lane::Read && !self.has_reader {
+        if let Message::Survey(survey) = message {
+            self.handle_survey(now, from, survey);
+        } else if let Message::Health(survey, health) = message {
+            self.handle_health(now, from, survey, *health);
+        } else if message.lane() == Lane::Read && !self.has_reader {
             let has_room = self.to_reads.give(from, ForReads::Message(message), length);
             self.metrics.crowded.inc_by((!has_room).into());
         } else if let Some(unpacked) = unpacked {

@@ -3,6 +3,7 @@
 mod bulk;
 mod inputs;
 mod orders;
+mod survey;
 mod threads;
 
 use std::sync::Arc;
@@ -58,6 +59,7 @@ pub struct Driver<P> {
     /// The number of the last restart that the log was under at the start. The file may be older.
     pub log_is_past: u32,
     pub evidence: Evidence,
+    pub surveys: survey::Surveys,
     /// How the run has ended. Once this is set, the core gets no further turn.
     pub outcome: Option<Result<()>>,
 }
@@ -96,6 +98,7 @@ impl<P: Machine> Driver<P> {
             self.outcome = Some(Ok(()));
             return Ok(false);
         }
+        self.survey_if_wanted(now);
         self.greeter.check_for_twin()?;
         self.core.hold_updates(self.greeter.is_on_probation());
         self.core.advance(self.clock.now());
@@ -106,7 +109,8 @@ impl<P: Machine> Driver<P> {
         }
         let deadline =
             self.core.deadline().min(self.reporter.deadline()).min(self.router.deadline());
-        let now = self.clock.now();
+        let (began, now) = (now, self.clock.now());
+        self.surveys.gauges.note_turn(began, now, deadline);
         let is_busy = self.from_reads.has_more() || deadline <= now;
         if !is_busy {
             self.timer.set(now, deadline)?;
@@ -124,6 +128,8 @@ impl<P: Machine> Driver<P> {
         self.allowances.set_convicted(proofs.map(|proof| proof.0.entry.slot).collect());
         let margin = margin(&status, &self.config.roster, self.router.hidden());
         self.reporter.report(now, &status, margin, self.store.busy_for());
+        self.surveys.own = self.surveys.gauges.read(now, &status, self.store.take_write_time());
+        self.requests.inbox.note_health(self.config.me, Time::ZERO, 0, self.surveys.own);
         self.orders.push(Order::ReportVersions(status.unheard));
     }
 

@@ -1,0 +1,191 @@
+//! Which site is slow, and why.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use stillframe_client::Status;
+use stillframe_client::fleet::{Cause, Fleet, OwnWord, Site, SiteState};
+use stillframe_client::wire::Problem;
+use stillframe_core::NodeId;
+use stillframe_core::message::Health;
+use tokio::time::{Instant, sleep};
+
+use crate::Handle;
+use crate::app::App;
+use crate::failure::Failure;
+use crate::handle::Word;
+use crate::monitor::NoQuery;
+use crate::request::Params;
+use crate::waits::millis;
+
+/// An answer serves for this long, so any number of clients make few questions.
+const FRESH_FOR: Duration = Duration::from_secs(3);
+/// One that is late for its request, as over a full link, is still shown in the next.
+const SHOWN_FOR: Duration = Duration::from_secs(15);
+const WAIT_MAX: Duration = Duration::from_secs(2);
+const LOOK_GAP: Duration = Duration::from_millis(70);
+
+/// A figure is a cause if it is above both its least and so many times the fleet's median.
+const PAUSED_PERCENT: (u32, u32) = (25, 2);
+const SYNC_MICROS: (u32, u32) = (100_000, 4);
+const TRIP_MICROS: (u32, u32) = (400_000, 4);
+/// A site that is this far behind is in trouble, even if nothing else says so yet.
+const ROUNDS_BEHIND_MIN: u64 = 20;
+
+/// Ask every voter how it is doing
+#[utoipa::path(
+    get,
+    path = "/v1/fleet",
+    responses(
+        (status = 200, description = "A row for each voter, within about 2 s", body = Fleet),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = 503, description = "The node is stopping or overloaded", body = Problem),
+    )
+)]
+pub(crate) async fn fleet(
+    State(app): State<Arc<App>>,
+    _: Params<NoQuery>,
+) -> Result<Json<Fleet>, Failure> {
+    let (handle, deadline) = (&app.handle, Instant::now() + WAIT_MAX);
+    handle.check_votes()?;
+    handle.check_membership()?;
+    let (roster, me) = (handle.roster(), handle.slot());
+    let status = loop {
+        let is_lacking = |id: &NodeId| *id != me && handle.word_of(*id, FRESH_FOR).is_none();
+        let lacking = Vec::from_iter(roster.voters().iter().filter(is_lacking));
+        let is_done = lacking.is_empty() || Instant::now() >= deadline;
+        handle.want_surveyed(lacking);
+        let status = app.status().await?;
+        if is_done {
+            break status;
+        }
+        sleep(LOOK_GAP).await;
+    };
+
+    let words =
+        Vec::from_iter(roster.voters().iter().map(|id| (id, handle.word_of(id, SHOWN_FOR))));
+    let usual = Usual::among(&Vec::from_iter(words.iter().filter_map(|it| Some(it.1?.health))));
+    let site = |&(slot, word): &(NodeId, Option<Word>)| {
+        let (member, state) =
+            (&roster.listing().members[usize::from(slot)], state_of(slot, &status));
+        // What a site said before it fell silent says nothing of why it did.
+        let is_gone = state == SiteState::Unheard && handle.word_of(slot, WAIT_MAX).is_none();
+        let word = word.filter(|_| !is_gone);
+        Site {
+            slot,
+            address: member.address.clone(),
+            region: member.region.clone(),
+            state,
+            cause: usual.cause(state, word),
+            answer_ms: word.map(|word| millis(word.trip)),
+            own_word: word.map(own_word),
+        }
+    };
+    Ok(Json(Fleet { slot: me, sites: words.iter().map(site).collect() }))
+}
+
+/// A node that keeps standing still misses messages, and must not leave the blame with their senders.
+pub(crate) fn own_warning(handle: &Handle) -> Option<String> {
+    let percent = handle.word_of(handle.slot(), SHOWN_FOR)?.health.paused_percent;
+    (u32::from(percent) > PAUSED_PERCENT.0).then(|| {
+        format!(
+            "This node has lately stood still for {percent}% of the time: check its processor. \
+             Until then it may blame others that are well."
+        )
+    })
+}
+
+fn state_of(slot: NodeId, status: &Status) -> SiteState {
+    let lists = [
+        (&status.equivocators, SiteState::Lying),
+        (&status.shunned, SiteState::Shunned),
+        (&status.unheard, SiteState::Unheard),
+        (&status.not_voting, SiteState::NotVoting),
+        (&status.slow, SiteState::Slow),
+    ];
+    lists.iter().find(|(list, _)| list.contains(&slot)).map_or(SiteState::Voting, |it| it.1)
+}
+
+fn own_word(Word { rounds_behind, health, .. }: Word) -> OwnWord {
+    let [major, minor, patch] = health.release;
+    OwnWord {
+        lag: rounds_behind,
+        round_trip_ms: f64::from(health.trip_micros) / 1e3,
+        sync_ms: health.sync_micros.map(|micros| f64::from(micros) / 1e3),
+        paused_percent: health.paused_percent,
+        catching_up: health.is_catching_up,
+        version: format!("{major}.{minor}.{patch}"),
+    }
+}
+
+/// The fleet's medians, which f liars cannot move beyond what correct sites say.
+struct Usual {
+    paused_percent: u32,
+    sync_micros: u32,
+    trip_micros: u32,
+}
+
+impl Usual {
+    fn among(all: &[Health]) -> Self {
+        let median = |figure: fn(&Health) -> Option<u32>| {
+            let mut figures = Vec::from_iter(all.iter().filter_map(figure));
+            figures.sort_unstable();
+            figures.get(figures.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+        };
+        Self {
+            paused_percent: median(|it| Some(it.paused_percent.into())),
+            sync_micros: median(|it| it.sync_micros),
+            trip_micros: median(|it| Some(it.trip_micros)),
+        }
+    }
+
+    /// Pauses stretch every other figure, so they come first. The link is what is left.
+    fn cause(&self, state: SiteState, word: Option<Word>) -> Option<Cause> {
+        let is_late = matches!(state, SiteState::Slow | SiteState::NotVoting);
+        let Some(Word { health, rounds_behind, .. }) = word else {
+            return is_late.then_some(Cause::Link);
+        };
+        let is_high =
+            |own: u32, usual: u32, (least, times)| own > usual.saturating_mul(times).max(least);
+        if is_high(health.paused_percent.into(), self.paused_percent, PAUSED_PERCENT) {
+            return Some(Cause::Processor);
+        }
+        if is_high(health.sync_micros.unwrap_or(0), self.sync_micros, SYNC_MICROS) {
+            return Some(Cause::Disk);
+        }
+        let is_behind =
+            is_late || state == SiteState::Unheard || rounds_behind >= ROUNDS_BEHIND_MIN;
+        let is_far = is_high(health.trip_micros, self.trip_micros, TRIP_MICROS);
+        (is_far || (is_behind && !health.is_catching_up)).then_some(Cause::Link)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cause_is_what_sets_a_site_apart_whatever_a_liar_says() {
+        let health = |paused_percent, sync_ms: u32, trip_ms: u32| Health {
+            paused_percent,
+            sync_micros: Some(sync_ms * 1000),
+            trip_micros: trip_ms * 1000,
+            ..Health::default()
+        };
+        let well = health(0, 40, 20);
+        let cause = |state, health| {
+            let liar = Health { paused_percent: 255, sync_micros: Some(u32::MAX), ..well };
+            let usual = Usual::among(&[well, well, liar, health]);
+            usual.cause(state, Some(Word { health, ..Word::default() }))
+        };
+        let voting = |health| cause(SiteState::Voting, health);
+        assert_eq!(voting(health(10, 150, 300)), None);
+        assert_eq!(voting(health(80, 900, 900)), Some(Cause::Processor));
+        assert_eq!(voting(health(0, 900, 900)), Some(Cause::Disk));
+        assert_eq!(voting(health(0, 40, 900)), Some(Cause::Link));
+        assert_eq!(cause(SiteState::NotVoting, well), Some(Cause::Link));
+        assert_eq!(cause(SiteState::NotVoting, Health { is_catching_up: true, ..well }), None);
+    }
+}

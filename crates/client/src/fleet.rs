@@ -1,0 +1,65 @@
+//! How every voter is doing, as `GET /v1/fleet` has it.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Fleet {
+    /// The node that was asked.
+    pub slot: u16,
+    pub sites: Vec<Site>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Site {
+    pub slot: u16,
+    pub address: String,
+    pub region: String,
+    /// What the node that was asked has seen for itself.
+    pub state: SiteState,
+    /// What probably holds the site back, if anything does. It rests on `own_word` too.
+    pub cause: Option<Cause>,
+    /// How long its answer took.
+    pub answer_ms: Option<f64>,
+    /// Null if it did not answer.
+    pub own_word: Option<OwnWord>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum SiteState {
+    Voting,
+    Slow,
+    NotVoting,
+    Unheard,
+    Shunned,
+    Lying,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    Link,
+    Disk,
+    Processor,
+}
+
+/// What a site says of its last ten seconds. Nothing checks it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct OwnWord {
+    /// How many rounds it was behind the node that was asked.
+    pub lag: u64,
+    /// Its typical round trip to a peer.
+    pub round_trip_ms: f64,
+    /// Its typical write to the log, if there was any.
+    pub sync_ms: Option<f64>,
+    /// How much of the time it stood still with work to do.
+    pub paused_percent: u8,
+    /// It has just started, and does not vote yet.
+    pub catching_up: bool,
+    pub version: String,
+}

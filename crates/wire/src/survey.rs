@@ -1,0 +1,24 @@
+//! How members ask each other how they are, when an operator wants to know.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The asker's clock and round. The answer repeats them, so the asker need remember nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Survey {
+    pub micros: u64,
+    pub round: u64,
+}
+
+/// A member's own word on its last few seconds. It is only shown, and nothing rests on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Health {
+    pub round: u64,
+    /// A typical round trip to a peer.
+    pub trip_micros: u32,
+    /// A typical write to the log, if there was any.
+    pub sync_micros: Option<u32>,
+    /// How much of the time it stood still with work to do.
+    pub paused_percent: u8,
+    pub is_catching_up: bool,
+    pub release: [u16; 3],
+}
