@@ -19,7 +19,7 @@ use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
 use stillframe_core::roster::pools::Pool;
 use stillframe_reserve::{
-    CLAIMS_A_PERIOD_MAX, Grant, Name, Outcome, Period, Receipt, Request, Tally,
+    CLAIMS_A_PERIOD_MAX, Grant, Haste, Name, Outcome, Period, Receipt, Request, Tally,
 };
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -32,6 +32,9 @@ use crate::floor::{Demand, Naming};
 use crate::operations::{default_timeout, late};
 use crate::request::{Millis, Params, Upload};
 
+/// A call expects its rivals to step back for this much of its time, up to [`PATIENCE_MAX`].
+const PATIENT_SHARE: f64 = 0.4;
+const PATIENCE_MAX: Duration = Duration::from_secs(8);
 /// A call that still waits for rivals after this much of its time is refused, so that it ends with
 /// an answer and not with an unknown outcome.
 const CONTEST_SHARE: f64 = 0.75;
@@ -243,12 +246,15 @@ impl<'a> Visit<'a> {
         };
         let answer = async {
             let mut call = clerk.call(name, request).await;
-            if let Ok(answer) =
-                timeout_at(start + limit.mul_f64(CONTEST_SHARE), &mut call.answer).await
+            let patience = limit.mul_f64(PATIENT_SHARE).min(PATIENCE_MAX);
+            for (wait, haste) in
+                [(patience, Haste::Impatient), (limit.mul_f64(CONTEST_SHARE), Haste::Out)]
             {
-                return answer;
+                match timeout_at(start + wait, &mut call.answer).await {
+                    Ok(answer) => return answer,
+                    Err(_) => call.hurry(haste),
+                }
             }
-            call.hurry();
             (&mut call.answer).await
         };
         match timeout_at(start + limit, answer).await {

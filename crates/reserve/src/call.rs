@@ -12,6 +12,18 @@ pub enum Request {
     GiveBack { keep: Amount },
 }
 
+/// How long a caller will still wait for rivals. Only its time can tell a slow rival from a dead one:
+/// rounds go by at any speed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Haste {
+    #[default]
+    Patient,
+    /// It takes what they leave.
+    Impatient,
+    /// It would rather be refused than wait.
+    Out,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Outcome {
     /// It rests on the view of the last [`Desk::advance`](crate::Desk::advance).

@@ -10,7 +10,7 @@ use stillframe_kernel::roster::pools::Pool;
 
 use crate::claims::{Claim, Claims, Stage};
 use crate::queue::{Plan, STALE_ROUNDS, age};
-use crate::{Basis, CallId, Name, Outcome, Period, Refusal, Request, Seen, Tally};
+use crate::{Basis, CallId, Haste, Name, Outcome, Period, Refusal, Request, Seen, Tally};
 
 /// Numbers a desk's writes, from 1.
 pub type Edition = u64;
@@ -24,7 +24,7 @@ struct Case {
     calls: Vec<(CallId, Request)>,
     /// Every write from this one on has the claim as it is now.
     from: Edition,
-    is_hurried: bool,
+    haste: Haste,
 }
 
 /// The only writer of one slot's claims, for the life of one process.
@@ -96,9 +96,8 @@ impl Desk {
         self.arrivals.push_back((call, name, request));
     }
 
-    /// The caller would now rather be refused than wait for rivals.
-    pub fn hurry(&mut self, name: Name) {
-        self.cases.entry(name).and_modify(|case| case.is_hurried = true);
+    pub fn hurry(&mut self, name: Name, haste: Haste) {
+        self.cases.entry(name).and_modify(|case| case.haste = haste.max(case.haste));
     }
 
     /// The caller has gone. An undecided claim that nobody else waits for is withdrawn.
@@ -228,7 +227,7 @@ impl Desk {
                 continue;
             }
             let is_asked = matches!(claim.stage, Stage::Asked(_));
-            match refusal(&tally, &plan, me, claim, self.cases[&name].is_hurried) {
+            match refusal(&tally, &plan, me, claim, self.cases[&name].haste == Haste::Out) {
                 // It steps back first, so that its amount is free by the time its caller hears.
                 Some(_) if is_asked => self.step(name, false, seen.round),
                 Some(refusal) => self.close(name, Outcome::Refused(refusal)),
@@ -246,7 +245,9 @@ impl Desk {
     /// The site knows its own claims better than the view does.
     fn plan(&self, seen: &Seen, pool: &Pool, period: Period) -> Plan {
         let claims = |slot| if slot == self.me { Some(&self.claims) } else { seen.claims(slot) };
-        Plan::of(&Tally::by(seen.roster.slots(), claims, pool, period), self.me, seen.round)
+        let tally = Tally::by(seen.roster.slots(), claims, pool, period);
+        let mut cases = cases_in(&self.cases, pool.number, period);
+        Plan::of(&tally, self.me, seen.round, cases.all(|case| case.haste == Haste::Patient))
     }
 
     /// Has an undecided claim go ahead, or step back.
@@ -309,6 +310,14 @@ fn by_period(seen: &Seen, names: &[Name], mut each: impl FnMut(&Pool, &[Name])) 
 }
 
 fn has_case(cases: &BTreeMap<Name, Case>, pool: u16, period: Period) -> bool {
+    cases_in(cases, pool, period).next().is_some()
+}
+
+fn cases_in(
+    cases: &BTreeMap<Name, Case>,
+    pool: u16,
+    period: Period,
+) -> impl Iterator<Item = &Case> {
     let [first, last] = [0, u8::MAX].map(|byte| Name { pool, period, tag: [byte; 8] });
-    cases.range(first..=last).next().is_some()
+    cases.range(first..=last).map(|(_, case)| case)
 }

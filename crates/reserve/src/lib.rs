@@ -25,10 +25,10 @@ mod receipt;
 mod seen;
 mod tally;
 
-pub use call::{CallId, Outcome, Refusal, Request};
+pub use call::{CallId, Haste, Outcome, Refusal, Request};
 pub use claims::{CLAIMS_A_PERIOD_MAX, Name};
 pub use desk::{Desk, Edition};
-pub use queue::{PATIENCE_ROUNDS, STALE_ROUNDS};
+pub use queue::STALE_ROUNDS;
 pub use receipt::{Flaw, Grant, Receipt};
 pub use seen::Seen;
 pub use stillframe_kernel::roster::pools::{Amount, Period};

@@ -12,10 +12,8 @@ use stillframe_kernel::roster::first_round_at;
 use crate::claims::{Claim, Tag, sum};
 use crate::{Amount, Tally};
 
-/// A claim that has waited this long no longer expects any rival to step back, since a liar will not.
-pub const PATIENCE_ROUNDS: Round = 10;
-/// A claim that is undecided after this long is taken for a dead site's, and nobody waits for it.
-pub const STALE_ROUNDS: Round = 32;
+/// A site that has lost patience takes a claim that is undecided after this long for a dead site's.
+pub const STALE_ROUNDS: Round = 12;
 
 /// Rounds jump with each roster, so a claim's age begins again there.
 pub(crate) fn age(since: Round, round: Round) -> Round {
@@ -33,9 +31,12 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    pub fn of(tally: &Tally, me: NodeId, round: Round) -> Self {
+    /// A site that is not patient expects no rival to step back, since a liar or a dead site will not.
+    pub fn of(tally: &Tally, me: NodeId, round: Round, is_patient: bool) -> Self {
         let is_queued = |slot: NodeId, claim: &Claim| {
-            claim.since().is_some_and(|since| slot == me || age(since, round) < STALE_ROUNDS)
+            claim
+                .since()
+                .is_some_and(|since| slot == me || is_patient || age(since, round) < STALE_ROUNDS)
         };
         let stays = |slot: NodeId, claim: &Claim| claim.counts() && !is_queued(slot, claim);
         let staying = tally.counts.iter().map(|site| site.amount_of(|it| stays(site.slot, it)));
@@ -44,8 +45,6 @@ impl Plan {
         let own_room =
             own.and_then(|own| own.rating.checked_sub(own.unbounded(|it| stays(me, it))));
 
-        let mut places = own.iter().flat_map(|own| own.claims).filter_map(Claim::since);
-        let is_patient = places.all(|since| age(since, round) < PATIENCE_ROUNDS);
         let is_taken = |slot, claim: &Claim| stays(slot, claim) || !is_patient && claim.counts();
         let mut held =
             Vec::from_iter(tally.counts.iter().map(|it| it.amount_of(|c| is_taken(it.slot, c))));

@@ -10,7 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
 use stillframe_core::Snapshot;
 use stillframe_core::roster::number_at;
-use stillframe_reserve::{CallId, Desk, Edition, Name, Outcome, Request, Seen};
+use stillframe_reserve::{CallId, Desk, Edition, Haste, Name, Outcome, Request, Seen};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::Handle;
@@ -44,7 +44,7 @@ type Answer = (Outcome, Arc<Sight>);
 
 enum Letter {
     Call(Request, oneshot::Sender<Answer>, OwnedSemaphorePermit),
-    Hurry,
+    Hurry(Haste),
     Cancel,
 }
 
@@ -84,8 +84,8 @@ pub(super) struct Call<'a> {
 }
 
 impl Call<'_> {
-    pub fn hurry(&self) {
-        self.send(Letter::Hurry);
+    pub fn hurry(&self, haste: Haste) {
+        self.send(Letter::Hurry(haste));
     }
 
     fn send(&self, letter: Letter) {
@@ -130,7 +130,7 @@ async fn run(
                     replies.insert(call, (reply, place));
                     desk.handle_call(call, name, request);
                 }
-                Letter::Hurry => desk.hurry(name),
+                Letter::Hurry(haste) => desk.hurry(name, haste),
                 Letter::Cancel => {
                     replies.remove(&call);
                     desk.cancel(call, name);

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use stillframe_kernel::lattice::Body;
 use stillframe_kernel::roster::pools::Terms;
-use stillframe_reserve::{Outcome, PATIENCE_ROUNDS, Request, STALE_ROUNDS};
+use stillframe_reserve::{Haste, Outcome, Request, STALE_ROUNDS};
 
 use crate::waves::Fleet;
 use crate::world::Change::{Disaster, Limit, Rating, Rekey, Retire, Settle};
@@ -85,6 +85,16 @@ fn rivals_all_end_and_no_refused_amount_would_fit() {
 }
 
 #[test]
+fn rivals_wait_for_a_slow_one_however_many_rounds_go_by() {
+    let threads = [
+        &[reserve(0, 1, 0, 6)][..],
+        &[reserve(1, 1, 0, 5)],
+        &[Age(STALE_ROUNDS), reserve(2, 1, 0, 4)],
+    ];
+    search(World::new(3, terms()), &threads, nobody_starves);
+}
+
+#[test]
 fn rivals_at_one_site_share_its_rating() {
     let threads = [&[reserve(0, 1, 0, 5), reserve(0, 1, 1, 4)][..], &[reserve(1, 1, 0, 6)]];
     search(World::new(3, terms()), &threads, nobody_starves);
@@ -113,7 +123,7 @@ fn rivals_end_as_well_through_a_change_of_the_roster() {
 fn a_repeated_id_claims_once_and_undoes_no_grant() {
     let (call, rival) = (reserve(0, 1, 0, 6), [reserve(1, 1, 0, 6)]);
     search(World::new(3, terms()), &[&[call.clone(), call.clone()], &rival], nobody_starves);
-    for end in [Cancel(0), Hurry(0)] {
+    for end in [Cancel(0), Hurry(0, Haste::Out)] {
         never_oversells(terms(), &[&[call.clone(), Crash(0), call.clone(), end.clone()], &rival]);
         never_oversells(terms(), &[&[call.clone(), call.clone(), end], &rival]);
     }
@@ -146,7 +156,7 @@ fn a_dropped_period_counts_in_full() {
 
 #[test]
 fn a_claim_counts_however_old_it_is() {
-    let rounds = [Age(PATIENCE_ROUNDS), Age(STALE_ROUNDS)];
+    let rounds = [Age(STALE_ROUNDS), Hurry(1, Haste::Impatient)];
     never_oversells(terms(), &[&[reserve(0, 1, 0, 6), Step::Die(0), reserve(1, 1, 0, 6)], &rounds]);
 }
 

@@ -7,7 +7,7 @@ use stillframe_kernel::NodeId;
 use stillframe_kernel::lattice::Body;
 use stillframe_kernel::roster::pools::Terms;
 use stillframe_reserve::Outcome::{self, Granted, Kept, Refused};
-use stillframe_reserve::{CLAIMS_A_PERIOD_MAX, Refusal, Request};
+use stillframe_reserve::{CLAIMS_A_PERIOD_MAX, Haste, Refusal, Request};
 
 use crate::world::Change::{Disaster, Limit, Rating, Rekey, Retire, Settle};
 use crate::world::Step::{self, Age, Change, Crash, Die, Steal, Telemetry};
@@ -45,12 +45,17 @@ impl Fleet {
         }
     }
 
+    fn lose_patience(&mut self) {
+        self.world.ids().for_each(|id| _ = self.take(Step::Hurry(id, Haste::Impatient)));
+    }
+
     /// How many waves it took until every call had ended.
     fn finish(&mut self) -> usize {
         let mut waves = 0;
         while self.world.calls.values().any(|(_, outcome)| outcome.is_none()) {
             self.wave();
             waves += 1;
+            (waves == 10).then(|| self.lose_patience());
             assert!(waves < 100, "a call never ends");
         }
         self.wave();
@@ -128,13 +133,15 @@ fn undecided(site: NodeId, amount: u64) -> Option<Bytes> {
 
 #[test]
 fn liars_that_never_step_back_keep_back_their_claims_and_no_more() {
-    let mut fleet = Fleet::new(6, terms());
-    fleet.take(Steal(4, undecided(4, 3)));
-    fleet.take(Steal(5, undecided(5, 2)));
-    (0..4).for_each(|site| _ = fleet.take(reserve(site, 1, 0, 5)));
-    while fleet.world.sold(1, |_| true) == 0 {
-        fleet.wave();
-        assert!(fleet.steps < 30, "nobody is granted the 5 that the liars leave");
+    for waves in [3, 30] {
+        let mut fleet = Fleet::new(6, terms());
+        fleet.take(Steal(4, undecided(4, 3)));
+        fleet.take(Steal(5, undecided(5, 2)));
+        (0..4).for_each(|site| _ = fleet.take(reserve(site, 1, 0, 5)));
+        (0..waves).for_each(|_| fleet.wave());
+        fleet.lose_patience();
+        (0..3).for_each(|_| fleet.wave());
+        assert_eq!(fleet.world.sold(1, |_| true), 5);
     }
 }
 

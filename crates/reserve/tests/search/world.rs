@@ -10,7 +10,9 @@ use stillframe_kernel::lattice::{Body, Draft, Round, Seq};
 use stillframe_kernel::roster::pools::{PoolEdit, Terms};
 use stillframe_kernel::roster::{Edit, Member};
 use stillframe_kernel::{NodeId, Roster};
-use stillframe_reserve::{Amount, Desk, Edition, Name, Outcome, Period, Request, Seen, Tally};
+use stillframe_reserve::{
+    Amount, Desk, Edition, Haste, Name, Outcome, Period, Request, Seen, Tally,
+};
 
 /// What the operator signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,7 +41,7 @@ pub enum Step {
     /// Every caller at the site gives up.
     Cancel(NodeId),
     /// Every caller at the site runs short of time.
-    Hurry(NodeId),
+    Hurry(NodeId, Haste),
     Telemetry(NodeId),
     /// A new process starts, and knows nothing, as after a lost disk. What the last one signed may
     /// still be certified.
@@ -172,7 +174,7 @@ impl World {
             Step::Call(Call { site: id, .. }) | Step::Telemetry(id) | Step::Crash(id) => {
                 site(id).process.is_some()
             }
-            Step::Look(id) | Step::Cancel(id) | Step::Hurry(id) => self.waiting(*id).count() > 0,
+            Step::Look(id) | Step::Cancel(id) | Step::Hurry(id, _) => self.waiting(*id).count() > 0,
             Step::Surface(id) => site(id).orphan.is_some(),
             Step::Steal(id, _) => !site(id).has_lost_first_key,
             Step::Change(Change::Rekey(id) | Change::Retire(id), _) => {
@@ -219,9 +221,9 @@ impl World {
                 }
                 return self.advance(id);
             }
-            Step::Hurry(id) => {
+            Step::Hurry(id, haste) => {
                 for (_, name) in Vec::from_iter(self.waiting(id)) {
-                    self.process(id).desk.as_mut().unwrap().hurry(name);
+                    self.process(id).desk.as_mut().unwrap().hurry(name, haste);
                 }
                 return self.advance(id);
             }
