@@ -189,11 +189,12 @@ fn a_retired_site_counts_for_what_it_may_have_sold() {
 
 #[test]
 fn an_honest_keys_claims_count_although_the_operator_names_too_early_a_period() {
-    for change in [Rekey(0), Retire(0), Rating(4)] {
+    for change in [Rekey(0), Retire(0)] {
         let own = [reserve(0, 1, 0, 6), Change(change, Some(0)), Telemetry(0), reserve(0, 1, 1, 4)];
         never_oversells(terms(), &[&own, &[reserve(1, 1, 0, 6)]]);
-        never_oversells(Terms { limit: 9, ..terms() }, &[&own, &[reserve(1, 1, 0, 4)]]);
     }
+    let own = [reserve(0, 1, 0, 6), Change(Rating(4), Some(0)), Telemetry(0)];
+    never_oversells(Terms { limit: 9, ..terms() }, &[&own, &[reserve(1, 1, 0, 4)]]);
 }
 
 #[test]

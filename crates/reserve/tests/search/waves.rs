@@ -208,8 +208,9 @@ fn no_number_of_wild_periods_stops_a_site_or_frees_a_sale() {
         Box::new(|count| (count + 3) * 1_000_000),
         Box::new(|count| NOW + 35_040 + count * 2),
     ];
-    for mut wild in kinds.into_iter().chain(hashes) {
-        let mut fleet = Fleet::new(3, Terms { periods: 8, ..terms() });
+    let lists = std::iter::repeat_n(8, 9).chain(std::iter::repeat(99));
+    for (mut wild, periods) in kinds.into_iter().chain(hashes).zip(lists) {
+        let mut fleet = Fleet::new(3, Terms { periods, ..terms() });
         let periods = (0..50).map(|it| NOW - 150 + 3 * it).chain((0..300).map(&mut wild));
         let mut sold = BTreeSet::new();
         for period in periods.chain((0..100).map(|it| NOW + 2 * it)) {
