@@ -81,10 +81,14 @@ def test_a_repeat_claims_once_and_a_give_back_frees_once(sites: Sites) -> None:
 
 
 def test_rivals_leave_nothing_that_a_loser_could_have_had(sites: Sites) -> None:
+    assert_rivals_leave_nothing(sites * 2)
+
+
+def assert_rivals_leave_nothing(sites: Sites) -> None:
     amounts = [600, 450, 300, 250, 120, 80, 500, 330]
     for period in range(10):
         with ThreadPoolExecutor(len(amounts)) as threads:
-            bids = zip(sites * 2, amounts, strict=True)
+            bids = zip(sites, amounts, strict=True)
             calls = [threads.submit(site.reserve, "line", period, kw) for site, kw in bids]
         answers = [call.result() for call in calls]
         rooms = [site.free("line", period) for site in sites]

@@ -1,6 +1,6 @@
 //! The routes, and the state that they share.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
@@ -23,7 +23,7 @@ use crate::failure::Failure;
 use crate::gate::Gate;
 use crate::prepared::Prepared;
 use crate::probe::{Probe, probe};
-use crate::reserve::{self, Clerk};
+use crate::reserve::{self, Reservations};
 use crate::sent::SentViews;
 use crate::waits::Waits;
 use crate::{Handle, fleet, guard, monitor, operations, page, roster, status};
@@ -37,7 +37,7 @@ pub(crate) struct App {
     pub cluster: u128,
     pub gate: Gate,
     pub holdings: Holdings,
-    pub clerk: OnceLock<Clerk>,
+    pub reservations: Reservations,
     pub paths: Paths,
     pub prepared: Prepared,
     pub probe: Probe,
@@ -95,7 +95,7 @@ pub(crate) fn router(handle: Handle) -> Router {
     let app = Arc::new(App {
         cluster: u128::from_be_bytes(handle.roster().listing().cluster),
         gate: Gate::new(handle.clone()),
-        clerk: OnceLock::new(),
+        reservations: Reservations::default(),
         handle,
         holdings: Holdings::default(),
         paths: Paths::default(),

@@ -2,7 +2,7 @@
 
 mod clerk;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use axum::Json;
@@ -17,18 +17,21 @@ use stillframe_client::pools::{
 use stillframe_client::wire::{BEHIND, Problem};
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
+use stillframe_core::members::Members;
 use stillframe_core::roster::pools::Pool;
 use stillframe_reserve::{
-    CLAIMS_A_PERIOD_MAX, Grant, Haste, Name, Outcome, Period, Receipt, Request, Tally,
+    CLAIMS_A_PERIOD_MAX, Grant, Haste, Name, Outcome, Period, Receipt, Refusal, Request, Seen,
+    Tally,
 };
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
-pub(crate) use self::clerk::Clerk;
-use self::clerk::Sight;
+use self::clerk::{Clerk, Sight};
 use crate::app::App;
+use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
+use crate::handle::Purpose;
 use crate::operations::{default_timeout, late};
 use crate::request::{Millis, Params, Upload};
 
@@ -40,6 +43,13 @@ const PATIENCE_MAX: Duration = Duration::from_secs(8);
 const CONTEST_SHARE: f64 = 0.75;
 /// An error names no more pools than this.
 const POOLS_NAMED_MAX: usize = 10;
+
+#[derive(Default)]
+pub(crate) struct Reservations {
+    clerk: OnceLock<Clerk>,
+    /// The claims in the last scan, most of which the next need not decode again.
+    scanned: Mutex<Option<Seen>>,
+}
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -152,7 +162,15 @@ pub(crate) async fn free(
     demand: Demand,
 ) -> Result<(Naming, Json<Room>), Failure> {
     let mut visit = Visit::new(&app, demand, query.timeout_ms.0);
-    let Sight { seen, .. } = visit.scan().await?;
+    let seen = loop {
+        // The scan may bring a guest word of a later roster, whose pool has more sites.
+        let roster = app.handle.roster();
+        let sites = sites_of(&roster, roster.pools().named(&query.pool).into_iter());
+        let Sight { seen, .. } = visit.scan(&Some(sites)).await?;
+        if seen.covers(pool_in(&seen.roster, &query.pool)?) {
+            break seen;
+        }
+    };
     let tally = Tally::of(&seen, pool_in(&seen.roster, &query.pool)?, query.period);
     let own =
         tally.count(app.handle.slot()).map_or(0, |own| own.rating.saturating_sub(own.amount()));
@@ -202,15 +220,19 @@ impl<'a> Visit<'a> {
         json.end().map(|()| request).map_err(|it| wrong(&it))
     }
 
-    async fn scan(&mut self) -> Result<Sight, Failure> {
+    /// A view with at least the `chosen` slots.
+    async fn scan(&mut self, chosen: &Chosen) -> Result<Sight, Failure> {
         let (app, deadline) = (self.app, self.start + self.limit);
-        let Ok(fresh) = timeout_at(deadline, self.demand.scan(app, &None, &mut None)).await else {
+        let Ok(fresh) = timeout_at(deadline, self.demand.scan(app, chosen, &mut None)).await else {
             self.demand.check(self.limit)?;
             return Err(late(app, format!("No scan finished in {:?}.", self.limit)).await);
         };
-        Sight::of(&app.handle, fresh?, None).ok_or_else(|| {
+        let mut last = app.reservations.scanned.lock().unwrap_or_else(PoisonError::into_inner);
+        let sight = Sight::of(&app.handle, fresh?, last.as_ref()).ok_or_else(|| {
             Failure::new(StatusCode::SERVICE_UNAVAILABLE, BEHIND, "the node is changing its roster")
-        })
+        })?;
+        *last = Some(sight.seen.clone());
+        Ok(sight)
     }
 
     /// A grant, a refusal, or what is kept.
@@ -228,24 +250,34 @@ impl<'a> Visit<'a> {
             )));
         }
         app.handle.check_membership()?;
-        app.handle.check_votes()?;
-        // The node may be behind its client, or behind the change that made the pool.
-        if app.handle.highest_round() < self.demand.round()
-            || app.handle.roster().pools().named(pool).is_none()
-        {
-            self.scan().await?;
+        app.handle.check_limits(0, limit).await?;
+        let (handle, me) = (&app.handle, app.handle.slot());
+        let is_in_pool = || handle.roster().pools().of(me).any(|it| it.terms.name == pool);
+        // The node may be behind its client, or behind the change that put it in the pool.
+        if handle.highest_round() < self.demand.round() || !is_in_pool() {
+            self.scan(&chosen::none()).await?;
         }
-        let name =
-            Name::new(app.handle.slot(), pool_in(&app.handle.roster(), pool)?.number, period, id);
-        let clerk = match app.clerk.get() {
-            Some(clerk) => clerk,
-            None => {
-                let fresh = self.scan().await?;
-                app.clerk.get_or_init(|| Clerk::start(app.handle.clone(), fresh))
+        let roster = handle.roster();
+        let name = Name::new(me, pool_in(&roster, pool)?.number, period, id);
+        if !is_in_pool() {
+            let fresh = self.scan(&chosen::none()).await?;
+            return Ok((Outcome::Refused(Refusal::Rating), Arc::new(fresh)));
+        }
+        let rivals = handle.is_guest().then(|| sites_of(&roster, roster.pools().of(me)));
+        let _interest = handle.choose(Purpose::Updates, &rivals).await?;
+        let (clerk, scanned) = match app.reservations.clerk.get() {
+            Some(clerk) if !handle.is_guest() => (clerk, None),
+            _ => {
+                let fresh = self.scan(&rivals).await?;
+                let scanned = handle.is_guest().then(|| fresh.snapshot.clone());
+                (
+                    app.reservations.clerk.get_or_init(|| Clerk::start(handle.clone(), fresh)),
+                    scanned,
+                )
             }
         };
         let answer = async {
-            let mut call = clerk.call(name, request).await;
+            let mut call = clerk.call(name, request, scanned).await;
             let patience = limit.mul_f64(PATIENT_SHARE).min(PATIENCE_MAX);
             for (wait, haste) in
                 [(patience, Haste::Impatient), (limit.mul_f64(CONTEST_SHARE), Haste::Out)]
@@ -283,6 +315,10 @@ impl<'a> Visit<'a> {
             }
         }
     }
+}
+
+fn sites_of<'a>(roster: &Roster, pools: impl Iterator<Item = &'a Pool>) -> Arc<Members> {
+    Arc::new(pools.flat_map(|pool| pool.sites(roster.slots())).collect())
 }
 
 fn unknown_claim() -> Failure {

@@ -5,16 +5,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use stillframe_kernel::NodeId;
 use stillframe_kernel::crypto::{Digest, hash_of};
-use stillframe_kernel::lattice::{CLAIMS_BYTES_MAX, Round};
+use stillframe_kernel::lattice::Round;
 
 use crate::dropped::{Dropped, SPANS_MAX};
 use crate::{Amount, Period};
 
 /// The most claims that a site lists one by one in one period of a pool.
 pub const CLAIMS_A_PERIOD_MAX: usize = 512;
-
-/// An update has a roster's number besides.
-const BYTES_MAX: usize = CLAIMS_BYTES_MAX - size_of::<u32>();
 
 /// A hash of a claim's id. It also orders rivals of one age, differently in each period.
 pub(crate) type Tag = [u8; 8];
@@ -181,6 +178,7 @@ impl Claims {
         &self,
         name: Name,
         claim: Claim,
+        bytes_max: usize,
         may_go: impl Fn(u16, Period) -> bool,
     ) -> Option<Self> {
         let mut more = self.clone();
@@ -193,7 +191,8 @@ impl Claims {
         page.claims.push(claim);
         let may_go =
             |pool, period| (pool, period) != (name.pool, name.period) && may_go(pool, period);
-        while more.encode().len() > BYTES_MAX {
+        // An update has a roster's number besides.
+        while more.encode().len() + size_of::<u32>() > bytes_max {
             more.shrink(may_go).then_some(())?;
         }
         Some(more)

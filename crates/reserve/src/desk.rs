@@ -92,6 +92,7 @@ impl Desk {
         number == self.roster
     }
 
+    /// The site must be in the pool, by the newest roster that the node knows.
     pub fn handle_call(&mut self, call: CallId, name: Name, request: Request) {
         self.arrivals.push_back((call, name, request));
     }
@@ -117,7 +118,8 @@ impl Desk {
 
     /// Asks for a write if calls wait for nothing but a newer view, which an idle fleet never makes.
     pub fn nudge(&mut self) {
-        self.is_changed |= !self.cases.is_empty() && self.saved == self.written;
+        let is_idle = self.cases.is_empty() && self.arrivals.is_empty();
+        self.is_changed |= !is_idle && self.saved == self.written;
     }
 
     /// An update for the node.
@@ -145,8 +147,14 @@ impl Desk {
 
         let mut new = BTreeSet::new();
         while let Some((call, name, request)) = self.arrivals.front().copied() {
+            // The site has only just joined the pool, and its next acknowledgment will show that.
+            if !self.is_lost
+                && !seen.roster.pools().of(self.me).any(|pool| pool.number == name.pool)
+            {
+                break;
+            }
             let is_new = self.claims.find(name).is_none();
-            match self.admit(call, name, request, seen.round) {
+            match self.admit(call, name, request, seen) {
                 // The calls before it may make room.
                 Err(Outcome::Full) if !self.cases.is_empty() => break,
                 Err(outcome) => self.answers.push_back((call, outcome)),
@@ -168,7 +176,7 @@ impl Desk {
         call: CallId,
         name: Name,
         request: Request,
-        round: Round,
+        seen: &Seen,
     ) -> Result<(), Outcome> {
         if self.is_lost {
             return Err(Outcome::Refused(Refusal::Lying));
@@ -185,10 +193,16 @@ impl Desk {
                 claim.is_repeatable = true;
             }
             (Request::Reserve { amount, is_repeatable }, None) => {
-                let claim =
-                    Claim { tag: name.tag, amount, stage: Stage::Waiting(round), is_repeatable };
+                let claim = Claim {
+                    tag: name.tag,
+                    amount,
+                    stage: Stage::Waiting(seen.round),
+                    is_repeatable,
+                };
                 let may_go = |pool, period| !has_case(&self.cases, pool, period);
-                self.claims = self.claims.with(name, claim, may_go).ok_or(Outcome::Full)?;
+                let bytes_max = seen.roster.claims_bytes(self.me);
+                self.claims =
+                    self.claims.with(name, claim, bytes_max, may_go).ok_or(Outcome::Full)?;
             }
             (Request::GiveBack { keep }, Some(claim)) => {
                 is_lowered = keep < claim.amount || claim.since().is_some();

@@ -29,12 +29,12 @@ pub(super) struct Sight {
 
 impl Sight {
     /// `None` if the view has overtaken the driver's word of its roster.
-    pub fn of(handle: &Handle, snapshot: Arc<Snapshot>, earlier: Option<&Self>) -> Option<Self> {
+    pub fn of(handle: &Handle, snapshot: Arc<Snapshot>, earlier: Option<&Seen>) -> Option<Self> {
         let (mut roster, number) = (handle.roster(), number_at(snapshot.round()));
         if roster.number() > number {
             roster = Arc::new(roster.earlier(number)?);
         }
-        let mut seen = Seen::of(roster, &snapshot, earlier.map(|it| &it.seen))?;
+        let mut seen = Seen::of(roster, &snapshot, earlier)?;
         handle.evidence_for(&snapshot).iter().for_each(|proof| seen.disbelieve(proof.0.entry.slot));
         Some(Self { snapshot, seen })
     }
@@ -43,13 +43,15 @@ impl Sight {
 type Answer = (Outcome, Arc<Sight>);
 
 enum Letter {
+    /// A view that the caller has scanned.
+    Show(Arc<Snapshot>),
     Call(Request, oneshot::Sender<Answer>, OwnedSemaphorePermit),
     Hurry(Haste),
     Cancel,
 }
 
 /// The server's end.
-pub(crate) struct Clerk {
+pub(super) struct Clerk {
     letters: mpsc::UnboundedSender<(CallId, Name, Letter)>,
     places: Arc<Semaphore>,
     next_call: AtomicU64,
@@ -63,12 +65,19 @@ impl Clerk {
         Self { letters, places: Arc::new(Semaphore::new(CALLS_MAX)), next_call: AtomicU64::new(0) }
     }
 
-    /// The call has no effect until this returns.
-    pub(super) async fn call(&self, name: Name, request: Request) -> Call<'_> {
+    /// The call has no effect until this returns. A light site follows no rounds, so it gives a
+    /// `scanned` view to begin from.
+    pub(super) async fn call(
+        &self,
+        name: Name,
+        request: Request,
+        scanned: Option<Arc<Snapshot>>,
+    ) -> Call<'_> {
         let place = self.places.clone().acquire_owned().await.expect("nothing closes it");
         let (id, (reply, answer)) =
             (self.next_call.fetch_add(1, Ordering::Relaxed), oneshot::channel());
         let call = Call { clerk: self, id, name, answer };
+        scanned.into_iter().for_each(|view| call.send(Letter::Show(view)));
         call.send(Letter::Call(request, reply, place));
         call
     }
@@ -101,6 +110,11 @@ impl Drop for Call<'_> {
     }
 }
 
+/// Of two that are as high, the later has the slots that are wanted now.
+fn higher(earlier: Arc<Snapshot>, later: Arc<Snapshot>) -> Arc<Snapshot> {
+    std::cmp::max_by_key(earlier, later, |it| it.height())
+}
+
 type Write<'a> = BoxFuture<'a, Result<(Edition, Arc<Snapshot>), Stopped>>;
 
 async fn run(
@@ -119,7 +133,7 @@ async fn run(
             Some(write) = OptionFuture::from(writes.front_mut()) => {
                 let snapshot;
                 (saved, snapshot) = write?;
-                highest = std::cmp::max_by_key(highest, snapshot, |it| it.height());
+                highest = higher(highest, snapshot);
                 writes.pop_front();
             }
             Ok(()) = newest.changed(), if !replies.is_empty() => {}
@@ -130,6 +144,7 @@ async fn run(
                     replies.insert(call, (reply, place));
                     desk.handle_call(call, name, request);
                 }
+                Letter::Show(view) => highest = higher(highest, view),
                 Letter::Hurry(haste) => desk.hurry(name, haste),
                 Letter::Cancel => {
                     replies.remove(&call);
@@ -137,11 +152,13 @@ async fn run(
                 }
             }
         }
-        if let Some(shown) = Some(newest.borrow_and_update()).filter(|it| it.is_known()) {
-            highest = std::cmp::max_by_key(highest, shown.snapshot.clone(), |it| it.height());
+        if let Some(shown) =
+            Some(newest.borrow_and_update()).filter(|it| it.is_known() && it.snapshot.has(None))
+        {
+            highest = higher(highest, shown.snapshot.clone());
         }
-        if highest.height() > sight.snapshot.height() {
-            sight = Sight::of(handle, highest.clone(), Some(&sight)).map_or(sight, Arc::new);
+        if !Arc::ptr_eq(&highest, &sight.snapshot) {
+            sight = Sight::of(handle, highest.clone(), Some(&sight.seen)).map_or(sight, Arc::new);
         }
         // P2: the desk must not take a view from before a write for one from after it.
         if sight.snapshot.height() == highest.height() {

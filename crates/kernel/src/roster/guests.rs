@@ -11,7 +11,7 @@ use super::change::Edition;
 use super::pools::Cause;
 use super::{Member, NodeId, Roster, RosterError, SLOTS_MAX, SigningKey};
 use crate::crypto::PublicKeys;
-use crate::lattice::Body;
+use crate::lattice::{Body, CLAIMS_BYTES_MAX};
 
 /// The first observer's id. A light site's id is its slot, and every slot lies below this.
 pub const FIRST_OBSERVER: NodeId = SLOTS_MAX as NodeId;
@@ -21,6 +21,9 @@ pub const LIGHT_VALUE_BYTES_MAX: u16 = 2048;
 pub const LIGHT_BYTES_PER_SECOND: u32 = 1_000_000;
 /// What a light entry counts for besides its value: its slot, seq and signature.
 pub const LIGHT_ENTRY_BYTES: usize = 86;
+
+/// It holds one claim in each of a hundred periods.
+const LIGHT_CLAIMS_BYTES_MAX: usize = 2048;
 
 /// A guest's part of [`PublicKeys`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -193,9 +196,7 @@ impl Edition {
 
     fn list_guest(&mut self, id: NodeId, guest: Option<Guest>) {
         let old = self.guests.listed.remove(&id).map(|it| it.keys);
-        // Only a light site that has been a voter can have claims.
-        let has_voted = self.listing.members.get(usize::from(id)).is_some_and(|it| !it.is_vacant());
-        if has_voted && old.is_some() && old != guest.map(|it| it.keys) {
+        if id < FIRST_OBSERVER && old.is_some() && old != guest.map(|it| it.keys) {
             self.pools.doubt(self.listing.number + 1, &Cause::Key(id));
         }
         self.guests.listed.extend(guest.map(|it| (id, it)));
@@ -206,8 +207,19 @@ impl Edition {
     pub(super) fn count_owners(&mut self) {
         let light = || self.guests.listed.iter().flat_map(|(id, it)| Some((*id, it.limits?)));
         self.owners = self.voters.iter().chain(light().map(|(slot, _)| slot)).collect();
-        self.guests.wave_bytes =
-            light().map(|(_, it)| u64::from(it.value_bytes) + LIGHT_ENTRY_BYTES as u64).sum();
+        let largest = |(slot, it): (NodeId, Limits)| {
+            usize::from(it.value_bytes) + self.claims_bytes(slot) + LIGHT_ENTRY_BYTES
+        };
+        self.guests.wave_bytes = light().map(largest).sum::<usize>() as u64;
+    }
+
+    /// It never falls, since a site carries its claims on: one that has voted keeps a voter's.
+    fn claims_bytes(&self, slot: NodeId) -> usize {
+        match self.listing.members.get(usize::from(slot)) {
+            _ if self.pools.of(slot).next().is_none() => 0,
+            Some(member) if !member.is_vacant() => CLAIMS_BYTES_MAX,
+            _ => LIGHT_CLAIMS_BYTES_MAX,
+        }
     }
 }
 
@@ -231,14 +243,17 @@ impl Roster {
         self.guest(slot)?.limits
     }
 
-    /// G5: whether the slot may hold `body`, if its owner is a light site. That has no claims on pools,
-    /// but for those that it carries on from its time as a voter.
+    /// G5: whether the slot may hold `body`, if its owner is a light site.
     pub fn allows(&self, slot: NodeId, body: &[u8]) -> bool {
-        let has_voted = || !self.listing().members[usize::from(slot)].is_vacant();
         self.limits(slot).is_none_or(|limits| {
             Body::fits(body, limits.value_bytes.into())
-                && (Body::of(body).claims.is_empty() || has_voted())
+                && Body::of(body).claims.len() <= self.claims_bytes(slot)
         })
+    }
+
+    /// The most that the site's claims on pools may take.
+    pub fn claims_bytes(&self, slot: NodeId) -> usize {
+        self.edition.claims_bytes(slot)
     }
 
     pub fn light_sites(&self) -> usize {

@@ -162,6 +162,11 @@ impl Pools {
         self.all.iter().find(|pool| pool.terms.name == name)
     }
 
+    /// The pools that the site is in, or has been.
+    pub fn of(&self, slot: NodeId) -> impl Iterator<Item = &Pool> {
+        self.all.iter().filter(move |pool| pool.highest_rating(slot) > 0)
+    }
+
     pub fn first(&self) -> Option<&FirstPools> {
         self.first.as_ref()
     }
@@ -171,12 +176,14 @@ impl Pools {
         self.key_ends.get(&slot).is_some_and(|end| number_at(seq) < *end)
     }
 
-    /// P5: the roster with that number casts this doubt on every pool.
+    /// P5: the roster with that number casts this doubt on every pool that it can concern.
     pub(super) fn doubt(&mut self, roster: u32, cause: &Cause) {
         if let Cause::Key(slot) = cause {
             self.key_ends.insert(*slot, roster);
         }
-        for pool in &mut self.all {
+        let concerns =
+            |pool: &Pool| !matches!(cause, Cause::Key(slot) if pool.highest_rating(*slot) == 0);
+        for pool in self.all.iter_mut().filter(|pool| concerns(pool)) {
             pool.doubts.push(Doubt { cause: cause.clone(), roster, free_from: None });
         }
     }

@@ -41,6 +41,7 @@ pub fn run_guest(config: GuestConfig) -> Result<()> {
     let requests = RequestMetrics::new(&mut registry);
     let reporter = Reporter::start(StatusMetrics::of_guest(&mut registry, &roster));
     let (handle, inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
+    handle.set_secret_keys(keys.clone());
     let (arrivals, arrived) = mpsc::channel(ARRIVALS_MAX);
     let dialler =
         Dialler { tls: Tls::new(&roster, &keys)?.client.into(), arrivals, metrics: peers };

@@ -1,0 +1,79 @@
+"""Reservations among four voters, light sites in slots 4 to 7, and an observer."""
+
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import LINE_KW, SITE_KW, WITH_POOL, Cluster
+from test_oversales import NOW, Sites, assert_room, sell_and_be_robbed
+from test_reserve import assert_rivals_leave_nothing, verify
+
+from stillframe import Refused
+
+
+@pytest.fixture
+def market(tmp_path: Path) -> Iterator[Cluster]:
+    guests = "--light=4", "--observers=1"
+    with Cluster(tmp_path / "cluster", 4, *WITH_POOL, *guests, guests=5).serving() as cluster:
+        yield cluster
+
+
+def test_light_sites_and_voters_are_rivals(sites: Sites) -> None:
+    assert_rivals_leave_nothing(sites[:8])
+    assert sites[8].free("line", 0).sites == sites[0].free("line", 0).sites
+    with pytest.raises(Refused, match="observer"):
+        sites[8].reserve("line", 0, 1)
+
+
+def test_a_light_site_carries_its_claims_through_a_restart_and_a_change(
+    market: Cluster, sites: Sites
+) -> None:
+    sites[4].update(bytes(256))
+    assert sites[4].reserve("line", NOW, 400, id="sale")
+    with market.killed(4):
+        pass
+    market.wait_until_ready()
+    sites[4].update("telemetry")
+    assert sites[4].reserve("line", NOW, 400, id="sale")
+    market.change(0, "pool", "feeder", "--limit=50", "--site=4=30,5=30")
+    assert sites[4].reserve("line", NOW, 100)
+    assert_room(sites[5], NOW, 500)
+    assert sites[0].scan().slots[4].value == b"telemetry"
+
+    answers = [sites[site].reserve("feeder", NOW, 20) for site in (6, 5, 4)]
+    assert [it.reason for it in answers] == ["rating", None, None]
+    status, words = verify(market, answers[2].to_json())
+    assert (status, "site 5 claims 20" in words) == (0, True), words
+
+
+def test_a_light_site_that_is_in_no_pool_is_refused_and_writes_on(tmp_path: Path) -> None:
+    with (
+        Cluster(tmp_path, 4, "--light=1", guests=1).serving() as cluster,
+        cluster.client(4) as site,
+    ):
+        cluster.change(0, "pool", "feeder", "--limit=50", "--site=1=30")
+        assert site.reserve("feeder", NOW, 1).reason == "rating"
+        site.update("telemetry")
+        cluster.change(0, "pool", "feeder", "--site=4=30")
+        assert site.reserve("feeder", NOW, 30)
+
+
+def test_a_light_site_drops_periods_to_stay_within_its_size(sites: Sites) -> None:
+    def sell(number: int) -> bool:
+        return sites[4].reserve("line", NOW + number // 10, 50, id=str(number)).granted
+
+    with ThreadPoolExecutor(20) as threads:
+        assert all(threads.map(sell, range(400)))
+    sites[4].update(bytes(256))
+    assert [sites[0].free("line", NOW + it).free for it in (0, 39)] == [LINE_KW - SITE_KW, 500]
+
+
+def test_a_light_sites_new_key_or_retirement_frees_nothing(market: Cluster, sites: Sites) -> None:
+    sell_and_be_robbed(sites[4])
+    market.rekey(4, f"--free-from={NOW + 1}")
+    sites[4].update("telemetry")
+    assert_room(sites[5], NOW, LINE_KW - SITE_KW)
+    assert_room(sites[4], NOW + 1, SITE_KW)
+    market.change(0, "retire", "7")
+    assert_room(sites[5], NOW + 1, LINE_KW - SITE_KW)
