@@ -15,7 +15,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use stillframe_cli::note;
 use stillframe_core::message::WIRE_VERSION;
 
-use crate::commands::{first_start, init, keygen, node, roster, trust_copy, up};
+use crate::commands::{first_start, init, join, keygen, node, roster, trust_copy, up};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -38,6 +38,8 @@ enum Command {
     Init(init::Args),
     /// Make one site's folder and keys, so that no secret has to travel
     Keygen(keygen::Args),
+    /// Make a new site's folder and keys, for a fleet that runs. Its node waits until it is added
+    Join(join::Args),
     /// Assemble a first roster, or add, retire, re-key or move sites
     Roster(Box<roster::Args>),
     /// Declare that a folder, made on another machine or before a reboot, has never been started
@@ -68,6 +70,7 @@ fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Up(args) => block_on(up::run(args)),
         Command::Init(args) => init::run(&args),
+        Command::Join(args) => join::run(&args),
         Command::Keygen(args) => keygen::run(&args),
         Command::Roster(args) => block_on(roster::run(*args)),
         Command::FirstStart(args) => first_start::run(&args),

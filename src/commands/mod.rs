@@ -2,6 +2,7 @@
 
 pub mod first_start;
 pub mod init;
+pub mod join;
 pub mod keygen;
 pub mod node;
 mod owner;
@@ -17,6 +18,7 @@ use anyhow::Result;
 use stillframe_cli::{note, say};
 use stillframe_config::hosts::{self, Host};
 use stillframe_core::Roster;
+use stillframe_core::roster::labels::NAME;
 
 const CLUSTER_DIR_DEFAULT: &str = "stillframe-cluster";
 const PEER_PORT_DEFAULT: u16 = 11400;
@@ -27,8 +29,13 @@ fn port() -> clap::builder::RangedI64ValueParser<u16> {
 
 fn read_hosts(path: &Path) -> Result<Vec<Host>> {
     let list = hosts::read(path)?;
-    for heading in list.ignored {
-        note!("note: the column {heading:?} is ignored; host, region, nodes and port are read");
+    for heading in &list.ignored {
+        note!(
+            "note: the column {heading:?} is ignored: it looks private, or does not fit in a label"
+        );
+    }
+    for heading in list.labelled().into_iter().filter(|it| *it != NAME) {
+        note!("note: the column {heading:?} is a label, which every site can read");
     }
     for (line, name) in list.odd {
         note!(

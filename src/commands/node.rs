@@ -61,6 +61,9 @@ fn serve(args: &Args) -> Result<()> {
     }
     let folder = Folder(args.dir.clone());
     super::owner::check_for_node(&folder)?;
+    if !stillframe_node::await_admission(&folder)? {
+        return Ok(());
+    }
     match folder.load_any(&args.set)? {
         Loaded::Voter(config) => stillframe_node::run(*config),
         Loaded::Guest(config) => stillframe_node::run_guest(*config),

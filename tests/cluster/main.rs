@@ -13,6 +13,7 @@ mod files;
 mod first_logs;
 mod formats;
 mod guests;
+mod joining;
 mod last_release;
 mod mistakes;
 mod neighbours;

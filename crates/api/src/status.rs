@@ -73,7 +73,8 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         updates: None,
         certificate: None,
     };
-    (report.summary, report.warnings) = (summary(&report, status.is_copy), warnings(&report));
+    (report.summary, report.warnings) =
+        (summary(&report, roster, status.is_copy), warnings(&report, roster));
     if kind != Kind::Voter {
         report.summary = crate::guest_status::summary(&report, findings.unlisted_in);
     }
@@ -81,8 +82,8 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
     report
 }
 
-fn summary(report: &Report, is_copy: bool) -> String {
-    let Report { slot, members, quorum, margin, .. } = report;
+fn summary(report: &Report, roster: &Roster, is_copy: bool) -> String {
+    let (slot, Report { members, quorum, margin, .. }) = (roster.title(report.slot), report);
     match report.standing {
         _ if report.disk_hangs => {
             format!("Node {slot} cannot vote, because its disk does not finish a write.")
@@ -131,7 +132,8 @@ fn summary(report: &Report, is_copy: bool) -> String {
     }
 }
 
-fn warnings(report: &Report) -> Vec<String> {
+fn warnings(report: &Report, roster: &Roster) -> Vec<String> {
+    let nodes = |ids: &[NodeId]| nodes(roster, ids);
     let others = &report.other_versions;
     let foreign = sorted(others.iter().map(|other| other.slot));
     let silent = sorted(report.unheard.iter().copied().filter(|id| !foreign.contains(id)));
@@ -209,11 +211,15 @@ fn sorted(ids: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
     ids.collect::<std::collections::BTreeSet<_>>().into_iter().collect()
 }
 
-/// Such as "node 3" or "5 nodes (1, 4-7)".
-fn nodes(ids: &[NodeId]) -> Option<String> {
+/// Such as "node 3" or "5 nodes (1, 4-7)". A few are named too: "2 nodes (1 Quay, 4 Mill)".
+fn nodes(roster: &Roster, ids: &[NodeId]) -> Option<String> {
+    let named = |id: &NodeId| roster.name(*id).map_or(id.to_string(), |it| format!("{id} {it}"));
     match ids.len() {
         0 => None,
-        1 => Some(format!("node {}", ids[0])),
+        1 => Some(format!("node {}", roster.title(ids[0]))),
+        count @ ..=RUNS_MAX if ids.iter().any(|id| roster.name(*id).is_some()) => {
+            Some(format!("{count} nodes ({})", Vec::from_iter(ids.iter().map(named)).join(", ")))
+        }
         count => Some(format!("{count} nodes ({})", runs(ids))),
     }
 }

@@ -108,6 +108,11 @@ impl Folder {
             .ok();
     }
 
+    /// Exists from `stillframe join` until the roster lists the node's key.
+    pub fn joining(&self) -> PathBuf {
+        self.0.join("joining")
+    }
+
     /// `overrides` have the form `section.key=value`.
     pub fn read_settings(&self, overrides: &[String]) -> Result<Settings> {
         ensure!(

@@ -1,14 +1,16 @@
-//! A fleet's host list: a table of host, region and number of nodes, as a spreadsheet saves it.
+//! A fleet's host list: a table of hosts, with their regions, nodes and labels, as a spreadsheet saves it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use stillframe_core::NodeId;
 use stillframe_core::crypto::PublicKeys;
-use stillframe_core::roster::{Member, SLOTS_MAX};
+use stillframe_core::roster::labels::Labels;
+use stillframe_core::roster::{Edit, Member, SLOTS_MAX};
 
-use crate::{Address, text};
+use crate::{Address, labels, text};
 
 const REGION_DEFAULT: &str = "default";
 const SEPARATORS: [u8; 5] = *b"\t;,| ";
@@ -25,12 +27,13 @@ pub struct Host {
     pub port: Option<u16>,
     pub region: String,
     pub nodes: usize,
+    pub labels: Labels,
 }
 
 impl Host {
     pub fn loopback(nodes: usize) -> Self {
         let name = Ipv4Addr::LOCALHOST.to_string();
-        Self { name, port: None, region: REGION_DEFAULT.into(), nodes }
+        Self { name, port: None, region: REGION_DEFAULT.into(), nodes, labels: Labels::new() }
     }
 }
 
@@ -43,6 +46,13 @@ pub struct HostList {
     pub odd: Vec<(usize, String)>,
 }
 
+impl HostList {
+    /// The headings of the columns that became labels.
+    pub fn labelled(&self) -> BTreeSet<&str> {
+        self.hosts.iter().flat_map(|host| host.labels.keys()).map(String::as_str).collect()
+    }
+}
+
 /// Where one node lives.
 #[derive(Clone, Debug)]
 pub struct Place {
@@ -50,11 +60,17 @@ pub struct Place {
     pub region: String,
     /// How many nodes come before it on its host.
     pub rank: u16,
+    pub labels: Labels,
 }
 
 impl Place {
     pub fn member(&self, keys: PublicKeys) -> Member {
         Member { keys, address: self.address.to_string(), region: self.region.clone() }
+    }
+
+    /// What gives `slot` its labels, if it has any.
+    pub fn label(&self, slot: NodeId) -> Option<Edit> {
+        (!self.labels.is_empty()).then(|| Edit::Label(slot, self.labels.clone()))
     }
 
     /// Its client address, which is always on loopback.
@@ -83,7 +99,8 @@ pub fn places(hosts: &[Host], first_port: u16) -> Result<Vec<Place>> {
                 "{address} is listed twice: for several nodes on a host, use the nodes column \
                  or give each row a port"
             );
-            places.push(Place { address, region: host.region.clone(), rank: *rank });
+            let labels = labels::of_node(&host.labels, offset.into(), host.nodes);
+            places.push(Place { address, region: host.region.clone(), rank: *rank, labels });
             *rank += 1;
         }
     }
@@ -96,10 +113,13 @@ pub fn add_guests(places: &mut Vec<Place>, hosts: &[Host]) -> Result<usize> {
     ensure!(total < SLOTS_MAX, "a cluster has under {SLOTS_MAX} nodes of one kind, not {total}");
     let mut ranks = HashMap::<_, u16>::new();
     places.iter().for_each(|it| *ranks.entry(it.address.host.clone()).or_default() += 1);
-    for host in hosts.iter().flat_map(|host| std::iter::repeat_n(host, host.nodes)) {
+    for (index, host) in
+        hosts.iter().flat_map(|host| std::iter::repeat_n(host, host.nodes).enumerate())
+    {
         let rank = ranks.entry(host.name.clone()).or_default();
         let address = Address { host: host.name.clone(), port: 0 };
-        places.push(Place { address, region: host.region.clone(), rank: *rank });
+        let labels = labels::of_node(&host.labels, index, host.nodes);
+        places.push(Place { address, region: host.region.clone(), rank: *rank, labels });
         *rank += 1;
     }
     Ok(total)
@@ -184,7 +204,7 @@ fn table(text: &str) -> Result<(Vec<Row>, Option<usize>)> {
 pub fn parse(text: &str) -> Result<HostList> {
     let (rows, heading) = table(text)?;
     let mut columns = vec![Some(Column::Host), Some(Column::Region), Some(Column::Nodes)];
-    let mut ignored = Vec::new();
+    let mut others = Vec::new();
     if let Some((line, cells)) = heading.map(|at| &rows[at]) {
         columns.clear();
         for cell in cells {
@@ -193,7 +213,7 @@ pub fn parse(text: &str) -> Result<HostList> {
                 Some(kind) if columns.contains(&column) => {
                     bail!("line {line}: two columns could be the {kind:?} column: rename {cell:?}")
                 }
-                None if !cell.is_empty() => ignored.push(cell.clone()),
+                None if !cell.is_empty() => others.push((columns.len(), cell.as_str())),
                 _ => {}
             }
             columns.push(column);
@@ -205,8 +225,11 @@ pub fn parse(text: &str) -> Result<HostList> {
     let body = rows[heading.map_or(0, |at| at + 1)..].iter();
     let body =
         Vec::from_iter(body.filter(|(_, cells)| heading.is_none_or(|at| *cells != rows[at].1)));
-    let hosts = (body.iter())
-        .map(|(line, cells)| host(&columns, cells).with_context(|| format!("line {line}")))
+    let (labels, ignored) = labels::read(&others, &Vec::from_iter(body.iter().map(|it| &it.1[..])));
+    let hosts = (body.iter().zip(labels))
+        .map(|((line, cells), labels)| {
+            host(&columns, cells, labels).with_context(|| format!("line {line}"))
+        })
         .collect::<Result<Vec<_>>>()?;
     ensure!(!hosts.is_empty(), "it lists no host");
     // A column of ports may be filled down over any row, so only the host's own cell vouches for it.
@@ -289,7 +312,7 @@ fn check_first_row(rows: &[Row]) -> Result<()> {
     Ok(())
 }
 
-fn host(columns: &[Option<Column>], cells: &[String]) -> Result<Host> {
+fn host(columns: &[Option<Column>], cells: &[String], labels: Labels) -> Result<Host> {
     if let Some(extra) = cells.iter().skip(columns.len()).find(|cell| !cell.is_empty()) {
         bail!("{extra:?} is in no column: begin the list with the headings host, region, nodes");
     }
@@ -314,5 +337,5 @@ fn host(columns: &[Option<Column>], cells: &[String]) -> Result<Host> {
     );
     let region = region.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
     let nodes = number(Column::Nodes)?.map_or(1, usize::from);
-    Ok(Host { name, port: port.or(number(Column::Port)?), region, nodes })
+    Ok(Host { name, port: port.or(number(Column::Port)?), region, nodes, labels })
 }

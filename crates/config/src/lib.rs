@@ -7,6 +7,7 @@ mod folder;
 mod guests;
 pub mod hosts;
 pub mod keys;
+mod labels;
 mod listening;
 mod pools;
 mod roster;

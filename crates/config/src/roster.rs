@@ -8,14 +8,15 @@ use serde::{Deserialize, Serialize};
 use stillframe_core::crypto::{Digest, Signature, encode};
 use stillframe_core::handover::{Fate, Note};
 use stillframe_core::lattice::Certificate;
+use stillframe_core::roster::labels::Labels;
 use stillframe_core::roster::pools::PoolEdit;
 use stillframe_core::roster::{
-    Change, Edit, Listing, Member, OperatorKey, RosterError, SignedChange,
+    Change, Edit, Founding, Listing, Member, OperatorKey, RosterError, SignedChange,
 };
 use stillframe_core::{NodeId, Roster};
 
 use crate::guests::GuestTable;
-use crate::pools::{FirstPoolsTable, TermsTable};
+use crate::pools::TermsTable;
 use crate::{Address, Folder, keys, text};
 
 pub const ROSTER_FILE: &str = "roster.toml";
@@ -40,10 +41,10 @@ struct File {
     certificate: Option<String>,
     faults: u16,
     operator: Option<Operator>,
-    pools: Option<FirstPoolsTable>,
     member: Vec<Row>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     guests: Vec<GuestTable>,
+    founding: Option<FoundingTable>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     change: Vec<ChangeTable>,
 }
@@ -58,6 +59,14 @@ struct Row {
     address: String,
     region: String,
     key: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FoundingTable {
+    #[serde(with = "hex")]
+    signature: Signature,
+    edit: Vec<EditTable>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +105,10 @@ enum EditTable {
         #[serde(with = "hex")]
         view: [u8; 32],
         weight: String,
+    },
+    Label {
+        slot: NodeId,
+        labels: Labels,
     },
     Pool(TermsTable),
     Settle {
@@ -155,7 +168,7 @@ fn parse(file: File) -> Result<(Roster, Fate)> {
         certificate,
         faults,
         operator,
-        pools,
+        founding,
         member: rows,
         guests,
         change,
@@ -170,8 +183,11 @@ fn parse(file: File) -> Result<(Roster, Fate)> {
     let changes = change.into_iter().map(parse_change).collect::<Result<Vec<_>>>()?;
     let guests = guests.into_iter().map(Into::into).collect();
     let first = Listing { cluster, number: 0, faults, members, guests };
-    let (operator, pools) = (operator.map(|Operator(key)| key), pools.map(Into::into));
-    let roster = match Roster::from_history(first, operator, pools, &changes) {
+    let founding = founding.map(|FoundingTable { signature, edit }| {
+        parse_edits(edit).map(|edits| Founding { edits, signature })
+    });
+    let (operator, founding) = (operator.map(|Operator(key)| key), founding.transpose()?);
+    let roster = match Roster::from_history(first, operator, founding, &changes) {
         Err(fault @ (RosterError::NotSigned(_) | RosterError::DoesNotFollow { .. })) => {
             bail!("{fault}, so the file has been edited: take the copy in any node's folder")
         }
@@ -208,6 +224,12 @@ pub fn parse_certificate(text: &str) -> Option<Certificate> {
 
 fn parse_change(table: ChangeTable) -> Result<SignedChange> {
     let ChangeTable { number, previous, faults, signature, edit } = table;
+    let edits = parse_edits(edit).with_context(|| format!("change {number}"))?;
+    let change = Change { number, previous: Digest(previous), faults, edits };
+    Ok(SignedChange { change, signature })
+}
+
+fn parse_edits(edit: Vec<EditTable>) -> Result<Vec<Edit>> {
     let edits = edit.into_iter().map(|edit| match edit {
         EditTable::Add { address, region, key } => member(&address, region, &key).map(Edit::Add),
         EditTable::Retire { slot } => Ok(Edit::Retire(slot)),
@@ -215,6 +237,7 @@ fn parse_change(table: ChangeTable) -> Result<SignedChange> {
             member(&address, region, &key).map(|member| Edit::Replace(slot, member))
         }
         EditTable::Operator { key: Operator(key) } => Ok(Edit::Operator(key)),
+        EditTable::Label { slot, labels } => Ok(Edit::Label(slot, labels)),
         EditTable::Pool(terms) => Ok(Edit::Pool(PoolEdit::Set(terms.into()))),
         EditTable::Settle { pool, free_from, since } => {
             Ok(Edit::Pool(PoolEdit::FreeFrom { pool, period: free_from, since }))
@@ -224,9 +247,7 @@ fn parse_change(table: ChangeTable) -> Result<SignedChange> {
             Ok(Edit::Restart { view: Digest(view), weight: weight.parse()? })
         }
     });
-    let edits = edits.collect::<Result<_>>().with_context(|| format!("change {number}"))?;
-    let change = Change { number, previous: Digest(previous), faults, edits };
-    Ok(SignedChange { change, signature })
+    edits.collect()
 }
 
 fn format(roster: &Roster, fate: &Fate) -> Result<String> {
@@ -245,7 +266,10 @@ fn format(roster: &Roster, fate: &Fate) -> Result<String> {
         certificate: fate.certificate.as_ref().map(|it| hex::encode(encode(it))),
         faults,
         operator: roster.first_operator().map(Operator),
-        pools: roster.pools().first().cloned().map(Into::into),
+        founding: roster.founding().cloned().map(|Founding { edits, signature }| FoundingTable {
+            signature,
+            edit: format_edits(edits),
+        }),
         member: members.into_iter().enumerate().map(row).collect(),
         guests: guests.into_iter().map(Into::into).collect(),
         change: roster.changes().iter().cloned().map(format_change).collect(),
@@ -255,6 +279,10 @@ fn format(roster: &Roster, fate: &Fate) -> Result<String> {
 
 fn format_change(SignedChange { change, signature }: SignedChange) -> ChangeTable {
     let Change { number, previous: Digest(previous), faults, edits } = change;
+    ChangeTable { number, previous, faults, signature, edit: format_edits(edits) }
+}
+
+fn format_edits(edits: Vec<Edit>) -> Vec<EditTable> {
     let edits = edits.into_iter().map(|edit| match edit {
         Edit::Add(Member { keys, address, region }) => {
             EditTable::Add { address, region, key: keys::format_public(&keys) }
@@ -264,6 +292,7 @@ fn format_change(SignedChange { change, signature }: SignedChange) -> ChangeTabl
             EditTable::Replace { slot, address, region, key: keys::format_public(&keys) }
         }
         Edit::Operator(key) => EditTable::Operator { key: Operator(key) },
+        Edit::Label(slot, labels) => EditTable::Label { slot, labels },
         Edit::Pool(PoolEdit::Set(terms)) => EditTable::Pool(terms.into()),
         Edit::Pool(PoolEdit::FreeFrom { pool, period, since }) => {
             EditTable::Settle { pool, free_from: period, since }
@@ -274,7 +303,7 @@ fn format_change(SignedChange { change, signature }: SignedChange) -> ChangeTabl
             EditTable::Restart { view: view.0, weight: weight.to_string() }
         }
     });
-    ChangeTable { number, previous, faults, signature, edit: edits.collect() }
+    edits.collect()
 }
 
 /// Refuses to overwrite a file.

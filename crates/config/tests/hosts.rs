@@ -32,7 +32,20 @@ fn ipv6_addresses_get_brackets() {
 
 #[test]
 fn a_misspelt_heading_is_reported() {
-    assert_eq!(parse("host,regoin\na,north").unwrap().ignored, ["regoin"]);
+    assert_eq!(parse("host,regoin\na,north").unwrap().labelled(), ["regoin"].into());
+}
+
+#[test]
+fn other_columns_become_labels_unless_they_are_private_or_no_short_text() {
+    let long = "x".repeat(65);
+    let text = format!(
+        "Host,Nodes,Site Name,Feeder,API token,_cost,Notes,Bell\na,2,\" Old  Quay\",7,t,1,{long},\u{7}\nb,1,,8"
+    );
+    let list = parse(&text).unwrap();
+    assert_eq!(list.ignored, ["API token", "_cost", "Notes", "Bell"]);
+    let places = stillframe_config::hosts::places(&list.hosts, 1).unwrap();
+    let labels = Vec::from_iter(places.iter().map(|it| Vec::from_iter(it.labels.values())));
+    assert_eq!(labels, [&["7", "Old Quay-1"][..], &["7", "Old Quay-2"], &["8"]]);
 }
 
 #[test]

@@ -33,5 +33,5 @@ mod volatile;
 
 pub use clients::{check_api, interruption};
 pub use daemon::{run, run_with};
-pub use guests::run_guest;
+pub use guests::{await_admission, run_guest};
 pub use transport::Twin;

@@ -16,7 +16,7 @@ use stillframe_config::{
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{Note, RestartError, restart_record};
 use stillframe_core::roster::pools::Terms;
-use stillframe_core::roster::{GuestEdit, GuestKeys, Limits, Listing, Member, most_faults};
+use stillframe_core::roster::{Edit, GuestEdit, GuestKeys, Limits, Listing, Member, most_faults};
 use stillframe_core::{Node, Roster, Salvage};
 use stillframe_kernel::Kernel;
 use stillframe_store::format::Identity;
@@ -153,6 +153,12 @@ pub fn assemble(members: Vec<Member>, operator: &SecretKeys) -> Result<Roster> {
     assemble_as(random(), members, Vec::new(), operator)
 }
 
+/// The pools and labels of a new cluster with these sites.
+pub fn founding<'a>(sites: impl IntoIterator<Item = &'a Place>, pools: Vec<Terms>) -> Vec<Edit> {
+    let labels = (0..).zip(sites).filter_map(|(slot, site)| site.label(slot));
+    pools.into_iter().map(Edit::from).chain(labels).collect()
+}
+
 fn assemble_as(
     cluster: [u8; 16],
     members: Vec<Member>,
@@ -213,7 +219,8 @@ pub fn create_cluster(
     }
     stage.fill(|dir| {
         replace_text(&dir.join(TABLE_FILE), &table)?;
-        create_members(dir, voters, guests, &apis, pools)
+        let sites = &places[..places.len() - guests.observers];
+        create_members(dir, voters, guests, &apis, founding(sites, pools))
     })
 }
 
@@ -235,7 +242,7 @@ fn create_members(
     places: &[Place],
     guests: Guests,
     apis: &[SocketAddr],
-    pools: Vec<Terms>,
+    founding: Vec<Edit>,
 ) -> Result<Roster> {
     let folders: Vec<_> = (0..apis.len()).map(|slot| Folder::of(dir, slot)).collect();
     let (roster_path, key_path) = (dir.join(ROSTER_FILE), dir.join(OPERATOR_KEY_FILE));
@@ -249,7 +256,7 @@ fn create_members(
     let kinds = kinds.filter(|(keys, _)| !keys.is_empty());
     let edits = kinds.map(|(keys, limits)| GuestEdit::Admit(keys.into(), limits)).collect();
     let operator = create_secret(&key_path)?;
-    let roster = assemble_as(cluster, members, edits, &operator)?.with_pools(pools, &operator)?;
+    let roster = assemble_as(cluster, members, edits, &operator)?.founded(founding, &operator)?;
     write_roster(&roster_path, &roster)?;
     for folder in &folders {
         // Some file systems have no links.

@@ -12,16 +12,27 @@ use stillframe_core::roster::{Edit, Member, OperatorKey, RosterError};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
 use super::Operator;
+use super::apply::Apply;
 use super::guests::{self, Admit, Limit, Limiting};
 use super::restart::{Choice, Views};
 use super::signed::Signed;
 use super::sites::{Sites, outline, outline_operator};
+use super::{names, plan, sites};
 use crate::commands::pools::{self, FreeFrom, NewTerms};
 
 const LEFT_OUT: &str = "LEFT OUT";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Make the voters those of a host list: plan safe steps, sign them, and put them in force
+    Apply {
+        #[command(flatten)]
+        apply: Apply,
+        #[command(flatten)]
+        word: FreeFrom,
+        #[command(flatten)]
+        signing: Signing,
+    },
     /// Give new voters a slot each
     Add {
         /// One site's public.key
@@ -55,7 +66,8 @@ pub enum Command {
     },
     /// Make a voter a light site, with the same slot and key
     Demote {
-        slot: NodeId,
+        /// A slot, or its site's name
+        slot: String,
         #[command(flatten)]
         limits: Limiting,
         #[command(flatten)]
@@ -63,9 +75,9 @@ pub enum Command {
     },
     /// Shut sites or observers out for good. Slots keep their last values
     Retire {
-        /// A slot, an observer's id, or a range such as 600-999
-        #[arg(required = true, value_name = "SLOT", value_parser = guests::parse_range)]
-        slots: Vec<std::ops::RangeInclusive<NodeId>>,
+        /// A slot, a site's name, an observer's id, or a range such as 600-999
+        #[arg(required = true, value_name = "SLOT")]
+        slots: Vec<String>,
         #[command(flatten)]
         word: FreeFrom,
         #[command(flatten)]
@@ -73,8 +85,9 @@ pub enum Command {
     },
     /// Give a slot or an observer a new key, and shut the old one out
     Rekey {
+        /// A slot, or its site's name
         #[arg(required_unless_present = "keys", requires = "key")]
-        slot: Option<NodeId>,
+        slot: Option<String>,
         /// The new public.key
         #[arg(long, value_name = "FILE", requires = "slot")]
         key: Option<PathBuf>,
@@ -91,7 +104,8 @@ pub enum Command {
     },
     /// Give a site another address or region
     Move {
-        slot: NodeId,
+        /// A slot, or its site's name
+        slot: String,
         /// Where peers are to reach it
         #[arg(long, value_name = "HOST:PORT", required_unless_present = "region")]
         address: Option<Address>,
@@ -145,8 +159,21 @@ pub struct Signing {
     dry_run: bool,
 }
 
-pub fn run(command: &Command) -> Result<()> {
-    let (Command::Add { signing, .. }
+pub async fn run(command: &Command) -> Result<()> {
+    let Command::Apply { apply, signing: Signing { operator, dry_run: false }, .. } = command
+    else {
+        return sign(command);
+    };
+    // What is signed can only be withdrawn, so a wrong address or token must show first.
+    let client = apply.connection.client()?;
+    client.status().await.context("nothing was changed")?;
+    sign(command)?;
+    apply.carry_out(&operator.file.roster, &client).await
+}
+
+fn sign(command: &Command) -> Result<()> {
+    let (Command::Apply { signing, .. }
+    | Command::Add { signing, .. }
     | Command::Admit { signing, .. }
     | Command::Limit { signing, .. }
     | Command::Demote { signing, .. }
@@ -198,7 +225,19 @@ pub fn run(command: &Command) -> Result<()> {
         &mut joined,
     )?;
     let mut next = roster.follow(&[])?;
-    for edits in guests::in_changes(edits) {
+    let steps = match command {
+        Command::Apply { .. } if edits.is_empty() => {
+            return deliver(&format!(
+                "{} has every site as it is listed, so there is nothing to sign.\n{remarks}",
+                path.display()
+            ));
+        }
+        Command::Apply { .. } => {
+            plan::steps(&roster, &edits, &operator).context("nothing was changed")?
+        }
+        _ => guests::in_changes(edits),
+    };
+    for edits in steps {
         let (count, signed) = (edits.len(), next.propose(edits).sign(&operator));
         ensure!(
             encode(&signed).len() <= VALUE_BYTES_MAX,
@@ -207,6 +246,9 @@ pub fn run(command: &Command) -> Result<()> {
         next = next.follow(&[signed]).context("nothing was changed")?;
     }
     check_addresses(&next).context("nothing was changed")?;
+    if let Command::Apply { .. } = command {
+        remarks += &plan::outline(&roster, &next);
+    }
     let earlier = (from < roster.number()).then(|| roster.earlier(from)).flatten();
     if left_out > 0 {
         remarks += &format!(
@@ -242,6 +284,7 @@ pub fn run(command: &Command) -> Result<()> {
                 "Stop each site, copy it there, and run `stillframe roster begin`. Once they serve, \
                  run `stillframe roster submit`, which makes this file current"
             }
+            Command::Apply { .. } => "A new site that has not run `stillframe join` needs a copy",
             _ => "Put it in force with `stillframe roster submit`",
         };
         say!("{} now holds it. {advice}.", path.display());
@@ -272,6 +315,12 @@ fn edits(
         Ok(vec![Edit::Replace(slot, new)])
     };
     let edits: Result<Vec<Edit>> = match command {
+        Command::Apply { apply, word, .. } => {
+            let sites = sites::read(&apply.hosts, apply.keys.as_deref(), apply.peer_port)?;
+            let edits = plan::edits(roster, &sites, apply.retire, remarks)?;
+            let words = word.edits(roster, roster.number() + 1)?;
+            Ok(if edits.is_empty() { edits } else { [edits, words].concat() })
+        }
         Command::Pool { terms, word, .. } => Ok(vec![terms.edit(roster, word)?]),
         Command::Settle { word, .. } => {
             let edits = word.edits(roster, 0)?;
@@ -283,19 +332,29 @@ fn edits(
             Ok(vec![Edit::Add(Member { keys, address: address.to_string(), region })])
         }
         Command::Add { sites, .. } => {
-            let add = |site: Member| {
-                Ok(Edit::Add(Member { region: choose_region(roster, &Some(site.region))?, ..site }))
-            };
-            sites.read()?.into_iter().map(add).collect()
+            let mut edits = Vec::new();
+            for (slot, (place, site)) in (roster.slots() as NodeId..).zip(sites.read()?) {
+                edits.push(Edit::Add(Member {
+                    region: choose_region(roster, &Some(site.region))?,
+                    ..site
+                }));
+                edits.extend(place.label(slot));
+            }
+            Ok(edits)
         }
         Command::Admit { admit, .. } => admit.edits(roster, remarks),
         Command::Limit { limit, .. } => limit.edits(roster),
-        Command::Demote { slot, limits, .. } => Ok(vec![guests::demotion(*slot, limits)]),
-        Command::Retire { slots, .. } => Ok(guests::retirements(roster, slots)),
+        Command::Demote { slot, limits, .. } => {
+            Ok(vec![guests::demotion(names::slot(roster, slot)?, limits)])
+        }
+        Command::Retire { slots, .. } => {
+            let slots = slots.iter().map(|text| names::slots(roster, text));
+            Ok(guests::retirements(roster, &slots.collect::<Result<Vec<_>>>()?))
+        }
         Command::Rekey { keys: Some(folder), .. } => guests::rekeyings(folder),
         Command::Rekey { slot, key, address, .. } => {
             let (slot, key) = slot.as_ref().zip(key.as_ref()).context("give a slot and --key")?;
-            let keys = keys::read_public(key)?;
+            let (slot, keys) = (&names::slot(roster, slot)?, keys::read_public(key)?);
             if roster.guest(*slot).is_some() {
                 ensure!(address.is_none(), "a light site or an observer has no address");
                 Ok(vec![guests::rekeying(*slot, &keys)])
@@ -306,7 +365,7 @@ fn edits(
         }
         Command::Move { slot, address, region, .. } => {
             let region = region.as_ref().map(|_| choose_region(roster, region)).transpose()?;
-            replace(*slot, address, &|member| {
+            replace(names::slot(roster, slot)?, address, &|member| {
                 region.iter().for_each(|region| member.region.clone_from(region));
             })
         }
@@ -366,7 +425,7 @@ fn summary(old: &Roster, new: &Roster, remarks: &str) -> String {
     let mut text = format!("Roster {} becomes roster {}:\n{remarks}", old.number(), new.number());
     for (slot, member) in new.listing().seated().filter(|(slot, _)| new.guest(*slot).is_none()) {
         let line = match old.listing().members.get(usize::from(slot)) {
-            None => format!("is added: {}", outline(member)),
+            None => format!("is added: {}{}", outline(member), names::outline_labels(new, slot)),
             Some(was) if old.keys(slot).is_some() && new.keys(slot).is_none() => {
                 format!("is retired: {}", outline(was))
             }
@@ -375,8 +434,9 @@ fn summary(old: &Roster, new: &Roster, remarks: &str) -> String {
             }
             Some(_) => continue,
         };
-        text += &format!("  slot {slot} {line}\n");
+        text += &format!("  slot {} {line}\n", new.title(slot));
     }
+    text += &names::differences(old, new);
     text += &guests::differences(old, new);
     text += &pools::describe(new, Some(old));
     let figures = |roster: &Roster| [roster.voters().len(), roster.quorum(), roster.faults()];

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use stillframe_cli::say;
 use stillframe_config::{OPERATOR_KEY_FILE, ROSTER_FILE, keys, write_roster};
-use stillframe_node::provision::assemble;
+use stillframe_node::provision::{assemble, founding};
 
 use super::sites::Sites;
 use crate::commands::pools::FirstPools;
@@ -24,11 +24,12 @@ pub struct Args {
 }
 
 pub fn run(Args { sites, out, pools }: &Args) -> Result<()> {
-    let (members, key_path) = (sites.read()?, out.with_file_name(OPERATOR_KEY_FILE));
+    let (places, members): (Vec<_>, _) = sites.read()?.into_iter().unzip();
+    let key_path = out.with_file_name(OPERATOR_KEY_FILE);
     ensure!(!out.exists(), "{} exists, and will not be overwritten", out.display());
     let load = if key_path.exists() { keys::read_secret } else { keys::create_secret };
     let (pools, operator) = (pools.terms()?, load(&key_path)?);
-    let roster = assemble(members, &operator)?.with_pools(pools, &operator)?;
+    let roster = assemble(members, &operator)?.founded(founding(&places, pools), &operator)?;
     write_roster(out, &roster)?;
     say!("{} describes {}.", out.display(), describe(&roster));
     say!("Put a copy in every node's folder, as {ROSTER_FILE}.");

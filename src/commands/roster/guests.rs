@@ -167,8 +167,8 @@ fn outline_key(key: &[u8; 32]) -> String {
     format!("key {}", hex::encode(&key[..8]))
 }
 
-fn name(id: NodeId, guest: &Guest) -> String {
-    format!("{} {id}", if guest.limits.is_some() { "slot" } else { "observer" })
+fn name(roster: &Roster, id: NodeId, guest: &Guest) -> String {
+    format!("{} {}", if guest.limits.is_some() { "slot" } else { "observer" }, roster.title(id))
 }
 
 fn outline(guest: &Guest) -> String {
@@ -180,7 +180,14 @@ fn outline(guest: &Guest) -> String {
 
 /// A line for each guest, and one on what light sites may write together.
 pub fn listing(roster: &Roster) -> String {
-    let line = |(id, guest)| format!("  {}: {}\n", name(id, guest), outline(guest));
+    let line = |(id, guest)| {
+        format!(
+            "  {}: {}{}\n",
+            name(roster, id, guest),
+            outline(guest),
+            super::names::outline_labels(roster, id)
+        )
+    };
     roster.guests().map(line).chain(total(roster)).collect()
 }
 
@@ -196,11 +203,14 @@ fn total(roster: &Roster) -> Option<String> {
 /// Lines on what has become of the guests, other than those that are admitted.
 pub fn differences(old: &Roster, new: &Roster) -> String {
     let changed = old.guests().flat_map(|(id, was)| match new.guest(id) {
-        None => Some(format!("  {} is retired: {}\n", name(id, was), outline(was))),
+        None => Some(format!("  {} is retired: {}\n", name(old, id, was), outline(was))),
         Some(is) if is == was => None,
-        Some(is) => {
-            Some(format!("  {} was {}\n    and is {}\n", name(id, is), outline(was), outline(is)))
-        }
+        Some(is) => Some(format!(
+            "  {} was {}\n    and is {}\n",
+            name(new, id, is),
+            outline(was),
+            outline(is)
+        )),
     });
     let demoted = new.guests().filter(|(id, _)| old.voters().contains(*id));
     let demoted =

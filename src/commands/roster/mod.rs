@@ -1,9 +1,12 @@
 //! `stillframe roster`.
 
+mod apply;
 mod change;
 mod first;
 mod guests;
+mod names;
 mod overlap;
+mod plan;
 mod restart;
 mod signed;
 mod sites;
@@ -81,7 +84,7 @@ impl Operator {
 pub async fn run(args: Args) -> Result<()> {
     match args.command {
         None => first::run(&args.first),
-        Some(Command::Change(command)) => change::run(&command),
+        Some(Command::Change(command)) => change::run(&command).await,
         Some(Command::Submit(args)) => submit::run(&args).await,
         Some(Command::Withdraw(args)) => withdraw::run(&args).await,
         Some(Command::Salvage(connection)) => restart::salvage(&connection).await,
@@ -97,7 +100,11 @@ fn show(file: &File) -> Result<()> {
         roster.listing().seated().filter(|(slot, _)| roster.guest(*slot).is_none())
     {
         let what = roster.keys(slot).map_or("retired".into(), |_| sites::outline(member));
-        text += &format!("  slot {slot}: {what}\n");
+        text += &format!(
+            "  slot {}: {what}{}\n",
+            roster.title(slot),
+            names::outline_labels(&roster, slot)
+        );
     }
     text += &guests::listing(&roster);
     text += &super::pools::describe(&roster, None);

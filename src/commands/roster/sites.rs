@@ -1,11 +1,12 @@
 //! Sites as an operator lists them: a table of hosts, and a folder of their public keys.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use stillframe_config::hosts::places;
+use stillframe_config::hosts::{Place, places};
 use stillframe_config::{Address, keys};
+use stillframe_core::crypto::PublicKeys;
 use stillframe_core::roster::{Member, OperatorKey};
 
 use crate::commands::{PEER_PORT_DEFAULT, port, read_hosts};
@@ -24,32 +25,49 @@ pub struct Sites {
     peer_port: u16,
 }
 
+/// One node of a host list.
+pub struct Site {
+    pub place: Place,
+    /// Unless the folder lacks `key_file`.
+    pub keys: Option<PublicKeys>,
+    pub key_file: String,
+}
+
 impl Sites {
-    pub fn read(&self) -> Result<Vec<Member>> {
+    /// Each must have its key.
+    pub fn read(&self) -> Result<Vec<(Place, Member)>> {
         let (hosts, folder) = (self.hosts.as_ref().zip(self.keys.as_ref()))
             .context("name the sites with --hosts and --keys: --help says how")?;
-        let places = places(&read_hosts(hosts)?, self.peer_port)?;
-        let shown = folder.display();
-        let mut files = HashMap::new();
-        for entry in folder.read_dir().with_context(|| format!("cannot read {shown}"))? {
+        let (sites, shown) = (read(hosts, Some(folder), self.peer_port)?, folder.display());
+        let missing = Vec::from_iter(
+            sites.iter().filter(|it| it.keys.is_none()).map(|it| it.key_file.as_str()),
+        );
+        ensure!(missing.is_empty(), "{shown} lacks these public keys: {}", missing.join(", "));
+        let with_member =
+            |Site { place, keys, .. }| keys.map(|keys| (place.clone(), place.member(keys)));
+        Ok(sites.into_iter().filter_map(with_member).collect())
+    }
+}
+
+pub fn read(hosts: &Path, folder: Option<&Path>, peer_port: u16) -> Result<Vec<Site>> {
+    let (places, mut files) = (places(&read_hosts(hosts)?, peer_port)?, HashMap::new());
+    if let Some(folder) = folder {
+        for entry in
+            folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))?
+        {
             let entry = entry?;
             files.insert(entry.file_name().to_string_lossy().to_lowercase(), entry.path());
         }
-
-        let (mut members, mut missing) = (Vec::new(), Vec::new());
-        for place in &places {
-            let Address { host, port } = &place.address;
-            let long = format!("{host}-{port}.key");
-            let is_alone = places.iter().filter(|other| other.address.host == *host).count() == 1;
-            let name = if is_alone { format!("{host}.key") } else { long.clone() };
-            match files.get(&long).or(files.get(&name)) {
-                Some(path) => members.push(place.member(keys::read_public(path)?)),
-                None => missing.push(name),
-            }
-        }
-        ensure!(missing.is_empty(), "{shown} lacks these public keys: {}", missing.join(", "));
-        Ok(members)
     }
+    let site = |place: &Place| {
+        let Address { host, port } = &place.address;
+        let long = format!("{host}-{port}.key");
+        let is_alone = places.iter().filter(|other| other.address.host == *host).count() == 1;
+        let key_file = if is_alone { format!("{host}.key") } else { long.clone() };
+        let keys = files.get(&long).or(files.get(&key_file)).map(|path| keys::read_public(path));
+        Ok(Site { place: place.clone(), keys: keys.transpose()?, key_file })
+    };
+    places.iter().map(site).collect()
 }
 
 pub fn outline_operator(key: OperatorKey) -> String {

@@ -1,9 +1,12 @@
 //! Hands a node the changes that its cluster lacks, one at a time.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use stillframe_cli::{Connection, note, say};
-use stillframe_client::Error;
+use stillframe_client::{Client, Error, Status};
 use stillframe_config::{note_refused, note_submitted, parse_certificate, read_roster};
+use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
 use stillframe_core::roster::number_at;
 
@@ -28,28 +31,7 @@ pub async fn run(Args { file, connection }: &Args) -> Result<()> {
     for signed in &roster.changes()[first..] {
         let number = signed.change.number;
         let next = roster.earlier(number).expect("it leads to the file's last");
-        // No other command may submit it between this one's notes.
-        let signer = Operator { file: File { roster: file.roster.clone() }, operator_key: None };
-        let _turn = noted(signer.take_turn());
-        let is_first_try = noted(note_submitted(&file.roster, &next, None));
-        let outcome = client.submit_roster(encode(signed)).await;
-        // A 409 may be for a change that came into force long ago.
-        let is_refusal = |status| matches!(status, 400..=408 | 410..=499 | 503);
-        if is_first_try
-            && matches!(outcome, Err(Error::Refused { status, .. }) if is_refusal(status))
-        {
-            noted(note_refused(&file.roster, &next));
-        }
-        let status = outcome?;
-        let certificate = status.certificate.as_deref().and_then(parse_certificate);
-        // Another change may have followed at once.
-        if let Some(certificate) = certificate.filter(|it| number_at(it.ballot.round) == number) {
-            ensure!(
-                certificate.proves(&next),
-                "the node's certificate is not of this roster {number}"
-            );
-            noted(note_submitted(&file.roster, &next, Some(&certificate)));
-        }
+        let status = one(&file.roster, &next, &client).await?;
         if connection.json {
             say!("{}", serde_json::to_string(&status)?);
         } else {
@@ -58,6 +40,30 @@ pub async fn run(Args { file, connection }: &Args) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Submits the last change of `next`, and notes in the file what came of that.
+pub async fn one(path: &Path, next: &Roster, client: &Client) -> Result<Status> {
+    let (number, signed) =
+        (next.number(), next.changes().last().context("the first roster is never submitted")?);
+    // No other command may submit it between this one's notes.
+    let signer = Operator { file: File { roster: path.into() }, operator_key: None };
+    let _turn = noted(signer.take_turn());
+    let is_first_try = noted(note_submitted(path, next, None));
+    let outcome = client.submit_roster(encode(signed)).await;
+    // A 409 may be for a change that came into force long ago.
+    let is_refusal = |status| matches!(status, 400..=408 | 410..=499 | 503);
+    if is_first_try && matches!(outcome, Err(Error::Refused { status, .. }) if is_refusal(status)) {
+        noted(note_refused(path, next));
+    }
+    let status = outcome?;
+    let certificate = status.certificate.as_deref().and_then(parse_certificate);
+    // Another change may have followed at once.
+    if let Some(certificate) = certificate.filter(|it| number_at(it.ballot.round) == number) {
+        ensure!(certificate.proves(next), "the node's certificate is not of this roster {number}");
+        noted(note_submitted(path, next, Some(&certificate)));
+    }
+    Ok(status)
 }
 
 /// The file may be on a medium that is read-only.

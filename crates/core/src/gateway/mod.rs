@@ -117,7 +117,11 @@ impl Gateway {
     /// The holder of `key` has connected. A full gateway keeps the guests that would choose it soonest.
     pub fn handle_seat(&mut self, now: Time, id: SeatId, key: SigningKey) {
         self.follow_site();
-        let Some(guest) = self.roster().guest_id(&key) else {
+        // A voter that has just been added comes for the roster, and is served as a retired guest is.
+        let roster = self.roster();
+        let has_key = |id: &NodeId| roster.keys(*id).is_some_and(|it| it.signing == key);
+        let Some(guest) = roster.guest_id(&key).or_else(|| roster.voters().iter().find(has_key))
+        else {
             let message = ToGuest::Unlisted(self.roster().number());
             self.outputs.push_back(GatewayOutput::Send { seat: id, message, bytes: 0 });
             return self.outputs.push_back(GatewayOutput::Close(id));

@@ -1,12 +1,13 @@
 //! How one roster follows from the last: by a change that the operator has signed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::guests::{GuestEdit, Guests};
+use super::labels::Labels;
 use super::pools::{Cause, PoolEdit, Pools};
-use super::{Listing, Member, NodeId, RosterError, most_faults, quorum_of};
+use super::{Founding, Listing, Member, NodeId, RosterError, most_faults, quorum_of};
 use crate::crypto::{Digest, SecretKeys, Signature, hash_of};
 use crate::members::Members;
 
@@ -35,6 +36,8 @@ pub enum Edit {
     Pool(PoolEdit),
     /// Concerns members that do not vote.
     Guests(GuestEdit),
+    /// These replace the name and labels of the slot's site.
+    Label(NodeId, Labels),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -92,6 +95,8 @@ pub(super) struct Edition {
     /// The voters that the last change left with their key and address.
     pub staying: Members,
     pub pools: Pools,
+    pub labels: BTreeMap<NodeId, Labels>,
+    pub founding: Option<Founding>,
 }
 
 impl Edition {
@@ -108,6 +113,8 @@ impl Edition {
             changes: Vec::new(),
             staying: Members::default(),
             pools: Pools::default(),
+            labels: BTreeMap::new(),
+            founding: None,
         };
         let (edits, spent) = (std::mem::take(&mut edition.listing.guests), edition.spent_keys());
         for edit in &edits {
@@ -130,6 +137,7 @@ impl Edition {
             | Edit::Operator(_)
             | Edit::Restart { .. }
             | Edit::Pool(_)
+            | Edit::Label(..)
             | Edit::Guests(_) => voters,
         });
         let (old, most) = (self.listing.faults, most_faults(voters));
@@ -218,6 +226,7 @@ impl Edition {
             Edit::Operator(key) => self.operator = Some(*key),
             Edit::Restart { .. } => self.pools.doubt(number, &Cause::Disaster),
             Edit::Guests(edit) => self.edit_guests(edit, number, |key| spent.contains(key))?,
+            Edit::Label(slot, labels) => self.label(*slot, labels)?,
             Edit::Pool(edit) => self.pools.edit(number, edit)?,
         }
         Ok(())
@@ -232,6 +241,7 @@ impl Edition {
                 | Edit::Operator(_)
                 | Edit::Restart { .. }
                 | Edit::Pool(_)
+                | Edit::Label(..)
                 | Edit::Guests(_) => None,
             })
         });

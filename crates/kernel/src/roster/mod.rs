@@ -2,7 +2,9 @@
 
 mod change;
 mod commons;
+mod founding;
 mod guests;
+pub mod labels;
 mod past;
 pub mod pools;
 mod roles;
@@ -16,11 +18,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::change::Edition;
 pub use self::change::{Change, Edit, NUMBER_MAX, OperatorKey, SignedChange};
+pub use self::founding::Founding;
 pub use self::guests::{FIRST_OBSERVER, Guest, GuestEdit, GuestKeys, Limits};
 pub use self::guests::{LIGHT_BYTES_PER_SECOND, LIGHT_ENTRY_BYTES, LIGHT_VALUE_BYTES_MAX};
+use self::labels::{LABEL_CHARACTERS_MAX, LABELS_MAX};
 pub use self::past::Past;
 pub use self::past::SigningKey;
-use self::pools::{FirstPools, PoolError};
+use self::pools::PoolError;
 pub use self::roles::{Owners, Peers, Role, Voters};
 use crate::crypto::{Digest, KeyFault, PublicKeys, Verifier};
 use crate::lattice::{Round, View};
@@ -103,9 +107,13 @@ pub enum RosterError {
     SpentKey(NodeId),
     #[error(
         "only {staying} members would keep their key and address, and a quorum of the new roster \
-         takes {needed}: make the change in smaller steps"
+         takes {needed}: make the change in smaller steps, as `stillframe roster apply` does"
     )]
     TooFewStay { staying: usize, needed: usize },
+    #[error(
+        "slot {0} has over {LABELS_MAX} labels, or one that is not 1 to {LABEL_CHARACTERS_MAX} characters"
+    )]
+    BadLabels(NodeId),
     #[error(transparent)]
     Pool(#[from] PoolError),
 }
@@ -138,7 +146,7 @@ impl Roster {
     pub fn from_history(
         first: Listing,
         operator: Option<OperatorKey>,
-        pools: Option<FirstPools>,
+        founding: Option<Founding>,
         changes: &[SignedChange],
     ) -> Result<Self, RosterError> {
         if first.number != 0 {
@@ -147,7 +155,7 @@ impl Roster {
         if !(1..=SLOTS_MAX).contains(&first.members.len()) {
             return Err(RosterError::Size(first.members.len()));
         }
-        let edition = Edition::new(first, operator)?.with_pools(pools)?;
+        let edition = Edition::new(first, operator)?.founded(founding)?;
         Self::build(edition, changes, |listing| parse_keys(listing, None))
     }
 
@@ -164,7 +172,7 @@ impl Roster {
     /// The roster that `changes` make of this cluster's first. No proof is checked.
     pub fn replay(&self, changes: &[SignedChange]) -> Result<Self, RosterError> {
         let first = Edition::new(self.first().clone(), self.first_operator())?;
-        self.derive(first.with_pools(self.pools().first().cloned())?, changes)
+        self.derive(first.founded(self.founding().cloned())?, changes)
     }
 
     /// This roster's ancestor with that number, or itself.

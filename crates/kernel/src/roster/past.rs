@@ -64,9 +64,11 @@ impl Roster {
                         let key = new.keys.signing;
                         (Some(std::mem::replace(&mut slots[usize::from(*slot)], key)), Some(key))
                     }
-                    Edit::Operator(_) | Edit::Restart { .. } | Edit::Pool(_) | Edit::Guests(_) => {
-                        (None, None)
-                    }
+                    Edit::Operator(_)
+                    | Edit::Restart { .. }
+                    | Edit::Pool(_)
+                    | Edit::Label(..)
+                    | Edit::Guests(_) => (None, None),
                 };
                 if leaving == coming {
                     continue;

@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::change::is_signed;
-use super::{NodeId, Roster, RosterError, number_at};
-use crate::crypto::{Digest, SecretKeys, Signature, hash_of};
+use super::{NodeId, Roster, number_at};
 use crate::lattice::Seq;
 
 /// A number that callers give to a span of time. No node knows which span.
@@ -69,6 +67,12 @@ pub enum PoolEdit {
     FreeFrom { pool: String, period: Period, since: u32 },
 }
 
+impl From<Terms> for super::Edit {
+    fn from(terms: Terms) -> Self {
+        Self::Pool(PoolEdit::Set(terms))
+    }
+}
+
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
 pub enum PoolError {
     #[error(
@@ -86,13 +90,6 @@ pub enum PoolError {
     Unknown(String),
     #[error("pool {0:?} is given twice")]
     Twice(String),
-}
-
-/// The pools of a cluster's first roster.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct FirstPools {
-    pub terms: Vec<Terms>,
-    pub signature: Signature,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -147,7 +144,6 @@ impl Pool {
 
 #[derive(Clone, Debug, Default)]
 pub struct Pools {
-    first: Option<FirstPools>,
     all: Vec<Pool>,
     /// For each slot that has lost a key, the number of the first roster without that key.
     key_ends: BTreeMap<NodeId, u32>,
@@ -165,10 +161,6 @@ impl Pools {
     /// The pools that the site is in, or has been.
     pub fn of(&self, slot: NodeId) -> impl Iterator<Item = &Pool> {
         self.all.iter().filter(move |pool| pool.highest_rating(slot) > 0)
-    }
-
-    pub fn first(&self) -> Option<&FirstPools> {
-        self.first.as_ref()
     }
 
     /// Whether the slot's entry at `seq` was signed by a key that has been replaced or retired.
@@ -225,34 +217,4 @@ impl Roster {
     pub fn pools(&self) -> &Pools {
         &self.edition.pools
     }
-
-    /// This first roster, which has no pools, with these.
-    pub fn with_pools(self, terms: Vec<Terms>, operator: &SecretKeys) -> Result<Self, RosterError> {
-        if terms.is_empty() {
-            return Ok(self);
-        }
-        let signature = operator.sign(topic(self.listing().cluster, &terms));
-        self.derive(self.edition.clone().with_pools(Some(FirstPools { terms, signature }))?, &[])
-    }
-}
-
-impl super::Edition {
-    /// A first roster with no pools keeps the digest that it has had in every release.
-    pub(super) fn with_pools(mut self, first: Option<FirstPools>) -> Result<Self, RosterError> {
-        let Some(first) = first else { return Ok(self) };
-        let topic = topic(self.listing.cluster, &first.terms);
-        if !self.operator.is_some_and(|key| is_signed(key, topic, first.signature)) {
-            return Err(RosterError::NotSigned(0));
-        }
-        for terms in &first.terms {
-            self.pools.edit(0, &PoolEdit::Set(terms.clone()))?;
-        }
-        self.digest = hash_of("roster with pools", &(self.digest, topic));
-        self.pools.first = Some(first);
-        Ok(self)
-    }
-}
-
-fn topic(cluster: [u8; 16], terms: &[Terms]) -> Digest {
-    hash_of("first pools", &(cluster, terms))
 }

@@ -3,10 +3,12 @@
 //! A guest dials a voter's peer port, and knocks before its TLS handshake. The transport then hands the
 //! socket to the voter's `gateway` thread, so no guest's byte is read where rounds or scans are served.
 
+mod admission;
 mod frames;
 mod gateway;
 mod guest;
 mod link;
 
+pub use self::admission::await_admission;
 pub use gateway::{Door, GatewayThread};
 pub use guest::run_guest;

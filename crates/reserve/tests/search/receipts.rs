@@ -22,7 +22,7 @@ fn roster() -> Roster {
         ..Roster::stand_in(3, 1).0.listing().clone()
     };
     let roster = Roster::new(listing, Some(keys(9).public().signing)).unwrap();
-    roster.with_pools(vec![terms()], &keys(9)).unwrap()
+    roster.founded(vec![terms().into()], &keys(9)).unwrap()
 }
 
 /// The body of a site that has asked for `amount`, and seen no rival.

@@ -145,7 +145,7 @@ fn operator() -> SecretKeys {
 
 impl World {
     pub fn new(sites: usize, terms: Terms) -> Self {
-        let roster = Roster::stand_in(sites, 1).0.with_pools(vec![terms], &operator()).unwrap();
+        let roster = Roster::stand_in(sites, 1).0.founded(vec![terms.into()], &operator()).unwrap();
         let slots = vec![(0, Some(Bytes::new())); sites];
         let view = Arc::new(View { roster: Arc::new(roster), round: 0, slots, robbed: None });
         let process = Some(Process::start(&view));

@@ -1,0 +1,118 @@
+//! A site that has run `stillframe join` waits here until the operator adds it.
+//!
+//! It knocks at voters as a guest does. They tell it nothing until they list its key, and then send
+//! the changes that its file lacks. It checks those against the operator's key, so it trusts no voter.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use stillframe_config::{Folder, keys, read_roster_and_fate, replace_roster};
+use stillframe_core::Roster;
+use stillframe_core::handover::Fate;
+use stillframe_core::lattice::Certificate;
+use stillframe_core::message::guest::{Ask, Errand, ToGateway, ToGuest};
+use stillframe_core::roster::{Member, SigningKey};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+
+use super::link::Dialler;
+use crate::metrics::PeerMetrics;
+use crate::notify::Notifier;
+use crate::transport::Tls;
+
+const STATUS: &str = "waiting for the operator to add this site's public.key to the roster";
+/// The gap between two knocks grows by this much each time, up to [`GAP_MAX`].
+const GAP_STEP: Duration = Duration::from_millis(250);
+/// A knock takes about 3 KB, and a site may wait for weeks on a metered link.
+const GAP_MAX: Duration = Duration::from_secs(20);
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+/// Returns true once the folder's roster lists its key, or false if the process is to stop first.
+pub fn await_admission(folder: &Folder) -> Result<bool> {
+    if !folder.joining().exists() {
+        return Ok(true);
+    }
+    let (keys, (listed, fate)) =
+        (keys::read_secret(&folder.secret_key())?, read_roster_and_fate(&folder.roster())?);
+    let key = keys.public().signing;
+    if !lists(&listed, &key) {
+        // Later changes in the file may have been withdrawn.
+        let known = listed.earlier(fate.in_force()).unwrap_or(listed);
+        let tls = Tls::new(&known, &keys)?.client.into();
+        tracing::info!("{STATUS}");
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let admitted = tokio::task::LocalSet::new().block_on(&runtime, async {
+            let interruption = crate::interruption()?;
+            anyhow::Ok(tokio::select! {
+                admitted = knock_until_listed(&known, &key, &tls) => Some(admitted),
+                () = interruption => None,
+                () = feed_watchdog() => None,
+            })
+        })?;
+        runtime.shutdown_background();
+        let Some((roster, certificate)) = admitted else { return Ok(false) };
+        let fate = Fate { certificate: Some(certificate), ..Fate::default() };
+        replace_roster(&folder.roster(), &roster, &fate)?;
+    }
+    std::fs::remove_file(folder.joining())?;
+    Ok(true)
+}
+
+fn lists(roster: &Roster, key: &SigningKey) -> bool {
+    roster.has_ever_listed(key) || roster.guest_id(key).is_some()
+}
+
+async fn feed_watchdog() {
+    let mut notifier = Notifier::start();
+    loop {
+        notifier.report(STATUS, true);
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+async fn knock_until_listed(
+    known: &Roster,
+    key: &SigningKey,
+    tls: &TlsConnector,
+) -> (Roster, Certificate) {
+    let (voters, mut gap) = (Vec::from_iter(known.voters().iter()), Duration::ZERO);
+    loop {
+        let voter = voters[usize::from_le_bytes(keys::random()) % voters.len()];
+        let news = ask(known, known.listing().members[usize::from(voter)].clone(), tls).await;
+        if let Some(news) = news.filter(|(roster, _)| lists(roster, key)) {
+            return news;
+        }
+        gap = GAP_MAX.min(gap + GAP_STEP);
+        sleep(gap).await;
+    }
+}
+
+/// The roster that `voter` proves to be in force, if it will say.
+async fn ask(known: &Roster, voter: Member, tls: &TlsConnector) -> Option<(Roster, Certificate)> {
+    let (arrivals, mut arrived) = mpsc::channel(1);
+    let dialler =
+        Dialler { tls: tls.clone(), arrivals, metrics: PeerMetrics::new(&mut Default::default()) };
+    let link = Arc::new(dialler).dial(0, voter);
+    let (number, height, slots, held, marked) = Default::default();
+    let ask = Ask {
+        number,
+        roster: known.number(),
+        errand: Errand::Watch(height),
+        slots: Some(slots),
+        held,
+        marked,
+    };
+    link.send(ToGateway::Ask(ask.into()));
+    let mut roster = known.follow(&[]).ok()?;
+    loop {
+        match timeout(SILENCE_MAX, arrived.recv()).await.ok()??.1? {
+            ToGuest::Change(change) => roster = roster.follow(&[*change]).ok()?,
+            ToGuest::InForce(certificate) => {
+                return certificate.proves(&roster).then_some((roster, *certificate));
+            }
+            _ => return None,
+        }
+    }
+}

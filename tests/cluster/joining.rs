@@ -1,0 +1,120 @@
+//! Sites join with one visit, and the operator applies a host list that names them.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::common::{Cluster, until};
+use crate::rosters::assert_says;
+
+impl Cluster {
+    /// Writes `hosts.csv` as a spreadsheet would, with these nodes.
+    fn list(&self, nodes: impl IntoIterator<Item = usize>, feeder: u32) {
+        let row = |node| {
+            format!("Site <b>{node};127.0.0.1;{};{feeder};hunter2\r\n", self.ports.peer(node))
+        };
+        let text = format!(
+            "\u{feff}Name;Host;Port;Feeder;Root password\r\n{}",
+            String::from_iter(nodes.into_iter().map(row))
+        );
+        fs::write(self.dir.path().join("hosts.csv"), text).unwrap();
+    }
+
+    fn apply(&self, flags: &str) -> Result<String, String> {
+        self.operate(&format!("roster apply hosts.csv --keys=keys --node={}{flags}", self.url(0)))
+    }
+
+    /// All that is done at a new site. It has only the fleet's first roster.
+    fn visit(&mut self) -> usize {
+        let node = self.nodes.len();
+        self.nodes.push(None);
+        self.operate(&format!(
+            "join first.toml --dir=node-{node} --api-port={}",
+            self.ports.api(node)
+        ))
+        .unwrap();
+        self.copy(
+            &format!("node-{node}/public.key"),
+            &format!("keys/127.0.0.1-{}.key", self.ports.peer(node)),
+        );
+        node
+    }
+}
+
+async fn named_cluster() -> Cluster {
+    let mut cluster = Cluster::empty(4);
+    cluster.list(0..4, 7);
+    cluster
+        .operate(&format!("init --hosts=hosts.csv --dir=. --api-port={}", cluster.ports.api(0)))
+        .unwrap();
+    cluster.copy("roster.toml", "first.toml");
+    fs::create_dir(cluster.dir.path().join("keys")).unwrap();
+    cluster.start_all().await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_fleet_more_than_doubles_by_one_command_which_can_be_run_again() {
+    let mut cluster = named_cluster().await;
+    let new = Vec::from_iter((0..6).map(|_| cluster.visit()));
+    cluster.list(0..10, 7);
+    assert_says(cluster.apply(" --dry-run").unwrap(), "Step 3:");
+    assert_says(cluster.apply(" --wait=3").unwrap_err(), "Run the same command again");
+    cluster.update(0, "it still serves").await;
+
+    new.iter().for_each(|node| cluster.start(*node));
+    assert_says(cluster.apply("").unwrap(), "with 10 voters");
+    cluster.ready(9).await;
+    cluster.update(9, "last").await;
+    assert_eq!(cluster.scan(1).await[9], "last");
+    let number = cluster.client(0).status().await.unwrap().roster;
+    assert_says(cluster.apply("").unwrap(), "nothing to sign");
+    assert_eq!(cluster.client(0).status().await.unwrap().roster, number);
+}
+
+#[tokio::test]
+async fn names_and_labels_are_signed_shown_and_taken_by_commands() {
+    let mut cluster = named_cluster().await;
+    assert_says(cluster.operate("roster show").unwrap(), "slot 2 (Site <b>2)");
+    let file = fs::read_to_string(cluster.dir.path().join("roster.toml")).unwrap();
+    assert!(!file.contains("hunter2"));
+    fs::write(cluster.dir.path().join("edited.toml"), file.replace("Site <b>2", "Mine")).unwrap();
+    assert_says(
+        cluster.operate("roster show --roster=edited.toml").unwrap_err(),
+        "has been edited",
+    );
+
+    cluster.kill(3);
+    let warnings = async || cluster.client(0).status().await.unwrap().warnings.concat();
+    until("the site is named", async || warnings().await.contains("node 3 (Site <b>3)")).await;
+    cluster.list(0..3, 8);
+    let hosts = cluster.dir.path().join("hosts.csv");
+    fs::write(&hosts, fs::read_to_string(&hosts).unwrap().replace("Site <b>1", "Mühle")).unwrap();
+    assert_says(cluster.apply(" --dry-run").unwrap(), "stays unless you give --retire");
+    assert_says(cluster.apply(" --retire").unwrap(), "is labelled 1 (Mühle), feeder \"8\"");
+    assert_eq!(cluster.client(0).status().await.unwrap().retired, [3]);
+    assert_says(
+        cluster.operate("roster move MÜHLE --region=west --dry-run").unwrap(),
+        "slot 1 (Mühle) was",
+    );
+    assert_says(cluster.operate("roster retire Muhle").unwrap_err(), "no site's name");
+}
+
+#[tokio::test]
+async fn a_site_that_waits_can_be_stopped_and_can_become_a_light_site() {
+    let mut cluster = named_cluster().await;
+    let node = cluster.visit();
+    assert_says(cluster.operate("join first.toml --dir=node-0").unwrap_err(), "not be overwritten");
+    cluster.start(node);
+    cluster.process(node).logs("waiting for the operator").await;
+    cluster.process(node).signal(Signal::TERM);
+    assert!(cluster.nodes[node].take().unwrap().exit().await.success());
+
+    cluster.start(node);
+    cluster.operate(&format!("roster admit --light node-{node}/public.key")).unwrap();
+    cluster.submit(0, "roster.toml").unwrap();
+    cluster.ready(node).await;
+    cluster.update(node, "light").await;
+    cluster.process(node).signal(Signal::TERM);
+    assert!(cluster.nodes[node].take().unwrap().exit().await.success());
+}
