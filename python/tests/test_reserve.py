@@ -41,6 +41,8 @@ def test_curl_reserves_and_is_told_what_is_wrong(market: Cluster) -> None:
         ({"pool": "lime"}, 404, "line"),
         ({"amount": 0}, 400, "above 0"),
         ({"amount": 1.5}, 400, "amount"),
+        ({"amount": 2.0**53}, 400, "amount"),
+        ({"period": 18.0, "amount": 4.0}, 200, '"period":18,"amount":4,'),
         ({"period": -1}, 400, "period"),
         ({"ID": "a"}, 400, "ID"),
         ({"id": ""}, 400, "an id"),

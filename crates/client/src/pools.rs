@@ -9,8 +9,10 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub struct Claim {
     pub pool: String,
     /// Any number, as long as all sites give the same one to the same span of time.
+    #[serde(deserialize_with = "whole")]
     pub period: u64,
     #[cfg_attr(feature = "utoipa", schema(minimum = 1))]
+    #[serde(deserialize_with = "whole")]
     pub amount: u64,
     /// Calls to one site with the same pool, period and id are one claim. Without an id, each call
     /// is a new one.
@@ -37,6 +39,14 @@ impl Claim {
 
 fn yes() -> bool {
     true
+}
+
+/// Many programs write 400 as `400.0`. From 2⁵³ on, such a number may have been rounded.
+fn whole<'a, D: Deserializer<'a>>(from: D) -> Result<u64, D::Error> {
+    let number = serde_json::Number::deserialize(from)?;
+    let is_exact = |it: &f64| it.fract() == 0.0 && (0.0..(1_u64 << 53) as f64).contains(it);
+    let whole = number.as_u64().or(number.as_f64().filter(is_exact).map(|it| it as u64));
+    whole.ok_or_else(|| serde::de::Error::custom(format!("{number} is not a whole number from 0")))
 }
 
 /// Many programs number their bids.
@@ -94,12 +104,13 @@ pub struct Reservation {
 #[serde(deny_unknown_fields)]
 pub struct GiveBack {
     pub pool: String,
+    #[serde(deserialize_with = "whole")]
     pub period: u64,
     #[serde(deserialize_with = "id")]
     #[cfg_attr(feature = "utoipa", schema(min_length = 1, max_length = 200))]
     pub id: String,
     /// What has been sold of it.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "whole")]
     pub keep: u64,
 }
 
