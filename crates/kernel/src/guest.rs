@@ -162,8 +162,11 @@ impl GuestKernel {
         self.freshness.has_scans()
     }
 
+    /// Whether an update waits that may be signed. One that a new roster has made too long waits for
+    /// a later one to supersede it.
     pub fn has_updates(&self) -> bool {
-        !self.state.updates.0.is_empty()
+        let State { updates, highest, owner, .. } = &self.state;
+        !updates.0.is_empty() && highest.iter().all(|it| owner.fits(&self.roster, self.me, it))
     }
 
     pub fn has_watches(&self) -> bool {
@@ -364,7 +367,7 @@ impl GuestKernel {
     /// G3: signs the newest update in the round after the highest certificate that it has checked,
     /// if a client waits and the rules allow.
     pub fn sign_update(&mut self, now: Time) -> Option<Arc<Held>> {
-        self.roster.limits(self.me)?;
+        self.roster.limits(self.me).filter(|_| self.has_updates())?;
         let State { owner, highest, floor, .. } = &mut self.state;
         let signer = (&*self.roster, &self.keys, self.me);
         let held = owner.sign(now, signer, *floor, highest.as_ref()?)?;

@@ -99,6 +99,12 @@ impl Owner {
             && has_seq(round)
     }
 
+    /// G5: whether `roster` allows what it would sign after `snapshot`.
+    pub fn fits(&self, roster: &Roster, slot: NodeId, snapshot: &Snapshot) -> bool {
+        let (seq, shown) = (snapshot.view.seq(slot), snapshot.body(slot));
+        roster.allows(slot, &self.newest.body(roster, slot, seq, shown))
+    }
+
     /// Signs the newest update in the round after `snapshot`, if a client waits and the rules allow.
     pub fn sign(
         &mut self,

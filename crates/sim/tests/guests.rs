@@ -57,6 +57,16 @@ fn with_f_gateways_lying_every_operation_of_a_guest_is_in_time() {
     });
 }
 
+#[test]
+fn guests_soon_find_the_few_voters_that_can_be_dialled() {
+    let crowd = Crowd { light: 30, per_second: 1.0, hidden: (2..31).collect(), ..Crowd::default() };
+    let mut world = fleet(Setup::new(31), crowd);
+    run(&mut world, 3);
+    let waits = guests(&world).visitors.iter().flat_map(|it| &it.waits);
+    let longest = waits.map(|(.., wait)| *wait).max().unwrap();
+    assert!(longest < TIMEOUT / 2, "{longest:?}");
+}
+
 /// The voters' p99 for scans and for updates, once they have started.
 fn voters_p99(world: &World) -> [Duration; 2] {
     [false, true].map(|is_update| {

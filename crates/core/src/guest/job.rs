@@ -1,6 +1,6 @@
 //! One errand: the gateways that have been given it, and what each has sent so far.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stillframe_kernel::{Certified, Chosen, GuestKernel, Held};
@@ -79,7 +79,7 @@ impl Job {
 
     /// The spare link that has lately brought the least, or else the oldest.
     pub fn least_useful(jobs: &[Option<Self>], links: &Links) -> Option<LinkId> {
-        links.ids().skip(1).min_by_key(|link| {
+        links.ids().skip(1).filter(|link| links.is_answered(*link)).min_by_key(|link| {
             let attempts = jobs.iter().flatten().flat_map(|job| job.attempts.get(link));
             attempts.map(|it| it.recent_bytes).sum::<usize>()
         })
@@ -119,8 +119,9 @@ impl Job {
         if !matches!(self.errand, Errand::Watch(from) if from > height) {
             self.due_since.get_or_insert(now);
         }
-        let late_at = if self.attempts.is_empty() { now } else { self.late_at(pace) };
-        let unused = links.ids().find(|link| !self.uses(*link));
+        let late_at = if self.attempts.is_empty() { now } else { self.late_at(links, pace) };
+        let is_enough = |link| self.attempts.is_empty() || links.is_answered(link);
+        let unused = links.ids().find(|link| !self.uses(*link) && is_enough(*link));
         let due_at = if unused.is_some() { late_at } else { late_at.max(links.may_dial_at()) };
         if due_at > now {
             return due_at;
@@ -131,16 +132,23 @@ impl Job {
                 *effort = effort.saturating_add(1);
             }
         }
-        let link = unused.unwrap_or_else(|| links.dial(now, spare));
+        if unused.is_none() {
+            links.dial(now, spare);
+        }
         self.repeat(links);
-        self.send(links, link);
         self.attempts.values_mut().for_each(|it| it.recent_bytes = 0);
-        self.attempts.insert(link, Attempt { asked_at: now, ..Attempt::default() });
+        let unanswered = links.ids().filter(|link| !links.is_answered(*link) && !self.uses(*link));
+        for link in BTreeSet::from_iter(unanswered.chain(unused)) {
+            self.send(links, link);
+            self.attempts.insert(link, Attempt { asked_at: now, ..Attempt::default() });
+        }
         self.due_since = self.due_since.map(|_| now);
-        self.late_at(pace)
+        self.late_at(links, pace)
     }
 
-    fn late_at(&self, pace: &Pace) -> Time {
+    fn late_at(&self, links: &Links, pace: &Pace) -> Time {
+        let is_dialling = !self.attempts.keys().any(|link| links.is_answered(*link));
+        let pace = if is_dialling { &Pace::FOR_POLLS } else { pace };
         let bytes = self.attempts.values().map(|it| it.recent_bytes).max().unwrap_or(0);
         self.due_since.map_or(Time::MAX, |since| since + pace.patience(self.hedges, bytes))
     }

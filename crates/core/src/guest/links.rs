@@ -14,10 +14,13 @@ use crate::message::guest::ToGateway;
 use crate::roster::SignedChange;
 use crate::{NodeId, Roster, Time};
 
+/// How many voters may have answered a guest's dials, and how many it may have dialled in all.
 const LINKS_MAX: usize = 3;
+const DIALLED_MAX: usize = 32;
+const HANDSHAKE_MAX: Duration = Duration::from_secs(4);
 /// While no voter is up, thousands of guests must not dial without pause.
 const DIAL_EVERY: Duration = Duration::from_millis(250);
-const DIALS_SAVED: u32 = 12;
+const DIALS_SAVED: u32 = DIALLED_MAX as u32;
 
 /// Numbers a guest's connections. None is used twice.
 pub type LinkId = u64;
@@ -30,6 +33,8 @@ pub(crate) fn distance(guest: NodeId, voter: NodeId) -> Digest {
 struct Link {
     id: LinkId,
     voter: NodeId,
+    dialled_at: Time,
+    is_answered: bool,
     /// What the changes that it has sent make of the guest's roster.
     ahead: Option<Arc<Roster>>,
 }
@@ -86,20 +91,46 @@ impl Links {
         self.dials.ready_at(DIAL_EVERY * DIALS_SAVED)
     }
 
-    /// Opens a link to the next voter. If there is no room, `spare` gives way, or else the first link.
-    pub fn dial(&mut self, now: Time, spare: Option<LinkId>) -> LinkId {
-        if self.open.len() >= LINKS_MAX.min(self.order.len()) {
-            self.close(spare.unwrap_or(self.open[0].id));
+    pub fn is_answered(&self, id: LinkId) -> bool {
+        self.open.iter().any(|link| link.id == id && link.is_answered)
+    }
+
+    pub fn note_answered(&mut self, id: LinkId) {
+        if self.open.iter().filter(|link| link.is_answered).count() >= LINKS_MAX {
+            self.close(id);
         }
+        self.open.iter_mut().for_each(|link| link.is_answered |= link.id == id);
+    }
+
+    /// Dials the next voter, and one more for each dial that has gone unanswered, since most voters may
+    /// be behind NAT. If there is no room, `spare` gives way, or else the oldest dial.
+    pub fn dial(&mut self, now: Time, spare: Option<LinkId>) {
+        let unanswered = Vec::from_iter(self.ids().filter(|id| !self.is_answered(*id)));
+        let most = DIALLED_MAX.min(self.order.len());
+        if self.open.len() - unanswered.len() >= LINKS_MAX {
+            self.close(spare.unwrap_or(self.open[0].id));
+        } else if self.open.len() >= most {
+            // On a slow link, a handshake must be left the time to end.
+            let oldest = self.open.iter().find(|link| !link.is_answered);
+            match oldest.map(|link| (link.id, now >= link.dialled_at + HANDSHAKE_MAX)) {
+                Some((id, true)) => self.close(id),
+                Some((_, false)) => {}
+                None => self.close(spare.unwrap_or(self.open[0].id)),
+            }
+        }
+        let count = (1 + unanswered.len()).min(most.saturating_sub(self.open.len()));
+        (0..count).for_each(|_| self.dial_next(now));
+    }
+
+    fn dial_next(&mut self, now: Time) {
         let is_free = |voter: &NodeId| self.open.iter().all(|link| link.voter != *voter);
         let at = self.order.iter().position(is_free).expect("there are more voters than links");
         let (id, voter) = (self.last_id + 1, self.order[at]);
         self.order.rotate_left(at + 1);
         self.last_id = id;
         self.dials.spend(now, DIAL_EVERY);
-        self.open.push(Link { id, voter, ahead: None });
+        self.open.push(Link { id, voter, dialled_at: now, is_answered: false, ahead: None });
         self.outputs.push_back(GuestOutput::Dial { link: id, voter });
-        id
     }
 
     pub fn send(&mut self, link: LinkId, message: ToGateway) {

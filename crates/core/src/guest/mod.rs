@@ -45,7 +45,7 @@ const ENTRIES_SAVED: u32 = 3;
 
 #[derive(Debug)]
 pub enum GuestOutput {
-    /// Connect to this voter. Call [`Guest::handle_closed`] if that fails, and when it ends.
+    /// Connect to this voter. Call [`Guest::handle_opened`] if that works, and [`Guest::handle_closed`] at its end.
     Dial {
         link: LinkId,
         voter: NodeId,
@@ -154,6 +154,11 @@ impl Guest {
         use GuestOutput::{Scanned, Updated};
         self.outputs.retain(|it| !matches!(it, Scanned { request: of, .. } | Updated { request: of, .. } if *of == request));
         self.kernel.cancel(request);
+    }
+
+    /// The link's handshake has ended.
+    pub fn handle_opened(&mut self, link: LinkId) {
+        self.links.note_answered(link);
     }
 
     pub fn handle_closed(&mut self, link: LinkId) {

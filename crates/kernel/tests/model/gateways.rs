@@ -86,6 +86,15 @@ fn no_view_has_a_light_entry_that_is_too_long_or_unsigned() {
 }
 
 #[test]
+fn a_value_that_the_roster_does_not_allow_is_not_signed_and_holds_up_no_other() {
+    let (_, mut guest) = serving();
+    guest.handle_update(1, vec![0; 257].into(), None);
+    assert!(!guest.has_updates() && guest.sign_update(NOW).is_none());
+    guest.handle_update(2, vec![0; 256].into(), None);
+    assert!(guest.sign_update(NOW).is_some());
+}
+
+#[test]
 fn a_guest_enters_only_a_roster_that_is_proven_and_lists_it() {
     let proof = |roster: &Roster| {
         let ballot = Ballot::new(roster.first_round() + 1, View::empty(5).hash(), 0, None);

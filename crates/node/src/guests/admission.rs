@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::link::Dialler;
+use super::link::{Arrival, Dialler};
 use crate::metrics::PeerMetrics;
 use crate::notify::Notifier;
 use crate::transport::Tls;
@@ -107,7 +107,12 @@ async fn ask(known: &Roster, voter: Member, tls: &TlsConnector) -> Option<(Roste
     link.send(ToGateway::Ask(ask.into()));
     let mut roster = known.follow(&[]).ok()?;
     loop {
-        match timeout(SILENCE_MAX, arrived.recv()).await.ok()??.1? {
+        let message = match timeout(SILENCE_MAX, arrived.recv()).await.ok()??.1 {
+            Arrival::Opened => continue,
+            Arrival::Message(message) => message,
+            Arrival::Closed => return None,
+        };
+        match message {
             ToGuest::Change(change) => roster = roster.follow(&[*change]).ok()?,
             ToGuest::InForce(certificate) => {
                 return certificate.proves(&roster).then_some((roster, *certificate));

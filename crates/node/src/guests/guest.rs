@@ -12,12 +12,11 @@ use stillframe_config::{GuestConfig, note_submitted, replace_roster};
 use stillframe_core::handover::Fate;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::members::Members;
-use stillframe_core::message::guest::ToGuest;
 use stillframe_core::{Guest, GuestOutput, LinkId, RequestId, Roster, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::LocalSet;
 
-use super::link::{Dialler, Link};
+use super::link::{Arrival, Dialler, Link};
 use crate::clients;
 use crate::daemon::{PARTING, listen, raise_descriptor_limit};
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
@@ -96,7 +95,7 @@ struct Driver {
 }
 
 impl Driver {
-    async fn run(&mut self, mut arrived: mpsc::Receiver<(LinkId, Option<ToGuest>)>) -> Result<()> {
+    async fn run(&mut self, mut arrived: mpsc::Receiver<(LinkId, Arrival)>) -> Result<()> {
         loop {
             let status_at = self.report();
             self.core.advance(self.clock.now());
@@ -111,8 +110,9 @@ impl Driver {
                     None => return Ok(()),
                 },
                 Some((link, message)) = arrived.recv() => match message {
-                    Some(message) => self.core.handle_message(self.clock.now(), link, message),
-                    None => self.core.handle_closed(link),
+                    Arrival::Opened => self.core.handle_opened(link),
+                    Arrival::Message(message) => self.core.handle_message(self.clock.now(), link, message),
+                    Arrival::Closed => self.core.handle_closed(link),
                 },
                 () = tokio::time::sleep(deadline.saturating_sub(self.clock.now())) => {}
             }

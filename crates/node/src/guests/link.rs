@@ -21,11 +21,16 @@ use crate::transport::Tls;
 /// A gateway that leaves this many messages unread is given up.
 const UNSENT_MAX: usize = 64;
 
+pub enum Arrival {
+    Opened,
+    Message(ToGuest),
+    Closed,
+}
+
 /// What all of a guest's links share.
 pub struct Dialler {
     pub tls: TlsConnector,
-    /// Takes each message that comes, and then `None` when its link has ended.
-    pub arrivals: mpsc::Sender<(LinkId, Option<ToGuest>)>,
+    pub arrivals: mpsc::Sender<(LinkId, Arrival)>,
     pub metrics: PeerMetrics,
 }
 
@@ -55,7 +60,7 @@ impl Dialler {
             if let Err(error) = self.converse(id, &voter, &mut unsent).await {
                 tracing::debug!("the connection to {} has ended: {error}", voter.address);
             }
-            self.arrivals.send((id, None)).await.ok();
+            self.arrivals.send((id, Arrival::Closed)).await.ok();
         });
         Link { outbox, task: task.abort_handle() }
     }
@@ -77,6 +82,7 @@ impl Dialler {
         if Tls::key(stream.get_ref().1) != Some(voter.keys.signing) {
             return Err(Error::other("it does not hold the key that the roster gives it"));
         }
+        self.arrivals.send((id, Arrival::Opened)).await.ok();
         let (mut input, mut output) = tokio::io::split(stream);
         let read = async {
             loop {
@@ -84,7 +90,7 @@ impl Dialler {
                     frames::read(&mut input, TO_GUEST_BYTES_MAX, async |_| {}).await?;
                 self.metrics.messages_received.inc();
                 self.metrics.bytes_received.inc_by(bytes as u64);
-                self.arrivals.send((id, Some(message))).await.ok();
+                self.arrivals.send((id, Arrival::Message(message))).await.ok();
             }
         };
         let write = async {

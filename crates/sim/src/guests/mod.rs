@@ -71,7 +71,11 @@ impl Guests {
 
     fn deliver_to_gateways(&mut self, world: &World) {
         for (seat, wire) in &mut self.wires {
-            let (process, visitor) = (&world.processes[wire.voter], &self.visitors[wire.visitor]);
+            let (process, visitor) =
+                (&world.processes[wire.voter], &mut self.visitors[wire.visitor]);
+            if self.crowd.hidden.contains(process.id) {
+                continue;
+            }
             let is_alive = process.is_up() && wire.life.is_none_or(|life| life == process.life);
             let Some((gateway, liar)) = self.gateways.get_mut(&wire.voter).filter(|_| is_alive)
             else {
@@ -85,6 +89,8 @@ impl Guests {
             while let Some((_, message)) = wire.up.pop_front_if(is_due) {
                 if wire.life.replace(process.life).is_none() {
                     gateway.handle_seat(process.clock.read(world.now), *seat, visitor.key());
+                    wire.link.inspect(|link| visitor.machine.handle_opened(*link));
+                    visitor.has_news = true;
                 }
                 let bytes = length_of(&message);
                 let heard = match liar {

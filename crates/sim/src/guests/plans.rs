@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use stillframe_core::crypto::SecretKeys;
+use stillframe_core::members::Members;
 use stillframe_core::roster::{FIRST_OBSERVER, GuestEdit, GuestKeys, Limits};
 use stillframe_core::{NodeId, Roster, Time};
 use stillframe_liars::guests::{GatewayLie, GuestLie};
@@ -31,6 +32,8 @@ pub struct Crowd {
     pub guest_lies: Vec<GuestLie>,
     /// Each lying voter's gateway tells one of these.
     pub gateway_lies: Vec<GatewayLie>,
+    /// The voters that no guest's dial reaches.
+    pub hidden: Members,
 }
 
 impl Plan {
@@ -56,6 +59,7 @@ impl Plan {
             faults_per_second: any_magnitude(rng, 0.05, 2.0),
             guest_lies: (0..hostile).flat_map(|_| rng.choice(GuestLie::ALL)).collect(),
             gateway_lies: GatewayLie::ALL.into(),
+            hidden: Members::default(),
         };
         Self { guests: Some(guests), ..plan }
     }

@@ -59,7 +59,7 @@ pub struct Visitor {
     pub(super) shown: Height,
     keys: SecretKeys,
     last_request: RequestId,
-    has_news: bool,
+    pub(super) has_news: bool,
 }
 
 impl Visitor {
