@@ -19,17 +19,22 @@
 Our wrong guess was that the prototype's 16 ms would carry over. These machines were faster, and a node already encoded its view during the poll. The tail was the poll and the wait for a certificate.
 It stays the default because no value travels twice, and because the transfer leaves the scan's end, which must matter more where the client's link is slower than loopback. That case was not timed.
 
-**Making it cheaper (`33b4a4c`).** Processor time for one call, by `perf stat` on the program of `cargo bench -p stillframe-api`, with 600 new values of 2 KB in each view. The machine was busy. The old code ran three times and the new once, and the changes were not timed one by one.
+**Making it cheaper.** These are the rows `scanner` of `cargo bench -p stillframe-api`, for 600 values of 2 KB, as the ranges of three runs in µs. The builds ran side by side on a busy machine.
 
-| ms | Before | After |
-|---|---|---|
-| A scan, at the client | 0.86 to 1.00 | 0.57 |
-| A scan, at the server | 1.28 to 1.43 | 1.09 |
-| An update, at the client | 0.10 to 0.12 | 0.11 |
+| Build | Slots changed | Node's processor time | Client's | From the quorum's answer to the scan's end, median |
+|---|---|---|---|---|
+| At first | All | 1,400 to 1,450 | 990 to 1,050 | 590 to 940 |
+| `33b4a4c` | All | 1,130 to 1,230 | 730 to 770 | 400 to 540 |
+| `6a37140` | All | 1,230 to 1,320 | 750 to 840 | 570 to 770 |
+| At first | A tenth | 730 to 740 | 480 to 490 | 570 to 580 |
+| `33b4a4c` | A tenth | 560 to 580 | 340 to 350 | 360 to 380 |
+| `6a37140` | A tenth | 520 to 540 | 290 to 300 | 320 to 330 |
+
+`6a37140` lists only the changed slots in a scan's end. That loses 0.2 ms where all change, but naming each of 10,000 slots took 550 KB a scan. `33b4a4c` has these changes, which were not timed one by one:
 
 - The client walked each item twice, to find its end and then through serde. That was over a third of its time, and three times the kernel's copy.
 - The server read the cold end of each value, to look for claims. The digest tells that.
-- An update's head and body left in two writes, and the server set `TCP_QUICKACK` after each request. Both are gone, with no gain that this loop can show.
+- An update's head and body left in two writes, and the server set `TCP_QUICKACK` after each request. Both are gone, and an update's 0.11 ms at the client did not move.
 
 **Tried or weighed, and dropped.**
 

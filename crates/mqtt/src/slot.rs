@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use stillframe_cli::{note, say};
-use stillframe_client::wire::VALUE_BYTES_MAX;
+use stillframe_client::wire::{Kind, VALUE_BYTES_MAX};
 use stillframe_client::{Choice, Client, Error};
 
 use crate::Trouble;
@@ -19,8 +19,10 @@ pub(crate) struct Slot {
 
 impl Slot {
     pub async fn keep(&self, mailbox: &Mailbox, is_wanted: impl Fn(&str) -> bool) -> Result<()> {
+        let status = persist(async || self.client.status().await).await?;
+        ensure!(status.kind != Kind::Observer, "that node is an observer, and has no slot to write");
         // A broker repeats only retained messages, so an earlier run's others would be lost.
-        let mut value = persist(async || self.read().await).await?;
+        let mut value = persist(async || self.read(status.slot).await).await?;
         value.topics.retain(|topic, _| is_wanted(topic));
         loop {
             let saved = value.topics.clone();
@@ -31,8 +33,7 @@ impl Slot {
     }
 
     /// What an earlier run has left in the slot.
-    async fn read(&self) -> Result<Value, Error> {
-        let own = self.client.status().await?.slot;
+    async fn read(&self, own: u16) -> Result<Value, Error> {
         let view = self.client.clone().with_slots(Choice::from_iter([own])).scan().await?;
         let held = view.slot(own).and_then(|slot| slot.value.as_deref());
         Ok(held.and_then(|held| serde_json::from_slice(held).ok()).unwrap_or_default())
