@@ -211,5 +211,7 @@ def test_an_observer_is_refused(tmp_path: Path) -> None:
     (port,), claims = claim_ports(1)
     with claims, Cluster(tmp_path / "fleet", 1, "--observers=1", guests=1).serving() as fleet:
         flags = [f"--broker=127.0.0.1:{port}", "--topic=a", f"--node={fleet.urls[1]}"]
-        ended = subprocess.run([fleet.program, "mqtt", *flags], capture_output=True, timeout=PATIENCE)
+        ended = subprocess.run(
+            [fleet.program, "mqtt", *flags], capture_output=True, timeout=PATIENCE
+        )
     assert (ended.returncode, b"is an observer" in ended.stderr) == (1, True)

@@ -129,15 +129,16 @@ struct Usual {
 
 impl Usual {
     fn among(all: &[Health]) -> Self {
-        let median = |figure: fn(&Health) -> Option<u32>| {
-            let mut figures = Vec::from_iter(all.iter().filter_map(figure));
+        let median = |figure: fn(&Health) -> u32| {
+            let mut figures = Vec::from_iter(all.iter().map(figure));
             figures.sort_unstable();
             figures.get(figures.len().saturating_sub(1) / 2).copied().unwrap_or(0)
         };
         Self {
-            paused_percent: median(|it| Some(it.paused_percent.into())),
-            sync_micros: median(|it| it.sync_micros),
-            trip_micros: median(|it| Some(it.trip_micros)),
+            paused_percent: median(|it| it.paused_percent.into()),
+            // In an idle fleet, a disk that hangs is the only one with a write.
+            sync_micros: median(|it| it.sync_micros.unwrap_or(0)),
+            trip_micros: median(|it| it.trip_micros),
         }
     }
 
@@ -165,6 +166,15 @@ impl Usual {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hung_disk_is_blamed_though_no_other_has_written() {
+        let (idle, health) =
+            (Health::default(), Health { sync_micros: Some(u32::MAX), ..Health::default() });
+        let word = Some(Word { health, ..Word::default() });
+        let cause = Usual::among(&[idle, idle, idle, health]).cause(SiteState::NotVoting, word);
+        assert_eq!(cause, Some(Cause::Disk));
+    }
 
     #[test]
     fn a_cause_is_what_sets_a_site_apart_whatever_a_liar_says() {

@@ -185,6 +185,17 @@ mod tests {
     }
 
     #[test]
+    fn a_request_is_unfinished_until_the_last_byte_of_its_body() {
+        let (head, body) = (frame(HEADERS, END_HEADERS, 1, b"a"), frame(DATA, END_STREAM, 1, b"b"));
+        let mut frames = Frames::default();
+        for byte in [PREFACE, &head, &body].concat() {
+            assert!(frames.is_mid_request());
+            frames.read(&[byte]);
+        }
+        assert!(!frames.is_mid_request());
+    }
+
+    #[test]
     fn a_long_run_of_requests_holds_nothing_once_the_table_is_off() {
         assert!(held_after(ACK, 0, b"\x20\x82") < 2048);
         assert!(held_after(ACK, PADDED | PRIORITY, b"\x01\0\0\0\0\0\x20\x82\0") < 2048);

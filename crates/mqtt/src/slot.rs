@@ -20,7 +20,10 @@ pub(crate) struct Slot {
 impl Slot {
     pub async fn keep(&self, mailbox: &Mailbox, is_wanted: impl Fn(&str) -> bool) -> Result<()> {
         let status = persist(async || self.client.status().await).await?;
-        ensure!(status.kind != Kind::Observer, "that node is an observer, and has no slot to write");
+        ensure!(
+            status.kind != Kind::Observer,
+            "that node is an observer, and has no slot to write"
+        );
         // A broker repeats only retained messages, so an earlier run's others would be lost.
         let mut value = persist(async || self.read(status.slot).await).await?;
         value.topics.retain(|topic, _| is_wanted(topic));

@@ -20,7 +20,7 @@ struct Mailbox {
     /// Whether to copy the log before those are written.
     is_restarted: bool,
     busy_since: Option<Instant>,
-    last_took: Option<Duration>,
+    longest_commit: Option<Duration>,
     /// The newest write that is durable, or why there will be no more.
     outcome: Option<Result<u64>>,
     closed: bool,
@@ -81,10 +81,10 @@ impl Store {
         self.0.mailbox.lock().outcome.take().transpose()
     }
 
-    /// The time of the last commit since this was asked, or of the one in progress if that is longer.
+    /// The time of the longest commit since this was asked, the one in progress included.
     pub fn take_write_time(&self) -> Option<Duration> {
         let mut mailbox = self.0.mailbox.lock();
-        mailbox.last_took.take().max(mailbox.busy_since.map(|since| since.elapsed()))
+        mailbox.longest_commit.take().max(mailbox.busy_since.map(|since| since.elapsed()))
     }
 
     /// How long the commit in progress has taken.
@@ -130,7 +130,7 @@ fn commit_all(
         let has_failed = outcome.is_err();
 
         let mut mailbox = shared.mailbox.lock();
-        mailbox.last_took = Some(start.elapsed());
+        mailbox.longest_commit = mailbox.longest_commit.max(Some(start.elapsed()));
         (mailbox.busy_since, mailbox.outcome) = (None, Some(outcome));
         drop(mailbox);
         waker.wake_by_ref();

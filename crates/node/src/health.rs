@@ -17,7 +17,7 @@ struct Span {
     began: Time,
     length: Duration,
     paused: Duration,
-    /// The last write's time.
+    /// The longest write's time.
     sync: Option<Duration>,
 }
 
