@@ -15,10 +15,13 @@ use stillframe_core::{NodeId, Time, Tuning};
 use stillframe_liars::{Kind, Liar, Plot};
 
 pub use self::options::Options;
-use self::report::{costs, efforts, latencies, longest_silence, processors, stages};
+use self::report::{
+    costs, efforts, latencies, light_latencies, longest_silence, processors, stages,
+};
 use self::timeline::{Sample, timeline};
 use crate::clients::Operation;
 use crate::effort::{Effort, with_real_keys};
+use crate::guests::Crowd;
 use crate::host::Hardware;
 use crate::load::{Load, ValueKind};
 use crate::meter::Meter;
@@ -79,6 +82,9 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
         let apart = Vec::from_iter(operations.extract_if(.., |op| pids.contains(&op.pid)));
         let _ = writeln!(report, "{name} members\n{}\n", latencies(&apart, &[], options.n));
     }
+    if let Some(guests) = &world.guests {
+        let _ = writeln!(report, "light sites\n{}\n", light_latencies(guests, span.clone()));
+    }
     let (seconds, start, end) =
         (options.span.as_secs_f64(), &samples[0], &samples[samples.len() - 1]);
     let messages: u64 = meter.traffic.values().flatten().map(|node| node.messages_out).sum();
@@ -131,6 +137,12 @@ impl Options {
             let (roster, keys) = with_real_keys(&world.roster);
             (world.roster, world.keys) = (roster.with_commons().into(), keys);
             world.processes.iter_mut().for_each(|process| process.listed = world.roster.clone());
+        }
+        if self.light > 0 {
+            let crowd = Crowd { light: self.light, adjacent: Some(20), ..Crowd::default() };
+            world.admit_guests(Crowd { per_second: 0.2, value_bytes: 256, ..crowd });
+            let visitors = world.guests.iter_mut().flat_map(|guests| &mut guests.visitors);
+            visitors.for_each(|visitor| visitor.one_way = self.round_trip / 2);
         }
         world.processes.iter_mut().for_each(|process| process.disk.forgetful = !self.blackout);
         world.network.noise.jitter = self.jitter;

@@ -128,6 +128,9 @@ pub struct Options {
     /// Use real signatures, and report the processor time that each node's core takes here for a round
     #[arg(long, conflicts_with_all = ["work", "fleet", "mixed_fleet"])]
     pub(super) real_work: bool,
+    /// Light sites, each of which publishes 256 bytes and scans 20 slots every 5 s. Their gateways' work is free
+    #[arg(long, default_value_t = 0, conflicts_with = "real_work")]
+    pub(super) light: u16,
     /// With --work: machines are this much faster until every member votes. The model charges each
     /// message of a start in full, where real ones go in batches
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]

@@ -9,6 +9,7 @@ use stillframe_core::stages::Stage;
 
 use crate::clients::Operation;
 use crate::effort::Effort;
+use crate::guests::{Guests, Wish};
 use crate::host::{Role, Usage};
 use crate::meter::{Meter, Traffic};
 
@@ -62,6 +63,19 @@ pub(super) fn latencies(operations: &[&Operation], ages: &[Duration], members: u
         add(name, by_node);
     }
     add("oldest slot's age", vec![ages.iter().map(Duration::as_secs_f64).collect()]);
+    table
+}
+
+/// The waits of the guests' requests that were answered within `span`.
+pub(super) fn light_latencies(guests: &Guests, span: std::ops::Range<Time>) -> Table {
+    let mut table = table(&["ms", "count", "p50", "p90", "p99", "max"]);
+    for (name, wish) in [("scan", Wish::Scan), ("update", Wish::Update)] {
+        let all = guests.visitors.iter().flat_map(|visitor| &visitor.waits);
+        let timed = all.filter(|(kind, at, wait)| *kind == wish && span.contains(&(*at + *wait)));
+        let mut waits = Vec::from_iter(timed.map(|(.., wait)| wait.as_secs_f64() * 1e3));
+        let figures = [0.5, 0.9, 0.99, 1.0].map(|it| format!("{:.1}", quantile(&mut waits, it)));
+        table.add_row([name.into(), waits.len().to_string()].into_iter().chain(figures));
+    }
     table
 }
 
