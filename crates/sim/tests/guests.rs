@@ -1,14 +1,17 @@
 //! Light sites and observers. `stillframe-sim replay SEED --guests` shows a failing seed step by step.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use stillframe_core::NodeId;
+use stillframe_core::{Message, NodeId};
 use stillframe_liars::guests::{GatewayLie, GuestLie};
 use stillframe_sim::chaos::{Plan, TIMEOUT};
 use stillframe_sim::guests::{Crowd, Guests};
 use stillframe_sim::load::Load;
-use stillframe_sim::{Setup, World, ms};
+use stillframe_sim::{Setup, Verdict, World, ms};
 
 #[test]
 fn the_seeds_pass_with_guests() {
@@ -97,6 +100,31 @@ fn hostile_light_sites_slow_the_voters_by_less_than_half() {
             assert!(is_within, "{lie:?} among {voters} makes {calm:?} into {slowed:?}");
         });
     });
+}
+
+/// Waves are about five gatherings apart here, and each gateway has an entry in most gatherings.
+#[test]
+fn light_entries_leave_with_the_waves() {
+    let crowd = Crowd { light: 800, per_second: 1.0, adjacent: Some(1), ..Crowd::default() };
+    let mut world = fleet(Setup { disk_latency: ms(30), ..Setup::new(16) }, crowd);
+    world.clients.loads.fill(Load { updates_per_second: 50.0, ..Load::default() });
+    world.start_all();
+    world.run_for(ms(3000)).unwrap();
+
+    // How many came right after a bundle on their link, and how many did not.
+    let (counts, mut last_was_bundle) = (Rc::new(RefCell::new([0, 0])), BTreeMap::new());
+    let seen = counts.clone();
+    world.filter(move |parcel, to| {
+        if matches!(parcel.message, Message::Bundle(_) | Message::Light(_)) {
+            let is_bundle = matches!(parcel.message, Message::Bundle(_));
+            let is_alone = last_was_bundle.insert((parcel.from, to), is_bundle) != Some(true);
+            seen.borrow_mut()[usize::from(is_alone)] += usize::from(!is_bundle);
+        }
+        Verdict::Pass
+    });
+    world.run_for(ms(2000)).unwrap();
+    let [along, alone] = *counts.borrow();
+    assert!(along > 1000 && alone < along / 10, "{along} left with a wave, and {alone} alone");
 }
 
 /// Among a few voters, each is the hub of its own polls and of its guests'.

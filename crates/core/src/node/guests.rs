@@ -6,7 +6,7 @@ use super::Node;
 use crate::spread::is_light_round_due;
 
 impl Node {
-    /// Spreads the light sites' entries. Says whether one of them needs the current round to end.
+    /// Takes the light sites' entries. Says whether one of them needs the current round to end.
     pub(super) fn serve_light_sites(&mut self) -> bool {
         if self.base.cx.roster.light_sites() == 0 {
             return false;
@@ -16,7 +16,6 @@ impl Node {
             self.lights.publish(std::mem::take(&mut desk.entries));
             desk.wanted_round
         };
-        self.lights.advance(&mut self.base, &mut self.stock.pool, &self.relay);
         self.base.round() <= wanted_round && is_light_round_due(&mut self.base)
     }
 

@@ -1,15 +1,16 @@
 //! Spreads light sites' entries from their gateways to every voter, in the same two hops as a wave.
 //!
-//! They keep no beat, and no round waits for them. A cutter takes one only once it has had twice the
+//! They leave with a wave's messages if those come soon, which costs no further packet or wake-up.
+//! No round waits for them. A cutter takes one only once it has had twice the
 //! time that spreading takes. By then every voter holds it, or the cutter has seen a rival value too.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use stillframe_kernel::Held;
 
-use super::{Pool, Relay};
+use super::{Pool, Relay, Wave};
 use crate::base::Base;
 use crate::context::Budget;
 use crate::lattice::{Entry, Published, Seq, may_cut, round_of};
@@ -27,6 +28,10 @@ const RELAY_AGAIN_AFTER: Duration = Duration::from_millis(900);
 /// A relay gathers for this long for each row that it sends to, and a gateway for half as long.
 const GATHER_PER_ROW: Duration = Duration::from_millis(4);
 const ENTRIES_PER_MESSAGE_MAX: usize = 128;
+/// A turn checks this many signatures together. Fewer cost more each, and a cut or a sum would wait for more.
+const CHECKS_PER_TURN: usize = 64;
+/// Beyond this many, entries are checked as they come.
+const UNCHECKED_MAX: usize = 1024;
 
 /// Whether light sites alone may open the round. Each round makes some of the voters' scans and updates
 /// wait, so they get only a few a second.
@@ -41,24 +46,28 @@ pub(crate) fn light_cost(roster: &Roster, value_bytes: usize) -> Duration {
     Duration::from_micros(bytes * 1_000_000 / SHARES / u64::from(roster.light_bytes_per_second()))
 }
 
-/// Entries that leave together, at most once in a given time.
+/// Entries that leave together.
 #[derive(Default)]
 struct Gathering {
     entries: Vec<Arc<Held>>,
-    sent_at: Time,
+    /// When they last had the chance.
+    left_at: Time,
 }
 
 impl Gathering {
-    fn flush(&mut self, base: &mut Base, gap: Duration, to: impl FnOnce(&Base) -> Vec<NodeId>) {
-        if !self.entries.is_empty() && base.cx.is_due(self.sent_at + gap) {
-            let to = to(base);
-            for some in std::mem::take(&mut self.entries).chunks(ENTRIES_PER_MESSAGE_MAX) {
-                let entries = some.iter().map(|held| held.published()).collect();
-                base.cx.send_all(to.clone(), Message::Light(entries));
-            }
-            self.sent_at = base.cx.now;
-        }
+    fn take(&mut self, now: Time) -> Vec<Message> {
+        self.left_at = now;
+        let message =
+            |some: &[Arc<Held>]| Message::Light(some.iter().map(|it| it.published()).collect());
+        std::mem::take(&mut self.entries).chunks(ENTRIES_PER_MESSAGE_MAX).map(message).collect()
     }
+}
+
+/// An entry whose signature has yet to be checked.
+struct Arrival {
+    at: Time,
+    from: NodeId,
+    held: Arc<Held>,
 }
 
 #[derive(Default)]
@@ -66,11 +75,14 @@ pub(crate) struct Lights {
     /// What this node's own guests have given it, and what its row has.
     for_row: Gathering,
     for_subscribers: Gathering,
+    /// What row mates have sent, and what sources have.
+    from_row: Vec<Arrival>,
+    from_sources: VecDeque<Arrival>,
     relayed: BTreeMap<Entry, Time>,
     peers: BTreeMap<NodeId, Budget>,
     /// Each slot's rate, and the highest seq that has been charged to it.
     rates: BTreeMap<NodeId, (Budget, Seq)>,
-    unripe: VecDeque<(Time, Entry)>,
+    unripe: BTreeSet<(Time, Entry)>,
 }
 
 fn gathering_time(base: &Base) -> Duration {
@@ -105,12 +117,34 @@ impl Lights {
                 && may_cut(it.seq, round.max(round_of(it.seq)))
         };
         let paid = entries.into_iter().take_while(is_paid);
-        let entries = Vec::from_iter(paid.filter(is_of_use).flat_map(Held::new));
-        Held::check_all(&roster, &entries, &mut base.cx.rng);
-        for held in entries {
+        let entries = paid.filter(is_of_use).flat_map(Held::new);
+        let mut arrivals = Vec::from_iter(entries.map(|held| Arrival { at: now, from, held }));
+        let is_full =
+            self.from_row.len() + self.from_sources.len() + arrivals.len() > UNCHECKED_MAX;
+        // A rival value must be seen before the first is ripe.
+        let is_urgent = |Arrival { held, .. }: &mut Arrival| {
+            is_full
+                || base.cx.grid.is_flat()
+                || pool.find(held.entry().slot, held.entry().seq, None).is_some()
+        };
+        let urgent = arrivals.extract_if(.., is_urgent).collect();
+        match is_gateway {
+            true => self.from_row.extend(arrivals),
+            false => self.from_sources.extend(arrivals),
+        }
+        self.take_in(base, pool, urgent);
+    }
+
+    fn take_in(&mut self, base: &mut Base, pool: &mut Pool, mut arrivals: Vec<Arrival>) {
+        let now = base.cx.now;
+        arrivals.retain(|it| !base.peers.is_banned(it.from, now));
+        Held::check_all(&base.cx.roster, arrivals.iter().map(|it| &it.held), &mut base.cx.rng);
+        for Arrival { at, from, held } in arrivals {
             if held.verdict() != Some(true) {
-                return base.ban(from);
+                base.ban(from);
+                continue;
             }
+            let is_gateway = base.cx.grid.row_of(from) == base.cx.row();
             let entry = *held.entry();
             // A rival value is relayed too, so that every cutter sees both before either is ripe.
             let is_new = self.relayed.get(&entry).is_none_or(|at| now >= *at + RELAY_AGAIN_AFTER);
@@ -119,7 +153,7 @@ impl Lights {
                 self.for_subscribers.entries.push(held.clone());
             }
             if pool.insert(base, held, None).is_some() && self.is_within_rate(base, &entry) {
-                self.unripe.push_back((now, entry));
+                self.unripe.insert((at, entry));
             }
         }
     }
@@ -134,18 +168,48 @@ impl Lights {
         is_within
     }
 
-    pub fn advance(&mut self, base: &mut Base, pool: &mut Pool, relay: &Relay) {
+    /// Call it right after [`Relay::advance`].
+    pub fn advance(&mut self, base: &mut Base, pool: &mut Pool, relay: &mut Relay, wave: &Wave) {
         let (gap, now) = (gathering_time(base), base.cx.now);
-        self.for_row
-            .flush(base, gap / 2, |base| [relay.listeners(base), vec![base.cx.me]].concat());
-        self.for_subscribers.flush(base, gap, |base| {
+        // If waves are further apart, the light site would try again before its entry has left.
+        let awaits_wave =
+            wave.awaited().contains(base.cx.me) && wave.round_time() < RELAY_AGAIN_AFTER / 2;
+        let for_wave = wave.round_time() * 5 / 4 * u32::from(awaits_wave);
+        let due_at = self.for_row.left_at + for_wave.max(gap / 2);
+        if relay.has_just_published(now)
+            || !self.for_row.entries.is_empty() && base.cx.is_due(due_at)
+        {
+            for message in self.for_row.take(now) {
+                base.cx.send_all([relay.listeners(base), vec![base.cx.me]].concat(), message);
+            }
+        }
+        let has_any = !self.from_row.is_empty() || !self.for_subscribers.entries.is_empty();
+        // A relay holds no entry for longer, since the time to ripen rests on that.
+        let first_at = self.from_row.first().filter(|_| awaits_wave).map(|it| it.at);
+        let first_at = first_at.filter(|_| self.for_subscribers.entries.is_empty());
+        let due_at = first_at.unwrap_or(self.for_subscribers.left_at) + gap;
+        if relay.has_just_relayed(now) || has_any && base.cx.is_due(due_at) {
             self.relayed.retain(|_, at| now < *at + RELAY_AGAIN_AFTER);
-            relay.subscribers(base)
-        });
+            let arrivals = std::mem::take(&mut self.from_row);
+            self.take_in(base, pool, arrivals);
+            self.for_subscribers.take(now).into_iter().for_each(|it| relay.send_along(base, it));
+        }
+        // By then the wave that they came with has spread, and the processor has time.
+        if self.from_sources.front().is_some_and(|it| base.cx.is_due(it.at + gap)) {
+            let count = self.from_sources.len().min(CHECKS_PER_TURN);
+            let arrivals = self.from_sources.drain(..count).collect();
+            self.take_in(base, pool, arrivals);
+            base.cx.go_on_soon();
+        }
+        self.ripen(base, pool);
+    }
+
+    fn ripen(&mut self, base: &mut Base, pool: &mut Pool) {
+        let (gap, now) = (gathering_time(base), base.cx.now);
         let takes = (gap + base.pace.trips.far) * 2;
         // They ripen in batches, since each batch costs a wake-up.
-        while self.unripe.front().is_some_and(|(at, _)| base.cx.is_due(*at + takes + gap / 4)) {
-            while let Some((_, entry)) = self.unripe.pop_front_if(|(at, _)| *at + takes <= now) {
+        while self.unripe.first().is_some_and(|(at, _)| base.cx.is_due(*at + takes + gap / 4)) {
+            for (_, entry) in self.unripe.extract_if(.., |(at, _)| *at + takes <= now) {
                 pool.ripen_light(&entry, base.round());
             }
         }

@@ -35,6 +35,9 @@ pub(crate) struct Relay {
     pending_since: Option<Time>,
     outbox: Outbox,
     sent_at: Time,
+    /// Those that it then sent to, in order, and the time over which it did.
+    schedule: (Vec<NodeId>, Duration),
+    published_at: Time,
     /// How many times it has sent in which round.
     bundles: (Round, u32),
     /// Each row mate's last entry that was, and how many were in which round.
@@ -98,6 +101,24 @@ impl Relay {
         }
         pool.insert(base, held.clone(), None);
         self.pending.insert(base.cx.me, (pushed, held));
+        self.published_at = base.cx.now;
+    }
+
+    pub(super) fn has_just_published(&self, now: Time) -> bool {
+        self.published_at == now
+    }
+
+    pub(super) fn has_just_relayed(&self, now: Time) -> bool {
+        self.sent_at == now
+    }
+
+    /// Sends `message` to each subscriber together with the bundle that has just left, or else at once.
+    pub(super) fn send_along(&mut self, base: &mut Base, message: Message) {
+        let (to, window) = match self.has_just_relayed(base.cx.now) {
+            true => self.schedule.clone(),
+            false => (self.subscribers(base), Duration::ZERO),
+        };
+        self.outbox.push(&mut base.cx, to, message, window);
     }
 
     /// `from` must be a row mate, or this node's source for its row.
@@ -195,6 +216,7 @@ impl Relay {
         let all_bytes: usize = entries.iter().map(|(pushed, _)| pushed.bytes.len()).sum();
         let window = window(&base.cx, all_bytes * base.cx.grid.rows(), wave.period());
         let (mut bundle, mut bytes) = (Vec::new(), 0);
+        self.schedule = (to.clone(), window);
         for (pushed, held) in entries {
             if held.verdict() != Some(true) {
                 pool.drop_forged(base, pushed.slot);
