@@ -52,7 +52,9 @@ pub(super) fn news<'a>(
     pool: &'a Pool,
     view: &'a View,
 ) -> impl Iterator<Item = &'a Arc<Held>> {
-    let owners = base.cx.roster.owners().iter().filter(|slot| !base.peers.is_equivocator(*slot));
+    let owners = pool.occupied().iter().filter(|slot| {
+        base.cx.roster.owners().contains(*slot) && !base.peers.is_equivocator(*slot)
+    });
     // A closed roster takes nothing new, so that its voters come to one ballot (H1).
     let owners = owners.filter(|_| base.kernel.closed_for().is_none());
     owners

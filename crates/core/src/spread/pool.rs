@@ -42,6 +42,8 @@ struct Item {
 pub(crate) struct Pool {
     /// In order of arrival.
     slots: Vec<Vec<Item>>,
+    /// The slots that may have items. Among thousands of light sites, those are few.
+    occupied: Members,
     /// Each slot's last few differences whose bases this node lacked, with their senders.
     parked: BTreeMap<NodeId, Vec<(NodeId, Pushed)>>,
     total: Total,
@@ -90,9 +92,13 @@ fn is_of_use(base: &Base, pushed: &Pushed) -> bool {
 
 impl Pool {
     pub fn new(slots: usize) -> Self {
-        let (parked, total, packer, unpacked, ahead, unripe) = Default::default();
+        let (occupied, parked, total, packer, unpacked, ahead, unripe) = Default::default();
         let slots = (0..slots).map(|_| Vec::new()).collect();
-        Self { slots, parked, total, packer, unpacked, ahead, changes: 0, unripe }
+        Self { slots, occupied, parked, total, packer, unpacked, ahead, changes: 0, unripe }
+    }
+
+    pub fn occupied(&self) -> &Members {
+        &self.occupied
     }
 
     /// With no digest, any entry at this slot and seq will do.
@@ -228,6 +234,7 @@ impl Pool {
                 .for_each(|it| base.ban(it));
             return None;
         }
+        self.occupied.insert(slot);
         let items = &mut self.slots[usize::from(slot)];
         let is_ripe = held.value().len() <= LARGE_BYTES_MIN || base.cx.grid.is_flat();
         let (is_ripe, due_in) = (is_ripe && !is_light, round_of(seq));
@@ -298,10 +305,13 @@ impl Pool {
     /// The snapshot has risen.
     pub fn forget_covered(&mut self, base: &Base) {
         let view = &base.kernel.snapshot().view;
-        for (items, version) in self.slots.iter_mut().zip(&view.0) {
-            items.retain(|item| item.held.entry().seq > version.seq);
+        for slot in std::mem::take(&mut self.occupied).iter() {
+            let items = &mut self.slots[usize::from(slot)];
+            items.retain(|item| item.held.entry().seq > view.seq(slot));
+            self.occupied.extend((!items.is_empty()).then_some(slot));
         }
-        let held = self.slots.iter().flatten().map(|item| item.held.value().len());
+        let items = self.occupied.iter().flat_map(|slot| &self.slots[usize::from(slot)]);
+        let held = items.map(|item| item.held.value().len());
         let parked = self.parked.values().flatten().map(|(_, it)| it.bytes.len());
         self.total = Total(held.chain(parked).sum());
         self.changes += 1;
