@@ -135,14 +135,17 @@ function choose(id) {
   isChoiceNew = true;
 }
 
-/** Lists the sites whose slot, address, host or region is the query. If there are none, those that have each of its words. */
+/** A site's labels besides its name, such as "feeder 7". */
+const tagsOf = (labels = {}) => Object.entries(labels).filter(([key]) => key !== "name").map((pair) => pair.join(" "));
+
+/** Lists the sites whose name, label, slot, address, host or region is the query. If there are none, those that have each of its words. */
 function search() {
   const wordsOf = (text) => text.toLowerCase().match(/\S+/g) ?? [];
   const words = wordsOf($("query").value);
-  const names = ({ address, region }, id) => [`${id}`, `slot ${id}`, `node ${id}`, address, address.replace(/^\[|]?:\d+$/g, ""), region];
+  const names = ({ address, region, name, tags }, id) => [name, ...tags, `${id}`, `slot ${id}`, `node ${id}`, address, address.replace(/^\[|]?:\d+$/g, ""), region];
   const isNamed = (id) => names(sites[id], id).some((name) => wordsOf(name).join(" ") === words.join(" "));
   const hasWords = (id) => {
-    const text = `${sites[id].address} ${sites[id].region}`.toLowerCase();
+    const text = [sites[id].name, sites[id].address, sites[id].region, ...sites[id].tags].join(" ").toLowerCase();
     // Most addresses have any small number, so one that follows a word must follow it there too.
     const follows = (digits, word) => text.split(word).slice(1).some((rest) => rest.match(/^[^a-z\d]?(\d+)/)?.[1] === digits);
     return words.every((word, at) => (at > 0 && /^\d+$/.test(word) ? follows(word, words[at - 1]) : word === String(id) || text.includes(word)));
@@ -153,11 +156,13 @@ function search() {
   found.sort((a, b) => isSlot(b) - isSlot(a) || sites[a].isRetired - sites[b].isRetired);
   const wanted = new Set(found);
   cells.forEach((cell, id) => cell.classList.toggle("unwanted", !wanted.has(id)));
-  const label = (id) => [id, sites[id].address, sites[id].region, ...(sites[id].isRetired ? ["retired"] : [])].filter((part) => part !== "").join(" · ");
+  const label = (id) => [id, sites[id].name, sites[id].address, sites[id].region, ...(sites[id].isRetired ? ["retired"] : [])].filter((part) => part !== "").join(" · ");
   const item = (id) => element("li", {}, element("button", { onclick: () => choose(id) }, label(id)));
   $("found").replaceChildren(...found.slice(0, words.length ? FOUND_MAX : 0).map(item));
   write("found-note", words.length ? `${found.length} of ${sites.length} found` : "");
 }
+
+const titleOf = (id) => (sites[id].name ? `Slot ${id} (${sites[id].name})` : `Slot ${id}`);
 
 /** Makes a button for each slot, grouped by region. Light sites have groups of their own. */
 function layOut(slots) {
@@ -173,7 +178,7 @@ function layOut(slots) {
 }
 
 function drawMap(slots, states) {
-  sites = slots.map(({ address, region, light }, id) => ({ address, region, light, isRetired: states[id] === "retired" }));
+  sites = slots.map(({ address, region, light, labels }, id) => ({ address, region, light, name: labels?.name ?? "", tags: tagsOf(labels), isRetired: states[id] === "retired" }));
   const wanted = JSON.stringify(sites);
   if (layout !== wanted) layOut(slots);
   layout = wanted;
@@ -186,7 +191,7 @@ function drawMap(slots, states) {
     if (cell.ariaPressed !== String(id === chosen)) cell.ariaPressed = id === chosen;
     if (cell.dataset.state === states[id]) return;
     cell.dataset.state = states[id];
-    cell.title = cell.ariaLabel = `Slot ${id}: ${STATES[states[id]]}`;
+    cell.title = cell.ariaLabel = `${titleOf(id)}: ${STATES[states[id]]}`;
   });
   const key = ([state, name]) => {
     const swatch = element("i", { className: "slot" });
@@ -232,7 +237,7 @@ function drawSlot({ status, state, slots, chosen: shown }, states, id) {
   const least = span(slot.age_min_ms ?? 0);
   const between = (most) => (most === least ? `About ${most} ago` : `Between ${least} and ${most} ago`);
   const age = slot.age_ms === null ? `Unknown, but at least ${least} ago` : between(span(slot.age_ms));
-  const name = `Slot ${id}${id === status.slot ? " · this node" : ""}`;
+  const name = `${titleOf(id)}${id === status.slot ? " · this node" : ""}`;
   if ($("slot-name").textContent !== name) $("slot-value").scrollTo(0, 0);
   write("slot-name", name);
   write("slot-state", heard);
@@ -242,6 +247,7 @@ function drawSlot({ status, state, slots, chosen: shown }, states, id) {
   write("slot-size", slot.void ? "Void: its key signed two values for one seq" : size);
   write("slot-address", slot.address || "Only dials out");
   write("slot-region", slot.region);
+  write("slot-labels", tagsOf(slot.labels).join(" · ") || "–");
   $("slot-doubt").hidden = state === "serving" || !isKnown;
   write("slot-value", readable(shown?.value ?? ""));
   // On a phone it lies below the map.
@@ -296,9 +302,9 @@ async function refresh() {
 function drawFleet({ sites }) {
   const states = { voting: "Voting", not_voting: STATES.unable, ...STATES };
   const time = (ms) => (ms == null ? null : span(ms));
-  const row = ({ slot, address, region, state, cause, answer_ms, own_word: word }) => {
+  const row = ({ slot, address, region, labels, state, cause, answer_ms, own_word: word }) => {
     const said = [word?.lag, time(word?.round_trip_ms), time(word?.sync_ms), word && `${word.paused_percent}%`, word?.version];
-    const texts = [slot, address, region, states[state], cause, time(answer_ms), ...said];
+    const texts = [slot, labels?.name ?? address, region, states[state], cause, time(answer_ms), ...said];
     return element("tr", { className: isWell({ state, cause }) ? "" : "troubled" }, ...texts.map((text) => element("td", {}, text ?? "–")));
   };
   const isWell = ({ state, cause }) => state === "voting" && !cause;

@@ -1,5 +1,6 @@
 //! Routes for operators and their tools.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +83,9 @@ struct Outline {
     light: bool,
     address: String,
     region: String,
+    /// Its site's name is under `name`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    labels: BTreeMap<String, String>,
 }
 
 /// The status, and each slot's age and size in the newest view, which is not a fresh scan
@@ -128,6 +132,7 @@ pub(crate) async fn overview(
             light: roster.guest(slot).is_some(),
             address: member.address.clone(),
             region: member.region.clone(),
+            labels: roster.labels(slot).clone(),
         }
     });
     let chosen = shown.slots().find(|row| newest.is_known() && Some(row.slot) == query.slot);

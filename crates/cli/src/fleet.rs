@@ -1,6 +1,7 @@
 //! `stillframe status --fleet`, as text for people.
 
 use stillframe_client::fleet::{Cause, Fleet, Site, SiteState};
+use stillframe_core::roster::labels::NAME;
 
 use crate::display::escape;
 
@@ -48,7 +49,7 @@ fn row(site: &Site) -> [String; HEADINGS.len()] {
     let (word, time) = (site.own_word.as_ref(), |ms: f64| format!("{ms:.1}"));
     let cells = [
         Some(site.slot.to_string()),
-        Some(escape(&site.address)),
+        Some(escape(site.labels.get(NAME).unwrap_or(&site.address))),
         Some(escape(&site.region)),
         Some(state.into()),
         cause.map(String::from),

@@ -1,5 +1,7 @@
 //! How every voter is doing, as `GET /v1/fleet` has it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +18,9 @@ pub struct Site {
     pub slot: u16,
     pub address: String,
     pub region: String,
+    /// What the roster says of it. Its name is under `name`.
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
     /// What the node that was asked has seen for itself.
     pub state: SiteState,
     /// What probably holds the site back, if anything does. It rests on `own_word` too.
