@@ -122,3 +122,26 @@ async fn a_pem_file_may_have_a_byte_order_mark() {
         succeed(scan.current_dir(folder));
     }
 }
+
+#[tokio::test]
+async fn the_operators_key_stands_in_for_a_token_and_the_roster_alone_does_not() {
+    let node = Guarded::running(4).await;
+    let roster = |words: &str| {
+        let mut command = std::process::Command::new(crate::common::PROGRAM);
+        command.current_dir(node.cluster.dir.path()).arg("roster").args(words.split(' '));
+        command
+            .env("STILLFRAME_NODE", node.url())
+            .env("STILLFRAME_CA_FILE", "node-0/tls_certificate");
+        command.output().unwrap().status.success()
+    };
+    assert!(roster("move 1 --region=north"));
+    assert!(!roster("submit --operator-key=absent.key"));
+    assert!(!roster(&format!(
+        "submit --operator-key=node-1/{}",
+        stillframe_config::SECRET_KEY_FILE
+    )));
+    assert_eq!(node.client(TOKEN).status().await.unwrap().roster, 0);
+    assert!(roster("submit --timeout-ms=60000"));
+    assert!(roster("move 2 --region=north") && roster("withdraw --timeout-ms=60000"));
+    assert_eq!(node.client(TOKEN).status().await.unwrap().roster, 2);
+}

@@ -87,7 +87,10 @@ async fn names_and_labels_are_signed_shown_and_taken_by_commands() {
     cluster.kill(3);
     let warnings = async || cluster.client(0).status().await.unwrap().warnings.concat();
     until("the site is named", async || warnings().await.contains("node 3 (Site <b>3)")).await;
-    assert_says(cluster.operate(&format!("status --fleet --node={}", cluster.url(0))).unwrap(), "Site <b>3");
+    assert_says(
+        cluster.operate(&format!("status --fleet --node={}", cluster.url(0))).unwrap(),
+        "Site <b>3",
+    );
     cluster.list(0..3, 8);
     let hosts = cluster.dir.path().join("hosts.csv");
     fs::write(&hosts, fs::read_to_string(&hosts).unwrap().replace("Site <b>1", "Mühle")).unwrap();

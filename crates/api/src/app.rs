@@ -21,6 +21,7 @@ use crate::chosen::Paths;
 use crate::clock::since_boot;
 use crate::failure::Failure;
 use crate::gate::Gate;
+use crate::pass::{self, Challenges};
 use crate::prepared::Prepared;
 use crate::probe::{Probe, probe};
 use crate::reserve::{self, Reservations};
@@ -35,6 +36,7 @@ pub(crate) struct App {
     pub handle: Handle,
     /// The name that answers give the cluster.
     pub cluster: u128,
+    pub challenges: Challenges,
     pub gate: Gate,
     pub holdings: Holdings,
     pub reservations: Reservations,
@@ -70,7 +72,7 @@ impl App {
 #[openapi(info(title = "Stillframe"), security((), ("token" = [])))]
 struct Description;
 
-pub(crate) fn router(handle: Handle) -> Router {
+pub(crate) fn router(handle: Handle, challenges: Challenges) -> Router {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(operations::ticket))
         .routes(routes!(operations::update))
@@ -81,6 +83,7 @@ pub(crate) fn router(handle: Handle) -> Router {
         .routes(routes!(reserve::give_back))
         .routes(routes!(reserve::free))
         .routes(routes!(roster::submit))
+        .routes(routes!(pass::challenge))
         .routes(routes!(roster::salvage))
         .routes(routes!(monitor::status))
         .routes(routes!(fleet::fleet))
@@ -94,6 +97,7 @@ pub(crate) fn router(handle: Handle) -> Router {
     let description = Bytes::from(description.to_json().expect("a description is JSON"));
     let app = Arc::new(App {
         cluster: u128::from_be_bytes(handle.roster().listing().cluster),
+        challenges,
         gate: Gate::new(handle.clone()),
         reservations: Reservations::default(),
         handle,

@@ -46,6 +46,8 @@ const CHUNK_BYTES: usize = 512;
 #[derive(Clone)]
 pub(crate) struct Port {
     pub router: Router,
+    pub handle: crate::Handle,
+    pub challenges: crate::pass::Challenges,
     pub protection: watch::Receiver<Protection>,
 }
 
@@ -125,7 +127,16 @@ impl Desk {
         mut request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
         let account = self.account.clone();
-        let (rights, refusal) = guard::judge(self.port.protection.borrow().tokens, &request);
+        let Port { handle, challenges, protection, .. } = &self.port;
+        let is_pass = |token: &str| {
+            challenges.admits(
+                &handle.roster(),
+                crate::clock::since_boot(),
+                token,
+                request.uri().path(),
+            )
+        };
+        let (rights, refusal) = guard::judge(protection.borrow().tokens, &request, is_pass);
         account.show(rights);
 
         // A copy, so that the request does not keep the connection's buffer alive.

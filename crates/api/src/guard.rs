@@ -33,11 +33,17 @@ pub(crate) struct Tokens {
 
 /// These say nothing about the cluster, and the page must load before it can ask for the token.
 fn is_public(path: &str) -> bool {
-    ["/healthz", "/openapi.json"].contains(&path) || page::FILES.iter().any(|file| file.0 == path)
+    ["/healthz", "/openapi.json", "/v1/roster/challenge"].contains(&path)
+        || page::FILES.iter().any(|file| file.0 == path)
 }
 
-/// The rights that `request` shows, and its answer if it is refused.
-pub(crate) fn judge(tokens: Tokens, request: &Request) -> (Rights, Option<Failure>) {
+/// The rights that `request` shows, and its answer if it is refused. `is_pass` says whether a token
+/// is the operator's, and good for this request.
+pub(crate) fn judge(
+    tokens: Tokens,
+    request: &Request,
+    is_pass: impl Fn(&str) -> bool,
+) -> (Rights, Option<Failure>) {
     let forbid = |code, message| Failure::new(StatusCode::FORBIDDEN, code, message);
     if let Some(message) = foreign_page(tokens, request) {
         return (Rights::None, Some(forbid("forbidden", message)));
@@ -48,6 +54,7 @@ pub(crate) fn judge(tokens: Tokens, request: &Request) -> (Rights, Option<Failur
         None => Rights::Write,
         Some(token) if shows(request, token) => Rights::Write,
         Some(_) if tokens.read.is_some_and(|token| shows(request, token)) => Rights::Read,
+        Some(_) if bearer(request).is_some_and(is_pass) => Rights::Write,
         Some(_) => Rights::None,
     };
     let refusal = match rights {
@@ -101,10 +108,11 @@ fn is_beyond_dns(host: &str) -> bool {
     })
 }
 
+fn bearer(request: &Request) -> Option<&str> {
+    let (scheme, token) = header(request, AUTHORIZATION)?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
 fn shows(request: &Request, token: Digest) -> bool {
-    let credentials = header(request, AUTHORIZATION).and_then(|value| value.split_once(' '));
-    credentials.is_some_and(|(scheme, shown)| {
-        scheme.eq_ignore_ascii_case("bearer")
-            && Digest::of(shown.trim().as_bytes()).0.ct_eq(&token.0).into()
-    })
+    bearer(request).is_some_and(|shown| Digest::of(shown.as_bytes()).0.ct_eq(&token.0).into())
 }

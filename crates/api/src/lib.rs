@@ -28,6 +28,7 @@ mod meter;
 mod monitor;
 mod operations;
 mod page;
+mod pass;
 mod prepared;
 mod probe;
 mod queues;

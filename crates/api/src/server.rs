@@ -49,7 +49,13 @@ impl Server {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&listener).set_recv_buffer_size(UNREAD_BYTES_MAX)?;
         let protection = watch::Sender::new(settings.load(listener.local_addr()?)?);
-        let port = Port { router: app::router(handle), protection: protection.subscribe() };
+        let challenges = crate::pass::Challenges::new();
+        let port = Port {
+            router: app::router(handle.clone(), challenges),
+            handle,
+            challenges,
+            protection: protection.subscribe(),
+        };
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let accounts = Accounts::new(CONNECTIONS_MAX.min(descriptors / 2) as usize);
         let entrance = Entrance::new(port, accounts.clone(), descriptors);

@@ -234,6 +234,11 @@ impl Client {
         serde_json::from_slice(&body).map_err(Error::garbled)
     }
 
+    /// What the operator's key signs, to stand in for a token.
+    pub async fn challenge(&self) -> Result<String, Error> {
+        String::from_utf8(self.get("/v1/roster/challenge").await?.into()).map_err(Error::garbled)
+    }
+
     /// The newest view that the node holds, however old, with its proof and as the node encoded it.
     /// It can be as large as the log, so the timeout is for each pause in it.
     pub async fn salvage(&self) -> Result<Bytes, Error> {

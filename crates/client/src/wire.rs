@@ -19,6 +19,8 @@ pub const TIMEOUT_MS_MAX: u64 = 600_000;
 /// An answer has one [`Floor`] in this header, and a request a list of them.
 pub const FLOOR_HEADER: &str = "stillframe-floor";
 pub const FLOORS_MAX: usize = 8;
+/// A token that begins with this goes on with the operator's signature on a challenge, in hex.
+pub const PASS_PREFIX: &str = "operator.";
 /// The error code of a node that is below a request's floor.
 pub const BEHIND: &str = "behind";
 

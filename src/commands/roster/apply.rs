@@ -3,16 +3,16 @@
 //! The roster file holds the whole signed plan before any of it is submitted. So a second run finds
 //! nothing more to sign, and goes on where the first has stopped.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use stillframe_cli::{Connection, say};
-use stillframe_client::{Client, Error, Status};
+use stillframe_client::{Error, Status};
 use stillframe_config::read_roster;
 use stillframe_core::Roster;
 
-use super::submit;
+use super::{Operator, submit};
 use crate::commands::{PEER_PORT_DEFAULT, port};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -42,13 +42,14 @@ pub struct Apply {
 
 impl Apply {
     /// Submits each change of the file that is not in force yet.
-    pub async fn carry_out(&self, path: &Path, client: &Client) -> Result<()> {
-        let roster = read_roster(path)?;
+    pub async fn carry_out(&self, operator: &Operator) -> Result<()> {
+        let roster = read_roster(&operator.file.roster)?;
+        let client = operator.client(&self.connection, &roster).await?;
         // The last is always submitted, which shows that the one in force is this file's.
         let first = (client.status().await?.roster + 1).min(roster.number()).max(1);
         for next in (first..=roster.number()).flat_map(|number| roster.earlier(number)) {
             let (number, began, mut said) = (next.number(), Instant::now(), String::new());
-            while let Some(why) = attempt(path, &next, client).await? {
+            while let Some(why) = attempt(operator, &self.connection, &next).await? {
                 if began.elapsed() >= Duration::from_secs(self.wait.into()) {
                     bail!(
                         "Roster {number} still waits. {why} Run the same command again to go on."
@@ -70,10 +71,15 @@ impl Apply {
 }
 
 /// Puts `next` in force, or says what may yet pass and keeps it out.
-async fn attempt(path: &Path, next: &Roster, client: &Client) -> Result<Option<String>> {
+async fn attempt(
+    operator: &Operator,
+    connection: &Connection,
+    next: &Roster,
+) -> Result<Option<String>> {
     let submitted = async {
+        let client = operator.client(connection, next).await?;
         match absentees(&client.status().await?, next) {
-            None => submit::one(path, next, client).await.map(|_| None),
+            None => submit::one(&operator.file.roster, next, &client).await.map(|_| None),
             why => Ok(why),
         }
     };

@@ -165,10 +165,11 @@ pub async fn run(command: &Command) -> Result<()> {
         return sign(command);
     };
     // What is signed can only be withdrawn, so a wrong address or token must show first.
-    let client = apply.connection.client()?;
+    let client =
+        operator.client(&apply.connection, &read_roster_and_fate(&operator.file.roster)?.0).await?;
     client.status().await.context("nothing was changed")?;
     sign(command)?;
-    apply.carry_out(&operator.file.roster, &client).await
+    apply.carry_out(operator).await
 }
 
 fn sign(command: &Command) -> Result<()> {

@@ -6,6 +6,7 @@ mod first;
 mod guests;
 mod names;
 mod overlap;
+mod pass;
 mod plan;
 mod restart;
 mod signed;

@@ -16,16 +16,17 @@ use super::{File, Operator};
 #[group(id = "submit")]
 pub struct Args {
     #[command(flatten)]
-    file: File,
+    operator: Operator,
     #[command(flatten)]
     connection: Connection,
 }
 
-pub async fn run(Args { file, connection }: &Args) -> Result<()> {
-    let (roster, client) = (read_roster(&file.roster)?, connection.client()?);
+pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
+    let (file, roster) = (&operator.file, read_roster(&operator.file.roster)?);
     let last = roster.changes().len().checked_sub(1).with_context(|| {
         format!("{} holds only the first roster, which is never submitted", file.roster.display())
     })?;
+    let client = operator.client(connection, &roster).await?;
     // The node is always shown the last one, so that it can say why that is not the one in force.
     let first = last.min(client.status().await?.roster as usize);
     for signed in &roster.changes()[first..] {

@@ -28,7 +28,8 @@ pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
     let (path, key_path) = (&operator.file.roster, operator.key_path());
     let _turn = operator.take_turn()?;
     let ((roster, fate), shown) = (read_roster_and_fate(path)?, path.display());
-    let (key, client) = (keys::read_secret(&key_path)?, connection.client()?.with_proofs(true));
+    let key = keys::read_secret(&key_path)?;
+    let client = operator.client(connection, &roster).await?.with_proofs(true);
     let blank_after = |last: &Roster| last.follow(&[last.propose(Vec::new()).sign(&key)]);
 
     let view = scan(&client).await?;

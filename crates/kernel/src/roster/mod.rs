@@ -5,6 +5,7 @@ mod commons;
 mod founding;
 mod guests;
 pub mod labels;
+mod pass;
 mod past;
 pub mod pools;
 mod roles;

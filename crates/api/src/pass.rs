@@ -1,0 +1,77 @@
+//! Lets the operator change the roster with a fresh signature, and so without any site's token.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use hex::FromHex;
+use stillframe_client::wire::PASS_PREFIX;
+use stillframe_core::crypto::hash_of;
+use stillframe_core::{Roster, Time};
+
+use crate::app::App;
+use crate::clock::since_boot;
+
+/// A challenge is given out for this long, and its answer is taken for as long again.
+const CHALLENGE_LASTS: Duration = Duration::from_secs(300);
+/// All that `roster submit`, `apply` and `withdraw` ask for.
+const PATHS: [&str; 3] = ["/v1/roster", "/v1/status", "/v1/scan"];
+
+/// Makes challenges that no other process gives, and that nobody can foresee. It stores none of them.
+#[derive(Clone, Copy)]
+pub(crate) struct Challenges([u8; 32]);
+
+impl Challenges {
+    pub fn new() -> Self {
+        let mut secret = [0; 32];
+        getrandom::fill(&mut secret).expect("the system has random numbers");
+        Self(secret)
+    }
+
+    fn at(&self, time: Time) -> String {
+        hex::encode(hash_of("challenge", &(self.0, time.as_secs() / CHALLENGE_LASTS.as_secs())).0)
+    }
+
+    /// Whether `token` is the operator's answer to a recent challenge, and so opens `path`.
+    pub fn admits(&self, roster: &Roster, now: Time, token: &str, path: &str) -> bool {
+        let signature = token.strip_prefix(PASS_PREFIX).and_then(|it| FromHex::from_hex(it).ok());
+        signature.filter(|_| PATHS.contains(&path)).is_some_and(|signature| {
+            [now, now.saturating_sub(CHALLENGE_LASTS)]
+                .into_iter()
+                .any(|time| roster.is_pass(&self.at(time), signature))
+        })
+    }
+}
+
+/// Text for the operator's key to sign, as `stillframe roster submit` does when it has no token
+#[utoipa::path(
+    get,
+    path = "/v1/roster/challenge",
+    security(()),
+    responses((status = 200, description = "Its answer is taken for five to ten minutes", body = String))
+)]
+pub(crate) async fn challenge(State(app): State<Arc<App>>) -> String {
+    app.challenges.at(since_boot())
+}
+
+#[cfg(test)]
+mod tests {
+    use stillframe_core::crypto::SecretKeys;
+
+    use super::*;
+
+    #[test]
+    fn only_the_operators_fresh_answer_opens_only_this_nodes_roster() {
+        let (roster, node, now) =
+            (Roster::stand_in(4, 1).0, Challenges::new(), 9 * CHALLENGE_LASTS);
+        let [pass, forged] = [0, 1].map(|seed| {
+            let signature = roster.sign_pass(&node.at(now), &SecretKeys::from_seed(&[seed; 32]));
+            format!("{PASS_PREFIX}{}", hex::encode(signature))
+        });
+        assert!(node.admits(&roster, now + CHALLENGE_LASTS, &pass, "/v1/roster"));
+        assert!(!node.admits(&roster, now + 2 * CHALLENGE_LASTS, &pass, "/v1/roster"));
+        assert!(!node.admits(&roster, now, &pass, "/v1/slot"));
+        assert!(!node.admits(&roster, now, &forged, "/v1/roster"));
+        assert!(!Challenges::new().admits(&roster, now, &pass, "/v1/roster"));
+    }
+}
