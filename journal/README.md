@@ -19,6 +19,7 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [roster-changes](roster-changes.md) † | Voters close a roster and hand its view over |
 | [restarts](restarts.md) | Starting again when too few sites have their data |
 | [reservations](reservations.md) | The node keeps claims beside the value, and only the operator ends a doubt |
+| [joining](joining.md) | A new site knocks until it is listed, and `apply` signs its whole plan first |
 | **Speed** | |
 | [polls](polls.md) † | Scans ask voters under pairwise keys, not through the lead |
 | [hubs](hubs.md) | A block's members take turns as its hub |

@@ -68,14 +68,23 @@ def test_it_shows_values_as_text_and_loads_nothing_else(
 def test_names_and_labels_are_found_and_stay_text(cluster: Cluster, page: Page) -> None:
     markup = "<img src=/x onerror=alert(1)>"
     names = ["Quay", markup, "Mill", "Dune"]
-    rows = [f"127.0.0.1,{cluster.port + 4 + at},{name},{at // 2}" for at, name in enumerate(names)]
-    (cluster.folder / "hosts.csv").write_text("\n".join(["host,port,name,feeder", *rows]))
+    rows = [
+        f"127.0.0.1,{cluster.port + 4 + at},{name},{at // 2}"
+        for at, name in enumerate(names)
+    ]
+    (cluster.folder / "hosts.csv").write_text(
+        "\n".join(["host,port,name,feeder", *rows])
+    )
     cluster.roster("apply", "hosts.csv", f"--node={cluster.url(0)}")
     page.goto(cluster.url(0))
     page.get_by_label(f"Slot 1 ({markup}):").click()
     expect(page.locator("#slot-name")).to_have_text(f"Slot 1 ({markup})")
     expect(page.locator("#slot-labels")).to_have_text("feeder 0")
-    for query, found in ("feeder 1", ["Mill", "Dune"]), ("QUAY", ["Quay"]), ("<img", [markup]):
+    for query, found in (
+        ("feeder 1", ["Mill", "Dune"]),
+        ("QUAY", ["Quay"]),
+        ("<img", [markup]),
+    ):
         page.locator("#query").fill(query)
         expect(page.locator("#found li")).to_have_count(len(found))
         expect(page.locator("#found li")).to_contain_text(found)
