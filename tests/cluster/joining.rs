@@ -122,3 +122,15 @@ async fn a_site_that_waits_can_be_stopped_and_can_become_a_light_site() {
     cluster.process(node).signal(Signal::TERM);
     assert!(cluster.nodes[node].take().unwrap().exit().await.success());
 }
+
+#[test]
+fn a_name_that_is_another_sites_slot_is_not_guessed() {
+    let cluster = Cluster::empty(4);
+    let rows = String::from_iter((1..=4).map(|site| format!("{site},127.0.0.1:{site}\n")));
+    fs::write(cluster.dir.path().join("hosts.csv"), format!("site,host\n{rows}")).unwrap();
+    cluster.operate("init --hosts=hosts.csv --dir=.").unwrap();
+    let retire = |site| cluster.operate(&format!("roster retire {site} --dry-run"));
+    assert_says(retire("3").unwrap_err(), "slot:3 or name:3");
+    assert_says(retire("slot:3").unwrap(), "slot 3 (4) is retired");
+    assert_says(retire("name:3").unwrap(), "slot 2 (3) is retired");
+}

@@ -7,12 +7,19 @@ use stillframe_core::{NodeId, Roster};
 use super::guests::parse_range;
 
 /// The slots that `text` stands for: a number, a range, or a site's name in any letter case.
+/// `slot:` or `name:` before it says which.
 pub fn slots(roster: &Roster, text: &str) -> Result<std::ops::RangeInclusive<NodeId>> {
-    let wanted = text.trim().to_lowercase();
+    if let Some(Ok(range)) = text.strip_prefix("slot:").map(parse_range) {
+        return Ok(range);
+    }
+    let wanted = text.strip_prefix("name:").unwrap_or(text).trim().to_lowercase();
     let is_named = |slot: &NodeId| roster.name(*slot).is_some_and(|it| it.to_lowercase() == wanted);
     let named = Vec::from_iter(roster.owners().iter().filter(is_named));
-    // Scripts give numbers, and a site that is later named "7" must not change what they mean.
     match (parse_range(text), &named[..]) {
+        // Many lists number their sites from 1, and a retirement is for good.
+        (Ok(range), _) if named.iter().any(|slot| range != (*slot..=*slot)) => bail!(
+            "{text} is a slot, and also the name of another site: write slot:{text} or name:{text}"
+        ),
         (Ok(range), _) => Ok(range),
         (_, [slot]) => Ok(*slot..=*slot),
         (_, []) => {
