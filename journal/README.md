@@ -41,6 +41,8 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [values-ahead](values-ahead.md) | Handing a client its values while its scan waits |
 | [chosen-slots](chosen-slots.md) | Proving part of a view, and checking histories of parts |
 | [mqtt](mqtt.md) | What the MQTT bridge keeps |
+| [causes](causes.md) | Telling a slow link from a slow disk or processor |
+| [packages](packages.md) | How releases are built and packaged |
 | [sending-a-view](sending-a-view.md) | How a view reaches a client |
 | [strangers](strangers.md) | Clients that attack a node, with or without a token |
 | [stuck-clients](stuck-clients.md) | Clients that hog a node |
