@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand_chacha::rand_core::Rng;
 
 use super::RoundTrips;
+use super::rota::Rota;
 use crate::context::Context;
 use crate::message::Read;
 use crate::samples::{SAMPLE_MAX, Samples, is_slower};
@@ -48,7 +49,7 @@ impl Pings {
         RoundTrips { far, near, least: if self.far.is_full() { least } else { Duration::ZERO } }
     }
 
-    pub fn advance(&mut self, cx: &mut Context) {
+    pub fn advance(&mut self, cx: &mut Context, rota: &Rota) {
         if !cx.is_due(self.ping_at) {
             return;
         }
@@ -60,13 +61,18 @@ impl Pings {
         let region = cx.grid.region_of(cx.me);
         let (own, others): (Vec<_>, Vec<_>) =
             cx.others().partition(|id| cx.grid.region_of(*id) == region);
-        let among = match is_near {
+        let mut among = match is_near {
             // A few slow neighbours can be most of a row, and would then set the pace.
             true if own.len() >= cx.row_mates().count() => own,
             true => cx.row_mates().collect(),
             false if own.len() + 1 >= cx.roster.quorum() => own,
             false => others,
         };
+        // A run of pings to slow members would stretch every wait. If most seem slow, this node is.
+        let fit = cx.others().filter(|id| rota.is_fit(*id)).count();
+        if fit * 2 > cx.roster.voters().len() && among.iter().any(|id| rota.is_fit(*id)) {
+            among.retain(|id| rota.is_fit(*id));
+        }
         let Some(peer) = cx.pick(&among) else { return self.ping_at = cx.now + PING_EVERY };
         self.ping(cx, peer, if is_near { Kind::Near } else { Kind::Far });
     }

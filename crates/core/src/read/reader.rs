@@ -144,7 +144,7 @@ impl Reader {
         }
         loop {
             self.cx.deadline = Time::MAX;
-            self.pings.advance(&mut self.cx);
+            self.pings.advance(&mut self.cx, &self.rota);
             self.answering.advance(&mut self.cx, &self.board);
             let (trips, held) = (self.pings.trips(), self.board.witness.height());
             let scanner = self.scanner.as_mut().expect("it is taken only while it moves");

@@ -78,7 +78,7 @@ impl Rota {
         micros(cx.now).wrapping_add(self.beats[block].offset)
     }
 
-    /// `from` has sent its block's beat.
+    /// `from` has sent its block's beat. A member that is late reads old messages, and so has the beat wrong.
     pub fn note_beat(&mut self, cx: &Context, trips: RoundTrips, from: NodeId, reading: u64) {
         let block = cx.grid.block_of(from);
         let way = if from == cx.me { Duration::ZERO } else { trips.to(cx, from) / 2 };
@@ -86,8 +86,14 @@ impl Rota {
             true => cx.grid.block_members(block).len(),
             false => HEARD_MAX,
         };
+        let has_fit = cx.grid.block_members(block).iter().any(|id| self.is_fit(*id));
+        let (excused, late) = (&self.excused, self.attendance.late());
+        let counts = |id: NodeId| !has_fit || !(excused.contains(id) || late.contains(id));
+        if !counts(from) {
+            return;
+        }
         let Beat { offset, heard } = &mut self.beats[block];
-        heard.retain(|(id, _)| *id != from);
+        heard.retain(|(id, _)| *id != from && counts(*id));
         heard.drain(..heard.len().saturating_sub(kept - 1));
         heard.push_back((from, reading.wrapping_add(micros(way)).wrapping_sub(micros(cx.now))));
         let mut errors =

@@ -35,6 +35,8 @@ const DIRECT_SAVED: Duration = Duration::from_secs(1);
 /// In a larger fleet, a node that has just started asks hubs only once in this time for each voter.
 const PATIENT_FROM_VOTERS: usize = 100;
 const START_GAP: Duration = Duration::from_millis(2);
+/// While hubs are crowded, only a scanner that keeps polling faster than its share waits.
+const POLLS_SAVED: u32 = 6;
 const UNSERVED_MAX: usize = 16;
 const KEPT_MAX: usize = 64;
 
@@ -302,14 +304,15 @@ impl Scanner {
         }
         // The places for polls should last for as long as one takes.
         let gap = gap(cx, trips, false);
+        let share = if self.crowding > 8 { fair_gap(cx) } else { Duration::ZERO };
         let pace = (gap / 2)
             .max(tick_length(cx))
             .max(self.took.usual() * awaited as u32 / (4 * UNSERVED_MAX as u32))
-            .max(if self.crowding > 8 { fair_gap(cx) } else { Duration::ZERO });
+            .max(share);
         if !cx.is_due(if idle {
             self.census_at + CENSUS_EVERY / 4
         } else {
-            self.pacing.ready_at(gap * 2)
+            self.pacing.ready_at(gap * 2 + share * POLLS_SAVED)
         }) {
             return;
         }
