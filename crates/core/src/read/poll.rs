@@ -63,8 +63,9 @@ pub(super) struct Poll {
     pub asked_at: Time,
     pub quorum_at: Option<Time>,
     pub is_served: bool,
-    /// When its first hubs have all had their time, until their voters have been judged.
-    pub judge_at: Option<Time>,
+    /// When its first hubs have all had their time, until they have been judged.
+    judge_at: Option<Time>,
+    are_voters_judged: bool,
 }
 
 impl Poll {
@@ -80,6 +81,7 @@ impl Poll {
             quorum_at: None,
             is_served: false,
             judge_at: None,
+            are_voters_judged: false,
         }
     }
 
@@ -101,6 +103,11 @@ impl Poll {
     pub fn late(&self, cx: &Context, trips: RoundTrips) -> Duration {
         let gap = gap(cx, trips, self.request.idle);
         (trips.far + trips.near * 2 + gap) * 5 / 4 + SLACK
+    }
+
+    /// When it will have been judged, if it has not been yet.
+    pub fn judged_by(&self) -> Option<Time> {
+        self.judge_at.map(|at| at * 2 - self.sent_at)
     }
 
     /// How many blocks a quorum can do without.
@@ -174,19 +181,34 @@ impl Poll {
         answers * 4 > cx.roster.voters().len()
     }
 
-    pub fn judge_voters(&mut self, cx: &Context, rota: &mut Rota) {
+    fn judge_voters(&mut self, cx: &Context, rota: &mut Rota) {
         let is_telling = self.is_telling(cx);
         for (at, block) in self.blocks.iter_mut().enumerate() {
             // Otherwise the hub may not have waited for the rest.
-            block.is_counted = is_telling && (self.request.thorough || block.is_short());
+            block.is_counted =
+                is_telling && (self.request.thorough || !block.awaited.is_met_by(&block.timely));
             for (place, id) in (0..).zip(cx.grid.block_members(at)).filter(|_| block.is_counted) {
                 rota.attendance.note(*id, *id == cx.me || block.timely.contains(place));
             }
         }
     }
 
-    /// Call this when the poll ends, so that a hub that was only slow has been heard.
-    pub fn judge_hubs(&self, cx: &Context, choice: &mut Choice) {
+    /// Judges the voters once they have had their time, and the hubs as long again after. A hub that was
+    /// only slow has been heard by then.
+    pub fn judge(&mut self, cx: &Context, rota: &mut Rota, choice: &mut Choice) {
+        if self.judge_at.is_none_or(|at| cx.now < at) {
+            return;
+        }
+        if !std::mem::replace(&mut self.are_voters_judged, true) {
+            self.judge_voters(cx, rota);
+        }
+        if Some(cx.now) >= self.judged_by() {
+            self.judge_at = None;
+            self.judge_hubs(cx, choice);
+        }
+    }
+
+    fn judge_hubs(&self, cx: &Context, choice: &mut Choice) {
         let (spare, is_telling) = (self.spare_answers(cx) / self.blocks.len(), self.is_telling(cx));
         for block in self.blocks.iter().filter(|_| is_telling) {
             let enough = block.awaited.enough;

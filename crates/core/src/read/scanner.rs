@@ -180,11 +180,7 @@ impl Scanner {
 
     pub fn advance(&mut self, cx: &mut Context, board: &Board, rota: &mut Rota, trips: RoundTrips) {
         self.release(cx);
-        for poll in &mut self.polls {
-            if poll.judge_at.take_if(|at| cx.now >= *at).is_some() {
-                poll.judge_voters(cx, rota);
-            }
-        }
+        self.polls.iter_mut().for_each(|poll| poll.judge(cx, rota, &mut self.choice));
         self.retire(cx, trips);
         // After a blackout no poll can succeed, and hundreds of scanners would keep the voters from coming back.
         let is_starting = {
@@ -370,12 +366,15 @@ impl Scanner {
     ) {
         let poll = &mut self.polls[at];
         (poll.asked_at, self.asked_at) = (cx.now, Some(cx.now));
+        // With hardly a member to spare, a poll waits for the last of all blocks' turns. So it uses more of them.
+        let is_bare = rota.spare(cx).is_some_and(|it| it * 16 < cx.roster.voters().len());
+        let paced = RoundTrips { far: trips.far / (1 + u32::from(is_bare)), ..trips };
+        let gap = gap(cx, paced, poll.request.idle);
         for block in blocks {
             if cx.grid.is_flat() {
                 self.own_asks.push((block, poll.request));
                 continue;
             }
-            let gap = gap(cx, trips, poll.request.idle);
             let tick = rota.next_tick(cx, trips, block, gap);
             let mut turns = self.choice.pick(cx, rota, (block, tick), count);
             let trial_cost = FURTHER_HUBS_COST / cx.grid.blocks() as u32;
@@ -450,12 +449,11 @@ impl Scanner {
                 true => poll.asked_at + (wait * 3).max(CENSUS_EVERY),
                 false => poll.asked_at + wait * 2,
             };
-            if !cx.is_due(ends_at.max(poll.judge_at.unwrap_or_default()))
+            if !cx.is_due(ends_at.max(poll.judged_by().unwrap_or_default()))
                 && self.polls.len() <= KEPT_MAX
             {
                 return;
             }
-            poll.judge_hubs(cx, &mut self.choice);
             self.freshness.end_poll(poll.request.nonce);
             self.polls.pop_front();
         }
