@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -125,6 +126,19 @@ fn light_entries_leave_with_the_waves() {
     world.run_for(ms(2000)).unwrap();
     let [along, alone] = *counts.borrow();
     assert!(along > 1000 && alone < along / 10, "{along} left with a wave, and {alone} alone");
+}
+
+#[test]
+fn a_light_site_that_signs_ahead_is_kept_to_its_rate() {
+    let crowd =
+        Crowd { light: 1, per_second: 20.0, guest_lies: vec![GuestLie::Hurry], ..Crowd::default() };
+    let mut world = fleet(Setup::new(7), crowd);
+    run(&mut world, 10);
+    let answers = world.clients.operations.iter().flat_map(|it| &it.answer);
+    let seqs =
+        BTreeSet::from_iter(answers.filter(|it| it.at < ms(10_000)).map(|it| it.view.seq(7)));
+    // Five a second, nine that it has saved up, and seq 0.
+    assert!((10..=60).contains(&seqs.len()), "{} values in 10 s", seqs.len());
 }
 
 /// Among a few voters, each is the hub of its own polls and of its guests'.

@@ -164,7 +164,9 @@ impl Lights {
         let gap = base.cx.roster.light_gap(entry.slot).unwrap_or_default();
         let is_within =
             entry.seq <= *charged || budget.try_spend(base.cx.now, gap, gap * ENTRIES_SAVED);
-        *charged = if is_within { entry.seq.max(*charged) } else { *charged };
+        // One entry for a distant round would otherwise pay for all before it.
+        let is_near = round_of(entry.seq) <= base.round();
+        *charged = if is_within && is_near { entry.seq.max(*charged) } else { *charged };
         is_within
     }
 

@@ -20,11 +20,20 @@ pub enum GuestLie {
     /// Slots that do not exist, and a round that is far off.
     Overreach,
     Garble,
+    /// Entries for many coming rounds, and for one that is far off, to write faster than its rate.
+    Hurry,
 }
 
 impl GuestLie {
-    pub const ALL: [Self; 6] =
-        [Self::Flood, Self::Equivocate, Self::Bloat, Self::Usurp, Self::Overreach, Self::Garble];
+    pub const ALL: [Self; 7] = [
+        Self::Flood,
+        Self::Equivocate,
+        Self::Bloat,
+        Self::Usurp,
+        Self::Overreach,
+        Self::Garble,
+        Self::Hurry,
+    ];
 
     /// What one voter gets in place of `ask`.
     pub fn twist(self, ask: &Ask, roster: &Roster, keys: &SecretKeys, rng: &mut Rng) -> Ask {
@@ -44,6 +53,13 @@ impl GuestLie {
             (Self::Usurp, Errand::Publish(it)) => *it = sign(it.slot - 1, it.seq, vec![0]),
             (Self::Overreach, errand @ Errand::Publish(_)) => *errand = Errand::Reach(u64::MAX),
             (Self::Overreach, _) => ask.slots = Some(Runs(vec![(rng.u16(..), rng.u16(..))])),
+            (Self::Hurry, errand) => {
+                let slot = roster.guest_id(&keys.public().signing).unwrap_or_default();
+                let held = ask.held.list(roster.slots()).into_iter().flatten();
+                let newest = held.map(|(_, seq)| seq).max().unwrap_or_default();
+                let rounds = if rng.u8(..8) == 0 { 1 << 20 } else { rng.u64(..4) };
+                *errand = Errand::Publish(sign(slot, newest + 2 * rounds, vec![0]));
+            }
             (Self::Garble, _) => ask = super::garbled(rng, ask),
             _ => {}
         }

@@ -232,6 +232,12 @@ impl Guests {
                 self.wires.entry(seat).and_modify(|wire| wire.up.push_back(twisted));
             }
         }
+        // Its true entry would be a second value for a seq that it has signed ahead.
+        let is_entry =
+            matches!(&message, ToGateway::Ask(ask) if matches!(ask.errand, Errand::Publish(_)));
+        if is_entry && self.visitors[at].lie == Some(GuestLie::Hurry) {
+            return;
+        }
         let wire = self.wires.values_mut().find(|it| (it.visitor, it.link) == (at, Some(link)));
         wire.into_iter().zip([message]).for_each(|(wire, it)| wire.up.push_back((arrives_at, it)));
     }
