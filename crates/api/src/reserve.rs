@@ -250,7 +250,16 @@ impl<'a> Visit<'a> {
             )));
         }
         app.handle.check_membership()?;
-        app.handle.check_limits(0, limit).await?;
+        // A claim carries the slot's value on, and a light site's limit may have fallen below that.
+        let own = app
+            .handle
+            .newest()
+            .borrow()
+            .shown()
+            .slots()
+            .find(|it| it.slot == app.handle.slot())
+            .and_then(|it| it.value.map(<[u8]>::len));
+        app.handle.check_limits(own.unwrap_or(0), limit).await?;
         let (handle, me) = (&app.handle, app.handle.slot());
         let is_in_pool = || handle.roster().pools().of(me).any(|it| it.terms.name == pool);
         // The node may be behind its client, or behind the change that put it in the pool.
