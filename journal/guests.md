@@ -1,0 +1,56 @@
+# Members that do not vote
+
+**The problem.** Every site had to vote and to receive every value: 5.8 TB a month at 600 sites, even for a dispatcher that needs 20 slots. A control room had to trust one site.
+Real plants have thousands of home batteries, which must not hold the votes. [docs/guests.md](../docs/guests.md) has the rules that we chose.
+
+## Choices
+
+Only the chosen option of each row was built. The figures for the others are arithmetic, for 600 voters and 9,400 light sites that each write and scan every 5 s.
+
+| Question | Chosen | Left |
+|---|---|---|
+| Proving some slots | A path in BLAKE3's own tree: 1.3 KB for adjacent slots | A tree of our own would halve that, and change every certificate |
+| A guest's poll | It rides in the hubs' questions, and the gateway forwards the reports: about 100 more messages a second for each voter | The gateway asks every voter: 3,760. One asker for all guests: 24,000 at that voter |
+| The rules | The voters' own `Freshness` and `Owner`, on a snapshot that has only some slots | A second copy of R1, R2, R10, R13 and R17 |
+| The port | The peer port. Two bytes before TLS hand the socket to the gateway's thread | A port of its own needs a firewall rule and an address in the roster at every site |
+| Spare gateways | None is kept open. A late gateway is raced | Two kept ready save two round trips after a failure, and treble the connections and the idle traffic |
+| What a gateway remembers | Nothing between asks. The guest names the seqs that it holds, at 10 bytes each | Remembering what was sent costs a whole view at each change of gateway |
+| Light entries in rounds | In the wave's cut, once they have had twice the time to spread | Cuts of their own need a second seal a round, at a pairing and a sync for every voter |
+| Their signatures | R4 as it was, so each is stored with its seal: 124 KB/s | Checking them before vouching would spare that, but the values themselves take 560 KB/s |
+| The total rate | Every site's gap grows until all fit, so the roster alone decides it | Sharing it as it is used would let hostile sites take the others' part |
+| Slots | In order of admission | Keeping 2,048 for voters keeps certificates short, but gives a cluster of six 2,050 slots |
+
+## Figures
+
+One quiet 32-core machine ran 31 voters at the full rates, 2,000 light sites and 4 observers, each as its own process, at commit `0b7ad07f`. These are the p99s of three runs of 8 s, in ms. No operation failed, and every history passed.
+`scripts/bench/local target/release/stillframe 31 --light 2000 --observers 4 --scan-slots 0-30` gives the second row.
+
+| Each light site | Voters' scans | Voters' updates | Light scans | Light updates | Observers | A voter's cores | A light site's GB a month, without TCP's headers |
+|---|---|---|---|---|---|---|---|
+| Is off | 7.5 to 8.6 | 63 to 68 | | | | 0.24 | |
+| Writes 256 bytes and scans 20 adjacent slots every 5 s | 10.3 to 10.8 | 69 to 72 | 20 to 21 | 120 to 124 | 23 to 27 | 0.33 | 4.2 to 4.4 |
+| The same, with 20 scattered slots | 9.7 to 10.8 | 67 to 68 | 21 | 118 to 127 | 21 to 25 | 0.34 | 17 |
+| Writes and scans three times a second | 804 to 1,375 | 2,837 to 4,540 | 1,335 to 1,866 | 3,258 to 4,243 | 1,208 to 1,868 | 0.39 to 0.43 | 43 to 48 |
+
+In the last row the light sites took about 16 cores and the voters 13, besides the load. The machine was full, so the row does not say what such sites cost voters that have processors of their own.
+
+In the simulator, a light site that writes 256 bytes and scans 20 adjacent slots every 5 s moves 3.45 GB a month among 1,000 slots and 3.49 among 10,000. An idle one moves 0.09.
+That is with four voters, and 130 bytes of headers for each message. 600 voters add about 1 KB of tags to each scan.
+
+## What went wrong
+
+- **Guests' polls shared the place of the voter's own.** Among four voters with the least caps, one flooding light site kept a voter's scan waiting for 18 s. A seed found it.
+- **Rounds for light sites alone went at once.** That was harmless until a lone update went at once too. Forty hostile sites then raised the voters' p99 from 37 to 59 ms among 16, since an empty cut left on the beat, just ahead of the entries.
+  Such a round now waits until 150 ms after the last.
+- **A gateway sent only the slots that were written.** After a restart that lost a slot's only value, a guest kept its own copy, found that no view matched, and took every gateway for a liar.
+- **A light site signed its waiting value again under a roster that had lowered its limit.** Gateways closed the link on it, so nothing else got through either. A model tester found it.
+- **A guest dialled one voter at a time.** With 8 of 13 behind NAT and three more hung, it took 6 s to find a gateway. The same tester found it.
+- **An entry for a distant round paid for all before it,** so a hostile light site could pass its rate.
+- We first let the search choose the absent voter of each round, and the order of answers. Two searches then had 1.5 and 2.1 million states, and the third did not end in six minutes. With one stale voter that answers first, each has under 100,000, and they catch their weakenings.
+
+## Open
+
+- A light site cannot plead, so its progress among lying cutters rests on the advocates, and not on a run of its own.
+- A light value rests on shards for 16 rounds and is then written whole. So a voter writes nearly every light value, and decodes up to 16 batches after a blackout.
+- A voter on a thin link does not serve its clients by this path. [Its link is full of the rounds' traffic](bug-thin-link-finishes-nothing.md), which a gateway's answers would queue behind. `roster demote` is the remedy today.
+- Hostile guests and lying gateways are tried only in the simulator, where work takes no time.
