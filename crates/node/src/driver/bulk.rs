@@ -39,12 +39,15 @@ impl<'a, P: Machine> Bulk<'a, P> {
     }
 
     fn turn_over(&mut self) -> Result<()> {
+        let nap = std::env::var("X_NAP").ok().map(|it| Duration::from_millis(it.parse().unwrap()));
         loop {
             self.transport.receive(&mut self.delivery);
+            let nap = nap.filter(|_| self.delivery.has_news);
             let Some(orders) = self.delivery.take_orders() else { return Ok(()) };
             orders.into_iter().try_for_each(|order| self.obey(order))?;
             self.transport.flush();
             self.report_dials();
+            nap.into_iter().for_each(std::thread::sleep);
             let wait = if self.delivery.has_news { Duration::ZERO } else { IDLE };
             self.transport.wait(Instant::now() + wait)?;
         }
