@@ -198,17 +198,15 @@ fn serve<P: Machine + Send>(
     let post = Post(endpoint.as_ref().map(Endpoint::sender));
     let reads =
         Reads { clock, alarm, endpoint, post, indirect: Default::default(), from_driver, sorter };
+    let bulk_nice = driver.config.bulk_nice;
     let threads = Threads::prepare(driver, transport)?;
 
     let ((stop, stopped), span) = (oneshot::channel(), span.clone());
-    let reads = Builder::new().name("reads".into()).spawn(move || {
-        tune("reads", 0);
-        span.in_scope(|| reads.run())
-    })?;
-    let server = Builder::new().name("clients".into()).spawn(move || {
-        tune("clients", 0);
-        clients::serve(api_listener, handle, protection, signals, stopped)
-    })?;
+    let reads = Builder::new().name("reads".into()).spawn(move || span.in_scope(|| reads.run()))?;
+    let server = Builder::new()
+        .name("clients".into())
+        .spawn(move || clients::serve(api_listener, handle, protection, signals, stopped))?;
+    lower_priority(bulk_nice);
     let outcome = threads.run(&round_alarm);
     reads.join().expect("a panic ends the process");
     if outcome.is_err() {
@@ -300,19 +298,4 @@ pub(crate) fn raise_descriptor_limit() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
-}
-
-/// An experiment: STILLFRAME_SCHED lists THREAD:POLICY:NICE:SLICE_MICROS, parted by commas.
-#[allow(unsafe_code)]
-pub(crate) fn tune(name: &str, nice: u8) {
-    unsafe extern "C" {
-        fn syscall(number: i64, ...) -> i64;
-    }
-    let all = std::env::var("STILLFRAME_SCHED").unwrap_or_default();
-    let Some(own) = all.split(',').find_map(|it| it.strip_prefix(name)) else {
-        return lower_priority(nice);
-    };
-    let it = Vec::from_iter(own.split(':').flat_map(str::parse::<u32>));
-    let attributes = [48, it[0], 0, 0, it[1], 0, it[2] * 1000, 0, 0, 0, 0, 0];
-    assert_eq!(unsafe { syscall(314, 0, attributes.as_ptr(), 0) }, 0);
 }

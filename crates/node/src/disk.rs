@@ -9,7 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use stillframe_core::io::Write;
 use stillframe_store::Log;
 
-use crate::daemon::tune;
+use crate::daemon::lower_priority;
 use crate::metrics::DiskMetrics;
 
 #[derive(Default)]
@@ -50,7 +50,7 @@ impl Store {
         metrics.bytes_used.set(log.bytes() as i64);
         let thread = std::thread::Builder::new().name("disk".into());
         thread.spawn(move || {
-            tune("disk", nice);
+            lower_priority(nice);
             commit_all(log, Some(after_first), &shared, &metrics, &waker)
         })?;
         Ok(store)

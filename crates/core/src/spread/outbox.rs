@@ -7,10 +7,9 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::{Message, NodeId, Time};
 
-/// Each step costs a wake-up.
-static STEP_MIN: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    Duration::from_millis(std::env::var("X_STEP").map_or(4, |it| it.parse().unwrap()))
-});
+/// Each step costs two wake-ups, and another encoding of the bundle.
+const STEP_MIN: Duration = Duration::from_millis(4);
+const STEPS_MAX: usize = 5;
 
 struct Sending {
     message: Message,
@@ -26,7 +25,8 @@ pub(super) struct Outbox(Vec<Sending>);
 impl Outbox {
     /// It takes `window` however many subscribe, so liars that do cannot slow it.
     pub fn push(&mut self, cx: &mut Context, to: Vec<NodeId>, message: Message, window: Duration) {
-        let steps = (window.div_duration_f64(*STEP_MIN) as usize).clamp(1, to.len().max(1));
+        let steps =
+            (window.div_duration_f64(STEP_MIN) as usize).clamp(1, to.len().clamp(1, STEPS_MAX));
         let per_step = to.len().div_ceil(steps);
         let step = window * per_step as u32 / to.len().max(1) as u32;
         self.0.push(Sending { message, to, per_step, step, next_at: cx.now });

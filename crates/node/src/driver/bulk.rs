@@ -17,6 +17,10 @@ use crate::transport::{Dial, Sink, Transport};
 
 /// How long to sleep with nothing to wait for.
 const IDLE: Duration = Duration::from_secs(60);
+/// Among this many voters, a wave's messages come a millisecond or two apart. So after one the thread
+/// naps, and the next few share a wake-up and a turn of the core.
+const NAP_VOTERS_MIN: usize = 256;
+const NAP: Duration = Duration::from_millis(2);
 
 pub(super) struct Bulk<'a, P> {
     transport: &'a mut Transport,
@@ -25,7 +29,12 @@ pub(super) struct Bulk<'a, P> {
 
 impl<'a, P: Machine> Bulk<'a, P> {
     pub fn new(driver: &'a Mutex<Driver<P>>, transport: &'a mut Transport) -> Self {
-        let delivery = Delivery { driver, roster: transport.roster().clone(), has_news: false };
+        let delivery = Delivery {
+            driver,
+            roster: transport.roster().clone(),
+            has_news: false,
+            has_bundles: false,
+        };
         Self { transport, delivery }
     }
 
@@ -39,15 +48,18 @@ impl<'a, P: Machine> Bulk<'a, P> {
     }
 
     fn turn_over(&mut self) -> Result<()> {
-        let nap = std::env::var("X_NAP").ok().map(|it| Duration::from_millis(it.parse().unwrap()));
         loop {
             self.transport.receive(&mut self.delivery);
-            let nap = nap.filter(|_| self.delivery.has_news);
             let Some(orders) = self.delivery.take_orders() else { return Ok(()) };
             orders.into_iter().try_for_each(|order| self.obey(order))?;
             self.transport.flush();
             self.report_dials();
-            nap.into_iter().for_each(std::thread::sleep);
+            if std::mem::take(&mut self.delivery.has_bundles)
+                && self.delivery.roster.voters().len() >= NAP_VOTERS_MIN
+                && !self.transport.is_busy()
+            {
+                std::thread::sleep(NAP);
+            }
             let wait = if self.delivery.has_news { Duration::ZERO } else { IDLE };
             self.transport.wait(Instant::now() + wait)?;
         }
@@ -116,6 +128,8 @@ struct Delivery<'a, P> {
     roster: Arc<Roster>,
     /// Whether the driver has been told anything since this thread last gave it a turn.
     has_news: bool,
+    /// Whether it has been given a bundle since this thread last slept.
+    has_bundles: bool,
 }
 
 impl<P: Machine> Delivery<'_, P> {
@@ -158,6 +172,7 @@ impl<P: Machine> Sink for Delivery<'_, P> {
         match Message::decode(frame) {
             Ok(message) => {
                 let unpacked = self.unpack(from, &message);
+                self.has_bundles |= unpacked.is_some();
                 Ok(self.tell(|it| it.deliver_from((from, key), message, frame.len(), unpacked)))
             }
             Err(DecodeError::UnknownKind) => {

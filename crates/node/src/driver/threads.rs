@@ -74,11 +74,9 @@ impl<P: Machine + Send> Threads<P> {
         let span = tracing::Span::current();
         scope(|scope| {
             Builder::new().name("rounds".into()).spawn_scoped(scope, || {
-                crate::daemon::tune("rounds", 5);
                 span.in_scope(|| run_rounds(&driver, alarm, &timer));
                 wakes_bulk.wake();
             })?;
-            crate::daemon::tune("bulk", 5);
             Bulk::new(&driver, &mut transport).run();
             anyhow::Ok(())
         })?;

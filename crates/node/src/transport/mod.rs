@@ -268,14 +268,19 @@ impl Transport {
         self.tidings = tidings;
     }
 
+    /// Whether its last turn has left work.
+    pub fn is_busy(&self) -> bool {
+        self.listener_is_ready
+            || !self.hints.is_empty()
+            || !self.undialled.is_empty()
+            || self.lines.iter().any(|line| !line.is_empty())
+    }
+
     /// Sleeps until there is something to do, or at most until `deadline`. Fails with [`Twin`] if
     /// this process must give way to another.
     pub fn wait(&mut self, deadline: Instant) -> Result<()> {
         self.greeter.check_for_twin()?;
-        let is_busy = self.listener_is_ready
-            || !self.hints.is_empty()
-            || !self.undialled.is_empty()
-            || self.lines.iter().any(|line| !line.is_empty());
+        let is_busy = self.is_busy();
         let redial_at = self.redials.first().map_or(deadline, |(at, _)| *at);
         let turn_at = self.detours.deadline().unwrap_or(deadline);
         let until = deadline.min(redial_at).min(turn_at).min(self.upkeep_at);

@@ -101,11 +101,9 @@ impl Stream {
         if !self.readable || self.has_frame() {
             return Ok(0);
         }
-        static IS_LAZY: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("X_LAZY").is_ok());
-        if *IS_LAZY {
-            SockRef::from(&self.socket).set_tcp_quickack(false)?;
-        }
+        // Neighbours send each other one message a wave, so the acknowledgment can often ride on that.
+        // The kernel forgets this whenever none has come in 40 ms.
+        SockRef::from(&self.socket).set_tcp_quickack(false)?;
         let count = match self.socket.read(scratch) {
             Ok(0) => {
                 let state = self.session.process_new_packets()?;
