@@ -57,6 +57,7 @@ impl<'a, P: Machine> Bulk<'a, P> {
             if std::mem::take(&mut self.delivery.has_bundles)
                 && self.delivery.roster.voters().len() >= NAP_VOTERS_MIN
                 && !self.transport.is_busy()
+                && !self.delivery.has_news
             {
                 std::thread::sleep(NAP);
             }
@@ -144,7 +145,10 @@ impl<P: Machine> Delivery<'_, P> {
     /// As [`Delivery::with`], for what the driver must act on in a turn.
     fn tell<T>(&mut self, act: impl FnOnce(&mut Driver<P>) -> T) -> T {
         self.has_news = true;
-        self.with(act)
+        self.with(|driver| {
+            driver.orders.is_bulk_delivering = true;
+            act(driver)
+        })
     }
 
     /// Unpacks and hashes a bundle's values, outside the lock.

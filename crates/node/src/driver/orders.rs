@@ -1,8 +1,10 @@
 //! What waits for the bulk thread to do with the TCP connections.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::task::Waker;
 
+use parking_lot::Condvar;
 use stillframe_config::Config;
 use stillframe_core::handover::Tidings;
 use stillframe_core::message::Lane;
@@ -45,11 +47,21 @@ pub struct Orders {
     wakes_bulk: Waker,
     /// Whether the bulk thread is sure to call [`Orders::take`] before it sleeps.
     pub(super) is_bulk_awake: bool,
+    /// Whether it is handing over a run of messages, at whose end it gives the core a turn.
+    pub(super) is_bulk_delivering: bool,
+    pub(super) has_delivered: Arc<Condvar>,
 }
 
 impl Orders {
     pub fn new(wakes_bulk: Waker) -> Self {
-        Self { waiting: Vec::new(), bytes: 0, wakes_bulk, is_bulk_awake: false }
+        Self {
+            waiting: Vec::new(),
+            bytes: 0,
+            wakes_bulk,
+            is_bulk_awake: false,
+            is_bulk_delivering: false,
+            has_delivered: Arc::default(),
+        }
     }
 
     pub(super) fn push(&mut self, order: Order) {
@@ -71,6 +83,8 @@ impl Orders {
 
     pub(super) fn take(&mut self) -> Vec<Order> {
         (self.bytes, self.is_bulk_awake) = (0, false);
+        self.is_bulk_delivering = false;
+        self.has_delivered.notify_one();
         std::mem::take(&mut self.waiting)
     }
 }

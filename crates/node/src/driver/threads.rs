@@ -7,6 +7,7 @@
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::thread::{Builder, scope};
+use std::time::Instant;
 
 use anyhow::Result;
 use parking_lot::{Mutex, MutexGuard};
@@ -88,8 +89,10 @@ impl<P: Machine + Send> Threads<P> {
 
 fn run_rounds<P: Machine>(driver: &Mutex<Driver<P>>, alarm: &Alarm, timer: &OwnedFd) {
     let mut driver = driver.lock();
+    let has_delivered = driver.orders.has_delivered.clone();
     loop {
-        let is_busy = driver.take_turn();
+        let began = Instant::now();
+        let (is_busy, took) = (driver.take_turn(), began.elapsed());
         if driver.outcome.is_some() {
             return;
         }
@@ -99,5 +102,9 @@ fn run_rounds<P: Machine>(driver: &Mutex<Driver<P>>, alarm: &Alarm, timer: &Owne
                 alarm.sleep(Some(timer.as_fd()), None);
             }
         });
+        // One message for each long turn would starve the values that a node needs to catch up.
+        if driver.orders.is_bulk_delivering && took >= GRAIN {
+            has_delivered.wait_for(&mut driver, took);
+        }
     }
 }
