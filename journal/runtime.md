@@ -45,7 +45,7 @@ multiple of the samples spent in BLS, which is the same code in each.
 | mimalloc, fat LTO, one codegen unit | 0.095, 0.088 | 3.15, 2.93 | 30, 30 |
 
 The totals cannot tell the allocators apart. mimalloc stays for the lowest time of its own, about 1% of a node's, since
-processor time is scarcer than 14 MiB. Its [huge pages](huge-pages.md) were later turned off. LTO showed no gain and makes the build slower, so it is off.
+processor time is scarcer than 14 MiB. Its [huge pages](huge-pages.md) were later turned off. LTO showed no gain and makes the build slower, so it was left off, [wrongly](threads-and-cost.md#doing-less).
 
 ## Healing a partition
 
