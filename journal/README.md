@@ -32,6 +32,7 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [differences](differences.md) † | Values travel as differences |
 | **Node and clients** | |
 | [runtime](runtime.md) † | One plain event loop drives the core |
+| [threads-and-cost](threads-and-cost.md) | Rounds and TCP have a thread each, and where a round's processor time goes |
 | [huge-pages](huge-pages.md) | Why resident memory kept rising |
 | [interfaces](interfaces.md) | The cost of curl, the commands and each client |
 | [floods](floods.md) † | A node stops reading from a peer that floods it |
