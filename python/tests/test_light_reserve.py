@@ -59,6 +59,15 @@ def test_a_light_site_that_is_in_no_pool_is_refused_and_writes_on(tmp_path: Path
         assert site.reserve("feeder", NOW, 30)
 
 
+def test_a_value_over_a_lowered_limit_is_named_as_the_cause(market: Cluster, sites: Sites) -> None:
+    sites[4].update(bytes(256))
+    market.change(0, "limit", "4", "--value-bytes=100")
+    with pytest.raises(Refused, match="256 bytes"):
+        sites[4].reserve("line", NOW, 1)
+    sites[4].update(bytes(100))
+    assert sites[4].reserve("line", NOW, 1)
+
+
 def test_a_light_site_drops_periods_to_stay_within_its_size(sites: Sites) -> None:
     def sell(number: int) -> bool:
         return sites[4].reserve("line", NOW + number // 10, 50, id=str(number)).granted

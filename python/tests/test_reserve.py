@@ -1,6 +1,7 @@
 """Reservations on real nodes, through curl, the commands and the Python client."""
 
 import json
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 from harness import LINE_KW, PATIENCE, SITE_KW, Cluster
 
-from stillframe import VALUE_BYTES_MAX, Client, Holder, Refused
+from stillframe import VALUE_BYTES_MAX, Client, Holder, OutcomeUnknown, Refused
 
 Sites = list[Client]
 
@@ -112,6 +113,31 @@ def test_values_read_as_if_there_were_no_claims(market: Cluster, sites: Sites) -
     saved = json.loads(view.to_json())
     saved["proof"]["claims"].pop(0)
     assert verify(market, json.dumps(saved).encode())[0] == 1
+
+
+def test_a_claim_carries_the_last_value_that_was_signed(market: Cluster, sites: Sites) -> None:
+    sites[0].update("first")
+    market.kill(1, 2, 3)
+    with pytest.raises(OutcomeUnknown):
+        sites[0].update("second", timeout=5)
+    market.kill(0)
+    shutil.copytree(market.home(0) / "data", market.folder / "backup", symlinks=True)
+    market.start(*market.nodes)
+    market.wait_until_ready()
+    # By now the log has been replaced.
+    with market.killed(0):
+        assert sites[1].scan().slots[0].value == b"first"
+    market.wait_until_ready()
+    assert sites[0].reserve("line", 1, 1)
+    assert sites[1].scan().slots[0].value == b"second"
+
+    sites[0].update("third")
+    with market.killed(0):
+        shutil.rmtree(market.home(0) / "data")
+        (market.folder / "backup").rename(market.home(0) / "data")
+    market.wait_until_ready()
+    assert sites[0].reserve("line", 1, 1)
+    assert sites[1].scan().slots[0].value == b"third"
 
 
 def test_a_claim_supersedes_no_update(sites: Sites) -> None:

@@ -278,6 +278,8 @@ impl<'a> Visit<'a> {
             Some(clerk) if !handle.is_guest() => (clerk, None),
             _ => {
                 let fresh = self.scan(&rivals).await?;
+                // A claim is signed with the slot's value, and a light site's limit may have fallen.
+                handle.check_limits(fresh.snapshot.value(me).map_or(0, <[u8]>::len), limit).await?;
                 let scanned = handle.is_guest().then(|| fresh.snapshot.clone());
                 (
                     app.reservations.clerk.get_or_init(|| Clerk::start(handle.clone(), fresh)),

@@ -134,9 +134,11 @@ impl Kernel {
     ) -> Self {
         let snapshot = Arc::new(stored.snapshot);
         crate::coding::prepare_coding(&roster);
+        let mut owner = Owner::default();
+        owner.stored_value = stored.signed;
         Self {
             witness: Arc::new(Witness::new(roster.clone(), me, &keys, nonce, snapshot.clone())),
-            owner: Owner::default(),
+            owner,
             equivocations: BTreeMap::new(),
             shards: Shards::new(stored.shards),
             acceptor: Acceptor::new(snapshot, stored.voted, stored.closed_for),

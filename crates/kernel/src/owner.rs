@@ -36,6 +36,12 @@ pub(crate) struct Owner {
     signed_update: u64,
     certified_seq: Seq,
     is_held: bool,
+    /// P1: the last value that the store has of those that the key has signed, with its seq.
+    pub stored_value: Option<(Seq, Bytes)>,
+    /// The number of that value's update, if this process was given it.
+    stored_update: u64,
+    /// An entry that waits for the write with this number.
+    unsynced: Option<(u64, Arc<Held>)>,
 }
 
 /// Whose slot an [`Owner`] serves, from which round on, and where its effects go.
@@ -58,8 +64,8 @@ impl Tenure<'_> {
 impl Owner {
     /// An owner for a later roster, with the updates that wait here.
     pub fn take_updates(&mut self) -> Self {
-        let Self { waiting, newest, last_value, is_held, .. } = std::mem::take(self);
-        Self { waiting, newest, last_value, is_held, ..Self::default() }
+        let Self { waiting, newest, last_value, stored_value, is_held, .. } = std::mem::take(self);
+        Self { waiting, newest, last_value, stored_value, is_held, ..Self::default() }
     }
 
     fn shown_in(&self, snapshot: &Snapshot) -> Option<Signed> {
@@ -96,6 +102,7 @@ impl Owner {
         floor.is_some_and(|floor| round >= floor)
             && seq_of(round) > self.signed_seq
             && !self.is_held
+            && self.unsynced.is_none()
             && has_seq(round)
     }
 
@@ -118,6 +125,12 @@ impl Owner {
             return None;
         }
         let (seq, shown) = (snapshot.view.seq(slot), snapshot.body(slot));
+        // An earlier process's entry may yet be certified, and the value before it must not follow it.
+        if let Some((_, value)) = self.stored_value.as_ref().filter(|(at, _)| *at > seq)
+            && self.newest.value().is_none()
+        {
+            self.newest.take(value.clone());
+        }
         let (value, update) = (self.newest.body(roster, slot, seq, shown), self.waiting.last());
         let entry = Entry { slot, seq: seq_of(round), digest: Digest::of(&value) };
         let signature = keys.sign(Statement::Entry(&entry).topic(roster));
@@ -205,10 +218,29 @@ impl Kernel {
         self.owner.may_sign(self.floor(), self.round())
     }
 
-    /// Signs the newest update, if a client waits and the rules allow.
+    /// Signs the newest update, if a client waits and the rules allow. At a site that is in a pool, an
+    /// entry with a new value comes from [`Kernel::take_synced_entry`] instead (P1).
     pub fn sign_update(&mut self, now: Time) -> Option<Arc<Held>> {
+        let is_in_pool = self.roster.pools().of(self.me).next().is_some();
+        if is_in_pool && self.is_rebuilding() {
+            return None;
+        }
         let (signer, floor) = ((&*self.roster, &self.keys, self.me), self.floor());
-        self.owner.sign(now, signer, floor, &self.acceptor.snapshot)
+        let held = self.owner.sign(now, signer, floor, &self.acceptor.snapshot)?;
+        let owner = &mut self.owner;
+        if !is_in_pool || owner.stored_update == owner.last_value {
+            return Some(held);
+        }
+        owner.stored_value = owner.newest.value().map(|value| (held.entry().seq, value.clone()));
+        owner.stored_update = owner.last_value;
+        self.owner.unsynced = Some((self.save_signed_value(), held));
+        None
+    }
+
+    /// The entry that [`Kernel::sign_update`] has held back, once its value is synced.
+    pub fn take_synced_entry(&mut self) -> Option<Arc<Held>> {
+        let is_synced = self.is_synced(self.owner.unsynced.as_ref()?.0);
+        self.owner.unsynced.take_if(|_| is_synced).map(|(_, held)| held)
     }
 
     /// The seq of the last entry that this process signed.

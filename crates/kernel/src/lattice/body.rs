@@ -119,6 +119,10 @@ impl Draft {
         false
     }
 
+    pub(crate) fn value(&self) -> Option<&Bytes> {
+        self.value.as_ref()
+    }
+
     /// About how long [`Draft::body`] is.
     pub fn bytes(&self, shown: &[u8]) -> usize {
         let (value, tail) = Body::split(shown);

@@ -199,6 +199,13 @@ impl Kernel {
         self.write(false, &Record::Shard(coding, shard))
     }
 
+    pub(crate) fn save_signed_value(&mut self) -> u64 {
+        match self.owner.stored_value.clone().filter(|_| !self.log.is_checkpoint_due()) {
+            Some((seq, value)) => self.write(false, &Record::Signed(seq, value, None)),
+            None => self.save_state(),
+        }
+    }
+
     /// Writes the header, with the state.
     pub(crate) fn save_header(&mut self) -> u64 {
         self.log.is_header_new = true;
@@ -245,6 +252,10 @@ impl Kernel {
             Some(kept) => Record::CheckpointAndKept(state, self.shards.all(), kept),
             None if is_checkpoint => Record::Checkpoint(state, self.shards.all()),
             None => Record::State(state),
+        };
+        let record = match self.owner.stored_value.clone().filter(|_| is_checkpoint) {
+            Some((seq, value)) => Record::Signed(seq, value, Some(encode(&record))),
+            None => record,
         };
         self.write(is_checkpoint, &record)
     }
