@@ -19,16 +19,6 @@
 //! | `node`, `handover` | the wiring, and the move to the next roster |
 //! | `guest`, `gateway` | a light site or an observer, and the part of a voter that serves those |
 
-/// A trial setting, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}
-
 mod agree;
 mod base;
 mod census;

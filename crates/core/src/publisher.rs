@@ -68,7 +68,6 @@ impl Publisher {
             self.uncovered_since =
                 (base.kernel.uncovered() > 0).then_some((base.cx.now, round + lag));
         }
-        stock.wave.note_ahead(base);
         // Once the seqs have run out, no round helps an update. It waits for the next roster.
         let bytes = base.kernel.waiting_bytes().filter(|_| has_seq(round));
         let is_due = bytes.is_some_and(|bytes| {
@@ -172,9 +171,6 @@ impl Publisher {
         let space = if is_stream { space.max(base.cx.tuning.wave_gap_min) } else { space };
         let spaced_at = self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + space);
         let spaced_at = spaced_at.max(base.pace.queued_until);
-        if let Some(at) = wave.ahead_at {
-            return base.cx.is_due(at.max(spaced_at));
-        }
         // Alone it would cost a message to every node, and be too late for the cut.
         let is_late =
             |at: Time| ready_at.max(spaced_at) > at.max(wave.starts_at) + base.pace.linger();

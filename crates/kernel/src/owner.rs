@@ -42,7 +42,6 @@ pub(crate) struct Owner {
     stored_update: u64,
     /// An entry that waits for the write with this number.
     unsynced: Option<(u64, Arc<Held>)>,
-    ahead: Round,
 }
 
 /// Whose slot an [`Owner`] serves, from which round on, and where its effects go.
@@ -121,7 +120,7 @@ impl Owner {
         floor: Option<Round>,
         snapshot: &Snapshot,
     ) -> Option<Arc<Held>> {
-        let round = snapshot.round() + 1 + self.ahead;
+        let round = snapshot.round() + 1;
         if !self.may_sign(floor, round) || self.waiting.is_empty() {
             return None;
         }
@@ -215,15 +214,8 @@ impl Kernel {
         self.owner.is_held = are_held;
     }
 
-    /// A trial: an owner that has voted signs for the next round. R11's floor would have to be one higher.
-    pub fn signing_round(&self) -> u64 {
-        static ON: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("K_AHEAD").is_ok());
-        self.round() + u64::from(*ON && self.voted().round == self.round())
-    }
-
     pub fn may_sign(&self) -> bool {
-        self.owner.may_sign(self.floor(), self.signing_round())
+        self.owner.may_sign(self.floor(), self.round())
     }
 
     /// Signs the newest update, if a client waits and the rules allow. At a site that is in a pool, an
@@ -233,7 +225,6 @@ impl Kernel {
         if is_in_pool && self.is_rebuilding() {
             return None;
         }
-        self.owner.ahead = self.signing_round() - self.round();
         let (signer, floor) = ((&*self.roster, &self.keys, self.me), self.floor());
         let held = self.owner.sign(now, signer, floor, &self.acceptor.snapshot)?;
         let owner = &mut self.owner;

@@ -159,7 +159,7 @@ impl Ripening {
             }
         };
         let share = self.missing.len() as f64 / stock.wave.awaited().len().max(1) as f64;
-        let worth = (stock.wave.round_time() * knob!("K_MISS", MISS_WEIGHT)).mul_f64(share);
+        let worth = (stock.wave.round_time() * MISS_WEIGHT).mul_f64(share);
         let ends_at = (quiet_since + worth).min(latest + linger);
         // Relays serve the cutter first, and its row mates within their window.
         let half = stock.wave.window() / 2;

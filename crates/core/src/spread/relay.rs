@@ -173,14 +173,6 @@ impl Relay {
         if ready.is_empty() {
             return self.pending_since = None;
         }
-        let round = round
-            + u64::from(
-                wave.ahead_at.is_some()
-                    || self
-                        .pending
-                        .values()
-                        .any(|(it, _)| it.seq > seq_of(round) && knob!("K_AHEAD", 999) < 999),
-            );
         let (since, linger) = (*self.pending_since.get_or_insert(base.cx.now), base.pace.linger());
         let is_in = |id: &NodeId| {
             !wave.expects(*id)
@@ -220,7 +212,6 @@ impl Relay {
         }
         Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng);
         let (to, round) = (self.in_order_of_need(base), base.round());
-        let round = round + u64::from(wave.ahead_at.is_some());
         self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });
         let all_bytes: usize = entries.iter().map(|(pushed, _)| pushed.bytes.len()).sum();
         let window = window(&base.cx, all_bytes * base.cx.grid.rows(), wave.period());

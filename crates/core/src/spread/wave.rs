@@ -46,7 +46,6 @@ pub(crate) struct Wave {
     awaited: Members,
     /// Owners that have said that they have nothing for this round's wave, and for the next round's.
     passed: [Members; 2],
-    pub ahead_at: Option<Time>,
     /// How long relays took to send the last wave.
     window: Duration,
     /// How many more waves of one entry it takes until the fleet is quiet.
@@ -68,7 +67,7 @@ fn slack_period(base: &Base, entries: usize, value_bytes: usize) -> Duration {
 
 /// A relay spreads its sends over this long, in a wave of so many bytes.
 pub(super) fn window(cx: &Context, bytes: usize, period: Duration) -> Duration {
-    cx.time_for(bytes).min(period) * knob!("K_RELAY", 30) / 100
+    cx.time_for(bytes).min(period) * u32::from(cx.tuning.relay_percent) / 100
 }
 
 impl Wave {
@@ -124,15 +123,6 @@ impl Wave {
     pub fn note_entry(&mut self, base: &Base, seq: Seq) {
         if seq == seq_of(base.round()) {
             self.first_entry_at.get_or_insert(base.cx.now);
-        }
-    }
-
-    pub fn note_ahead(&mut self, base: &Base) {
-        if base.kernel.signing_round() > base.round() {
-            let at = base.cx.now + Duration::from_millis(knob!("K_AHEAD", 0).into());
-            let wanted =
-                self.next_at.unwrap_or_default().min(self.starts_at + self.period() * 9 / 8);
-            self.ahead_at.get_or_insert(at.max(wanted));
         }
     }
 
@@ -198,7 +188,7 @@ impl Wave {
             let gap = base.cx.tuning.wave_gap_min / QUIET_SPEED_UP;
             (gap.max(base.cx.time_for(bytes)), Duration::ZERO)
         } else {
-            let rest = base.pace.work() * knob!("K_REST", 30) / 100;
+            let rest = base.pace.work() * u32::from(base.cx.tuning.rest_percent) / 100;
             (slack_period(base, entries, bytes), rest)
         };
         self.window = window(&base.cx, bytes, period);
@@ -211,9 +201,7 @@ impl Wave {
         self.periods[0] = period;
         let wanted = self.next_at.take().unwrap_or(self.starts_at + period);
         // A wave that is still to come keeps its time, or hurried rounds would put it off for ever.
-        if let Some(at) = self.ahead_at.take().filter(|_| is_next) {
-            self.starts_at = at;
-        } else if self.starts_at < now {
+        if self.starts_at < now {
             // A cutter can move the beat only so far.
             let began_at = self.starts_at.max(self.first_entry_at.unwrap_or_default());
             let wanted = wanted.clamp(self.starts_at + period / 2, began_at + period * 9 / 8);
