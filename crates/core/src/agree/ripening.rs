@@ -147,8 +147,9 @@ impl Ripening {
             // Empty rounds are paced like waves. And an owner that is not expected may have signed on the beat.
             let known = stock.wave.awaited().len() + base.peers.absent.len();
             let is_whole = known >= base.cx.roster.voters().len() || stock.wave.is_quiet();
+            let is_idle = !self.has_news && stock.wave.awaited().is_empty();
             return (self.has_news && is_whole)
-                || base.cx.is_due(if self.has_news { reached_at } else { started_at });
+                || base.cx.is_due(if is_idle { started_at } else { reached_at });
         }
         let reached_at = reached_at.max(first_at);
         let quiet_since = reached_at.max(self.gained_at);

@@ -181,7 +181,10 @@ impl Wave {
         let entries = changed().count();
         self.quiet_in = match entries {
             0 => self.quiet_in,
-            1 => self.quiet_in.saturating_sub(1),
+            // Light sites keep no beat, so their entries would come one to a round.
+            1 if changed().all(|(slot, ..)| base.cx.roster.voters().contains(slot)) => {
+                self.quiet_in.saturating_sub(1)
+            }
             _ => QUIET_AFTER_WAVES,
         };
         let (period, rest) = if self.is_quiet() && entries == 1 {
