@@ -1,14 +1,13 @@
 //! Makes up for lost messages. Two nodes tell each other where they stand, and each sends the other what
 //! it lacks: a certificate, seals, proofs and shares.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::seals::SEALS_SHOWN_MAX;
 use super::voter::matters;
 use super::{Cuts, Voter};
-use crate::base::Base;
-use crate::context::{Budget, doubled};
+use crate::base::{Base, Chore, RETRY_GAP_MAX};
+use crate::context::doubled;
 use crate::lattice::Round;
 use crate::members::Members;
 use crate::message::Recap;
@@ -17,9 +16,6 @@ use crate::{Message, NodeId, Time};
 
 /// Even with nothing to wait for, a node recaps with some peer this often.
 const IDLE_EVERY: Duration = Duration::from_secs(1);
-const TICK_MAX: Duration = Duration::from_millis(500);
-/// A peer's recaps are answered once in this time, with a few saved up.
-const ANSWER_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Recaps {
@@ -34,9 +30,6 @@ pub(crate) struct Recaps {
     /// Peers that seem to be ahead, and when the next may be asked.
     ahead: Members,
     ask_at: Time,
-    answered: BTreeMap<NodeId, Budget>,
-    /// Proofs are bulky, and no round waits for them.
-    shown_proofs: BTreeMap<NodeId, Budget>,
 }
 
 fn recap(base: &Base, wanted_round: Round, collects: bool, is_reply: bool) -> Message {
@@ -78,11 +71,7 @@ impl Recaps {
         theirs: Recap,
     ) {
         let (snapshot, round) = (base.kernel.snapshot().clone(), base.round());
-        if !self.answered.entry(from).or_default().try_spend(
-            base.cx.now,
-            ANSWER_EVERY,
-            ANSWER_EVERY * 8,
-        ) {
+        if !base.allows(from, Chore::Recap) {
             return;
         }
         if (round..=round + 1).contains(&theirs.wanted_round)
@@ -108,11 +97,7 @@ impl Recaps {
             base.cx.send(from, Message::Seal(Box::new(seal)));
         }
         let proofs = Evidence::proofs_beyond(base, &theirs.convicted);
-        let shown = self.shown_proofs.entry(from).or_default();
-        if !proofs.is_empty()
-            && !theirs.collects
-            && shown.try_spend(base.cx.now, IDLE_EVERY, Duration::ZERO)
-        {
+        if !proofs.is_empty() && !theirs.collects && base.allows(from, Chore::Proofs) {
             base.cx.send(from, Message::Proofs(proofs));
         }
         if theirs.collects && their_round == round {
@@ -147,7 +132,7 @@ impl Recaps {
             let voted_at = voter.first_vote_at.filter(|_| self.ticks == 0);
             if base.cx.is_due(tick_at.max(voted_at.map_or(Time::ZERO, |at| at + step))) {
                 self.ticks += 1;
-                self.tick_at = Some(base.cx.after(doubled(step, self.ticks / 4, TICK_MAX)));
+                self.tick_at = Some(base.cx.after(doubled(step, self.ticks / 4, RETRY_GAP_MAX)));
                 let next = base.cutter_at(self.ticks as usize);
                 next.into_iter().for_each(|peer| voter.send_again(base, peer));
                 let any = base

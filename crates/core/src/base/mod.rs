@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 pub(crate) use order::COLLECTORS;
 pub use order::{Order, Sum};
-pub(crate) use pace::{Pace, stagger};
+pub(crate) use pace::{Pace, RETRY_GAP_MAX, stagger};
 pub(crate) use peers::Peers;
 pub(crate) use rations::Chore;
 use rations::Rations;
@@ -38,7 +38,7 @@ pub(crate) struct Base {
     hidden: Members,
     /// The member that cuts first, whatever the round's draw says.
     incumbent: Option<NodeId>,
-    rations: Rations,
+    pub rations: Rations,
     orders: BTreeMap<Round, Arc<Order>>,
 }
 

@@ -15,8 +15,8 @@ use crate::samples::{SAMPLE_MAX, Samples};
 
 /// After a sign of liars, cutters check entries and ask who holds them, for this long.
 const TROUBLED_FOR: Duration = Duration::from_secs(20);
-/// Stand-ins follow each other ever more slowly, down to this.
-const STAGGER_MAX: Duration = Duration::from_millis(500);
+/// Stand-ins, and a node's recaps, follow each other ever more slowly, down to this.
+pub(crate) const RETRY_GAP_MAX: Duration = Duration::from_millis(500);
 /// About how many late turns, at one node or another, lie between a share and its sum.
 const TURNS_A_QUORUM: u32 = 8;
 
@@ -152,7 +152,7 @@ impl Pace {
 
 /// How long the stand-in with `rank` members before it waits.
 pub(crate) fn stagger(rank: u32, step: Duration) -> Duration {
-    let longest = step.max(STAGGER_MAX);
+    let longest = step.max(RETRY_GAP_MAX);
     let growing = (0..rank.min(64)).map(|at| (step + step * at / 8).min(longest));
     growing.sum::<Duration>() + longest * rank.saturating_sub(64)
 }

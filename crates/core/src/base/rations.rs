@@ -6,9 +6,6 @@ use std::time::Duration;
 use crate::NodeId;
 use crate::context::{Budget, Context};
 
-/// A peer that has been quiet may have this many at once.
-const SAVED: u32 = 8;
-
 /// One that is refused is as good as lost on the way, which its sender copes with.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Chore {
@@ -20,6 +17,12 @@ pub(crate) enum Chore {
     LowerCertificate,
     /// A cut, sent again to up to every voter.
     Repeat,
+    /// A certificate, seals and shares, in answer to a recap.
+    Recap,
+    /// The proofs that a recap lacks. They are bulky, and no round waits for them.
+    Proofs,
+    /// A pairing and a fetch, for a seal that never lapses and so can be shown for ever.
+    LastingSeal,
 }
 
 #[derive(Default)]
@@ -27,13 +30,22 @@ pub(crate) struct Rations(BTreeMap<(NodeId, Chore), Budget>);
 
 impl Rations {
     pub fn allows(&mut self, cx: &Context, peer: NodeId, chore: Chore) -> bool {
-        let every = match chore {
-            Chore::Probe => Duration::from_micros(100) * cx.roster.slots() as u32,
-            Chore::Plea => Duration::from_millis(10),
-            Chore::LowerCertificate => Duration::from_millis(100),
-            Chore::Repeat => Duration::from_millis(2) * cx.roster.slots() as u32,
+        // How often, and how many a peer that has been quiet may have saved up.
+        let (every, saved) = match chore {
+            Chore::Probe => (Duration::from_micros(100) * cx.roster.slots() as u32, 8),
+            Chore::Plea => (Duration::from_millis(10), 8),
+            Chore::LowerCertificate => (Duration::from_millis(100), 8),
+            Chore::Repeat => (Duration::from_millis(2) * cx.roster.voters().len() as u32, 8),
+            Chore::Recap => (Duration::from_millis(20), 8),
+            Chore::Proofs => (Duration::from_secs(1), 0),
+            Chore::LastingSeal => (Duration::from_secs(5), 2),
         };
         peer == cx.me
-            || self.0.entry((peer, chore)).or_default().try_spend(cx.now, every, every * SAVED)
+            || self.0.entry((peer, chore)).or_default().try_spend(cx.now, every, every * saved)
+    }
+
+    /// The work turned out to be of use, so it does not count.
+    pub fn refund(&mut self, peer: NodeId, chore: Chore) {
+        self.0.remove(&(peer, chore));
     }
 }
