@@ -66,11 +66,10 @@ struct Total(usize);
 impl Total {
     /// Adds `item` to a slot's `items`, and drops the oldest until the rest fit its place. Once all
     /// places together are full, that is an even share, or else the newest `kept` items.
-    /// If it `spares_oldest`, that one goes last.
     fn push<T>(
         &mut self,
         base: &Base,
-        (items, kept, spares_oldest): (&mut Vec<T>, usize, bool),
+        (items, kept): (&mut Vec<T>, usize),
         item: T,
         bytes: impl Fn(&T) -> usize,
     ) {
@@ -81,7 +80,7 @@ impl Total {
         while items.len() > base.cx.cap(ENTRIES_PER_SLOT_MAX, 1)
             || (items.len() > kept && items.iter().map(&bytes).sum::<usize>() > place(self.0))
         {
-            self.0 -= bytes(&items.remove(usize::from(spares_oldest && items.len() > 1)));
+            self.0 -= bytes(&items.remove(0));
         }
     }
 }
@@ -149,8 +148,7 @@ impl Pool {
     ) -> Option<Arc<Held>> {
         let Some(earlier) = self.base_of(base, pushed) else {
             let parked = self.parked.entry(pushed.slot).or_default();
-            self.total
-                .push(base, (parked, 0, false), (from, pushed.clone()), |(_, it)| it.bytes.len());
+            self.total.push(base, (parked, 0), (from, pushed.clone()), |(_, it)| it.bytes.len());
             return None;
         };
         self.bytes_left_for(base, from)?;
@@ -241,13 +239,7 @@ impl Pool {
         let is_ripe = held.value().len() <= LARGE_BYTES_MIN || base.cx.grid.is_flat();
         let (is_ripe, due_in) = (is_ripe && !is_light, round_of(seq));
         let item = Item { held: held.clone(), arrived_at: base.cx.now, is_ripe, due_in, sender };
-        // Newer values that are not ripe must not keep pushing out the only one that soon can be cut.
-        let is_next = |it: &Item| base.cx.now < it.arrived_at + RIPE_AFTER_MAX * 2;
-        let spares_oldest = !is_ripe
-            && !is_light
-            && items.first().is_some_and(is_next)
-            && items.iter().skip(1).all(|it| !it.is_ripe);
-        self.total.push(base, (items, 1, spares_oldest), item, |item| item.held.value().len());
+        self.total.push(base, (items, 1), item, |item| item.held.value().len());
         if !is_light {
             self.unripe.extend((!is_ripe).then_some(slot));
             self.changes += 1;
