@@ -37,6 +37,9 @@ const OLD_VOUCHES_MAX: u32 = 32;
 /// until their seals are dead.
 const OLD_BATCHES_MAX: usize = 6;
 
+/// A round is jammed once so many cutters have got no seal, in twice as many steps.
+const JAMMED_BY: u32 = 4;
+
 /// Liars may hold a long run of the order. So after this many steps, each step also goes to a member far down it.
 const SINGLE_FILE: u32 = 8;
 
@@ -164,6 +167,8 @@ pub(crate) struct Cuts {
     pub first: Option<Foremost>,
     /// Whether it has vouched for such a cut in this round.
     has_wave: bool,
+    /// The last round that was jammed.
+    jammed_in: Option<Round>,
     /// How many seals the kernel had when the offers were weighed.
     seals: usize,
 }
@@ -212,6 +217,18 @@ impl Cuts {
         Some(places.into_iter().map(|(slot, _)| slot).collect())
     }
 
+    /// Voters take rival cuts in different orders, and ever more slowly, so a bare quorum may not meet on one for
+    /// long. The empty cut is the same from every cutter, and the next round begins afresh. That one is left
+    /// all the time that it needs, or slow links would never carry a batch.
+    pub fn is_jammed(&self, base: &Base) -> bool {
+        let wait = base.pace.step() * 2 * JAMMED_BY;
+        let is_old = |it: Foremost| base.cx.now > it.admitted_at + wait;
+        !base.cx.grid.is_flat()
+            && self.jammed_in.is_none_or(|round| round + 1 != self.round)
+            && self.first.is_some_and(is_old)
+            && self.incumbency.cutters_of(self.round) >= JAMMED_BY as usize
+    }
+
     /// Whether the member at `rank` may stand in yet.
     pub fn is_open_to(base: &mut Base, rank: u32) -> bool {
         base.cx.tuning.leaderless
@@ -230,7 +247,14 @@ impl Cuts {
         if self.offers.is_empty() {
             return;
         }
-        let advocates = self.advocates(base, stock, voter);
+        let mut advocates = self.advocates(base, stock, voter);
+        if voter.first_vote_at.is_none() && self.is_jammed(base) {
+            self.jammed_in = Some(self.round);
+            let batch = Filled::new(Vec::new()).expect("it is in order").batch().id();
+            let empty = Cut { round: self.round, batch, root: None, renewed: false };
+            advocates
+                .extend(self.offers.iter().find(|(_, it)| it.proposal.cut == empty).map(|it| it.0));
+        }
         for &cutter in &advocates {
             self.serve(base, stock, pleas, voter, cutter, true);
         }

@@ -233,6 +233,7 @@ impl Cutter {
         }
         Held::check_all(&base.cx.roster, filled.items(), &mut base.cx.rng);
         let is_flawed = filled.items().iter().any(|held| held.verdict() == Some(false))
+            || (state.cuts.is_jammed(base) && !is_bare(base, self.round, filled))
             || (proposal.cut.root.is_some() && is_stuck(base, state.cuts));
         !is_flawed && (self.acts < REPEATS_MIN || !self.acts.is_power_of_two())
     }
@@ -348,7 +349,7 @@ impl Cutter {
         state: &RoundState,
         mut entries: Vec<Arc<Held>>,
     ) {
-        if must_be_bare(base, state.cuts) {
+        if must_be_bare(base, state.cuts) || state.cuts.is_jammed(base) {
             entries.clear();
         }
         if base.kernel.is_wary() {

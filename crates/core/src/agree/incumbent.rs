@@ -33,6 +33,11 @@ impl Incumbency {
         self.cuts.insert(cutter, (cut, Time::ZERO));
     }
 
+    /// How many members have offered a cut of `round`.
+    pub fn cutters_of(&self, round: Round) -> usize {
+        self.cuts.values().filter(|(cut, _)| cut.round == round).count()
+    }
+
     /// Call this when a round has begun, before the wave hears of it. Gives that round's incumbent.
     pub fn choose(&mut self, base: &mut Base, stock: &Stock) -> Option<NodeId> {
         let (ended, mut incumbent) = (base.round() - 1, base.incumbent());
