@@ -28,6 +28,8 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [late-members](late-members.md) | Polls find late members, and ask as many hubs as failures call for |
 | [blackouts](blackouts.md) | What kept a fleet of 600 from coming back |
 | [pacing-waves](pacing-waves.md) | How waves of values are paced |
+| [beat-and-period](beat-and-period.md) | Owners pass, rounds leave slack, and a lone update goes at once |
+| [incumbent](incumbent.md) | Rounds among late and lying members: a stand-in keeps its turn |
 | [shards](shards.md) † | A voter stores one shard of each wave |
 | [differences](differences.md) † | Values travel as differences |
 | **Node and clients** | |
@@ -226,6 +228,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [slow-rounds-stretch-later-waits](bug-slow-rounds-stretch-later-waits.md) | Pauses stretched every wait of a round, and only a finished round undid that |
 | [stage-passes-exposed-api](bug-stage-passes-exposed-api.md) | `upgrade stage` passed settings with which the node then refused to start |
 | [staggered-boot-stalls](bug-staggered-boot-stalls.md) | Nodes that started early took the wait for their peers' speed |
+| [node-stays-behind-among-liars](bug-node-stays-behind-among-liars.md) | One node of 600 stayed behind among liars (open) |
 | [stall-after-one-pause](bug-stall-after-one-pause.md) | Operations stalled for up to 30 s after one pause, and it has not been seen again |
 | [stamps-after-disaster](bug-stamps-after-disaster.md) | A site that followed a restart after a disaster refused every stamp |
 | [stamps-forgotten](bug-stamps-forgotten.md) | A node forgot its stamps and fences when it restarted |

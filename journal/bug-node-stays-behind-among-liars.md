@@ -1,0 +1,8 @@
+# One node of 600 stayed behind among 199 liars, and that is still open
+
+**Found by** a run on the fleet of 9d82277, with mixed liars and seed 7001. One correct node stopped at round 32, within 3 s of the first lie. 230 of its operations timed out. It was ready again 4 s after the load ended.
+
+It used 0.57 core where the rest used 0.12, and 71 MiB against 55. It heard a quorum all the time, and received no more than its neighbours, so no flood was aimed at it. Its log shows nothing more.
+
+**The cause was not found.** Among 148 simulated members with mixed liars and waves of the same size, nodes that were cut off for 1.2 s were served within 2.1 s, in three seeds.
+The simulator charges nothing for the core's own logic, so it would not show turns that grow long in a node that is behind. The next step is a profile of a real node in that state.
