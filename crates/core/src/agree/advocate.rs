@@ -50,7 +50,7 @@ impl Advocate {
         let waiting = news(base, pool, &view)
             .filter(|it| is_passed_over(pool, &view, it.entry().slot, round));
         let entries = Vec::from_iter(waiting.cloned());
-        self.case = (!entries.is_empty()).then(|| (round, Probe::begin(base, entries, false)));
+        self.case = (!entries.is_empty()).then(|| (round, Probe::begin(base, entries)));
     }
 
     pub fn handle_lacking(&mut self, from: NodeId, salt: u64, slots: &Members) {

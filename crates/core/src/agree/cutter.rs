@@ -301,7 +301,7 @@ impl Cutter {
         }
         if base.pace.is_troubled(base.cx.now) {
             let had_cut = self.awaited_cut(base, stock, state.cuts).is_some();
-            self.probe = Some((Probe::begin(base, entries, self.rank == 0), false, had_cut));
+            self.probe = Some((Probe::begin(base, entries), false, had_cut));
             base.cx.go_on_soon();
         } else {
             self.cut(base, stock, state, entries);

@@ -59,16 +59,10 @@ pub(crate) fn answer_probe(
 }
 
 impl Probe {
-    /// `entries` must be in slot order. If it `is_urgent`, a large region's own members are the witnesses.
-    /// Liars that hold most of it can then mislead this node, which is no worse than if it lied itself.
-    pub fn begin(base: &mut Base, entries: Vec<Arc<Held>>, is_urgent: bool) -> Self {
+    /// `entries` must be in slot order.
+    pub fn begin(base: &mut Base, entries: Vec<Arc<Held>>) -> Self {
         let mut witnesses: Vec<_> =
             base.cx.others().filter(|id| !base.peers.is_passed_over(*id, base.cx.now)).collect();
-        let (grid, me) = (&base.cx.grid, base.cx.me);
-        let is_near = |id: &NodeId| grid.region_of(*id) == grid.region_of(me);
-        if is_urgent && witnesses.iter().filter(|id| is_near(id)).count() >= WITNESSES {
-            witnesses.retain(is_near);
-        }
         shuffle(&mut witnesses, &mut base.cx.rng);
         witnesses.truncate(if entries.is_empty() { 0 } else { WITNESSES });
         let salt = base.cx.rng.next_u64();
