@@ -73,6 +73,8 @@ impl Incumbency {
         } else if self.was_stifled {
             incumbent = None;
         }
+        // A hidden member's cuts would pass through relays.
+        incumbent.take_if(|id| base.hidden().contains(*id));
         // Among a few, a failed cutter costs little.
         incumbent.filter(|_| !base.round().is_multiple_of(TERM_ROUNDS) && !base.cx.grid.is_flat())
     }
