@@ -59,7 +59,7 @@ The rest shows no gain in waits either. It stays because a row's entries then co
 
 ## What failed
 
-- **Signing the next wave at the vote** (AHEAD_COMMIT), so that it spreads while the certificate is made. Among 100 simulated members on the fleet's machines, with values of 12 KB, it gave 82/424 against 61/367.
+- **Signing the next wave at the vote** (b51f060), so that it spreads while the certificate is made. Among 100 simulated members on the fleet's machines, with values of 12 KB, it gave 82/424 against 61/367.
   The wave held up the votes, and rounds came only 5% more often. It would also need R11's floor to be one round higher. It was not run on the fleet.
 - **Sums to two regions** (989788c) gained 4%. But two lying collectors could then keep a sum from a region, whose scans waited for a recap.
 - **A beat that is timed from the cut** is in 5253d6c. Its figures were lost, and it was not run again.

@@ -5,5 +5,5 @@
 It used 0.57 core where the rest used 0.12, and 71 MiB against 55. It heard a quorum all the time, and received no more than its neighbours, so no flood was aimed at it. Its log shows nothing more.
 
 **The cause was not found.** Among 148 simulated members with mixed liars and waves of the same size, nodes that were cut off for 1.2 s were served within 2.1 s, in three seeds.
-The simulator charges nothing for the core's own logic, so it would not show turns that grow long in a node that is behind. One cause was suggested by reading: such turns hold the core's lock, and the thread that takes in fetched values then gets it too seldom.
+The simulator charges nothing for the core's own logic, so it would not show turns that grow long in a node that is behind. One cause was suggested by reading: such turns hold the core's lock, and the thread that takes in fetched values then gets it too seldom. 6b3482e mends that.
 Among 40 real nodes with 12 liars, paused ones were served again within 1 s. The next step is a profile of a real node in that state.

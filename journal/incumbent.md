@@ -53,4 +53,4 @@ After links that had been full, a bare quorum kept one round open for 20 s. Its 
 Every cutter's empty cut is the same, so a jammed round now ends with that. That shortens the stall, and **does not cure it.** Two tests show it, and each has gone either way with unrelated changes.
 With links that kept changing, the longest wait in 24 seeds was 15.2 s before, and from under 5 to 11.6 s in the builds since. With links that clear, one seed of 12 takes 5.03 s. Calling a round jammed after 2 s, however long a step is, gave 9.6 s, but `largest_values_on_full_links_finish` then failed.
 
-In the known issue of an owner of large values, each newer value pushes out the last before it has had its time to spread. Keeping the older one (LARGE_COMMIT) did not cure that, and a bare quorum then stalled for up to 24 s.
+In the known issue of an owner of large values, each newer value pushes out the last before it has had its time to spread. Keeping the older one (be6b79c) did not cure that, and a bare quorum then stalled for up to 24 s.
