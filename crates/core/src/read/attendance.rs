@@ -7,7 +7,7 @@ use crate::NodeId;
 use crate::members::Members;
 
 /// A member's count goes up for each poll that it misses, and down for each that it answers in time.
-const MISSES_MAX: u8 = 4;
+pub(super) const MISSES_MAX: u8 = 4;
 const LATE_FROM: u8 = 2;
 
 pub(super) struct Attendance {

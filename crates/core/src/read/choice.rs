@@ -16,6 +16,8 @@ use crate::message::Tick;
 
 /// The share of polls that may need a hedge.
 const RISK: f64 = 0.001;
+/// The share that may wait for a slow hub.
+const SLOW_RISK: f64 = 0.05;
 const HUBS_MAX: i32 = 4;
 /// The rates follow about this many polls.
 const POLLS_WEIGHED: usize = 6;
@@ -41,7 +43,8 @@ pub(super) struct Turn {
 
 #[derive(Default)]
 pub(super) struct Choice {
-    /// The polls that each hub must serve before it is relied on again.
+    /// The polls that each hub must serve before it is relied on again. Any machine is slow now
+    /// and then, so it may owe one.
     owed: BTreeMap<NodeId, u8>,
     /// The shares of the hubs that were relied on, and failed, or failed or were slow.
     failing: f64,
@@ -51,14 +54,15 @@ pub(super) struct Choice {
 impl Choice {
     /// How many hubs of each block to rely on, if a quorum can do without `spare` blocks.
     pub fn hubs(&self, cx: &Context, spare: usize) -> usize {
-        let needed = |rate: f64, most| {
+        let needed = |rate: f64, allowed, most| {
             let risk = |hubs| chance_of_over(spare, cx.grid.blocks(), rate.powi(hubs));
-            (1..most).find(|hubs| risk(*hubs) < RISK).unwrap_or(most)
+            (1..most).find(|hubs| risk(*hubs) < allowed).unwrap_or(most)
         };
         // Hubs may be slow because the whole fleet is busy. So that earns one more hub at most, and none
         // in a small fleet, where each poll has a question of its own.
         let while_slow = if cx.grid.blocks() > BLOCKS_MIN { 2 } else { 1 };
-        needed(self.failing, HUBS_MAX).max(needed(self.lagging, while_slow)) as usize
+        needed(self.failing, RISK, HUBS_MAX).max(needed(self.lagging, SLOW_RISK, while_slow))
+            as usize
     }
 
     /// The turns of different hubs from `first` on, until `count` can be relied on.
@@ -74,8 +78,8 @@ impl Choice {
         for tick in (0..(count + skipped_max) as u64).map(|later| first.wrapping_add(later)) {
             let hub = rota.hub(cx, block, tick);
             if turns.iter().all(|turn| turn.hub != hub) {
-                let is_relied_on =
-                    !self.owed.contains_key(&hub) && rota.attendance.misses(hub) == 0;
+                let is_relied_on = self.owed.get(&hub).is_none_or(|owed| *owed <= 1)
+                    && rota.attendance.misses(hub) == 0;
                 turns.push(Turn { hub, tick, is_relied_on });
                 relied_on += usize::from(is_relied_on);
             }

@@ -15,6 +15,8 @@ use crate::message::{Read, Report, Request, Tags};
 use crate::{NodeId, Time};
 
 const OPEN_FOR: Duration = Duration::from_secs(4);
+/// So many reports that lack awaited answers go to every scanner.
+const SHORT_REPORTS_MAX: usize = 2;
 const OPEN_MAX: usize = 256;
 
 /// A voter answers a question at once, and again if it votes soon after.
@@ -40,13 +42,13 @@ struct Question {
     has_news: bool,
     awaited: Awaited,
     is_met: bool,
-    /// A quorum needs members that are not awaited.
-    needs_all: bool,
+    /// How often it has reported on further answers.
+    reports: usize,
     /// Only thorough requests get further reports.
     is_served: bool,
     /// At the last report: how many had answered, and how many had named one ballot above the snapshot.
     reported: (usize, usize),
-    /// When it next reports whatever has come. The gaps double.
+    /// When it next reports whatever has come. Each time is four times as far from the question.
     report_at: Time,
     /// Second answers may come until then.
     follow_ups_until: Time,
@@ -122,7 +124,7 @@ impl Hub {
             has_news: false,
             awaited: rota.awaited(cx, self.block),
             is_met: false,
-            needs_all: rota.spare(cx).is_none(),
+            reports: 0,
             is_served: false,
             reported: (0, 0),
             report_at,
@@ -137,7 +139,7 @@ impl Question {
     fn advance(&mut self, cx: &mut Context, block: usize, held: Height, beat: u64) -> bool {
         let is_late = cx.now >= self.report_at;
         if is_late {
-            self.report_at = cx.now + cx.now.saturating_sub(self.asked_at);
+            self.report_at = cx.now + cx.now.saturating_sub(self.asked_at) * 3;
         }
         if self.has_news || is_late {
             self.send_reports(cx, block, (held, beat), is_late);
@@ -169,8 +171,11 @@ impl Question {
         let share = (size * cx.roster.quorum()).div_ceil(cx.roster.voters().len());
         let is_passed = |mark: &usize| (self.reported.1 + 1..=agreed).contains(mark);
         let has_moved = self.reported.0 > 0 && [share, self.awaited.enough].iter().any(is_passed);
+        // Lateness must not multiply reports. A scanner that needs the stragglers asks again, thoroughly.
+        let is_for_all = !self.is_served && (self.is_met || self.reports < SHORT_REPORTS_MAX);
+        self.reports += usize::from(has_more);
         for (index, &(scanner, request)) in self.scanners.iter().enumerate() {
-            let is_due = (has_more && (request.thorough || !self.is_served))
+            let is_due = (has_more && (request.thorough || is_for_all))
                 || (has_moved && !request.idle && request.guest.is_none());
             if if scanner == cx.me { self.has_news } else { is_due } {
                 cx.send(scanner, Read::Report(Box::new(self.report(block, index, request, beat))));
@@ -180,7 +185,7 @@ impl Question {
         if has_more || has_moved {
             self.reported = (count, agreed.max(self.reported.1));
             let usable = near.flat_map(|(_, voters)| voters.keys().copied());
-            self.is_served = !self.needs_all && self.awaited.is_met_by(&usable.collect());
+            self.is_served = self.awaited.is_met_by(&usable.collect());
         }
     }
 

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::attendance::Attendance;
+use super::attendance::{Attendance, MISSES_MAX};
 use super::{RoundTrips, tick_length};
 use crate::context::Context;
 use crate::members::Members;
@@ -145,11 +145,22 @@ impl Rota {
     /// That leaves out three tenths of the block's share of the spare members. With all members up it
     /// is a tenth of the block, and a scanner can do without a quarter of its hubs.
     pub fn awaited(&self, cx: &Context, block: usize) -> Awaited {
-        let (spare, members) = (self.spare(cx), (0..).zip(cx.grid.block_members(block)));
-        let fit = members.filter(|(_, id)| self.is_fit(**id));
-        let places: Members = fit.map(|(place, _)| place).collect();
-        let left_out =
-            spare.map_or(0, |it| places.len() * it * 3 / ((cx.roster.quorum() + it) * 10));
+        let (voters, quorum) = (cx.roster.voters().len(), cx.roster.quorum());
+        let is_lost = |id: NodeId| self.attendance.misses(id) == MISSES_MAX;
+        let lost =
+            self.attendance.late().iter().filter(|id| is_lost(*id) && !self.excused.contains(*id));
+        let (spare, lost, unexcused) =
+            (self.spare(cx), lost.count(), voters.saturating_sub(self.excused.len()));
+        // If the fit are no quorum, it waits for the next best too.
+        let is_awaited = |id: NodeId| match spare {
+            Some(_) => self.is_fit(id),
+            None if unexcused >= quorum + lost => !self.excused.contains(id) && !is_lost(id),
+            None => unexcused < quorum || !self.excused.contains(id),
+        };
+        let members = (0..).zip(cx.grid.block_members(block));
+        let places: Members =
+            members.filter(|(_, id)| is_awaited(**id)).map(|(place, _)| place).collect();
+        let left_out = spare.map_or(0, |it| places.len() * it * 3 / ((quorum + it) * 10));
         Awaited { enough: places.len() - left_out, places }
     }
 

@@ -23,7 +23,6 @@ use crate::{NodeId, Output, RequestId, Time};
 const CENSUS_EVERY: Duration = Duration::from_secs(1);
 /// Whoever meets a spoilt sum asks for single tags for this long.
 const SINGLY_FOR: Duration = Duration::from_secs(60);
-const THOROUGH_FOR: Duration = Duration::from_secs(3);
 /// Further asks may cost, over time, as many messages as five polls a second do.
 const SPARE_POLL_EVERY: Duration = Duration::from_millis(200);
 /// One more hub of each block from the start is charged less, since it spares hedges.
@@ -58,7 +57,6 @@ pub(super) struct Scanner {
     is_strained: bool,
     census_at: Time,
     singly_until: Time,
-    thorough_until: Time,
     /// The polls for which this node is its own hub, by block.
     pub own_asks: Vec<(usize, Request)>,
     served: u64,
@@ -84,7 +82,6 @@ impl Scanner {
             is_strained: false,
             census_at: Time::ZERO,
             singly_until: Time::ZERO,
-            thorough_until: Time::ZERO,
             own_asks: Vec::new(),
             served: 0,
             own_view: None,
@@ -316,13 +313,16 @@ impl Scanner {
         let request = Request {
             nonce: self.freshness.begin_poll(cx.now, &mut cx.rng),
             singly: cx.now < self.singly_until,
-            thorough: is_census || cx.now < self.thorough_until,
+            thorough: is_census
+                || rota.excused.len() + cx.roster.quorum() > cx.roster.voters().len(),
             idle,
             guest: None,
         };
         self.polls.push_back(Poll::new(cx, rota, request, is_census));
         let (at, blocks) = (self.polls.len() - 1, cx.grid.blocks());
-        let wanted = match idle || self.is_strained {
+        // If most polls are late the fleet is overloaded, and further hubs would add to that.
+        let is_overloaded = self.took.usual() > self.polls[at].late(cx, trips);
+        let wanted = match idle || self.is_strained || is_overloaded {
             true => 1,
             false => self.choice.hubs(cx, self.polls[at].spare_blocks(cx)),
         };
@@ -401,9 +401,7 @@ impl Scanner {
         let step = poll.hedges;
         poll.hedges += 1;
         let is_deep = is_awaited && (step > 0 || poll.quorum_at.is_some());
-        if is_deep {
-            (poll.request.thorough, self.thorough_until) = (true, cx.now + THOROUGH_FOR);
-        }
+        poll.request.thorough |= is_deep;
         let size = |block: usize| cx.grid.block_members(block).len();
         let is_needy = |block: &usize| {
             let answers = poll.blocks[*block].right.len();
