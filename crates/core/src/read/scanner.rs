@@ -320,8 +320,8 @@ impl Scanner {
         };
         self.polls.push_back(Poll::new(cx, rota, request, is_census));
         let (at, blocks) = (self.polls.len() - 1, cx.grid.blocks());
-        // If most polls are late the fleet is overloaded, and further hubs would add to that.
-        let is_overloaded = self.took.usual() > self.polls[at].late(cx, trips);
+        // If even the quickest polls are late the fleet is overloaded, and further hubs would add to that.
+        let is_overloaded = self.took.least() > self.polls[at].late(cx, trips);
         let wanted = match idle || self.is_strained || is_overloaded {
             true => 1,
             false => self.choice.hubs(cx, self.polls[at].spare_blocks(cx)),
