@@ -53,6 +53,8 @@ struct Question {
     /// Second answers may come until then.
     follow_ups_until: Time,
     is_crowded: bool,
+    /// The hub's snapshot when it asked. A scanner may lack a certificate that the hub has got since.
+    held: Option<Height>,
 }
 
 /// This node as a hub of one block. For any but its own, it is its only scanner.
@@ -130,6 +132,7 @@ impl Hub {
             report_at,
             follow_ups_until: report_at + follow_up_for(cx, trips),
             is_crowded,
+            held: None,
         });
     }
 }
@@ -137,6 +140,7 @@ impl Hub {
 impl Question {
     /// Reports if that is due, and says whether the question stays open.
     fn advance(&mut self, cx: &mut Context, block: usize, held: Height, beat: u64) -> bool {
+        self.held.get_or_insert(held);
         let is_late = cx.now >= self.report_at;
         if is_late {
             self.report_at = cx.now + cx.now.saturating_sub(self.asked_at) * 3;
@@ -163,7 +167,9 @@ impl Question {
         let (count, size) = (self.answered.len(), cx.grid.block_members(block).len());
         // Votes of rounds that are far off will not be certified in time.
         let near = self.stated.iter().filter(|(voted, _)| voted.height.round <= held.round + 2);
-        let open = near.clone().filter(|(voted, _)| voted.height > held && voted.view.is_some());
+        let open = near
+            .clone()
+            .filter(|(voted, _)| Some(voted.height) > self.held && voted.view.is_some());
         let agreed = open.map(|(_, voters)| voters.len()).max().unwrap_or(0);
         let was_met = std::mem::replace(&mut self.is_met, self.awaited.is_met_by(&self.answered));
         let has_more =
