@@ -40,3 +40,8 @@ With no updates the fleet's scans take 35/41. Under load the poll alone takes ab
 | Blocks of 38 | 42/70 |
 
 All but the first lost as much time to their hosts as the first two rows above. So no difference between them is beyond the noise.
+
+## The stall of `6e35260`
+
+That commit was left out since one seed in 3,000 stalled, and the seed was not recorded. We built it again and found no stall: in the 8,553 seeds below 9,000 that have at most 16 members, 1,500 with changes of the roster, and 1,500 with rival changes.
+The larger seeds were not run. So the cause is still unknown. The commit lacks `af4b8a6`, which mended a stuck round beside it, and it has the standing hubs in which [a scanner could stall for good](hubs.md#hubs-by-turns). Either may explain it.
