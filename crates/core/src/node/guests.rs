@@ -13,7 +13,7 @@ impl Node {
         }
         let wanted_round = {
             let mut desk = self.board.desk();
-            self.lights.publish(std::mem::take(&mut desk.entries));
+            self.lights.publish(&self.base, &self.stock.pool, std::mem::take(&mut desk.entries));
             desk.wanted_round
         };
         self.base.round() <= wanted_round && is_light_round_due(&mut self.base)

@@ -1,5 +1,5 @@
 //! Sends guests' nonces to the hubs, as their gateway. Each guest checks its own tags, and says when to
-//! try harder, so nothing is kept here but a budget.
+//! try harder, so nothing is kept here but budgets.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +19,12 @@ pub(super) const GUESTS_PER_QUESTION_MAX: usize = 96;
 /// Guests' polls are gathered for at least this long, so that they share questions in a small fleet too.
 const GAP_MIN: Duration = Duration::from_millis(10);
 const HUBS_MAX: u8 = 3;
-const DIRECT_SAVED: Duration = Duration::from_secs(1);
+/// When the voters are short of time, every guest's poll is late. So a gateway asks further hubs only once
+/// in this time for each voter.
+const SPARE_COSTS: Duration = Duration::from_millis(2);
+/// It asks the voters itself only for a poll that has been late once for every so many of them.
+const VOTERS_PER_EFFORT: usize = 100;
+const SAVED: Duration = Duration::from_secs(1);
 
 /// The guests' polls that wait at a hub, each with its gateway, by the member that brought them.
 #[derive(Default)]
@@ -44,6 +49,7 @@ impl GuestPolls {
 
 #[derive(Default)]
 pub(super) struct Proxy {
+    spare: Budget,
     direct: Budget,
     /// Among a few, it is the hub of all its guests' polls. This is when it last asked for them.
     asked_at: Time,
@@ -71,15 +77,20 @@ impl Proxy {
         }
         let mut direct = Vec::new();
         for GuestPoll { request, effort } in desk.polls.drain(..) {
-            if effort > 0 && self.direct.try_spend(cx.now, direct_cost(cx), DIRECT_SAVED) {
+            let voters = cx.roster.voters().len();
+            if usize::from(effort) > voters / VOTERS_PER_EFFORT
+                && self.direct.try_spend(cx.now, direct_cost(cx), SAVED)
+            {
                 direct.extend((0..cx.grid.blocks()).map(|it| (it, question(vec![(me, request)]))));
                 continue;
             }
             let gap = gap(cx, trips, false).max(GAP_MIN);
+            let has_spare =
+                effort > 0 && self.spare.try_spend(cx.now, SPARE_COSTS * voters as u32, SAVED);
             for block in 0..cx.grid.blocks() {
                 let ticks =
                     (rota.next_tick(cx, trips, block, gap)..).step_by(stride(cx, gap) as usize);
-                for tick in ticks.take(if effort > 0 { HUBS_MAX.into() } else { 1 }) {
+                for tick in ticks.take(if has_spare { HUBS_MAX.into() } else { 1 }) {
                     let poll = Poll { scanner: cx.me, tick, hops: 0, request };
                     cx.send(rota.hub(cx, block, tick), Read::Poll(poll));
                 }

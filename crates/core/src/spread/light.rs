@@ -25,6 +25,8 @@ const PEER_SAVED: Duration = Duration::from_secs(3);
 const ENTRIES_SAVED: u32 = 8;
 /// An entry that comes from its gateway again is relayed again after this long.
 const RELAY_AGAIN_AFTER: Duration = Duration::from_millis(900);
+/// A gateway spreads an entry that it already held only once in this time for each voter.
+const REPEAT_COSTS: Duration = Duration::from_millis(4);
 /// A relay gathers for this long for each row that it sends to, and a gateway for half as long.
 const GATHER_PER_ROW: Duration = Duration::from_millis(4);
 const ENTRIES_PER_MESSAGE_MAX: usize = 128;
@@ -80,6 +82,7 @@ pub(crate) struct Lights {
     from_sources: VecDeque<Arrival>,
     relayed: BTreeMap<Entry, Time>,
     peers: BTreeMap<NodeId, Budget>,
+    repeats: Budget,
     /// Each slot's rate, and the highest seq that has been charged to it.
     rates: BTreeMap<NodeId, (Budget, Seq)>,
     unripe: BTreeSet<(Time, Entry)>,
@@ -90,8 +93,15 @@ fn gathering_time(base: &Base) -> Duration {
 }
 
 impl Lights {
-    /// This node's gateway has checked these, and has kept to its budget.
-    pub fn publish(&mut self, entries: Vec<Arc<Held>>) {
+    /// This node's gateway has checked these, and has kept to its budget. When rounds are late, every light
+    /// site sends its entry again, and to further gateways. So few that have spread are spread again.
+    pub fn publish(&mut self, base: &Base, pool: &Pool, mut entries: Vec<Arc<Held>>) {
+        let cost = REPEAT_COSTS * base.cx.roster.voters().len() as u32;
+        entries.retain(|held| {
+            let Entry { slot, seq, digest } = *held.entry();
+            pool.find(slot, seq, Some(digest)).is_none()
+                || self.repeats.try_spend(base.cx.now, cost, RELAY_AGAIN_AFTER)
+        });
         self.for_row.entries.extend(entries);
     }
 
