@@ -143,9 +143,10 @@ impl Wave {
         let (new, now) = (base.kernel.snapshot(), base.cx.now);
         let changed = || new.slots().filter(|(slot, seq, _)| *seq > old.view.seq(*slot));
         let is_in_time = |seq: Seq| round_of(seq) >= new.round();
-        // If most were late, it was the cut that was.
+        // If most were late, it was the cut that was. Light sites keep no beat, so they say nothing of that.
+        let on_beat = || changed().filter(|(slot, ..)| base.cx.roster.voters().contains(*slot));
         let was_cut_late =
-            changed().filter(|(_, seq, _)| is_in_time(*seq)).count() * 2 < changed().count();
+            on_beat().filter(|(_, seq, _)| is_in_time(*seq)).count() * 2 < on_beat().count();
         // An owner that is awaited sends its row mates, and the first cutter, an entry or a pass.
         let is_silent = |id: NodeId| {
             let should_hear = base.incumbent() == Some(base.cx.me)
