@@ -40,7 +40,7 @@ That is with four voters, and 130 bytes of headers for each message. 600 voters 
 ## What went wrong
 
 - **600 voters collapsed under 9,400 light sites,** at commit `9d82277`. All 10,004 processes were ready in 38 s, but under load no update finished in 15 s. The voters' machines were full: each voter sent 2,400 messages a second, against 814 in the calm.
-  Lateness made work. Each late poll went to three hubs a block, or to every voter, and each late entry was spread again every second by three gateways. Both now come from small budgets, and entries travel with the waves.
+  Lateness made work. Each late poll went to three hubs a block, or to every voter, and each late entry was spread again every second by three gateways. Both now come from small budgets, whose gain has not been measured by itself, and entries travel with the waves.
 - **Guests' polls shared the place of the voter's own.** Among four voters with the least caps, one flooding light site kept a voter's scan waiting for 18 s. A seed found it.
 - **Rounds for light sites alone went at once.** That was harmless until a lone update went at once too. Forty hostile sites then raised the voters' p99 from 37 to 59 ms among 16, since an empty cut left on the beat, just ahead of the entries.
   Such a round now waits until 150 ms after the last.
@@ -56,3 +56,5 @@ That is with four voters, and 130 bytes of headers for each message. 600 voters 
 - A light value rests on shards for 16 rounds and is then written whole. So a voter writes nearly every light value, and decodes up to 16 batches after a blackout.
 - A voter on a thin link does not serve its clients by this path. [Its link is full of the rounds' traffic](bug-thin-link-finishes-nothing.md), which a gateway's answers would queue behind. `roster demote` is the remedy today.
 - Hostile guests and lying gateways are tried only in the simulator, where work takes no time.
+- On one commit, `hostile_light_sites_slow_the_voters_by_less_than_half` failed for two of seven lies. Among 16 voters, updates took up to twice as long for 350 ms, once in 9 s, which raised their p99 from 37 to 60 ms.
+  It passes after unrelated changes to the rounds, and the cause of that hiccup is not known.
