@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use axum::extract::State;
 use hex::FromHex;
-use stillframe_client::wire::PASS_PREFIX;
+use stillframe_client::wire::{PASS_PREFIX, Problem};
 use stillframe_core::crypto::hash_of;
 use stillframe_core::{Roster, Time};
 
 use crate::app::App;
 use crate::clock::since_boot;
+use crate::monitor::NoQuery;
+use crate::request::Params;
 
 /// A challenge is given out for this long, and its answer is taken for as long again.
 const CHALLENGE_LASTS: Duration = Duration::from_secs(300);
@@ -48,9 +50,12 @@ impl Challenges {
     get,
     path = "/v1/roster/challenge",
     security(()),
-    responses((status = 200, description = "Its answer is taken for five to ten minutes", body = String))
+    responses(
+        (status = 200, description = "Its answer is taken for five to ten minutes", body = String),
+        (status = "4XX", description = "Refused", body = Problem),
+    )
 )]
-pub(crate) async fn challenge(State(app): State<Arc<App>>) -> String {
+pub(crate) async fn challenge(State(app): State<Arc<App>>, _: Params<NoQuery>) -> String {
     app.challenges.at(since_boot())
 }
 
