@@ -34,7 +34,7 @@ machines run 64 times as fast until every member votes.
 | Seven X25519 operations for each peer | Three. The pair's static secret is derived once, and `NNpsk0` replaces `KK`. A thief of a node's key can now pose as others to that node, which is faulty by then anyway. Poll tags always allowed that |
 | About 12 inquiries and answers for each peer | About 4. A repeat goes to a sample, and to the rest only if the sample shows a loss. A member sends its answer again unasked once that counts |
 | A request for a shard that timed out went to a new peer | Answers earn further requests, and a timeout only 12. Peers that are connected come first, and the wait doubles |
-| Polls that could not succeed took 40% of the processor | Among over 100, a node does not poll until a quorum votes, or until answers and shards stop coming |
+| Polls that could not succeed took 40% of the processor | Among over 100, a node does not poll until it has a fresh view, or until answers and shards stop coming |
 
 **What failed.** A first version kept one fetching job for each shard, and preferred peers that had been heard. Among 200 on a starved machine it still opened 326 connections a node, against 378 before:
 whoever was heard first was asked, and each timeout began a new job. It also asked a peer again when their session opened, which under load only doubled the first inquiry.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::base::Base;
+use crate::io::Standing;
 use crate::samples::{SLOW_BY, is_slower};
 use crate::{Message, NodeId, Time};
 
@@ -14,12 +15,16 @@ const SAID_FOR: Duration = Duration::from_secs(60);
 /// A member that cannot keep up gives this as its round trip. No word stretches the waits further, since a
 /// liar's counts once correct members are absent too.
 const LAGGARD_TRIP: Duration = Duration::from_millis(500);
+/// Up to this many voters can afford it if all tell all.
+const TOLD_FREELY: usize = 100;
 
 #[derive(Default)]
 pub(super) struct Slowness {
     /// Each member's quickest round trip, and until when its word holds.
     said: BTreeMap<NodeId, (Duration, Time)>,
     is_counted: bool,
+    /// When each other member last said that it cannot keep up, even if it has taken that back.
+    lagged_at: BTreeMap<NodeId, Time>,
     /// What this node last said, and when.
     own: (Duration, Option<Time>),
     /// Whether it has said that only once, and whether it spoke as one that cannot keep up.
@@ -31,6 +36,9 @@ impl Slowness {
     pub fn handle_slow(&mut self, base: &Base, from: NodeId, millis: u16) {
         self.said.insert(from, (Duration::from_millis(millis.into()), base.cx.now + SAID_FOR));
         self.is_counted = false;
+        if from != base.cx.me && self.said[&from].0 == LAGGARD_TRIP {
+            self.lagged_at.insert(from, base.cx.now);
+        }
     }
 
     /// Call this when a round begins. A slow link is spoken of only then, so that an idle fleet says nothing.
@@ -47,6 +55,9 @@ impl Slowness {
     pub fn look(&mut self, base: &mut Base, is_skipping: bool) {
         let least = base.pace.trips.least;
         if is_skipping || base.pace.lateness.is_part_time() {
+            if self.is_lateness_common(base) {
+                return self.heed(base);
+            }
             self.is_laggard = true;
             self.say(base, least.max(LAGGARD_TRIP));
         } else if self.is_laggard {
@@ -54,6 +65,15 @@ impl Slowness {
             self.is_laggard = is_slower(self.own.0, least);
         }
         self.heed(base);
+    }
+
+    /// Every member is late while a fleet starts, and a word to all would only make them later. The
+    /// same holds once more have lately said so than a quorum can do without, which liars alone cannot.
+    fn is_lateness_common(&self, base: &Base) -> bool {
+        let spare = base.cx.roster.voters().len() - base.cx.roster.quorum();
+        let laggards = self.lagged_at.values().filter(|at| base.cx.now < **at + SAID_FOR).count();
+        base.cx.roster.voters().len() > TOLD_FREELY
+            && (base.kernel.standing() != Standing::Voting || laggards > spare)
     }
 
     fn say(&mut self, base: &mut Base, trip: Duration) {

@@ -34,7 +34,7 @@ pub(crate) struct Board {
 pub(crate) struct Notices {
     /// From the node: it cannot vote.
     pub abstains: bool,
-    /// From the node: the fleet is starting, and too few members vote yet for a poll to succeed.
+    /// From the node: the fleet is starting, and no poll can succeed yet.
     pub is_fleet_starting: bool,
     /// From the node, until the read path takes it: those that should not be hubs.
     pub excused: Option<Members>,
