@@ -316,4 +316,5 @@ The runs are of earlier code. The decisions are about the core of release 0.1.0,
 | [overload](overload.md) | Timeouts grow when a node is short of processor |
 | [one-machine](one-machine.md) | Where the time goes when 100 or 600 nodes share 32 cores, and what did not help |
 | [spare-thread](spare-thread.md) | Pairings and coding run behind all else |
+| [link-room](link-room.md) | Measuring a link's queue by acknowledgments, which lost to tracers |
 | [full-links](full-links.md) | A tracer behind each entry paces a small fleet to its links |

@@ -38,3 +38,22 @@ machines run 64 times as fast until every member votes.
 
 **What failed.** A first version kept one fetching job for each shard, and preferred peers that had been heard. Among 200 on a starved machine it still opened 326 connections a node, against 378 before:
 whoever was heard first was asked, and each timeout began a new job. It also asked a peer again when their session opened, which under load only doubled the first inquiry.
+
+### Results
+
+The changes were not measured one by one. On the fleet, with one run each and before the last two rows had their final form, the first update came 3.4 s after the restart against 4.6 with 0.3.0.
+The last site's came after about 5 s, against over 9.
+
+On one machine of 32 cores, 600 nodes were killed under 2 updates and 1 scan a second each. That load went on, and all were started at one moment. Times are seconds from then.
+
+| Build | First update | Last site's | All ready | A first start: all ready | Its processor time, ms a peer |
+|---|---|---|---|---|---|
+| 0.3.0, three runs | Over 100, 69, 79 | Over 100, 79, 97 | Over 100, 82, 100 | 30, 26, 25 | 1.9, 1.6, 1.7 |
+| An early form of these changes, one run | 16 | 34 | 38 | 18 | 1.0 |
+| With members that say when they run late, three runs in turn with 0.3.0 | 15, 20, 18 | Over 100, 100, 68 | Over 100, 103, 71 | 18, 16, 16 | 1.0, 0.9, 0.9 |
+| And none says so once over a third have (**kept**), one run | 15 | 42 | 45 | 19 | 1.1 |
+
+In the third row each node told all others up to 17 times that it was late, or no longer so. With the second row's build, 320 nodes on 8 cores were ready in 38 s, in one run.
+
+**What is left.** After the first update, polls take half of the processor time and three quarters of the messages, so the last sites wait. A node still opens about 280 connections, where a first start needs 100.
+A start still costs each node 1 ms a peer, and 2,000 voters were not run.

@@ -14,7 +14,7 @@ TCP that means a handshake on the path, or a connection for each of 180,000 pair
 | QUIC datagrams (quinn) | Standard, with the same certificates and with migration | Each connection has its own state and timers behind one owner, so two threads cannot send alone. Each burst draws acknowledgments, and is paced and limited for each peer. Datagrams are not split |
 | WireGuard (boringtun) | Nearly this design | It carries IP packets, renews every session in use each two minutes, and refuses a peer whose clock went back |
 | A keyed hash or a cipher under the pair's static key, with no handshake | Nothing to open | No forward secrecy, and nothing stops a replay after a restart |
-| Noise KK (snow, with ring's AES-GCM) | One round trip, then a key and a counter that any thread can use | The replay window, splitting and the watch on each path are ours |
+| Noise KK, [since replaced by NNpsk0](blackouts.md) (snow, with ring's AES-GCM) | One round trip, then a key and a counter that any thread can use | The replay window, splitting and the watch on each path are ours |
 
 The first and the last were built. The others were judged by their design, and not measured.
 
