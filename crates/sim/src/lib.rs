@@ -22,6 +22,7 @@ pub mod network;
 pub mod process;
 mod revival;
 mod saboteur;
+mod sockets;
 pub mod trace;
 mod transport;
 pub mod undivided;

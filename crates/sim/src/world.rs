@@ -19,6 +19,7 @@ use crate::host::{Connection, Host};
 use crate::meter::Meter;
 use crate::network::{Geography, Network};
 use crate::process::{Input, Parcel, Pid, Process, Running};
+use crate::sockets::Segment;
 use crate::trace::Trace;
 use crate::transport::Transport;
 use crate::watch::{Violation, Watch};
@@ -61,7 +62,8 @@ impl Setup {
 
 pub(crate) enum Event {
     /// A message reaches a machine's link.
-    Arrive(Arc<Parcel>),
+    Arrive(Arc<Parcel>, Option<Segment>),
+    LookAtSockets,
     Input(Input),
     Wake,
     SyncEnds,
@@ -261,7 +263,8 @@ impl World {
 
     fn handle(&mut self, pid: Pid, event: Event) {
         match event {
-            Event::Arrive(parcel) => self.arrive(pid, parcel),
+            Event::Arrive(parcel, segment) => self.arrive(pid, parcel, segment),
+            Event::LookAtSockets => self.look_at_sockets(pid),
             Event::Input(input) => self.feed(pid, input),
             Event::Wake if self.processes[pid].wake_at == Some(self.now) => {
                 self.processes[pid].wake_at = None;

@@ -3,6 +3,7 @@
 mod order;
 mod pace;
 mod peers;
+mod queue;
 mod rations;
 
 use std::collections::BTreeMap;
