@@ -8,7 +8,6 @@ pub use stillframe_kernel::{Halt, RequestId, Standing, Time, Write};
 
 use crate::handover::Tidings;
 use crate::lattice::{Equivocation, Round, Seq};
-use crate::link::Room;
 use crate::members::Members;
 use crate::stages::RoundStages;
 use crate::{Message, NodeId, Roster, Salvage, Snapshot, Unpacked, Unpacking};
@@ -38,9 +37,6 @@ pub trait Machine {
 
     /// A hint: a connection to `peer` was made (`true`), or was lost or could not be made.
     fn handle_link(&mut self, now: Time, peer: NodeId, up: bool);
-
-    /// The node's [`Link`](crate::link::Link) has found more room than before, or less.
-    fn handle_room(&mut self, now: Time, room: Room);
 
     /// `value` is a [`Body`](crate::lattice::Body) within its limits, with a value or with claims.
     fn handle_update(&mut self, now: Time, request: RequestId, value: Bytes);

@@ -30,7 +30,6 @@ mod guest;
 pub mod handover;
 pub mod io;
 mod lateness;
-pub mod link;
 pub mod nat;
 mod node;
 mod publisher;

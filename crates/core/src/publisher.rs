@@ -1,10 +1,13 @@
 //! When to sign this node's updates (R1), and what to do if they are left out.
 
+mod gauge;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use stillframe_kernel::{Held, Standing};
 
+use self::gauge::Gauge;
 use crate::agree::Stock;
 use crate::base::Base;
 use crate::context::doubled;
@@ -16,8 +19,6 @@ use crate::{Message, Time};
 
 /// With this many entries uncovered, the owner waits longer and longer between signings.
 const IN_FLIGHT_MAX: usize = 3;
-/// A smaller entry costs even a full link little to send again.
-const BULKY_FROM_BYTES: usize = 4000;
 const WAIT_MAX: Duration = Duration::from_secs(1);
 /// A plea to all costs about this for each voter, besides its bytes.
 const PLEA_TAKES: Duration = Duration::from_micros(500);
@@ -33,6 +34,7 @@ pub(crate) struct Publisher {
     certified: u64,
     /// How long that has lately lasted. Values may queue for the link while small messages pass them.
     to_cover: Samples<5>,
+    are_links_full: bool,
     /// How often it has sent an entry again since then, and when it last did.
     repeats: u32,
     repeated_at: Time,
@@ -44,6 +46,7 @@ pub(crate) struct Publisher {
     ready: Option<(Round, Time)>,
     /// The last round for whose wave it said that it had nothing.
     passed_in: Round,
+    pub gauge: Gauge,
 }
 
 impl Publisher {
@@ -76,9 +79,10 @@ impl Publisher {
         if let Some(held) = self.next_entry(base, stock, is_due) {
             let bytes = held.value().len();
             self.uncovered_since.get_or_insert((base.cx.now, round + lag));
-            base.pace.queue.note_entry(bytes * base.cx.others().count());
             // The rest may have forgotten the value that an old snapshot shows.
             relay.publish(base, &mut stock.pool, held, lag >= LIVE_ROUNDS);
+            let are_entries_slow = self.to_cover.usual() > base.cx.tuning.patience_min;
+            self.gauge.follow_entry(base, bytes, are_entries_slow);
         }
         (lag == 0).then(|| self.pass(base, stock));
         let Some(bytes) = bytes else { return false };
@@ -87,8 +91,7 @@ impl Publisher {
         let is_too_old =
             lag > 1 && self.uncovered_since.is_some_and(|(_, since)| round <= since + 3);
         // On full links, a node that is behind needs them for the view, which may well show the entry.
-        let is_crowded =
-            lag > 1 && base.pace.queue.is_full(base.cx.now) && bytes >= BULKY_FROM_BYTES;
+        let is_crowded = lag > 1 && self.are_links_full && self.gauge.has_bulk();
         (!is_too_old && !is_crowded && self.repeat(base, stock, relay, bytes)) || is_below_floor
     }
 
@@ -126,15 +129,18 @@ impl Publisher {
         Some(held)
     }
 
-    pub fn age(&mut self, base: &mut Base) {
-        if !base.pace.queue.is_full(base.cx.now) {
+    pub fn age(&mut self, base: &mut Base, are_links_full: bool) {
+        self.are_links_full = are_links_full;
+        if !are_links_full {
             self.to_cover.age(base.cx.now, base.pace.harmless());
         }
+        self.gauge.age(base);
+        self.gauge.sound(base, are_links_full);
     }
 
     /// An entry that waits this long makes the next measurement, so only full links let the wait outgrow one.
     fn patience(&self, base: &Base) -> Duration {
-        let most = if base.pace.queue.is_full(base.cx.now) { Duration::MAX } else { SAMPLE_MAX };
+        let most = if self.are_links_full { Duration::MAX } else { SAMPLE_MAX };
         base.pace.patience().max((self.to_cover.usual() * 3).min(most))
     }
 
@@ -158,12 +164,13 @@ impl Publisher {
         let (round, wave) = (base.round(), &stock.wave);
         let (ready_in, ready_at) = *self.ready.get_or_insert((round, base.cx.now));
         // Rounds that are hurried must not make more bytes.
-        let space = wave.period() * 2 / 3;
+        // And full links must carry the last entry to the slowest too, with room left for the rest.
+        let space = (wave.period() * 2 / 3).max(base.pace.queueing * 2);
         // Updates that come faster than rounds end are no lone ones, and a wave can take several of them.
         let is_stream = wave.is_quiet() && (ready_in < round || ready_at <= base.pace.round_at);
         let space = if is_stream { space.max(base.cx.tuning.wave_gap_min) } else { space };
         let spaced_at = self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + space);
-        let spaced_at = base.pace.queue.with_room(spaced_at);
+        let spaced_at = spaced_at.max(base.pace.queued_until);
         // Alone it would cost a message to every node, and be too late for the cut.
         let is_late =
             |at: Time| ready_at.max(spaced_at) > at.max(wave.starts_at) + base.pace.linger();
@@ -194,19 +201,17 @@ impl Publisher {
         let is_passed_over = base.round() > since_round + 3;
         let wait = self.patience(base) + stock.wave.period() * 2;
         // Rounds that go by show that the fleet is quicker than this node's measurements say.
-        let is_prompt =
-            is_passed_over && self.repeats <= 1 && !base.pace.queue.is_full(base.cx.now);
-        let wait =
-            if is_prompt { wait.min(WAIT_MAX.max(base.pace.queue.peak() * 3)) } else { wait };
-        if !base.cx.is_due(base.pace.queue.with_room(since + wait)) {
+        let is_prompt = is_passed_over && self.repeats <= 1 && !self.are_links_full;
+        let wait = if is_prompt { wait.min(WAIT_MAX.max(base.pace.queueing * 3)) } else { wait };
+        if !base.cx.is_due((since + wait).max(base.pace.queued_until)) {
             return false;
         }
         let voters = base.cx.roster.voters().len();
         let to_all = PLEA_TAKES * voters as u32 + base.cx.time_for(held.value().len() * voters);
         // Where waves fill the links, a plea to all takes as long as one of them.
-        let to_all = to_all.max(base.pace.queue.peak() * 4);
+        let to_all = to_all.max(base.pace.queueing * 4);
         let again_at = self.repeated_at + doubled(wait, self.repeats / 4, WAIT_MAX).max(to_all);
-        if self.repeats == 0 || base.cx.is_due(base.pace.queue.with_room(again_at)) {
+        if self.repeats == 0 || base.cx.is_due(again_at) {
             // Or the updates that have come since would wait for a plea of their own.
             if is_prompt
                 && base.kernel.has_unsigned_update()

@@ -54,7 +54,7 @@ impl Process {
 fn cause_of(input: &Input) -> &str {
     match input {
         Input::Message(parcel) => &parcel.kind,
-        Input::Link(..) | Input::Room(_) => "a link",
+        Input::Link(..) => "a link",
         Input::Update(..) => "an update",
         Input::Scan(_) | Input::Cancel(_) => "a scan",
         Input::Synced(_) => "a sync",

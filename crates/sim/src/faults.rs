@@ -33,7 +33,6 @@ impl World {
         process.life += 1;
         process.inbox.clear();
         process.links.clear();
-        process.sockets = Default::default();
         (process.paused, process.outputs_left) = (false, None);
         self.note_fault(pid, format_args!("CRASHES, keeps {survivors} of {unsynced} unsynced"));
         self.clients.abandon(pid);

@@ -22,7 +22,6 @@ pub mod network;
 pub mod process;
 mod revival;
 mod saboteur;
-mod sockets;
 pub mod trace;
 mod transport;
 pub mod undivided;

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::Round;
-use stillframe_core::link::Room;
 use stillframe_core::message::Lane;
 use stillframe_core::{Machine, Message, NodeId, Output, Reader, RequestId, Roster, Status, Time};
 
@@ -15,7 +14,6 @@ use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::effort::Effort;
 use crate::network::Pipe;
-use crate::sockets::Sockets;
 use crate::wire;
 
 /// Numbers the machines. It equals the member's id, except for the second of two twins.
@@ -44,7 +42,6 @@ impl Parcel {
 pub(crate) enum Input {
     Message(Arc<Parcel>),
     Link(NodeId, bool),
-    Room(Room),
     Update(RequestId, Bytes),
     Scan(RequestId),
     Cancel(RequestId),
@@ -67,7 +64,6 @@ pub struct Process {
     pub disk: Disk,
     pub uplink: Pipe,
     pub downlink: Pipe,
-    pub(crate) sockets: Sockets,
     /// Its inputs pile up, and reach it when it resumes.
     pub(crate) paused: bool,
     /// It started from an old or empty disk, and counts among the f until it has caught up.
@@ -106,7 +102,6 @@ impl Process {
             disk,
             uplink: Pipe::default(),
             downlink: Pipe::default(),
-            sockets: Sockets::default(),
             paused: false,
             amnesiac: false,
             voting_since: None,
@@ -170,7 +165,6 @@ impl Process {
                         None => machine.handle_message(now, from, message),
                     }
                 }
-                Input::Room(room) => machine.handle_room(now, room),
                 Input::Link(peer, up) => machine.handle_link(now, peer, up),
                 Input::Update(request, value) => machine.handle_update(now, request, value),
                 Input::Scan(request) => machine.handle_scan(now, request),

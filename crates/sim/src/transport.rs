@@ -9,7 +9,6 @@ use stillframe_core::{Message, NodeId, Time};
 
 use crate::ms;
 use crate::process::{Input, Parcel, Pid};
-use crate::sockets::Segment;
 use crate::world::{Event, World};
 
 /// What a script does with one message to one recipient.
@@ -87,7 +86,7 @@ impl World {
 
     /// Hands a process a copy of a message that was sent before, whatever the network would do.
     pub fn deliver(&mut self, pid: Pid, parcel: &Arc<Parcel>) {
-        self.schedule(self.now, pid, Event::Arrive(parcel.clone(), None));
+        self.schedule(self.now, pid, Event::Arrive(parcel.clone()));
     }
 
     pub(crate) fn carry(&mut self, sender: Pid, to: NodeId, parcel: &Arc<Parcel>) {
@@ -128,18 +127,12 @@ impl World {
         let uplink = &mut self.processes[machine].uplink;
         let Some(left) = uplink.pass(self.now, parcel.lane, parcel.bytes) else { return };
         let arrivals = self.network.arrivals(left, (from, to, parcel.lane), parcel.bytes);
-        // Links with no limit have no queue to measure.
-        let can_queue = self.processes[machine].uplink.bits_per_second.is_some()
-            || self.processes[self.machine_of(recipient)].downlink.bits_per_second.is_some();
-        let segment = (can_queue && parcel.lane == Lane::Bulk)
-            .then(|| self.write_to_socket(sender, to, parcel.bytes));
-        self.acknowledge(segment, to, arrivals[0].unwrap_or(left));
-        for (at, segment) in arrivals.into_iter().flatten().zip([segment, None]) {
-            self.schedule(at, recipient, Event::Arrive(parcel.clone(), segment));
+        for at in arrivals.into_iter().flatten() {
+            self.schedule(at, recipient, Event::Arrive(parcel.clone()));
         }
     }
 
-    pub(crate) fn arrive(&mut self, pid: Pid, parcel: Arc<Parcel>, segment: Option<Segment>) {
+    pub(crate) fn arrive(&mut self, pid: Pid, parcel: Arc<Parcel>) {
         self.hint(pid, parcel.from, true);
         let (from, to) = (parcel.from, self.processes[pid].id);
         let reset = self.transport.resets.get(&(from.min(to), from.max(to)));
@@ -147,9 +140,7 @@ impl World {
             return;
         }
         let machine = self.machine_of(pid);
-        let passed_at = self.processes[machine].downlink.pass(self.now, parcel.lane, parcel.bytes);
-        self.acknowledge(segment, to, passed_at.unwrap_or(self.now));
-        match passed_at {
+        match self.processes[machine].downlink.pass(self.now, parcel.lane, parcel.bytes) {
             Some(at) if at == self.now => self.feed(pid, Input::Message(parcel)),
             Some(at) => self.schedule(at, pid, Event::Input(Input::Message(parcel))),
             None => {}

@@ -1,7 +1,6 @@
 //! Puts a node's two halves back on one thread, so that a liar can stand in front of both.
 
 use bytes::Bytes;
-use stillframe_core::link::Room;
 use stillframe_core::message::Lane;
 use stillframe_core::{Machine, Message, NodeId, Output, Reader, RequestId, Status, Time};
 
@@ -26,10 +25,6 @@ impl Machine for Undivided {
             Lane::Read => self.reader.handle_message(now, from, message),
             _ => self.node.handle_message(now, from, message),
         }
-    }
-
-    fn handle_room(&mut self, now: Time, room: Room) {
-        self.node.handle_room(now, room);
     }
 
     fn handle_link(&mut self, now: Time, peer: NodeId, up: bool) {

@@ -19,7 +19,6 @@ use crate::host::{Connection, Host};
 use crate::meter::Meter;
 use crate::network::{Geography, Network};
 use crate::process::{Input, Parcel, Pid, Process, Running};
-use crate::sockets::Segment;
 use crate::trace::Trace;
 use crate::transport::Transport;
 use crate::watch::{Violation, Watch};
@@ -62,8 +61,7 @@ impl Setup {
 
 pub(crate) enum Event {
     /// A message reaches a machine's link.
-    Arrive(Arc<Parcel>, Option<Segment>),
-    LookAtSockets,
+    Arrive(Arc<Parcel>),
     Input(Input),
     Wake,
     SyncEnds,
@@ -263,8 +261,7 @@ impl World {
 
     fn handle(&mut self, pid: Pid, event: Event) {
         match event {
-            Event::Arrive(parcel, segment) => self.arrive(pid, parcel, segment),
-            Event::LookAtSockets => self.look_at_sockets(pid),
+            Event::Arrive(parcel) => self.arrive(pid, parcel),
             Event::Input(input) => self.feed(pid, input),
             Event::Wake if self.processes[pid].wake_at == Some(self.now) => {
                 self.processes[pid].wake_at = None;

@@ -1,7 +1,9 @@
 //! No fault stretches a wait once it has been over for the default timeout. Times are simulated, so
 //! runs repeat exactly.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use stillframe_core::Message;
@@ -129,12 +131,19 @@ fn a_pause_is_not_taken_for_a_full_link() {
 }
 
 #[test]
-fn nor_is_a_pause_that_falls_between_an_entry_and_its_acknowledgment() {
+fn nor_is_a_pause_that_falls_between_a_pilot_and_its_tracer() {
     assert_quick(|seed| {
         let mut fleet = Fleet::new(13, seed);
-        (0..13).for_each(|pid| fleet.0.set_link_rate(pid, Some(1_000_000_000)));
+        let holds = Rc::new(Cell::new(true));
+        let is_held = holds.clone();
+        fleet.0.filter(move |parcel, _| match parcel.message {
+            Message::Tracer(_) if is_held.get() => Verdict::Hold,
+            _ => Verdict::Pass,
+        });
         fleet.save([0], 64 << 10);
         fleet.set_paused([0], true);
+        holds.set(false);
+        fleet.0.release();
         fleet.wait(ms(4000));
         fleet.set_paused([0], false);
         fleet.save([0], 100);

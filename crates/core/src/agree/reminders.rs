@@ -71,7 +71,7 @@ impl Reminders {
         let Some(tally) = collector.foremost(base).filter(|_| !base.cx.grid.is_flat()) else {
             return;
         };
-        let lull = lull(base) + base.pace.queue.peak();
+        let lull = lull(base) + base.pace.queueing;
         let lull = doubled(lull, self.count / REMINDERS_PER_DOUBLING, Duration::MAX);
         if !base.cx.is_due(tally.grew_at.max(self.sent_at) + lull) {
             return;

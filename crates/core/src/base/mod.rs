@@ -3,7 +3,6 @@
 mod order;
 mod pace;
 mod peers;
-mod queue;
 mod rations;
 
 use std::collections::BTreeMap;

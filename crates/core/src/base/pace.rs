@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use super::queue::Queue;
 use crate::Time;
 use crate::context::Context;
 use crate::lateness::Lateness;
@@ -31,7 +30,10 @@ pub(crate) struct Pace {
     pub to_certify: Samples<9>,
     /// The round trip of the slowest member that a quorum needs, if some say that they are slow.
     pub needed_trip: Duration,
-    pub queue: Queue,
+    /// How long values queue for full links.
+    pub queueing: Duration,
+    /// Until when this node's last entry may be queuing, unless a quorum says sooner that it has it.
+    pub queued_until: Time,
     /// When the current round began here.
     pub round_at: Time,
     aged_at: Time,
@@ -50,7 +52,8 @@ impl Pace {
             to_seal: Samples::default(),
             to_certify: Samples::default(),
             needed_trip: Duration::ZERO,
-            queue: Queue::default(),
+            queueing: Duration::ZERO,
+            queued_until: Time::ZERO,
             round_at: cx.now,
             aged_at: cx.now,
             woke_at: Time::ZERO,
@@ -67,7 +70,6 @@ impl Pace {
         self.lateness.end_span(now.saturating_sub(self.aged_at));
         let due_at = std::mem::replace(&mut self.aged_at, now) + LOOK_EVERY;
         self.lateness.note_timer(now.saturating_sub(due_at));
-        self.queue.age(now);
         let harmless = self.harmless();
         for samples in [&mut self.sync, &mut self.to_seal, &mut self.to_certify] {
             samples.age(now, harmless);
@@ -85,7 +87,7 @@ impl Pace {
 
     /// How long to wait for something that set out together with what has come.
     pub fn linger(&self) -> Duration {
-        Duration::from_millis(3) + self.trips.near / 2 + self.quorum() / 6 + self.queue.peak() / 2
+        Duration::from_millis(3) + self.trips.near / 2 + self.quorum() / 6 + self.queueing / 2
     }
 
     /// How long a quorum takes to answer, its own work included.
@@ -130,7 +132,7 @@ impl Pace {
         self.quorum().max(self.usual(&self.to_seal)) * 2
             + self.linger()
             + self.sync.usual()
-            + self.queue.peak()
+            + self.queueing
             + self.patience_min / 10
     }
 

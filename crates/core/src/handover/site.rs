@@ -15,7 +15,6 @@ use super::node::Whole;
 use crate::context::Context;
 use crate::crypto::SecretKeys;
 use crate::lattice::Certificate;
-use crate::link::Room;
 use crate::members::Members;
 use crate::message::{Lane, Nat};
 use crate::{
@@ -235,10 +234,6 @@ impl Machine for Site {
         self.node.set_unpacked(from, unpacked);
         self.handle_message(now, from, message);
         self.node.set_unpacked(from, Unpacked::default());
-    }
-
-    fn handle_room(&mut self, now: Time, room: Room) {
-        self.node.base.pace.queue.handle_room(now, room);
     }
 
     fn handle_link(&mut self, _now: Time, peer: NodeId, up: bool) {

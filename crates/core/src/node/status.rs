@@ -46,8 +46,8 @@ impl Node {
             self.take_vitals(&notices, now);
             self.base.pace.age(now);
             self.slowness.look(&mut self.base, self.sources.is_skipping());
-            let are_links_full = self.base.pace.queue.is_full(now);
-            self.publisher.age(&mut self.base);
+            let are_links_full = self.stock.wave.are_links_full(now);
+            self.publisher.age(&mut self.base, are_links_full);
             let is_absent = |id: &NodeId| {
                 let is_recent = notices.heard_at[usize::from(*id)]
                     .is_some_and(|at| now < at + self.silence_max());

@@ -22,6 +22,6 @@ pub(crate) use light::{Lights, is_light_round_due, light_cost};
 pub(crate) use pool::Pool;
 pub(crate) use relay::Relay;
 pub(crate) use sources::Sources;
-pub(crate) use turns::{is_own_turn, may_spread};
+pub(crate) use turns::{LARGE_BYTES_MIN, is_own_turn, may_spread};
 pub use unpacking::{Unpacked, Unpacking};
 pub(crate) use wave::Wave;

@@ -10,6 +10,7 @@ use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::context::Context;
 use crate::lattice::{Round, Seq, round_of, seq_of};
 use crate::members::Members;
+use crate::samples::LAPSE_AFTER;
 use crate::{NodeId, Snapshot, Time};
 
 /// An owner is awaited until it has sat out this many rounds.
@@ -20,6 +21,8 @@ const QUIET_AFTER_WAVES: u8 = 4;
 const QUIET_SPEED_UP: u32 = 4;
 /// Rounds that are quick are open, from the cut to the certificate, for no more of the time than this.
 const OPEN_PERCENT: u32 = 40;
+/// Values that arrive this long after their wave began have queued.
+const QUEUED_AFTER: Duration = Duration::from_secs(1);
 /// A quiet spell counts as a round of this length.
 const ROUND_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -37,6 +40,8 @@ pub(crate) struct Wave {
     /// When the last round ended, and how far apart the last few did. That is much the same at every node.
     ended_at: Time,
     round_time: Duration,
+    /// Until when the links count as full.
+    full_until: Time,
     /// Owners that have lately been in time for their round's cut.
     awaited: Members,
     /// Owners that have said that they have nothing for this round's wave, and for the next round's.
@@ -101,6 +106,18 @@ impl Wave {
 
     pub fn round_time(&self) -> Duration {
         self.round_time
+    }
+
+    /// Values have arrived.
+    pub fn note_bulk(&mut self, now: Time) {
+        if self.first_entry_at.or(self.cut_at).is_some_and(|at| now > at + QUEUED_AFTER) {
+            self.full_until = now + LAPSE_AFTER;
+        }
+    }
+
+    /// Then what has been measured of queues stands, however rarely it can be measured again.
+    pub fn are_links_full(&self, now: Time) -> bool {
+        now < self.full_until
     }
 
     pub fn note_entry(&mut self, base: &Base, seq: Seq) {

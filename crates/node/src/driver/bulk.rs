@@ -54,8 +54,12 @@ impl<'a, P: Machine> Bulk<'a, P> {
             orders.into_iter().try_for_each(|order| self.obey(order))?;
             self.transport.flush();
             self.report_dials();
-            if let Some(room) = self.transport.take_room() {
-                self.delivery.tell(|it| it.core.handle_room(it.clock.now(), room));
+            if std::mem::take(&mut self.delivery.has_bundles)
+                && self.delivery.roster.voters().len() >= NAP_VOTERS_MIN
+                && !self.transport.is_busy()
+                && !self.delivery.has_news
+            {
+                std::thread::sleep(NAP);
             }
             let wait = if self.delivery.has_news { Duration::ZERO } else { IDLE };
             self.transport.wait(Instant::now() + wait)?;

@@ -20,7 +20,6 @@ mod packets;
 mod queue;
 mod receive;
 mod resolver;
-mod room;
 mod roster;
 mod send;
 mod stream;
@@ -46,7 +45,6 @@ use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 use stillframe_config::Config;
 use stillframe_core::handover::{Note, Tidings};
-use stillframe_core::link::Link;
 use stillframe_core::message::{Lane, Versions};
 use stillframe_core::{NodeId, Roster};
 
@@ -169,9 +167,6 @@ pub struct Transport {
     hints: Vec<(NodeId, bool)>,
     dials: Vec<Dial>,
     queued: Gauge,
-    uplink: Link,
-    /// When its time began.
-    began: Instant,
     inbox_bytes: usize,
     scratch: Vec<u8>,
     now: Instant,
@@ -234,8 +229,6 @@ impl Transport {
             hints: Vec::new(),
             dials: Vec::new(),
             queued: Gauge::default(),
-            uplink: Link::default(),
-            began: now,
             inbox_bytes: 0,
             scratch: vec![0; receive::READ_BYTES],
             now,
@@ -290,8 +283,7 @@ impl Transport {
         let is_busy = self.is_busy();
         let redial_at = self.redials.first().map_or(deadline, |(at, _)| *at);
         let turn_at = self.detours.deadline().unwrap_or(deadline);
-        let look_at = self.uplink.deadline().map_or(deadline, |at| self.began + at);
-        let until = deadline.min(look_at).min(redial_at).min(turn_at).min(self.upkeep_at);
+        let until = deadline.min(redial_at).min(turn_at).min(self.upkeep_at);
         let timeout =
             if is_busy { Duration::ZERO } else { until.saturating_duration_since(Instant::now()) };
         match self.poll.poll(&mut self.events, Some(timeout)) {

@@ -1,10 +1,8 @@
 //! Queues messages, and writes them as their connections allow.
 
-use stillframe_core::message::Lane;
-
 use super::link::{LinkId, place};
 use super::queue::{Frame, Queue};
-use super::{LANES, Stage, Transport};
+use super::{LANES, Transport};
 use crate::post::Parcel;
 
 /// Caps on one link's queue. Each also has room for one message of the largest size.
@@ -72,13 +70,8 @@ impl Transport {
         if !queue.is_empty() {
             connection.used = self.now;
         }
-        let since = connection.stream.sending_since().or(queue.oldest_at()).unwrap_or(self.now);
-        match (connection.stream.flush(queue, &self.metrics.bytes_sent), connection.stage) {
-            (Ok(bytes @ 1..), Stage::Open(LinkId { peer, lane: Lane::Bulk })) => {
-                self.uplink.note_written(self.began.elapsed(), peer, bytes, self.now - since)
-            }
-            (Ok(_), _) => {}
-            (Err(error), _) => self.close(key, error.into()),
+        if let Err(error) = connection.stream.flush(queue, &self.metrics.bytes_sent) {
+            self.close(key, error.into());
         }
     }
 }

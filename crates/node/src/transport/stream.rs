@@ -167,23 +167,16 @@ impl Stream {
         self.session.writer().write_all(&[&length_of(body), body].concat())
     }
 
-    /// Writes until `queue` is empty or the socket is full. Returns the bytes written.
-    pub fn flush(&mut self, queue: &mut Queue, bytes_sent: &Counter) -> io::Result<usize> {
-        let mut written = 0;
+    /// Writes until `queue` is empty or the socket is full.
+    pub fn flush(&mut self, queue: &mut Queue, bytes_sent: &Counter) -> io::Result<()> {
         while self.writable && (self.session.wants_write() || self.encrypt(queue)?) {
             match self.session.write_tls(&mut self.socket) {
-                Ok(count) => written += count,
+                Ok(count) => _ = bytes_sent.inc_by(count as u64),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
                 Err(error) => return Err(error),
             }
         }
-        bytes_sent.inc_by(written as u64);
-        Ok(written)
-    }
-
-    /// When the message that is partly written was made.
-    pub fn sending_since(&self) -> Option<Instant> {
-        self.sending.as_ref().map(|(frame, _)| frame.made)
+        Ok(())
     }
 
     /// Packs waiting frames into as few TLS records as can be. Returns whether there were any.

@@ -18,9 +18,6 @@ pub struct Vitals {
     /// The kernel's guess at the peer's segment size, from the largest that have arrived.
     pub received_segment_bytes: u32,
     pub received_bytes: u64,
-    /// Written and not yet sent, and sent and not yet acknowledged.
-    pub unsent_bytes: usize,
-    pub flying_bytes: usize,
 }
 
 impl Vitals {
@@ -43,11 +40,6 @@ impl Vitals {
             timeouts: info.tcpi_retransmits,
             received_segment_bytes: info.tcpi_rcv_mss,
             received_bytes: info.tcpi_bytes_received,
-            unsent_bytes: info.tcpi_notsent_bytes as usize,
-            flying_bytes: info
-                .tcpi_bytes_sent
-                .saturating_sub(info.tcpi_bytes_retrans + info.tcpi_bytes_acked)
-                as usize,
         }
     }
 }

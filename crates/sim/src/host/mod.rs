@@ -179,7 +179,7 @@ impl Host {
             }
             Input::Update(_, value) => request(value.len(), input),
             Input::Scan(_) | Input::Cancel(_) => request(0, input),
-            Input::Link(..) | Input::Room(_) | Input::Synced(_) => Then::Take(input),
+            Input::Link(..) | Input::Synced(_) => Then::Take(input),
         };
         match way {
             Then::Pass(role, cost, then) => self.push(node, role, cost, *then),

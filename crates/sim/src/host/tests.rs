@@ -38,7 +38,6 @@ impl Machine for Echo {
     fn deadline(&self) -> Time {
         Time::MAX
     }
-    fn handle_room(&mut self, _: Time, _: stillframe_core::link::Room) {}
     fn handle_link(&mut self, _: Time, _: NodeId, _: bool) {}
     fn handle_update(&mut self, _: Time, _: RequestId, _: Bytes) {}
     fn handle_cancel(&mut self, _: RequestId) {}

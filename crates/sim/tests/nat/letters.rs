@@ -7,7 +7,7 @@ use stillframe_core::{Message, NodeId, Time};
 use stillframe_sim::changes::Step;
 use stillframe_sim::{Setup, World, ms};
 
-const SMALL: Message = Message::Spent(7);
+const SMALL: Message = Message::Pilot(7);
 
 struct Routers {
     world: World,
@@ -229,7 +229,7 @@ fn a_member_that_uses_up_every_number_does_not_block_the_next_holder_of_its_slot
 
 #[test]
 fn letters_that_wait_for_the_first_echo_all_arrive() {
-    let (mut it, bulk) = (Routers::new(4), Message::Subscribe { on: true });
+    let (mut it, bulk) = (Routers::new(4), Message::Tracer(1));
     it.taken.clear();
     (0..5).for_each(|_| it.write(0, &bulk));
     (0..4).for_each(|_| it.run(ms(50)));

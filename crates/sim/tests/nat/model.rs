@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stillframe_core::crypto::Digest;
-use stillframe_core::link::Room;
 use stillframe_core::members::Members;
 use stillframe_core::nat::{Echo, Errand, Nat, Router};
 use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Site, Status, Time};
@@ -154,10 +153,6 @@ impl Machine for Routed {
         if let Some((writer, message)) = self.router.handle_message(now, from, nat) {
             self.site.handle_message(now, writer, message);
         }
-    }
-
-    fn handle_room(&mut self, now: Time, room: Room) {
-        self.site.handle_room(now, room);
     }
 
     fn handle_link(&mut self, now: Time, peer: NodeId, up: bool) {

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{Batch, Published};
-use stillframe_core::link::Room;
 use stillframe_core::members::Members;
 use stillframe_core::message::{Goods, Want, Wanted};
 use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Status, Time};
@@ -106,10 +105,6 @@ impl Machine for Puppet {
             Mode::Silent => Duration::from_secs(1 << 20),
             Mode::Honest | Mode::Present => self.node.deadline(),
         }
-    }
-
-    fn handle_room(&mut self, now: Time, room: Room) {
-        self.node.handle_room(now, room);
     }
 
     fn handle_link(&mut self, now: Time, peer: NodeId, up: bool) {

@@ -15,13 +15,6 @@ fn segment_bytes(end: &End, peer: NodeId) -> Option<u32> {
     end.transport.links[LinkId { peer, lane: Bulk }].segment_bytes
 }
 
-/// Has the kernel drop every packet for the connection of `end`.
-fn deafen(end: &End) {
-    let (_, deaf) = end.transport.connections.iter().next().unwrap();
-    let lose_all = [SockFilter::new(0x06, 0, 0, 0)];
-    SockRef::from(&deaf.stream.socket).attach_filter(&lose_all).unwrap();
-}
-
 /// Has `from` send to the other end, which takes no turn, until the kernel gives the connection up.
 fn send_until_timed_out(ends: &mut [End], from: usize) {
     let to = 1 - from as NodeId;
@@ -37,7 +30,9 @@ fn packets_shrink_if_they_are_lost_and_not_if_the_peer_only_stops_reading() {
     for are_lost in [false, true] {
         let mut ends = connected(2, Bulk);
         if are_lost {
-            deafen(&ends[0]);
+            let (_, deaf) = ends[0].transport.connections.iter().next().unwrap();
+            let lose_all = [SockFilter::new(0x06, 0, 0, 0)];
+            SockRef::from(&deaf.stream.socket).attach_filter(&lose_all).unwrap();
         }
         send_until_timed_out(&mut ends, 1);
         assert_eq!(segment_bytes(&ends[1], 0).is_some(), are_lost);
@@ -98,21 +93,4 @@ fn a_dial_does_not_time_out_while_its_answer_waits_to_be_read() {
     transport.upkeep_at = transport.now;
     run_until(&mut ends, |ends| ends[1].has(0, b"hi"));
     assert!(!ends[0].heard.links.contains(&(1, false)));
-}
-
-#[test]
-fn bulk_counts_as_queued_if_it_is_unacknowledged_and_not_if_it_is_only_unread() {
-    for is_lost in [false, true] {
-        let mut ends = connected(2, Bulk);
-        if is_lost {
-            deafen(&ends[0]);
-        }
-        (0..8).for_each(|_| ends[1].send(0, Bulk, &[0; 1 << 19]));
-        let (began, mut room) = (Instant::now(), None);
-        while began.elapsed() < Duration::from_secs(2) {
-            ends[1].turn();
-            room = ends[1].transport.take_room().or(room);
-        }
-        assert_eq!(room.is_some_and(|room| room.delay > Duration::from_millis(500)), is_lost);
-    }
 }
