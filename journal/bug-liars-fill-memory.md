@@ -9,8 +9,8 @@
 
 The reading had counted only the liars' own slots in the pool. A lying relay can fill those of its whole row too, since a pushed entry's signature is not checked until it is used.
 
-**Fix.** Both have a total. Below it nothing changes. Above it each place shrinks to a share that liars cannot take: 256 named entries for a peer, and for a slot its newest entry or an even part of the total.
-So the pool holds at most 16 MiB and one largest value a slot: 54 MiB among 600, and 141 among 2,000 if every one of a node's neighbours lies.
+**Fix.** Both have a total. Below it nothing changes. Above it each place shrinks to a share that liars cannot take: 256 named entries for a peer, and for a slot its newest entry or an even part of 4 MiB.
+So the pool holds at most 20 MiB and one largest value a slot: 58 MiB among 600, and 145 among 2,000 if every one of a node's neighbours lies.
 
 **Cost.** Where over 64 owners all write the largest values, a node that is behind may fetch an entry that it would have kept.
 

@@ -23,6 +23,8 @@ const ENTRIES_PER_SLOT_MAX: usize = 12;
 const BYTES_PER_SLOT_MAX: usize = 4 * VALUE_BYTES_MAX;
 /// Liars can fill the place of every slot that they own or relay, so places shrink beyond this total.
 const SHARED_BYTES: usize = 16 << 20;
+/// The places then share this much more, for items and for parked differences each.
+const RESERVED_BYTES: usize = 4 << 20;
 const UNPACKING_SAVED: Duration = Duration::from_secs(1);
 /// A connection that has been quiet takes four round trips for the largest value.
 const RIPE_AFTER_TRIPS: u32 = 6;
@@ -75,7 +77,7 @@ impl Total {
     ) {
         self.0 += bytes(&item);
         items.push(item);
-        let share = (SHARED_BYTES / base.cx.roster.voters().len()).min(BYTES_PER_SLOT_MAX);
+        let share = (RESERVED_BYTES / base.cx.roster.voters().len()).min(BYTES_PER_SLOT_MAX);
         let place = |total| if total > SHARED_BYTES { share } else { BYTES_PER_SLOT_MAX };
         while items.len() > base.cx.cap(ENTRIES_PER_SLOT_MAX, 1)
             || (items.len() > kept && items.iter().map(&bytes).sum::<usize>() > place(self.0))
