@@ -1,6 +1,6 @@
 # Telling the core whether its link has room
 
-**This design lost, and is not in the product.** The commit "Tell the core whether its link has room" has its code. It was not built again after its last rebase.
+**This design lost, and is not in the product.** `6a9206ce` has its code. It was not built again after its last rebase.
 
 **Problem.** The core guesses in five ways whether its link is full, and several known stalls come from those guesses.
 
