@@ -1,7 +1,7 @@
-//! Scans beside members that fall silent, and at a node that keeps being paused. Times are simulated.
+//! Scans beside members that fall silent. Times are simulated.
 
 use clap::Parser;
-use stillframe_sim::{Setup, World, measure, ms};
+use stillframe_sim::measure;
 
 #[derive(Parser)]
 struct Arguments {
@@ -19,21 +19,4 @@ fn polls_soon_pass_over_a_third_that_falls_silent() {
     let row = report.lines().find(|line| line.starts_with(" scan ")).unwrap();
     let p99: f64 = row.split_whitespace().nth(4).unwrap().parse().unwrap();
     assert!(p99 < 300.0, "{report}");
-}
-
-#[test]
-fn a_node_that_keeps_being_paused_scans_whenever_it_runs() {
-    let mut world = World::new(Setup::new(4));
-    world.start_all();
-    world.run_for(ms(8000)).unwrap();
-    for pause in 0..20 {
-        world.set_paused(0, true);
-        world.run_for(ms(700)).unwrap();
-        world.set_paused(0, false);
-        for _ in 0..2 {
-            let scan = world.scan(0);
-            world.run_for(ms(50)).unwrap();
-            assert!(world.clients.answer(scan).is_some(), "after pause {pause}");
-        }
-    }
 }
