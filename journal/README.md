@@ -57,6 +57,8 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [lasting-evidence](lasting-evidence.md) | Where proof of equivocation is kept, and how scans carry it |
 | [true-status](true-status.md) | The margin, ages and volatile storage |
 | **Checking and measuring** | |
+| [ci-time](ci-time.md) | Nearly all of CI runs side by side |
+| [fleet-runs-of-0.4](fleet-runs-of-0.4.md) | What each speed step gains on the fleet |
 | [checking-the-protocol](checking-the-protocol.md) † | Seeds, scripted traces and models |
 | [simulating-large-fleets](simulating-large-fleets.md) † | The simulator charges for work, predicts the fleet, and holds 10,000 members |
 | [liars](liars.md) | Liars seal in secret and pick their seats, and what they found |

@@ -5,3 +5,41 @@ One machine cannot hold 600 nodes at the full rates, and has neither the fleet's
 ## First set of machines
 
 **Question.** Where do a round and a scan spend their time at 600 nodes? What do the rounds' thread, values handed over ahead, and each change to the waves gain alone?
+
+Each row is one run of 10 s, and every history passed. Times are in ms. "Steal" is the part of a machine's two cores that other tenants took. It moves scan p99 by about 5 ms and the acknowledgment's by 25, so believe the stages before small differences.
+
+| Build | Scan p50 / p99 | Acknowledgment p50 / p99 | Steal |
+|---|---|---|---|
+| 0.3.0, first and later. The first lacked 12 nodes | 43 / 77 and 44 / 80 | 294 / 411 and 315 / 458 | 0.05, 0.06 |
+| No updates, the floor (538a1a7) | 35 / 41 | | 0.02 |
+| **The rounds' thread** (538a1a7) | 43 / 74 | 298 / 449 | 0.05 |
+| That, with short scheduler slices for reads and clients | 46 / 83 | 326 / 461 | 0.09 |
+| That, with rounds at the priority of bulk work | 42 / 73 | 312 / 451 | 0.05 |
+| That, with rounds and the disk at normal priority | 44 / 77 | 300 / 429 | 0.04 |
+| That, with hubs that tick every 6 ms, or 20, in place of 12 | 40 / 73 and 50 / 88 | 311 / 438 and 320 / 453 | 0.05, 0.07 |
+| That, with blocks of 38, or 152, in place of 75 | 45 / 88 and 45 / 76 | 350 / 579 and 297 / 418 | 0.07, 0.05 |
+| **Values ahead,** without that thread | 44 / 78 | 324 / 454 | 0.09 |
+| The same nodes, scanned by a plain CBOR request | 43 / 75 | 307 / 441 | 0.06 |
+| **Passes, the cutter served first, and a rest,** on 538a1a7 | 46 / 85 | 304 / 460 | 0.09 |
+| That, without the cutter first | 44 / 77 | 280 / 420 | 0.05 |
+| That, with other collectors for votes than for vouches | 44 / 73 | 276 / 399 | 0.05 |
+| That, with sums only to near members | 48 / 131 | 342 / 660 | 0.12 |
+| That, with no rest | 45 / 78 | 298 / 450 | 0.06 |
+| **A poll in place of a certificate, and new hubs,** on c7c0c52 | 39 / 61 | 298 / 417 | 0.02 |
+| The new hubs alone | 42 / 72 | 316 / 466 | 0.05 |
+
+| Stage at 538a1a7, p50 / p99 | ms |
+|---|---|
+| A scan's poll | 38 / 62 |
+| Its wait for the view | 0.2 / 29. With a poll in place of a certificate, 0.1 / 5 to 8 |
+| Its hand-over to the client | 0.2 / 4 |
+| From signing to the cut | 106 |
+| From the cut to the seal | 41 |
+| From the seal to the certificate | 38 |
+
+**What we had guessed wrong.** These machines were quicker than those on which 0.3.0 took 110 / 670, and the work that was queued there is hardly queued here. So the thread and values ahead gained nothing that one run can show.
+Half of this set's 77 ms is below its floor of 41.
+
+A machine used 1.1 of its two cores: 0.52 in the nodes, 0.06 in the load, and the rest in the kernel and the tunnels. Telemetry has a quarter of the bytes, and still needs four fifths of the system time. So packets cost more than bytes, about 56 µs at each end.
+
+After a blackout under load, the first update finished 3.4 s after the restart with the new start, and 4.6 s after it with 0.3.0.
