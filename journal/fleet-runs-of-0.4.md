@@ -43,3 +43,7 @@ Half of this set's 77 ms is below its floor of 41.
 A machine used 1.1 of its two cores: 0.52 in the nodes, 0.06 in the load, and the rest in the kernel and the tunnels. Telemetry has a quarter of the bytes, and still needs four fifths of the system time. So packets cost more than bytes, about 56 µs at each end.
 
 After a blackout under load, the first update finished 3.4 s after the restart with the new start, and 4.6 s after it with 0.3.0.
+
+## Second set of machines
+
+**Question.** What do those steps gain together, calm and among liars and members that run a tenth of the time? Do 9,400 light sites work, and what do they cost the voters?
