@@ -47,3 +47,25 @@ After a blackout under load, the first update finished 3.4 s after the restart w
 ## Second set of machines
 
 **Question.** What do those steps gain together, calm and among liars and members that run a tenth of the time? Do 9,400 light sites work, and what do they cost the voters?
+
+Each row is one run. The builds after the first have link-time optimisation.
+
+| Build and case | Scan p50 / p99 | Acknowledgment p50 / p99 | Cores a node | Steal |
+|---|---|---|---|---|
+| 0.3.0 | 46 / 87 | 327 / 470 | 0.125 | 0.11 |
+| 6b1dd97: the threads, less work for each wave and each scan, and the old waves and hubs | 40 / 67 | 281 / 407 | 0.120 | 0.05 |
+| That, with fewer bare acknowledgments and wake-ups | 39 / 64 | 267 / 378 | 0.119 | 0.04 |
+| 9d82277: the new waves and hubs, without those. It lacked 4 nodes | 44 / 71 | 282 / 405 | 0.135 | 0.09 |
+| That, with hubs that tick every 6 ms | 39 / 65 | 293 / 417 | 0.134 | 0.09 |
+| 9d82277 with telemetry | 43 / 71 | 309 / 445 | 0.137 | 0.11 |
+| With 199 dead | 48 / 98 | 260 / 434 | 0.131 | 0.08 |
+| With those 199 running 0.1 s of each second | 83 / 543 | 693 / 1,514 | 0.127 | 0.08 |
+| With 199 mixed liars, seed 7001 | 48 / 106 | 570 / 1,501 | 0.122 | 0.10 |
+| With 9,400 light sites and 4 observers | 287 / failed | all failed | 0.217 | 0.32 |
+
+**Two of these failed.**
+- Among the liars, one correct node fell behind, used 0.57 core, and did not catch up until the load ended. 230 of its operations timed out.
+- All 10,004 processes were ready 38 s after their start, and a light site used 0.002 core. But under load the voters sent 2,400 messages a second each, their machines were full, and no update finished in 15 s.
+  On one machine, 31 voters had served 2,000 light sites with ease. A light entry is relayed along a row and its columns, and those are four times as long among 600.
+
+The runs also showed that a member that kept the first turn both cut and collected, and so sent 9,900 messages a second.
