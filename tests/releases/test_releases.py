@@ -13,6 +13,12 @@ from fleet import FIXTURES, Fleet, slots
 RELEASES = ["0.2.0", "0.3.0"]
 
 
+@pytest.fixture(autouse=True)
+def new_client(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    """Each test puts a fleet back in time, which a client that saw an earlier test would refuse."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+
+
 @pytest.fixture(params=RELEASES)
 def fleet(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Fleet]:
     with tarfile.open(FIXTURES / f"release-{request.param}.tar.xz") as archive:
