@@ -69,3 +69,7 @@ Each row is one run. The builds after the first have link-time optimisation.
   On one machine, 31 voters had served 2,000 light sites with ease. A light entry is relayed along a row and its columns, and those are four times as long among 600.
 
 The runs also showed that a member that kept the first turn both cut and collected, and so sent 9,900 messages a second.
+
+## Third set of machines
+
+**Question.** What are the figures of all the steps together, in turn with 0.3.0? Did the fixes cure the second set's two failures?
