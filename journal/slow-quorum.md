@@ -63,3 +63,9 @@ With 8 of 25 dead and up to six of the rest on cellular links, acknowledgment p5
 - The slowest updates still take about 5 s. With no loss they took 3.5: every call waits for every slow member, and one lost packet costs 0.7 s.
 - In the first 8 s after the pause the longest takes 8 s, against 13 before, and 13 in the worst seed. If the lead is among the paused, the quick successors stand and give up before the slow voters miss it.
 - Beyond 36 voters nothing has changed. With 33 of 100 dead and 25 on cellular links, acknowledgments take 1.6 / 2.8 s.
+
+## An owner that had just missed a cut
+
+Once owners rested between waves, a cutter that was also a collector could cut before an owner had signed. That owner then sat out the round, although a cut for slow voters takes the entries of the round before.
+Its update took four rounds. Owners now sign at once while a quorum needs slow voters. Over 96 seeds of the test, the median of the longest wait fell from 4.2 to 3.6 s, and the worst from 5.3 to 4.9.
+Letting an owner keep more entries in flight changed nothing.

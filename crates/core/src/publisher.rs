@@ -178,6 +178,8 @@ impl Publisher {
             || (!base.cx.grid.is_flat() && wave.first_entry_at.is_some_and(is_late));
         // A slow member is late for every wave.
         let has_missed = has_missed && !base.peers.slow.contains(base.cx.me);
+        // A cut for slow voters takes the entries of the round before, so this one is for the next cut.
+        let has_missed = has_missed && !base.needs_slow();
         let latest = ready_at + base.pace.patience();
         base.cx.is_due(
             if has_missed && ready_in == round { latest } else { wave.starts_at }.max(spaced_at),
