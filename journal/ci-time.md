@@ -14,3 +14,6 @@ Nodes then sync a third as often, so ext4's own journal was 18% of the writes wh
 
 **What running side by side exposed.** The transport's tests took their addresses from a counter, which separate processes cannot share. And `networks` restarted a killed node once it had left its namespace,
 which can be before its last thread has let go of its folder.
+
+**Load was not the only cause of that check's failure.** Alone, it still failed: the metric missed 27 to 46 KB/s, against 11 to 19 in 0.3.0. Each checkpoint now makes a file by which a copy of the log is told,
+and the check has a checkpoint every 1.2 s. The metric now counts 24 KiB for that file, which is the measured difference and not an exact figure. At the default size, checkpoints are minutes apart.

@@ -13,7 +13,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::format::Header;
+use crate::format::{BLOCK_BYTES, Header};
 
 const PREFIX: &str = "anchor.";
 /// FAT rounds dates as it saves them, and has none before 1980. It keeps this one as it is.
@@ -29,6 +29,9 @@ pub struct Anchor {
 }
 
 impl Anchor {
+    /// About what a file system writes to make an empty file durable: six blocks, as measured on ext4.
+    pub(crate) const WEAR_BYTES: u64 = 6 * BLOCK_BYTES as u64;
+
     /// Makes the anchor of a new log. The caller must sync `folder`.
     pub(crate) fn create(folder: &Path, header: &Header) -> io::Result<Self> {
         let file = File::create_new(folder.join(name(header)))?;

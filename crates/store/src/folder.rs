@@ -130,6 +130,7 @@ impl Locked {
             .or_else(|_| fs::rename(&next, &log))?;
         self.handle.sync_all()?;
         Anchor::remove_others(&self.path, &header)?;
+        tail.written += anchor.map_or(0, |_| Anchor::WEAR_BYTES);
         Ok(tail)
     }
 
