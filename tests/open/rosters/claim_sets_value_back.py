@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """A slot's value never goes back to one that scans have shown replaced, unless a client writes it again.
 
-Steps: a site saves "first", and signs "second", which only the cutter gets. The cutter is paused, and the site is restarted.
+Steps: a site saves "first", and signs "second", which only the cutter gets. The cutter is paused, and the site is restarted with an empty disk.
 Its first call is a reservation, so it signs its claims with "first". That entry is delayed until the cutter has had "second" certified.
 Expected: scans go on showing "second". Got: they show "first" again.
+Control: the site keeps its disk.
 """
 
 import itertools
@@ -13,12 +14,12 @@ from lib import *
 
 def case() -> tuple[bool, str]:
     os.environ["STILLFRAME_SET"] = "tuning.cutter_rounds=1000000000"
-    fleet = Fleet(4, apart=True).start()
+    fleet = Fleet(7, apart=True).start()
     fleet.do("pool", "line", "--limit", 1000, "--rating", 600)
     fleet.submit(fleet.sites[0])
     need(fleet.sites[0].serves(), "the fleet does not serve with its pool")
     cutter = fleet.sites[fleet.sites[0].status()["lead"]]
-    owner, witness, _ = (site for site in fleet.sites if site is not cutter)
+    owner, witness, *_ = (site for site in fleet.sites if site is not cutter)
     shown: list[str] = []
 
     def look_after_update_at(site: Site) -> str:
@@ -34,6 +35,8 @@ def case() -> tuple[bool, str]:
     owner.call("PUT", "/v1/slot?timeout_ms=400", b"second")
     cutter.pause()
     owner.kill()
+    if not CONTROL:
+        shutil.rmtree(owner.dir + "/data")
     # Otherwise its closed connections would still deliver the entry.
     sh(*owner.enter, "ss", "-K", "dst", "10.9.0.0/24")
     owner.firewall()
