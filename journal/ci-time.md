@@ -17,3 +17,5 @@ which can be before its last thread has let go of its folder.
 
 **Load was not the only cause of that check's failure.** Alone, it still failed: the metric missed 27 to 46 KB/s, against 11 to 19 in 0.3.0. Each checkpoint now makes a file by which a copy of the log is told,
 and the check has a checkpoint every 1.2 s. The metric now counts 24 KiB for that file, which is the measured difference and not an exact figure. At the default size, checkpoints are minutes apart.
+
+**Result.** A clean clone took 636 s, with a release build and other tests beside it. In that run the chaos check had timeouts while those, at a higher priority, filled the machine.

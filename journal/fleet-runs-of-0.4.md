@@ -73,3 +73,26 @@ The runs also showed that a member that kept the first turn both cut and collect
 ## Third set of machines
 
 **Question.** What are the figures of all the steps together, in turn with 0.3.0? Did the fixes cure the second set's two failures?
+
+[docs/performance.md](../docs/performance.md) has the runs of 85f339f. This set was worse than the others: several machines lost half a core or more to other tenants.
+
+**The steps together did not halve anything.** In the two good runs, scan p99 was 0.77 and 0.89 of 0.3.0's, and acknowledgment p99 was 1.07 and 1.12 of it. In the other run, the start of the load set off 12 s of overload.
+Then 46% of entries missed their round, and an operation cost 59 messages in place of 37. Among liars, and among members that run part time, the p99s were worse than 0.3.0's. No single node stayed behind.
+
+We suspected the rule by which a member that is often late says so to all. On full machines many say it at once, which is more work, and the rest then relay for them.
+So we tried e1591ac, built without link-time optimisation, with that rule and its extension in 2bfa4fd switched off. Pairs are scan / acknowledgment p99, from one run each. Each lacked two or three nodes.
+
+| | 199 mixed liars | 199 run a tenth of the time |
+|---|---|---|
+| 0.3.0 | 246 / 1,428 | 333 / 2,110 |
+| e1591ac (**kept**) | 435 / 2,320 | 416 / 2,742 |
+| Without 2bfa4fd | | 4,459 / 39% fail |
+| Without either | 200 / 1,519 | 1,618 / 3,119 |
+
+Our first guess, that 2bfa4fd alone did the harm, was wrong. The rule itself costs about a third of the wait among liars, and saves more than that among members that really are slow. We kept it, since no operation failed with it.
+e1591ac also has c3f406e, which stops such words once over f members have spoken.
+
+**What to try next.**
+- A member should say that it is late only when it is later than its peers, so that a busy fleet says nothing.
+- The best run of any set had neither the new waves nor the new hubs: 64 / 378 against 87 / 470, though with less steal. Those two add half as many messages again, and the earlier cut leaves more voters to fetch and to check signatures.
+  Take each out in turn, with three runs on one set of machines.
