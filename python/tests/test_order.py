@@ -197,6 +197,7 @@ async def test_of_two_writers_that_open_at_once_one_is_refused(cluster: Cluster)
     async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
         pair = await asyncio.gather(take_over(node, 0), take_over(node, 0), return_exceptions=True)
         assert {type(outcome) for outcome in pair} == {int, Refused}
+        assert [outcome.code for outcome in pair if isinstance(outcome, Refused)] == ["fenced"]
 
 
 async def test_independent_clients_of_one_node_all_finish(cluster: Cluster) -> None:
