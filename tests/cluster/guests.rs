@@ -189,6 +189,21 @@ async fn thousands_are_admitted_at_once_and_voters_come_and_go_after_them() {
 }
 
 #[tokio::test]
+async fn a_site_that_was_demoted_serves_with_a_new_key() {
+    let mut cluster = running().await;
+    cluster.grow().await;
+    cluster.operate("roster demote 3").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.kill(3);
+    let heir = cluster.new_site().0;
+    cluster.operate(&format!("roster rekey 3 --key=node-{heir}/public.key")).unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.start_with_roster(heir).await;
+    assert_eq!(cluster.client(heir).update("new key").await.unwrap().slot, 3);
+    assert_eq!(cluster.scan(heir).await[3], "new key");
+}
+
+#[tokio::test]
 async fn of_two_copies_of_a_light_site_that_write_one_stops() {
     let mut cluster = running().await;
     succeed(Command::new("cp").arg("-r").args([cluster.folder(LIGHT), cluster.folder(7)]));

@@ -38,10 +38,10 @@ impl Secrets {
     /// # Panics
     /// If `member` has never been a voter, and is no guest.
     pub fn shared_with(&self, roster: &Roster, member: NodeId) -> Key {
-        self.voters.get(usize::from(member)).copied().flatten().unwrap_or_else(|| {
-            let exchange = roster.guest(member).expect("tags are only for members").keys.exchange;
-            let derive = || self.own.shared_with_holder_of(exchange);
-            *self.guests().entry(exchange).or_insert_with(derive)
-        })
+        // A voter that was demoted keeps its seat, with the keys that it had then.
+        let Some(exchange) = roster.guest(member).map(|it| it.keys.exchange) else {
+            return self.voters[usize::from(member)].expect("tags are only for members");
+        };
+        *self.guests().entry(exchange).or_insert_with(|| self.own.shared_with_holder_of(exchange))
     }
 }
