@@ -139,6 +139,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [large-salvage-times-out](bug-large-salvage-times-out.md) | A large salvage missed the timeout of 5 s |
 | [large-value-waits-for-turn](bug-large-value-waits-for-turn.md) | A large value waited past the timeout for its turn, on idle links |
 | [large-values-fill-links](bug-large-values-fill-links.md) | Large values on full links never finished |
+| [claim-sets-value-back](bug-claim-sets-value-back.md) | A reservation after a lost disk made a slot show V1, V2 and V1 |
 | [late-hand-over](bug-late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
 | [late-update-undoes-newer](bug-late-update-undoes-newer.md) | A client's older update replaced its newer, acknowledged one |
 | [lateness-makes-work](bug-lateness-makes-work.md) | On full processors, lateness made more cuts, questions and probes |

@@ -57,22 +57,7 @@ A model tester found these on real nodes within minutes. `9753a72` mends them.
 
 The search had missed the first, because its store had no ended roster that still served. It has one now.
 
-## A bug that is half mended: a carried value can undo a late update
-
-A process signs a value, and dies. The next one is asked to reserve before it is given any value, so it signs its claims with the older value that it sees. If the dead process's entry is certified just before that,
-scans show the old value, the new one and the old one again. No acknowledged update and no claim is lost.
-
-We saw this in the design, and wrongly took it to need a liar, since a restart waits four rounds. A model tester did it with one slow cutter. An entry stays good for as many rounds as its roster has had, so no wait ends it.
-
-A voter that is in a pool now syncs each new value before its entry leaves, and a later process carries that one if its seq is above the view's. The unanswered update then just takes effect.
-That adds a sync to each of its waves, which the waits below do not include. A fleet with no pool pays nothing. The bug remains after a lost or old disk, and at light sites, which have none: there nobody can tell that the late entry exists.
-
-| For the rest | Why not yet |
-|---|---|
-| Limit an entry's life to a few rounds | An owner on a slow link would never be cut |
-| Voters vouch for the carried entry or the late one, and never both | They must remember that on disk, and a liar could split them to spoil cuts |
-| Voters that answer a restart (R11) vouch for no earlier entry of that slot | Cutters must learn of it too, and light sites make no such inquiry |
-| Claims get a seq of their own in the view | It is the full cure, and the next design. It changes every certificate |
+A third, a claim that set a late value back, has [its own entry](bug-claim-sets-value-back.md).
 
 ## Waits
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from harness import LINE_KW, PATIENCE, SITE_KW, Cluster
 
-from stillframe import VALUE_BYTES_MAX, Client, Holder, OutcomeUnknown, Refused
+from stillframe import VALUE_BYTES_MAX, Client, Holder, Refused
 
 Sites = list[Client]
 
@@ -115,29 +115,28 @@ def test_values_read_as_if_there_were_no_claims(market: Cluster, sites: Sites) -
     assert verify(market, json.dumps(saved).encode())[0] == 1
 
 
-def test_a_claim_carries_the_last_value_that_was_signed(market: Cluster, sites: Sites) -> None:
-    sites[0].update("first")
-    market.kill(1, 2, 3)
-    with pytest.raises(OutcomeUnknown):
-        sites[0].update("second", timeout=5)
-    market.kill(0)
-    shutil.copytree(market.home(0) / "data", market.folder / "backup", symlinks=True)
-    market.start(*market.nodes)
-    market.wait_until_ready()
-    # By now the log has been replaced.
-    with market.killed(0):
-        assert sites[1].scan().slots[0].value == b"first"
-    market.wait_until_ready()
-    assert sites[0].reserve("line", 1, 1)
-    assert sites[1].scan().slots[0].value == b"second"
+def test_a_claim_leaves_the_slot_as_it_is_on_any_disk(market: Cluster, sites: Sites) -> None:
+    def slot_after_a_claim() -> tuple[int, bytes | None]:
+        market.wait_until_ready()
+        assert sites[0].reserve("line", 1, 1)
+        slot = sites[1].scan().slots[0]
+        return slot.seq, slot.value
 
-    sites[0].update("third")
+    assert slot_after_a_claim() == (0, None)
+    first = sites[0].update("first")
+    with market.killed(0):
+        shutil.copytree(market.home(0) / "data", market.folder / "backup", symlinks=True)
+    assert slot_after_a_claim() == (first.seq, b"first")
+
+    second = sites[0].update("second")
     with market.killed(0):
         shutil.rmtree(market.home(0) / "data")
         (market.folder / "backup").rename(market.home(0) / "data")
-    market.wait_until_ready()
-    assert sites[0].reserve("line", 1, 1)
-    assert sites[1].scan().slots[0].value == b"third"
+    assert slot_after_a_claim() == (second.seq, b"second")
+    with market.killed(0):
+        shutil.rmtree(market.home(0) / "data")
+    assert slot_after_a_claim() == (second.seq, b"second")
+    assert sites[1].free("line", 1).free == LINE_KW - 4
 
 
 def test_a_claim_supersedes_no_update(sites: Sites) -> None:

@@ -25,7 +25,7 @@ fn recertify(view: &mut View, change: impl FnOnce(&mut Certificate)) {
         seq: slot.seq,
         digest: slot.value.as_deref().map_or(lacking(slot.void), Digest::of),
     });
-    certificate.ballot.view = lattice::View(versions.collect()).hash();
+    certificate.ballot.view = lattice::View::of(versions.collect()).hash();
     view.id = hex::encode(certificate.ballot.view.0);
     change(&mut certificate);
     proof.certificate = BASE64.encode_to_string(encode(&certificate));

@@ -33,7 +33,7 @@ pub(crate) fn among(slots: usize, choice: Option<&str>) -> Result<Chosen, Failur
 
 /// A view can be from before the roster that added a chosen slot.
 pub(crate) fn check_in(snapshot: &Snapshot, chosen: &Chosen) -> Result<(), Failure> {
-    check_last(snapshot.values.len(), chosen.as_ref().and_then(|chosen| chosen.iter().last()))
+    check_last(snapshot.view.slots(), chosen.as_ref().and_then(|chosen| chosen.iter().last()))
 }
 
 fn check_last(slots: usize, last: Option<u16>) -> Result<(), Failure> {

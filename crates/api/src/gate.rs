@@ -113,7 +113,7 @@ impl Gate {
     }
 
     fn seq_in(&self, snapshot: &Snapshot) -> Seq {
-        snapshot.view.seq(self.handle.slot())
+        snapshot.view.version(self.handle.slot()).seq
     }
 
     /// Where an update stands. No wait may come between its arrival and this.

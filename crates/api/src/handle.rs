@@ -7,7 +7,7 @@ mod scans;
 mod surveys;
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
@@ -156,6 +156,7 @@ pub fn channel(
         room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
         next_request: AtomicU64::new(0),
         own_scan: Arc::new(Semaphore::new(1)),
+        value_bytes: AtomicUsize::new(0),
         scanned: Mutex::default(),
         newest: newest.subscribe(),
         expected: expected.subscribe(),
@@ -374,6 +375,8 @@ struct Shared {
     room: Arc<Semaphore>,
     next_request: AtomicU64,
     own_scan: Arc<Semaphore>,
+    /// The length of the last value that the node was given.
+    value_bytes: AtomicUsize,
     /// The highest view that a scan has returned, which may have overtaken `newest`.
     scanned: Mutex<Height>,
     newest: watch::Receiver<Newest>,
@@ -462,6 +465,7 @@ impl Handle {
 
     /// The update has no effect unless this returns `Ok`.
     pub(crate) async fn update(&self, value: Bytes) -> Result<Pending<'_, Saved>, Stopped> {
+        self.0.value_bytes.store(value.len(), Ordering::Relaxed);
         self.write(Body::setting_value(value)).await
     }
 
@@ -470,6 +474,11 @@ impl Handle {
         self.check_membership()?;
         self.while_member(self.ask(|request| Command::Update { request, value }, Reply::Update))
             .await
+    }
+
+    /// The length of the value that claims are signed with: the last that this process was given.
+    pub(crate) fn value_bytes(&self) -> usize {
+        self.0.value_bytes.load(Ordering::Relaxed)
     }
 
     /// Begins a scan for the sake of the values' ages, unless such a scan is under way.

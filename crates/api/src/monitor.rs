@@ -119,7 +119,7 @@ pub(crate) async fn overview(
     let (roster, newest) = (app.handle.roster(), app.handle.newest());
     let newest = newest.borrow();
     let shown = whole.map_or_else(|| newest.shown(), |it| Shown::new(it, &newest.evidence));
-    let rows = (0..shown.snapshot.values.len() as u16).map(|slot| shown.slot(slot));
+    let rows = (0..shown.snapshot.view.slots() as u16).map(|slot| shown.slot(slot));
     let members = rows.zip(&roster.listing().members);
     let outlines = members.map(|(Row { slot, seq, value, void, .. }, member)| {
         let [least, most] = newest.ages.bounds(slot);

@@ -13,7 +13,7 @@ use stillframe_client::wire::{Answer, CBOR_SEQUENCE, Issued, Problem};
 use stillframe_client::{Ack, Format, Proof};
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::encode;
-use stillframe_core::lattice::{Body, Equivocation};
+use stillframe_core::lattice::{Body, Equivocation, annex_of};
 use stillframe_core::roster::number_at;
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::{IntoParams, ToSchema};
@@ -376,10 +376,15 @@ pub(crate) async fn late(app: &App, what: String) -> Failure {
 
 pub(crate) fn proof_of(shown: &Shown, evidence: &[Equivocation]) -> Proof {
     let snapshot = &shown.snapshot;
-    let tails = shown.slots().map(|row| (row.slot, Body::split(snapshot.body(row.slot)).1));
-    let tails = tails.filter(|(_, tail)| !tail.is_empty());
+    let tail = |cell| (cell, Body::split(snapshot.body(cell)).1);
+    let tails =
+        shown.numbers().map(tail).filter(|(_, tail)| !tail.is_empty()).map(|it| encode(&it));
+    let annexes = shown.numbers().map(annex_of).flat_map(|cell| {
+        let seq = Some(snapshot.view.version(cell).seq).filter(|seq| *seq > 0)?;
+        Some(encode(&(cell, encode(&(seq, snapshot.body(cell))))))
+    });
     Proof {
-        claims: tails.map(|it| BASE64.encode_to_string(encode(&it))).collect(),
+        claims: tails.chain(annexes).map(|it| BASE64.encode_to_string(it)).collect(),
         roster: number_at(snapshot.round()),
         certificate: BASE64.encode_to_string(encode(&snapshot.certificate)),
         equivocations: evidence.iter().map(|it| BASE64.encode_to_string(encode(it))).collect(),

@@ -250,16 +250,7 @@ impl<'a> Visit<'a> {
             )));
         }
         app.handle.check_membership()?;
-        // A claim carries the slot's value on, and a light site's limit may have fallen below that.
-        let own = app
-            .handle
-            .newest()
-            .borrow()
-            .shown()
-            .slots()
-            .find(|it| it.slot == app.handle.slot())
-            .and_then(|it| it.value.map(<[u8]>::len));
-        app.handle.check_limits(own.unwrap_or(0), limit).await?;
+        app.handle.check_limits(0, limit).await?;
         let (handle, me) = (&app.handle, app.handle.slot());
         let is_in_pool = || handle.roster().pools().of(me).any(|it| it.terms.name == pool);
         // The node may be behind its client, or behind the change that put it in the pool.
@@ -278,8 +269,8 @@ impl<'a> Visit<'a> {
             Some(clerk) if !handle.is_guest() => (clerk, None),
             _ => {
                 let fresh = self.scan(&rivals).await?;
-                // A claim is signed with the slot's value, and a light site's limit may have fallen.
-                handle.check_limits(fresh.snapshot.value(me).map_or(0, <[u8]>::len), limit).await?;
+                // A light site's limit may have fallen below the value that the claim is signed with.
+                handle.check_limits(handle.value_bytes(), limit).await?;
                 let scanned = handle.is_guest().then(|| fresh.snapshot.clone());
                 (
                     app.reservations.clerk.get_or_init(|| Clerk::start(handle.clone(), fresh)),

@@ -37,14 +37,15 @@ impl Shown {
         let Self { snapshot, equivocators, chosen } = self;
         (
             snapshot.certificate.ballot.view,
-            snapshot.values.len(),
+            snapshot.view.slots(),
             equivocators.clone(),
             chosen.clone(),
         )
     }
 
     pub fn slot(&self, slot: NodeId) -> Row<'_> {
-        let (seq, void) = (self.snapshot.view.seq(slot), self.snapshot.is_void(slot));
+        let (seq, void) =
+            (self.snapshot.view.0[usize::from(slot)].seq, self.snapshot.is_void(slot));
         let digest = &self.snapshot.view.0[usize::from(slot)].digest;
         let value = value_in(self.snapshot.body(slot), *digest).filter(|_| seq > 0 && !void);
         Row { slot, seq, digest, value, equivocated: self.equivocators.contains(slot), void }
@@ -55,7 +56,7 @@ impl Shown {
     }
 
     pub fn numbers(&self) -> impl Iterator<Item = NodeId> {
-        let count = self.snapshot.values.len() as NodeId;
+        let count = self.snapshot.view.slots() as NodeId;
         let all = 0..if self.chosen.is_none() { count } else { 0 };
         let chosen = self.chosen.iter().flat_map(|chosen| chosen.iter());
         all.chain(chosen.filter(move |slot| *slot < count))

@@ -75,7 +75,7 @@ impl Reader {
         let charge = beyond.map(|text| self.account.charge_beyond(text.len()));
         let (length, chunks) = match prepared.get(self.format, &shown) {
             Some(encoded) if held.is_none() && beyond.is_none() => {
-                let opening = opening(self.format, preamble, shown.snapshot.values.len());
+                let opening = opening(self.format, preamble, shown.snapshot.view.slots());
                 let length = opening.len() + encoded.slots.len();
                 (length, stream::iter([opening.into()]).chain(self.slices(encoded)).left_stream())
             }
@@ -112,7 +112,7 @@ impl Reader {
         let is_behind = move |newest: &Newest| newest.is_known() && newest.snapshot.round() < floor;
         let last_chosen = chosen.as_ref().and_then(|chosen| chosen.iter().last()).unwrap_or(0);
         let is_fit = move |newest: &Newest, chosen: &Chosen| {
-            let has_slots = usize::from(last_chosen) < newest.snapshot.values.len()
+            let has_slots = usize::from(last_chosen) < newest.snapshot.view.slots()
                 && newest.snapshot.has(chosen.as_deref());
             newest.is_known() && newest.snapshot.height() >= lowest && has_slots
         };

@@ -9,7 +9,7 @@ use stillframe_client::{Proof, View};
 use stillframe_core::lattice::Certificate;
 use stillframe_core::{Roster, Salvage, Snapshot};
 
-use crate::verify::{bodies, certificate_of, decode, earlier_for, read, versions};
+use crate::verify::{certificate_of, contents, decode, earlier_for, read};
 
 pub struct Saved {
     view: View,
@@ -35,13 +35,8 @@ impl Saved {
             Some(certificate) => certificate,
             None => certificate_of(&view, earlier_for(&view, roster).as_ref().unwrap_or(roster))?,
         };
-        let values = bodies(&view)?.into_iter().map(Option::unwrap_or_default).collect();
-        let snapshot = Arc::new(Snapshot {
-            certificate,
-            view: versions(&view, view.slots.len())?,
-            values,
-            part: None,
-        });
+        let (versions, values) = contents(&view, view.slots.len())?;
+        let snapshot = Arc::new(Snapshot { certificate, view: versions, values, part: None });
         let beyond = proof.and_then(|proof| proof.beyond.as_ref());
         let salvage = (beyond.map(|text| BASE64.decode_to_vec(text)).transpose().ok())
             .and_then(|beyond| Salvage::decode(roster, snapshot.clone(), beyond.as_deref()))

@@ -11,7 +11,9 @@ use stillframe_client::wire::Answer;
 use stillframe_client::{Format, View};
 use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{self, Body, Certificate, Entry, Equivocation, Version, ViewTree};
+use stillframe_core::lattice::{
+    self, Body, Certificate, Entry, Equivocation, Version, ViewTree, annex_of,
+};
 
 use crate::{print, print_json, receipt};
 
@@ -196,12 +198,12 @@ fn is_in(view: &View, slots: usize, hash: Digest) -> Result<bool> {
     let Some(chosen) = &view.chosen else {
         ensure!(listed == slots, "it has {listed} slots, and this roster has {slots}");
         ensure!(path.is_none(), "it has a path, but no chosen slots");
-        return Ok(versions(view, slots)?.hash() == hash);
+        return Ok(contents(view, slots)?.0.hash() == hash);
     };
     let are_listed = chosen.iter().eq(view.slots.iter().map(|slot| slot.slot));
     ensure!(are_listed, "the slots that it lists are not the chosen ones");
     let path = path.and_then(|text| decode(text)).context("its path is missing or damaged")?;
-    Ok(ViewTree::check(&versions(view, slots)?, &chosen.iter().collect(), &path, hash).is_some())
+    Ok(ViewTree::check(&contents(view, slots)?.0, &chosen.iter().collect(), &path, hash).is_some())
 }
 
 /// One of the two entries that convict each marked slot. No certificate covers the marks.
@@ -226,42 +228,43 @@ pub(crate) fn decode<T: borsh::BorshDeserialize>(text: &str) -> Option<T> {
     borsh::from_slice(&base64_simd::STANDARD.decode_to_vec(text).ok()?).ok()
 }
 
-/// What each listed slot's owner signed: its value, and the claims that the proof has for it.
-pub(crate) fn bodies(view: &View) -> Result<Vec<Option<Bytes>>> {
+/// A view of so many `slots`, in which those that were not chosen are unwritten, and what was signed
+/// for each listed slot and then each annex: its value, and the claims that the proof has for it.
+pub(crate) fn contents(view: &View, slots: usize) -> Result<(lattice::View, Vec<Bytes>)> {
     let listed = view.proof.as_ref().map_or(&[][..], |proof| &proof.claims);
     let tails = listed.iter().map(|text| decode::<(u16, Bytes)>(text));
     let mut tails: BTreeMap<_, _> =
         tails.collect::<Option<_>>().context("its claims are damaged")?;
     ensure!(tails.len() == listed.len(), "it has two sets of claims for one slot");
-    let body = |slot: &stillframe_client::Slot| {
-        let body = match tails.remove(&slot.slot) {
+    let mut versions = lattice::View::empty(slots);
+    let (mut bodies, mut annexes, mut annexed) = (Vec::new(), Vec::new(), Vec::new());
+    for (place, slot) in view.slots.iter().enumerate() {
+        let number = usize::from(slot.slot);
+        ensure!(view.chosen.is_some() || number == place, "slot {number} is out of order");
+        ensure!(number < slots, "this roster has no slot {number}");
+        let body: Option<Bytes> = match tails.remove(&slot.slot) {
             Some(tail) => Some([slot.value.clone().unwrap_or_default(), tail].concat().into()),
             None => slot.value.clone(),
         };
         ensure!(
             body.is_some() == (slot.seq > 0 && !slot.void),
-            "slot {} must have a value if, and only if, its seq is above 0 and it is not void",
-            slot.slot
+            "slot {number} must have a value if, and only if, its seq is above 0 and it is not void"
         );
         let value = body.as_deref().and_then(|body| Body::of(body).value);
-        ensure!(value == slot.value.as_deref(), "slot {} mixes its value and claims", slot.slot);
-        Ok(body)
-    };
-    let bodies = view.slots.iter().map(body).collect::<Result<_>>()?;
-    ensure!(tails.is_empty(), "it has claims of a slot that it does not list");
-    Ok(bodies)
-}
-
-/// A view of so many `slots`, in which those that were not chosen are unwritten.
-pub(crate) fn versions(view: &View, slots: usize) -> Result<lattice::View> {
-    let mut versions = lattice::View::empty(slots);
-    for ((place, slot), body) in view.slots.iter().enumerate().zip(bodies(view)?) {
-        let number = usize::from(slot.slot);
-        ensure!(view.chosen.is_some() || number == place, "slot {number} is out of order");
-        ensure!(number < slots, "this roster has no slot {number}");
+        ensure!(value == slot.value.as_deref(), "slot {number} mixes its value and claims");
         let lacking = if slot.void { Digest::VOID } else { Digest::default() };
         let digest = body.as_deref().map_or(lacking, Digest::of);
         versions.0[number] = Version { seq: slot.seq, digest };
+        bodies.push(body.unwrap_or_default());
+        if let Some(annex) = tails.remove(&annex_of(slot.slot)) {
+            let (seq, body): (_, Bytes) =
+                borsh::from_slice(&annex).context("its claims are damaged")?;
+            let digest = if body.is_empty() { Digest::VOID } else { Digest::of(&body) };
+            annexes.push((annex_of(slot.slot), Version { seq, digest }));
+            annexed.push(body);
+        }
     }
-    Ok(versions)
+    ensure!(tails.is_empty(), "it has claims of a slot that it does not list");
+    bodies.extend(annexed);
+    Ok((versions.with_annexes(annexes).context("its claims are damaged")?, bodies))
 }

@@ -168,7 +168,7 @@ pub struct Proof {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub equivocations: Vec<String>,
     /// For each slot that has claims on pools, its number and those claims, encoded like the
-    /// certificate. They are signed together with its value.
+    /// certificate. They are signed together with its value, or under a seq of their own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub claims: Vec<String>,
     /// Only with chosen slots: the hashes that tie them to the certificate, encoded like it.

@@ -70,14 +70,13 @@ impl Publisher {
         }
         // Once the seqs have run out, no round helps an update. It waits for the next roster.
         let bytes = base.kernel.waiting_bytes().filter(|_| has_seq(round));
-        let is_due = bytes.is_some_and(|bytes| {
-            self.may_sign(base)
-                && self.has_reason(base)
-                && is_own_turn(base, &stock.wave, bytes)
-                && self.is_time(base, stock)
-        });
-        if let Some(held) = self.next_entry(base, stock, is_due) {
-            let bytes = held.value().len();
+        if let Some(bytes) = bytes
+            && self.may_sign(base)
+            && self.has_reason(base)
+            && is_own_turn(base, &stock.wave, bytes)
+            && self.is_time(base, stock)
+            && let Some(held) = self.sign(base, stock)
+        {
             self.uncovered_since.get_or_insert((base.cx.now, round + lag));
             // The rest may have forgotten the value that an old snapshot shows.
             relay.publish(base, &mut stock.pool, held, lag >= LIVE_ROUNDS);
@@ -120,10 +119,8 @@ impl Publisher {
         votes && base.kernel.may_sign()
     }
 
-    /// One that it `signs` now, or one that has waited for the disk.
-    fn next_entry(&mut self, base: &mut Base, stock: &mut Stock, signs: bool) -> Option<Arc<Held>> {
-        let signed = signs.then(|| base.kernel.sign_update(base.cx.now)).flatten();
-        let held = signed.or_else(|| base.kernel.take_synced_entry())?;
+    fn sign(&mut self, base: &mut Base, stock: &mut Stock) -> Option<Arc<Held>> {
+        let held = base.kernel.sign_update(base.cx.now)?;
         (self.last, self.ready) = (Some((held.clone(), base.cx.now)), None);
         stock.wave.note_entry(base, held.entry().seq);
         Some(held)
@@ -220,7 +217,7 @@ impl Publisher {
                 && self.may_sign(base)
                 && is_own_turn(base, &stock.wave, bytes)
             {
-                held = self.next_entry(base, stock, true).unwrap_or(held);
+                held = self.sign(base, stock).unwrap_or(held);
             }
             if is_prompt && self.repeats == 0 {
                 self.pleaded = held.entry().seq;

@@ -197,6 +197,16 @@ fn a_value_may_repeat_but_not_come_back() {
 }
 
 #[test]
+fn nor_after_a_value_that_was_never_acknowledged() {
+    let base = || {
+        let updates = story().update(0, [1, 2], 7, saved(2)).update(0, [3, 4], 8, Outcome::Unknown);
+        updates.scan(1, [10, 11], &[(4, 8), EMPTY])
+    };
+    assert_eq!(base().scan(1, [12, 13], &[(6, 8), EMPTY]).kinds(), []);
+    assert_eq!(base().scan(1, [12, 13], &[(6, 7), EMPTY]).kinds(), [ArrivalOrder]);
+}
+
+#[test]
 fn updates_take_effect_in_order_of_arrival() {
     let loose = story().update(0, [1, 9], 7, saved(4)).update(0, [2, 9], 8, saved(3));
     assert_eq!(loose.kinds(), []);

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::crypto::Digest;
-use crate::lattice::{Ballot, Certificate, Entry, Height, Round, Seq, View, is_last};
+use crate::lattice::{
+    Ballot, Certificate, Entry, Height, Round, Seq, Version, View, annex_of, is_last, slot_of,
+};
 use crate::{Certified, Held, Kernel, LastVote, NodeId, Sealed, Snapshot, Subject, Time};
 
 /// The last few views voted for are kept, since a certificate for any of them may yet come. One that
@@ -29,8 +31,9 @@ impl Contents {
         view: View,
         find: impl Fn(&Entry) -> Option<Arc<Held>>,
     ) -> Result<Arc<Self>, Vec<Entry>> {
-        let value =
-            |entry: &Entry| Some(find(entry).filter(|it| it.entry() == entry)?.value().clone());
+        let value = |entry: &Entry| {
+            Some(find(entry).filter(|it| it.entry().in_cell() == *entry)?.value().clone())
+        };
         Ok(Arc::new(Self { values: view.values(value)?, hash: view.hash(), view }))
     }
 
@@ -40,8 +43,12 @@ impl Contents {
         let mut values = Vec::from_iter(snapshot.values.iter().map(Some));
         let mut view = snapshot.view.clone();
         for (entry, held) in seals.flat_map(|sealed| sealed.filled().entries()) {
-            if view.join(entry) {
-                values[usize::from(entry.slot)] = view.holds(entry).then(|| held.value());
+            let is_listed = view.index(entry.cell()).is_some();
+            if view.join(entry)
+                && let Some(at) = view.index(entry.cell())
+            {
+                let value = view.holds(entry).then(|| held.value());
+                if is_listed { values[at] = value } else { values.insert(at, value) }
             }
         }
         let values = values.into_iter().map(|value| value.cloned().unwrap_or_default()).collect();
@@ -62,9 +69,7 @@ impl Contents {
 
     /// Its entries, without their signatures.
     pub fn items(&self) -> impl Iterator<Item = Arc<Held>> {
-        let held =
-            |entry: Entry| Held::unsigned(entry, self.values[usize::from(entry.slot)].clone());
-        self.view.entries().map(held)
+        Held::all_of(&self.view, &self.values)
     }
 }
 
@@ -223,11 +228,11 @@ impl Kernel {
         if owed.any(|sealed| sealed.filled().raises(&contents.view)) {
             return Err(NoVote::Bound);
         }
-        // Only seals that the view needs are kept, which bounds them by twice the slots.
+        // Only seals that the view needs are kept, which bounds them by twice the cells.
         let mut shown = acceptor.snapshot.view.clone();
         let is_needed = |sealed: &&Sealed| {
             let entries = sealed.filled().entries().map(|(entry, _)| entry);
-            let is_top = |entry: &Entry| entry.seq + 1 >= contents.view.seq(entry.slot);
+            let is_top = |entry: &Entry| entry.seq + 1 >= contents.view.version(entry.cell()).seq;
             entries.filter(|entry| is_top(entry) && shown.join(entry)).count() > 0
         };
         let lock = acceptor.live().filter(is_needed).cloned().collect();
@@ -315,15 +320,24 @@ impl Kernel {
         self.announce_snapshot();
     }
 
-    /// The entry at this slot and seq in a seal or in the snapshot. With no digest, any one will do.
+    /// The entry at this slot, or annex, and seq in a seal or in the snapshot. With no digest, any one
+    /// will do. It is listed under the number that it was asked for by.
     pub fn find(&self, slot: NodeId, seq: Seq, digest: Option<Digest>) -> Option<Arc<Held>> {
         let is_it = |entry: &Entry| entry.seq == seq && digest.is_none_or(|it| it == entry.digest);
-        let mut sealed = self.seals().iter().rev().flat_map(|sealed| sealed.filled().item(slot));
-        sealed.find(|held| is_it(held.entry())).cloned().or_else(|| {
-            let snapshot = self.snapshot();
-            let version = snapshot.view.0.get(usize::from(slot)).filter(|it| it.seq > 0)?;
-            let entry = Entry { slot, seq: version.seq, digest: version.digest };
-            is_it(&entry).then(|| Held::unsigned(entry, snapshot.values[usize::from(slot)].clone()))
+        let sealed = |slot| {
+            let mut all = self.seals().iter().rev().flat_map(|sealed| sealed.filled().item(slot));
+            all.find(|held| is_it(held.entry()))
+        };
+        let cut = || sealed(slot_of(slot)).map(|held| (held.entry().in_cell(), held.value()));
+        let shown = |cell| {
+            let Version { seq, digest } = self.snapshot().view.version(cell);
+            (Entry { slot: cell, seq, digest }, self.snapshot().body(cell))
+        };
+        sealed(slot).cloned().or_else(|| {
+            let all = [slot, annex_of(slot)].into_iter().map(shown).chain(cut());
+            let mut fitting = all.filter(|(it, _)| Entry { slot, ..*it }.cell() == it.slot);
+            let (entry, value) = fitting.find(|(it, _)| seq > 0 && is_it(it))?;
+            Some(Held::unsigned(Entry { slot, ..entry }, value.clone()))
         })
     }
 }

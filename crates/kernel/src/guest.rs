@@ -10,7 +10,9 @@ use bytes::Bytes;
 use rand_chacha::rand_core::CryptoRng;
 
 use crate::crypto::SecretKeys;
-use crate::lattice::{Certificate, Entry, Equivocation, Height, Part, Round, Seq, View, ViewTree};
+use crate::lattice::{
+    Certificate, Entry, Equivocation, Height, Part, Round, Seq, View, ViewTree, slot_of,
+};
 use crate::members::Members;
 use crate::owner::{Owner, Tenure};
 use crate::witness::WitnessState;
@@ -251,7 +253,7 @@ impl GuestKernel {
         self.state.checked.clone()
     }
 
-    /// G1: the certified view, or that `part` of it, if its written slots are exactly `items`.
+    /// G1: the certified view, or that `part` of it, if its written cells are exactly `items`.
     fn prove(
         &self,
         certified: &Certified,
@@ -260,7 +262,7 @@ impl GuestKernel {
     ) -> Option<Snapshot> {
         let (mut view, hash) = (View::empty(self.roster.slots()), certified.ballot.view);
         let is_chosen =
-            |entry: &&Entry| part.as_ref().is_none_or(|it| it.slots.contains(entry.slot));
+            |entry: &&Entry| part.as_ref().is_none_or(|it| it.slots.contains(slot_of(entry.slot)));
         items.values().map(|it| it.entry()).filter(is_chosen).for_each(|it| _ = view.join(it));
         let is_proven = match &part {
             Some(part) => ViewTree::check(&view, &part.slots, &part.path, hash).is_some(),

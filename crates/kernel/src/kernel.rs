@@ -134,11 +134,9 @@ impl Kernel {
     ) -> Self {
         let snapshot = Arc::new(stored.snapshot);
         crate::coding::prepare_coding(&roster);
-        let mut owner = Owner::default();
-        owner.stored_value = stored.signed;
         Self {
             witness: Arc::new(Witness::new(roster.clone(), me, &keys, nonce, snapshot.clone())),
-            owner,
+            owner: Owner::default(),
             equivocations: BTreeMap::new(),
             shards: Shards::new(stored.shards),
             acceptor: Acceptor::new(snapshot, stored.voted, stored.closed_for),

@@ -66,7 +66,8 @@ impl Kernel {
             self.note_overrun(number);
         }
         let is_anothers = |Service { from_seq, signed, .. }: &Service| {
-            view.seq(self.me) >= *from_seq && !signed.iter().any(|entry| view.holds(entry))
+            let seq = view.seq(self.me);
+            seq >= *from_seq && !signed.iter().any(|entry| entry.seq == seq && view.holds(entry))
         };
         if self.floor().is_none() && self.overrun.service.as_ref().is_some_and(is_anothers) {
             self.note_earlier_life();

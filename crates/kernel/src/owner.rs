@@ -36,12 +36,6 @@ pub(crate) struct Owner {
     signed_update: u64,
     certified_seq: Seq,
     is_held: bool,
-    /// P1: the last value that the store has of those that the key has signed, with its seq.
-    pub stored_value: Option<(Seq, Bytes)>,
-    /// The number of that value's update, if this process was given it.
-    stored_update: u64,
-    /// An entry that waits for the write with this number.
-    unsynced: Option<(u64, Arc<Held>)>,
 }
 
 /// Whose slot an [`Owner`] serves, from which round on, and where its effects go.
@@ -64,12 +58,16 @@ impl Tenure<'_> {
 impl Owner {
     /// An owner for a later roster, with the updates that wait here.
     pub fn take_updates(&mut self) -> Self {
-        let Self { waiting, newest, last_value, stored_value, is_held, .. } = std::mem::take(self);
-        Self { waiting, newest, last_value, stored_value, is_held, ..Self::default() }
+        let Self { waiting, newest, last_value, is_held, .. } = std::mem::take(self);
+        Self { waiting, newest, last_value, is_held, ..Self::default() }
     }
 
     fn shown_in(&self, snapshot: &Snapshot) -> Option<Signed> {
-        self.uncovered.iter().find(|it| snapshot.view.holds(&it.entry)).copied()
+        let is_newest = |entry: &Entry| entry.seq == snapshot.view.seq(entry.slot);
+        self.uncovered
+            .iter()
+            .find(|it| is_newest(&it.entry) && snapshot.view.holds(&it.entry))
+            .copied()
     }
 
     pub fn uncovered_entries(&self) -> Vec<Entry> {
@@ -102,13 +100,12 @@ impl Owner {
         floor.is_some_and(|floor| round >= floor)
             && seq_of(round) > self.signed_seq
             && !self.is_held
-            && self.unsynced.is_none()
             && has_seq(round)
     }
 
     /// G5: whether `roster` allows what it would sign after `snapshot`.
     pub fn fits(&self, roster: &Roster, slot: NodeId, snapshot: &Snapshot) -> bool {
-        let (seq, shown) = (snapshot.view.seq(slot), snapshot.body(slot));
+        let (seq, shown) = snapshot.newest(slot);
         roster.allows(slot, &self.newest.body(roster, slot, seq, shown))
     }
 
@@ -124,13 +121,7 @@ impl Owner {
         if !self.may_sign(floor, round) || self.waiting.is_empty() {
             return None;
         }
-        let (seq, shown) = (snapshot.view.seq(slot), snapshot.body(slot));
-        // An earlier process's entry may yet be certified, and the value before it must not follow it.
-        if let Some((_, value)) = self.stored_value.as_ref().filter(|(at, _)| *at > seq)
-            && self.newest.value().is_none()
-        {
-            self.newest.take(value.clone());
-        }
+        let (seq, shown) = snapshot.newest(slot);
         let (value, update) = (self.newest.body(roster, slot, seq, shown), self.waiting.last());
         let entry = Entry { slot, seq: seq_of(round), digest: Digest::of(&value) };
         let signature = keys.sign(Statement::Entry(&entry).topic(roster));
@@ -194,7 +185,7 @@ impl Kernel {
     pub fn waiting_bytes(&self) -> Option<usize> {
         let (waiting, shown) = (&self.owner.waiting, self.owner.shown_in(self.snapshot()));
         let is_shown = shown.is_some_and(|it| it.update == waiting.last());
-        let bytes = || self.owner.newest.bytes(self.snapshot().body(self.me));
+        let bytes = || self.owner.newest.bytes(self.snapshot().newest(self.me).1);
         (!waiting.is_empty() && !is_shown).then(bytes)
     }
 
@@ -218,29 +209,10 @@ impl Kernel {
         self.owner.may_sign(self.floor(), self.round())
     }
 
-    /// Signs the newest update, if a client waits and the rules allow. At a site that is in a pool, an
-    /// entry with a new value comes from [`Kernel::take_synced_entry`] instead (P1).
+    /// Signs the newest update, if a client waits and the rules allow.
     pub fn sign_update(&mut self, now: Time) -> Option<Arc<Held>> {
-        let is_in_pool = self.roster.pools().of(self.me).next().is_some();
-        if is_in_pool && self.is_rebuilding() {
-            return None;
-        }
         let (signer, floor) = ((&*self.roster, &self.keys, self.me), self.floor());
-        let held = self.owner.sign(now, signer, floor, &self.acceptor.snapshot)?;
-        let owner = &mut self.owner;
-        if !is_in_pool || owner.stored_update == owner.last_value {
-            return Some(held);
-        }
-        owner.stored_value = owner.newest.value().map(|value| (held.entry().seq, value.clone()));
-        owner.stored_update = owner.last_value;
-        self.owner.unsynced = Some((self.save_signed_value(), held));
-        None
-    }
-
-    /// The entry that [`Kernel::sign_update`] has held back, once its value is synced.
-    pub fn take_synced_entry(&mut self) -> Option<Arc<Held>> {
-        let is_synced = self.is_synced(self.owner.unsynced.as_ref()?.0);
-        self.owner.unsynced.take_if(|_| is_synced).map(|(_, held)| held)
+        self.owner.sign(now, signer, floor, &self.acceptor.snapshot)
     }
 
     /// The seq of the last entry that this process signed.

@@ -19,9 +19,9 @@ struct Coded {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Rebuild {
-    /// The snapshot that the member had, and its seqs.
+    /// The snapshot that the member had, and the seqs of its cells.
     target: Certificate,
-    seqs: Vec<Seq>,
+    seqs: BTreeMap<NodeId, Seq>,
     /// As much of its view as is known.
     view: View,
     /// The batches of that snapshot, and those of the lock, that have yet to be decoded.
@@ -60,7 +60,7 @@ impl Rebuild {
         find: impl Fn(&Entry) -> Option<Bytes>,
     ) -> Option<Self> {
         let coded = |id, coding, places: &crate::lattice::Places| {
-            Some(Coded { id, coding, places: places.list(roster.slots())? })
+            Some(Coded { id, coding, places: places.list_cells(roster.slots())? })
         };
         let certified = certified.iter().map(|it| coded(it.id, it.coding, &it.places));
         let certified: Vec<_> = certified.collect::<Option<_>>()?;
@@ -68,12 +68,13 @@ impl Rebuild {
             coded(stored.seal.warrant.batch(), stored.seal.warrant.coding()?, &stored.places)
         });
         let locked = locked.collect::<Option<_>>()?;
-        let mut seqs: Vec<_> = view.0.iter().map(|version| version.seq).collect();
-        for (slot, seq) in certified.iter().flat_map(|coded| &coded.places) {
-            seqs[usize::from(*slot)] = seqs[usize::from(*slot)].max(*seq);
+        let mut seqs = BTreeMap::from_iter(view.entries().map(|entry| (entry.slot, entry.seq)));
+        for &(cell, seq) in certified.iter().flat_map(|coded| &coded.places) {
+            seqs.entry(cell).and_modify(|it| *it = seq.max(*it)).or_insert(seq);
         }
         let sealed = lock.iter().flat_map(|stored| stored.entries.iter().flatten().copied());
-        let values = view.entries().chain(sealed).flat_map(|it| Some((it, find(&it)?))).collect();
+        let with_value = |entry: Entry| Some((entry.in_cell(), find(&entry)?));
+        let values = view.entries().chain(sealed).flat_map(with_value).collect();
         Some(Self {
             target,
             seqs,
@@ -94,11 +95,11 @@ impl Rebuild {
 
     /// A batch that has an entry which neither `held` nor the rebuilt part is known to cover.
     fn next(&self, held: &View) -> Option<&Coded> {
-        let known = |slot: NodeId| held.seq(slot).max(self.view.seq(slot));
+        let known = |cell: NodeId| held.version(cell).seq.max(self.view.version(cell).seq);
         let is_lacking =
-            |&(slot, seq): &(NodeId, Seq)| seq == self.seqs[usize::from(slot)] && seq > known(slot);
+            |&(cell, seq): &(NodeId, Seq)| seq == self.seqs[&cell] && seq > known(cell);
         // At an equal seq, a seal of the lock may have a rival value (R5).
-        let may_raise = |&(slot, seq): &(NodeId, Seq)| seq >= known(slot);
+        let may_raise = |&(cell, seq): &(NodeId, Seq)| seq >= known(cell);
         (self.certified.iter().rfind(|coded| coded.places.iter().any(is_lacking)))
             .or_else(|| self.locked.iter().find(|coded| coded.places.iter().any(may_raise)))
     }
@@ -127,14 +128,14 @@ impl Rebuild {
         if self.certified.iter().any(|coded| coded.id == id) {
             batch.entries().iter().for_each(|entry| _ = self.view.join(entry));
         }
-        self.values.extend(batch.entries().iter().copied().zip(values));
+        self.values.extend(batch.entries().iter().map(Entry::in_cell).zip(values));
         let stored = self.lock.iter_mut().chain(&mut self.progress.coded);
         for stored in stored.filter(|stored| stored.seal.warrant.batch() == id) {
             stored.entries = Some(batch.entries().to_vec());
         }
         let Progress { salvage, coded } = &mut self.progress;
         for stored in coded.extract_if(.., |stored| stored.entries.is_some()) {
-            let find = |entry: &Entry| self.values.get(entry).cloned();
+            let find = |entry: &Entry| self.values.get(&entry.in_cell()).cloned();
             salvage.add_seal(roster, stored.restore(roster.digest(), find)?);
         }
         if let Some(snapshot) = self.snapshot(held) {
@@ -148,7 +149,7 @@ impl Rebuild {
     }
 
     fn find(&self, held: &Snapshot, entry: &Entry) -> Option<Bytes> {
-        self.values.get(entry).or_else(|| held.view.value(&held.values, entry)).cloned()
+        self.values.get(&entry.in_cell()).or_else(|| held.view.value(&held.values, entry)).cloned()
     }
 
     /// The snapshot that the member had, if `held` and the rebuilt part add up to it.

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use rand_chacha::rand_core::CryptoRng;
 
 use crate::crypto::{Digest, Signature, Statement};
-use crate::lattice::{Batch, Certificate, Entry, Published, Seal, Seq, SignedEntry, View, Warrant};
+use crate::lattice::{
+    Batch, Certificate, Entry, Published, Seal, Seq, SignedEntry, Version, View, Warrant,
+};
 use crate::{Contents, NodeId, Roster, Shard, VALUE_BYTES_MAX};
 
 /// An entry with the value that has its digest. Its signature is checked on demand, and once.
@@ -34,6 +36,14 @@ impl Held {
     pub(crate) fn unsigned(entry: Entry, value: Bytes) -> Arc<Self> {
         let signed = SignedEntry { entry, signature: [0; 64] };
         Arc::new(Self { signed, value, signed_under: None.into() })
+    }
+
+    /// The entries of a view with these values, without their signatures.
+    pub(crate) fn all_of(view: &View, values: &[Bytes]) -> impl Iterator<Item = Arc<Self>> {
+        let written = view.cells().zip(values).filter(|((_, version), _)| version.seq > 0);
+        written.map(|((slot, Version { seq, digest }), value)| {
+            Self::unsigned(Entry { slot, seq, digest }, value.clone())
+        })
     }
 
     /// `value` must have the entry's digest.
@@ -190,7 +200,9 @@ impl Quorate {
     pub fn is_for(&self, roster: &Roster, batch: &Batch) -> bool {
         let is_its_view = |hash: Digest| {
             let mut view = View::empty(roster.previous().map_or(0, Roster::slots));
-            batch.entries().iter().all(|entry| view.join(entry)) && view.hash() == hash
+            let mut entries = batch.entries().iter();
+            entries.all(|entry| entry.slot == entry.cell() && view.join(entry))
+                && view.hash() == hash
         };
         batch.id() == self.seal.warrant.batch()
             && match self.seal.warrant {

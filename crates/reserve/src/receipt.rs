@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, SecretKeys, Signature, Statement, hash_of};
-use stillframe_kernel::lattice::{Body, Certificate, Path, Version, View, ViewTree};
+use stillframe_kernel::lattice::{Body, Certificate, Path, Version, View, ViewTree, slot_of};
 use stillframe_kernel::members::Members;
 use stillframe_kernel::roster::number_at;
 use stillframe_kernel::roster::pools::Pool;
@@ -58,8 +58,14 @@ impl Opening {
 /// Saved receipts have this encoding, so another takes a new variant.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Ground {
-    /// The versions of the pool's sites, and in their order the openings that they need.
-    Sites { versions: Vec<Version>, openings: Vec<Opening>, path: Path },
+    /// The versions of the pool's sites and of their annexes, and in the sites' order the openings that
+    /// their newest entries need.
+    Sites {
+        versions: Vec<Version>,
+        annexes: Vec<(NodeId, Version)>,
+        openings: Vec<Opening>,
+        path: Path,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -95,17 +101,19 @@ impl Receipt {
         keys: &SecretKeys,
     ) -> Option<Self> {
         let sites = Members::from_iter(roster.pools().named(&grant.pool)?.sites(roster.slots()));
-        let Snapshot { view, values, certificate, part } =
+        let Snapshot { view, certificate, part, .. } =
             snapshot.has(Some(&sites)).then_some(snapshot)?;
         let tree = match part {
             Some(part) => ViewTree::check(view, &part.slots, &part.path, certificate.ballot.view)?,
             None => ViewTree::new(view),
         };
-        let places = || sites.iter().map(usize::from);
-        let marked = places().filter(|at| Body::may_have_tail(view.0[*at].digest));
+        let newest = sites.iter().map(|slot| view.newest_cell(slot));
+        let marked = newest.filter(|cell| Body::may_have_tail(view.version(*cell).digest));
+        let annexes = view.annexes().iter().filter(|(cell, _)| sites.contains(slot_of(*cell)));
         let ground = Ground::Sites {
-            versions: places().map(|at| view.0[at]).collect(),
-            openings: marked.map(|at| Opening::of(&values[at])).collect(),
+            versions: sites.iter().map(|slot| view.version(slot)).collect(),
+            annexes: annexes.copied().collect(),
+            openings: marked.map(|cell| Opening::of(snapshot.body(cell))).collect(),
             path: tree.path(&sites),
         };
         let certificate = certificate.clone();
@@ -143,15 +151,18 @@ impl Receipt {
     }
 
     fn certified_claims(&self, roster: &Arc<Roster>, pool: &Pool) -> Option<Seen> {
-        let (Ground::Sites { versions, openings, path }, ballot) =
+        let (Ground::Sites { versions, annexes, openings, path }, ballot) =
             (&self.ground, self.certificate.ballot);
         let (sites, mut view) =
             (Members::from_iter(pool.sites(roster.slots())), View::empty(roster.slots()));
         (self.certificate.is_made_under(roster) && versions.len() == sites.len()).then_some(())?;
         sites.iter().zip(versions).for_each(|(slot, it)| view.0[usize::from(slot)] = *it);
+        annexes.iter().all(|(cell, _)| sites.contains(slot_of(*cell))).then_some(())?;
+        let view = view.with_annexes(annexes.clone())?;
         ViewTree::check(&view, &sites, path, ballot.view)?;
         let (mut seen, mut openings) = (Seen::new(roster.clone(), ballot.round)?, openings.iter());
-        for (slot, &Version { seq, digest }) in sites.iter().zip(versions) {
+        for slot in sites.iter() {
+            let Version { seq, digest } = view.version(view.newest_cell(slot));
             let body = match digest {
                 Digest::VOID => None,
                 _ if Body::may_have_tail(digest) => Some(openings.next()?.open(digest)?),

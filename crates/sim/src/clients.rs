@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fastrand::Rng;
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{Entry, Round, Seq, View};
+use stillframe_core::lattice::{Body, Entry, Round, Seq, View};
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, RequestId, Snapshot, Time};
 use stillframe_history as history;
@@ -118,8 +118,10 @@ impl Clients {
         for operation in self.operations.iter().filter(|op| !dishonest.contains(op.node)) {
             let (node, start, answer) = (operation.node.into(), operation.tick, &operation.answer);
             let end = answer.as_ref().map_or(self.ticks + 1, |answer| answer.tick);
-            let saved = answer.as_ref().and_then(|answer| answer.saved);
-            if let Some(value) = operation.value.map(name) {
+            // A claim leaves the slot as it is, so it counts only as a scan.
+            let value = operation.value.filter(|digest| !Body::has_only_claims(*digest));
+            let saved = answer.as_ref().and_then(|answer| answer.saved).filter(|_| value.is_some());
+            if let Some(value) = value.map(name) {
                 let outcome = saved.map_or(history::Outcome::Unknown, |(seq, superseded)| {
                     history::Outcome::Saved { seq, superseded }
                 });
@@ -158,16 +160,24 @@ impl World {
         let Clients { operations, values, loads, .. } = &mut self.clients;
         let kind = loads[usize::from(self.processes[pid].id)].values;
         let value = values.next(pid, operations.len() as RequestId, kind);
-        self.request(pid, Some(value))
+        self.request(pid, Some((Digest::of(&value), value)))
+    }
+
+    /// Asks a process that has been given no value, under the first roster, to save these claims. The
+    /// checks cannot follow a value that it is given later.
+    pub fn claim(&mut self, pid: Pid, claims: &[u8]) -> RequestId {
+        let signed = Body { claims, ..Body::default() }.encode();
+        self.request(pid, Some((Digest::of(&signed), Body::setting_claims(0, claims))))
     }
 
     pub fn scan(&mut self, pid: Pid) -> RequestId {
         self.request(pid, None)
     }
 
-    fn request(&mut self, pid: Pid, value: Option<Bytes>) -> RequestId {
+    /// An update comes after the digest of the entry that it is to make.
+    fn request(&mut self, pid: Pid, update: Option<(Digest, Bytes)>) -> RequestId {
         let (request, node) = (self.clients.operations.len() as RequestId, self.processes[pid].id);
-        let (digest, tick) = (value.as_deref().map(Digest::of), self.clients.tick());
+        let ((digest, value), tick) = (update.unzip(), self.clients.tick());
         match digest {
             Some(digest) => {
                 self.note(&[node], "client", format_args!("update {request}: {digest:?}"))

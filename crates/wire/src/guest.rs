@@ -16,7 +16,7 @@ use crate::Tags;
 pub const KNOCK: [u8; 2] = [b'G', 1];
 
 /// The longest messages that a correct guest and a correct gateway send. Both grow with the slots.
-pub const TO_GATEWAY_BYTES_MAX: usize = 8192 + 18 * SLOTS_MAX;
+pub const TO_GATEWAY_BYTES_MAX: usize = 8192 + 28 * SLOTS_MAX;
 pub const TO_GUEST_BYTES_MAX: usize = (256 << 10) + 40 * SLOTS_MAX;
 
 /// The most proofs that come with one view.
@@ -112,7 +112,7 @@ pub enum ToGuest {
     Unlisted(u32) = 5,
 }
 
-/// One slot of a view. Its seq is 0 if the guest holds an entry that a restart has lost (H8).
+/// One slot of a view, or its annex. Its seq is 0 if the guest holds an entry that a restart has lost (H8).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Shown {
     pub slot: NodeId,

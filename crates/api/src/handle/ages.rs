@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
+use stillframe_core::lattice::Version;
 use stillframe_core::{Snapshot, Time};
 
 use crate::clock::since_boot;
@@ -51,11 +52,11 @@ pub(crate) struct Ages {
 impl Ages {
     pub fn note_newest(&mut self, snapshot: &Snapshot, fresh: &Fresh) {
         let (fresh, seen_at) = (fresh.0.load_full(), since_boot());
-        self.changes.resize(snapshot.values.len(), Change::default());
-        for ((slot, seq, _), change) in snapshot.slots().zip(&mut self.changes) {
+        self.changes.resize(snapshot.view.slots(), Change::default());
+        for ((slot, Version { seq, .. }), change) in snapshot.view.cells().zip(&mut self.changes) {
             if seq != change.seq && has(snapshot, slot) {
                 let lacking = (fresh.iter().flat_map(|it| [&it.0].into_iter().chain(&it.1)))
-                    .find(|(_, fresh)| fresh.view.seq(slot) < seq && has(fresh, slot));
+                    .find(|(_, fresh)| fresh.view.version(slot).seq < seq && has(fresh, slot));
                 let absent_at = lacking.map(|(began, _)| *began).max(change.absent_at);
                 *change = Change { seq, absent_at, seen_at };
             }

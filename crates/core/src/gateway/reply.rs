@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stillframe_kernel::{Held, Witness};
 
 use super::desk::{Marks, Work};
-use crate::lattice::{Path, ViewTree};
+use crate::lattice::{Path, ViewTree, annex_of};
 use crate::message::guest::{Ask, Errand, MARKS_MAX, Shown, ToGuest};
 use crate::{NodeId, Roster, Snapshot};
 
@@ -56,7 +56,7 @@ impl Stock {
     /// The snapshot's slots that `ask` wants and lacks, and how many it wants. `None` if it is malformed.
     pub fn view_for(&mut self, ask: &Ask) -> Option<(Vec<ToGuest>, usize)> {
         let (snapshot, count, number) = (&self.snapshot, self.roster.slots(), ask.number);
-        let (held, marked) = (ask.held.list(count)?, ask.marked.members(count)?);
+        let (held, marked) = (ask.held.list_cells(count)?, ask.marked.members(count)?);
         let (chosen, path) = match &ask.slots {
             Some(runs) => {
                 let chosen = runs.members(count)?;
@@ -72,7 +72,8 @@ impl Stock {
         let certificate = snapshot.certificate.clone().into();
         let mut messages = vec![ToGuest::View { number, certificate, path, marks }];
         let (mut slots, mut bytes) = (Vec::new(), 0);
-        for (slot, seq) in chosen.iter().map(|slot| (slot, snapshot.view.seq(slot))) {
+        let cells = chosen.iter().chain(chosen.iter().map(annex_of));
+        for (slot, seq) in cells.map(|cell| (cell, snapshot.view.version(cell).seq)) {
             if seq == held.binary_search_by_key(&slot, |it| it.0).map_or(0, |at| held[at].1) {
                 continue;
             }
@@ -80,7 +81,7 @@ impl Stock {
                 messages.push(ToGuest::Slots { number, slots, is_last: false });
                 (slots, bytes) = (Vec::new(), 0);
             }
-            let value = &snapshot.values[usize::from(slot)];
+            let value = snapshot.body(slot);
             bytes += value.len() + SLOT_BYTES;
             slots.push(Shown {
                 slot,

@@ -7,7 +7,7 @@ use stillframe_kernel::{Certified, Chosen, GuestKernel, Held};
 
 use super::links::{LinkId, Links};
 use super::pace::Pace;
-use crate::lattice::{Height, Part, Path, Places, Published};
+use crate::lattice::{Height, Part, Path, Places, Published, annex_of, slot_of};
 use crate::message::guest::{Ask, Errand, Runs, Shown, ToGateway};
 use crate::{NodeId, Roster, Time};
 
@@ -48,7 +48,9 @@ impl Job {
         held: &Items,
     ) -> Self {
         let held: Items = match &chosen {
-            Some(slots) => slots.iter().flat_map(|it| Some((it, held.get(&it)?.clone()))).collect(),
+            Some(slots) => (slots.iter().flat_map(|slot| [slot, annex_of(slot)]))
+                .flat_map(|cell| Some((cell, held.get(&cell)?.clone())))
+                .collect(),
             None => held.clone(),
         };
         let is_chosen = |slot: &NodeId| chosen.as_ref().is_none_or(|it| it.contains(*slot));
@@ -166,7 +168,7 @@ impl Job {
         let (.., items) = attempt.coming.as_mut()?;
         for Shown { slot, seq, value } in slots {
             let is_next = items.keys().next_back().is_none_or(|last| *last < slot);
-            (is_next && usize::from(slot) < roster.slots()).then_some(())?;
+            (is_next && usize::from(slot_of(slot)) < roster.slots()).then_some(())?;
             let item = match value {
                 Some(value) => Held::new(Published { slot, seq, signature: [0; 64], value })?,
                 None => Held::void(slot, seq),

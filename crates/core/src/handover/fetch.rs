@@ -154,11 +154,14 @@ impl Site {
         let offer = self.fetch.offers[&peer].clone();
         let view = offer.certificate.ballot.view;
         let known = self.fetch.views.get(&view);
-        let held = known.unwrap_or(&self.node.base.kernel.snapshot().view);
-        let mut seqs = Vec::from_iter(held.0.iter().map(|version| version.seq));
-        seqs.resize(offer.roster.previous().map_or(0, |roster| roster.slots()), 0);
+        let (slots, own) =
+            (offer.roster.previous().map_or(0, Roster::slots), self.node.base.kernel.snapshot());
+        let mut seqs: Vec<_> = match known {
+            Some(view) => view.cells().map(|(_, version)| version.seq).collect(),
+            None => (0..slots as NodeId).map(|slot| own.view.version(slot).seq).collect(),
+        };
         let lacking = known.and_then(|view| self.gather(view).err()).unwrap_or_default();
-        lacking.iter().for_each(|entry| seqs[usize::from(entry.slot)] = 0);
+        lacking.iter().flat_map(|entry| known?.index(entry.slot)).for_each(|at| seqs[at] = 0);
         let bytes = CHUNK_BYTES >> self.fetch.halvings;
         // Until the view is known, a request cannot name all that is lacking.
         let bytes_due = if known.is_some() { bytes } else { 0 };
@@ -207,8 +210,9 @@ impl Site {
         }
         let mut bytes = 0;
         for (slot, value) in slots {
-            let (at, signature) = (usize::from(slot), [0; 64]);
-            let asked = view.0.get(at).filter(|version| version.seq != seqs[at]);
+            let Some(at) = view.index(slot).filter(|at| *at < seqs.len()) else { break };
+            let (version, signature) = (view.version(slot), [0; 64]);
+            let asked = Some(version).filter(|version| version.seq != seqs[at]);
             let held =
                 asked.and_then(|it| Held::new(Published { slot, seq: it.seq, signature, value }));
             let Some(held) = held.filter(|held| view.holds(held.entry())) else { break };
@@ -257,9 +261,9 @@ impl Site {
             return self.tell(from, self.roster().number().saturating_sub(1));
         };
         let (mut slots, mut bytes) = (Vec::new(), 0);
-        let all = (0..).zip(seqs).zip(contents.view().0.iter().zip(contents.values()));
+        let all = contents.view().cells().zip(seqs.iter().zip(contents.values()));
         let (before, after): (Vec<_>, Vec<_>) = all.partition(|((slot, _), _)| *slot < first);
-        for ((slot, held), (version, value)) in after.into_iter().chain(before) {
+        for ((slot, version), (held, value)) in after.into_iter().chain(before) {
             let has_value = version.seq > 0 && version.digest != Digest::VOID;
             if has_value && version.seq != *held && bytes < CHUNK_BYTES.min(bytes_wanted as usize) {
                 bytes += value.len() + ENTRY_OVERHEAD_BYTES;

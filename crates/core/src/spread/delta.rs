@@ -28,7 +28,7 @@ impl Packer {
     /// It goes whole unless a difference saves at least an eighth.
     pub fn pack(&mut self, held: &Held, snapshot: &Snapshot) -> Pushed {
         let (whole, slot) = (whole(held), held.entry().slot);
-        let (base, dictionary) = (snapshot.view.seq(slot), &snapshot.values[usize::from(slot)]);
+        let (base, dictionary) = snapshot.newest(slot);
         if dictionary.is_empty() || self.rest > 0 {
             self.rest = self.rest.saturating_sub(1);
             return whole;

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{Entry, Seq};
+use super::{Entry, Seq, is_annex, slot_of};
 use crate::NodeId;
 use crate::crypto::{Digest, hash_of};
 use crate::members::Members;
 
 const SLOTS_PER_PART: NodeId = 32;
 
-/// At most one entry a slot, in slot order.
+/// At most one entry a slot, in slot order. A hand-over's has a view's annexes after those.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
     id: Digest,
@@ -26,14 +26,13 @@ impl Batch {
         in_order.then(|| Self { id: id_of(&entries), entries })
     }
 
-    /// That of these slots and seqs, with one value each.
+    /// The cut with these cells and seqs. It has one value for each, in slot order.
     pub fn of(places: &[(NodeId, Seq)], values: &[Bytes]) -> Option<Self> {
-        let entry = |(&(slot, seq), value): (&(NodeId, Seq), &Bytes)| Entry {
-            slot,
-            seq,
-            digest: Digest::of(value),
-        };
-        Self::new(places.iter().zip(values).map(entry).collect())
+        let mut places = Vec::from_iter(places.iter().map(|(cell, seq)| (slot_of(*cell), *seq)));
+        places.sort_unstable();
+        let entry =
+            |((slot, seq), value): (_, &Bytes)| Entry { slot, seq, digest: Digest::of(value) };
+        Self::new(places.into_iter().zip(values).map(entry).collect())
     }
 
     pub fn id(&self) -> Digest {
@@ -53,6 +52,11 @@ impl Batch {
 
     pub fn places(&self) -> Places {
         Places::of(&self.entries)
+    }
+
+    /// Its places as a view would list them.
+    pub fn cells(&self) -> Places {
+        Places::of(&Vec::from_iter(self.entries.iter().map(Entry::in_cell)))
     }
 }
 
@@ -79,8 +83,13 @@ pub struct Places {
 impl Places {
     pub fn of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Self {
         let mut by_seq = BTreeMap::<Seq, Vec<NodeId>>::new();
-        entries.into_iter().for_each(|entry| by_seq.entry(entry.seq).or_default().push(entry.slot));
         let mut places = Self::default();
+        for &Entry { slot, seq, .. } in entries {
+            match is_annex(slot) {
+                true => places.rare.push((slot, seq)),
+                false => by_seq.entry(seq).or_default().push(slot),
+            }
+        }
         for (seq, slots) in by_seq {
             let bitmap_bytes = 12 + usize::from(slots[slots.len() - 1]) / 8;
             if slots.len() * 10 > bitmap_bytes {
@@ -94,11 +103,17 @@ impl Places {
 
     /// The slots and their seqs in slot order, or `None` if they do not fit among `slots` slots.
     pub fn list(&self, slots: usize) -> Option<Vec<(NodeId, Seq)>> {
+        self.list_cells(slots).filter(|list| list.last().is_none_or(|it| !is_annex(it.0)))
+    }
+
+    /// The same, with any annexes of those slots after them.
+    pub fn list_cells(&self, slots: usize) -> Option<Vec<(NodeId, Seq)>> {
         let common = self.common.iter();
         let common = common.flat_map(|(seq, slots)| slots.iter().map(move |slot| (slot, *seq)));
-        let mut list: Vec<_> = common.chain(self.rare.iter().copied()).take(slots + 1).collect();
+        let mut list: Vec<_> =
+            common.chain(self.rare.iter().copied()).take(2 * slots + 1).collect();
         list.sort_unstable();
-        let fits = list.last().is_none_or(|(slot, _)| usize::from(*slot) < slots);
+        let fits = list.iter().all(|(cell, _)| usize::from(slot_of(*cell)) < slots);
         (fits && list.is_sorted_by(|a, b| a.0 < b.0)).then_some(list)
     }
 }

@@ -19,8 +19,10 @@ pub const BODY_BYTES_MAX: usize = VALUE_BYTES_MAX + CLAIMS_BYTES_MAX + 3 + MARK.
 /// gets a tail with no claims.
 const MARK: &[u8; 16] = b"\x76\x6b\xcd\xb2\x50\x81\xd2\x7e\xb4\x7d\x8f\x7f\xef\x94\x62\x29";
 
-/// The digest of a body with a tail begins with this. So does that of one bare value in 65,536.
-const DIGEST_MARK: &[u8; 2] = b"\xc1\xa1";
+/// The digest of a body with claims and no value begins with this, and no other does.
+const CLAIMS_MARK: &[u8; 6] = b"\xc1\xa1\x5e\x93\x0d\x74";
+/// That of any body with a tail begins with this much of it. So does that of one bare value in 65,536.
+const TAIL_MARK_BYTES: usize = 2;
 
 const HAS_VALUE: u8 = 1;
 const IS_OF_EARLIER_KEY: u8 = 2;
@@ -28,7 +30,7 @@ const IS_OF_EARLIER_KEY: u8 = 2;
 /// Any bytes are a body, since a liar may sign any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Body<'a> {
-    /// `None` if the site has claimed, but has never been given a value.
+    /// `None` if the process that signed it had claimed, but had not been given a value.
     pub value: Option<&'a [u8]>,
     pub claims: &'a [u8],
     /// The claims were carried on from a key that has been replaced, so they may be a thief's.
@@ -61,18 +63,33 @@ impl<'a> Body<'a> {
 
     /// A body's digest, from the plain hash of its value. So claims can be proved without values.
     pub fn digest(value: Digest, tail: &[u8]) -> Digest {
-        if tail.is_empty() {
-            return value;
+        let mut digest = match tail {
+            [] => value,
+            _ => marked("stillframe value with claims", &[&value.0, tail]),
+        };
+        if Body::of(tail).value.is_none() && value == Digest::plain(b"") {
+            digest.0[..CLAIMS_MARK.len()].copy_from_slice(CLAIMS_MARK);
+        } else if Self::has_only_claims(digest) {
+            // One hash in 2^48 has the mark by chance.
+            digest.0[TAIL_MARK_BYTES] ^= 1;
         }
-        let mut hasher = blake3::Hasher::new_derive_key("stillframe value with claims");
-        let mut digest = Digest(hasher.update(&value.0).update(tail).finalize().into());
-        digest.0[..DIGEST_MARK.len()].copy_from_slice(DIGEST_MARK);
         digest
+    }
+
+    /// What stands for a slot and its annex in a view's hash. It cannot pass for a body's digest,
+    /// nor prove that there are no claims.
+    pub(super) fn digest_of_cells(versions: &[u8]) -> Digest {
+        marked("stillframe slot with annex", &[versions])
+    }
+
+    /// Whether the body with this digest has no value.
+    pub fn has_only_claims(digest: Digest) -> bool {
+        digest.0.starts_with(CLAIMS_MARK)
     }
 
     /// If this is false, the digest alone proves that its body has no claims.
     pub fn may_have_tail(digest: Digest) -> bool {
-        digest.0.starts_with(DIGEST_MARK)
+        digest.0.starts_with(&CLAIMS_MARK[..TAIL_MARK_BYTES])
     }
 
     pub fn encode(self) -> Bytes {
@@ -98,6 +115,15 @@ impl<'a> Body<'a> {
     }
 }
 
+/// A hash that [may have a tail](Body::may_have_tail).
+fn marked(context: &str, parts: &[&[u8]]) -> Digest {
+    let mut hasher = blake3::Hasher::new_derive_key(context);
+    parts.iter().for_each(|part| _ = hasher.update(part));
+    let mut digest = Digest(hasher.finalize().into());
+    digest.0[..TAIL_MARK_BYTES].copy_from_slice(&CLAIMS_MARK[..TAIL_MARK_BYTES]);
+    digest
+}
+
 /// The newest value and the newest claims that this process was given.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Draft {
@@ -119,20 +145,16 @@ impl Draft {
         false
     }
 
-    pub(crate) fn value(&self) -> Option<&Bytes> {
-        self.value.as_ref()
-    }
-
     /// About how long [`Draft::body`] is.
     pub fn bytes(&self, shown: &[u8]) -> usize {
-        let (value, tail) = Body::split(shown);
-        self.value.as_deref().unwrap_or(value).len()
-            + self.claims.as_ref().map_or(tail, |it| &it.1).len()
+        self.value.as_ref().map_or(0, Bytes::len)
+            + self.claims.as_ref().map_or(Body::split(shown).1, |it| &it.1).len()
     }
 
-    /// P1: what the owner of `slot` signs. A part that this process was never given is carried on
-    /// from `shown`, the slot's body at `seq` in a view that covers all that was ever acknowledged.
-    /// So are claims that it was given under another roster, which it may have served past its end (H12).
+    /// P1: what the owner of `slot` signs. It has no value but one that this process was given.
+    /// Claims that it was never given are carried on from `shown`, the slot's newest body, at `seq`, in
+    /// a view that covers all that was ever acknowledged. So are those that it was given under another
+    /// roster, which it may have served past its end (H12).
     pub fn body(&self, roster: &Roster, slot: NodeId, seq: Seq, shown: &[u8]) -> Bytes {
         // A void slot has an odd seq.
         let mut body =
@@ -145,7 +167,7 @@ impl Draft {
         match &self.value {
             Some(value) if body.claims.is_empty() => value.clone(),
             Some(value) => Body { value: Body::of(value).value, ..body }.encode(),
-            None => body.encode(),
+            None => Body { value: None, ..body }.encode(),
         }
     }
 }
@@ -169,14 +191,18 @@ mod tests {
     }
 
     #[test]
-    fn each_part_outlasts_an_update_of_the_other_and_a_restart() {
+    fn a_new_process_carries_claims_on_and_never_a_value() {
         let (value, claims) = (Body::setting_value("v".into()), Body::setting_claims(0, b"c"));
         let claimed = signed(b"", std::slice::from_ref(&claims));
         assert_eq!(Body::of(&claimed), Body { claims: b"c", ..Body::default() });
         let both = Body { value: Some(b"v"), claims: b"c", is_of_earlier_key: false };
         assert_eq!(Body::of(&signed(b"", &[claims.clone(), value.clone()])), both);
         assert_eq!(Body::of(&signed(&claimed, &[value])), both);
-        assert_eq!(Body::of(&signed(b"v", &[claims])), both);
+        assert_eq!(signed(b"v", &[claims]), claimed);
+        let goes_to_annex = |body: &[u8]| Body::has_only_claims(Digest::of(body));
+        assert!(goes_to_annex(&claimed) && !goes_to_annex(&both.encode()));
+        assert!(!goes_to_annex(&Body { value: Some(b""), ..both }.encode()));
+        assert!(!Body::has_only_claims(Body::digest(Digest::of(&claimed), b"")));
     }
 
     #[test]

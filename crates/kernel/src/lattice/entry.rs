@@ -3,24 +3,52 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::Seq;
+use super::{Body, Seq};
 use crate::crypto::{Digest, Signature, Statement};
-use crate::roster::number_at;
+use crate::roster::{SLOTS_MAX, number_at};
 use crate::{NodeId, Roster};
 
 /// The largest value that a slot holds.
 pub const VALUE_BYTES_MAX: usize = 65_536;
 
+const FIRST_ANNEX: NodeId = SLOTS_MAX as NodeId;
+
+/// P1: a slot's **annex** is a second cell of the view, for the entries that have claims and no
+/// value. So a claim never takes the place of a value that its process does not know of.
+pub fn annex_of(slot: NodeId) -> NodeId {
+    slot | FIRST_ANNEX
+}
+
+pub fn is_annex(cell: NodeId) -> bool {
+    cell >= FIRST_ANNEX
+}
+
+/// The slot that this cell is, or is the annex of.
+pub fn slot_of(cell: NodeId) -> NodeId {
+    cell & !FIRST_ANNEX
+}
+
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct Entry {
+    /// Its owner's slot, where it is signed or cut. A view lists it under its [cell](Self::cell).
     pub slot: NodeId,
     pub seq: Seq,
     pub digest: Digest,
 }
 
 impl Entry {
+    /// Where it goes in a view.
+    pub fn cell(&self) -> NodeId {
+        if Body::has_only_claims(self.digest) { annex_of(self.slot) } else { self.slot }
+    }
+
+    /// As a view lists it.
+    pub fn in_cell(&self) -> Self {
+        Self { slot: self.cell(), ..*self }
+    }
+
     /// Whether it stands for two values at the seq below, and has none of its own (R5).
     pub fn is_void(&self) -> bool {
         self.digest == Digest::VOID

@@ -11,7 +11,9 @@ mod view;
 pub use batch::{Batch, Places};
 pub use body::{BODY_BYTES_MAX, Body, CLAIMS_BYTES_MAX, Draft};
 pub use certificate::{Ballot, Certificate, Height};
-pub use entry::{Entry, Equivocation, Published, SignedEntry, VALUE_BYTES_MAX};
+pub use entry::{
+    Entry, Equivocation, Published, SignedEntry, VALUE_BYTES_MAX, annex_of, is_annex, slot_of,
+};
 pub use path::{Path, ViewTree};
 pub use seal::{Coding, Cut, LIVE_ROUNDS, Seal, Warrant};
 pub use view::{Part, Snapshot, Version, View};

@@ -89,7 +89,7 @@ impl ViewTree {
     }
 
     fn build(view: &View, mut reading: Option<&mut Reading>) -> Option<Self> {
-        let bytes = encode(&("view", view));
+        let bytes = encode(&("view", &*view.leaves()));
         let all = 0..bytes.len();
         let mut tree = Self { bytes, hashes: BTreeMap::new(), root: Digest::default() };
         let root = match halves(&all) {
@@ -151,7 +151,7 @@ mod tests {
     fn view(slots: NodeId) -> View {
         let version =
             |slot: NodeId| Version { seq: u64::from(slot) + 4, digest: Digest::of(&encode(&slot)) };
-        View((0..slots).map(version).collect())
+        View::of((0..slots).map(version).collect())
     }
 
     fn only(whole: &View, chosen: &Members) -> View {

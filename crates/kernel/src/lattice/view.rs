@@ -1,12 +1,14 @@
 //! One version of every slot.
 
+use std::borrow::Cow;
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{Body, Certificate, Entry, Path, Round, Seq};
-use crate::crypto::{Digest, hash_of};
+use super::{Body, Certificate, Entry, Path, Round, Seq, annex_of, is_annex, slot_of};
+use crate::crypto::{Digest, encode, hash_of};
 use crate::members::Members;
 use crate::{NodeId, Roster};
 
@@ -17,54 +19,162 @@ pub struct Version {
     pub digest: Digest,
 }
 
-/// Views are joined slot by slot, by seq. Two values at one seq join to void at the next (R5).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct View(pub Vec<Version>);
+impl Version {
+    /// Its join with `entry`, if that is higher.
+    fn raised_by(self, &Entry { seq, digest, .. }: &Entry) -> Option<Self> {
+        if self.seq == seq && self.digest != digest && seq > 0 && seq.is_multiple_of(2) {
+            return Some(Version { seq: seq + 1, digest: Digest::VOID });
+        }
+        (self.seq < seq).then_some(Version { seq, digest })
+    }
+}
+
+/// Views are joined cell by cell, by seq. Two values at one seq join to void at the next (R5).
+///
+/// A **cell** is a slot or its [annex](annex_of). The first field has every slot, and the second has
+/// the annexes that have been written, in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct View(pub Vec<Version>, Vec<(NodeId, Version)>);
+
+/// The encoding begins with the number of slots. This bit of it says that annexes follow them.
+const HAS_ANNEXES: u32 = 1 << 31;
+
+impl BorshSerialize for View {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self(slots, annexes) = self;
+        let flag = if annexes.is_empty() { 0 } else { HAS_ANNEXES };
+        (slots.len() as u32 | flag).serialize(writer)?;
+        slots.iter().try_for_each(|version| version.serialize(writer))?;
+        if annexes.is_empty() { Ok(()) } else { annexes.serialize(writer) }
+    }
+}
+
+/// Refuses any annex that a join could not have made, so that a hash names one view.
+impl BorshDeserialize for View {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let head = u32::deserialize_reader(reader)?;
+        let slots = (0..head & !HAS_ANNEXES).map(|_| Version::deserialize_reader(reader));
+        let view = Self::of(slots.collect::<Result<_, _>>()?);
+        if head & HAS_ANNEXES == 0 {
+            return Ok(view);
+        }
+        let annexes = Vec::deserialize_reader(reader)?;
+        let view = view.with_annexes(annexes).filter(|it| !it.1.is_empty());
+        view.ok_or_else(|| io::Error::other("a view's annexes do not fit its slots"))
+    }
+}
 
 impl View {
     pub fn empty(slots: usize) -> Self {
-        Self(vec![Version::default(); slots])
+        Self::of(vec![Version::default(); slots])
+    }
+
+    /// One with no annex.
+    pub fn of(slots: Vec<Version>) -> Self {
+        Self(slots, Vec::new())
+    }
+
+    /// `None` unless the annexes are written, in order, and those of its slots.
+    pub fn with_annexes(self, annexes: Vec<(NodeId, Version)>) -> Option<Self> {
+        let is_valid = |(cell, version): &(NodeId, Version)| {
+            is_annex(*cell) && usize::from(slot_of(*cell)) < self.slots() && version.seq > 0
+        };
+        let fits = annexes.is_sorted_by(|a, b| a.0 < b.0) && annexes.iter().all(is_valid);
+        fits.then_some(Self(self.0, annexes))
+    }
+
+    pub fn slots(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn annexes(&self) -> &[(NodeId, Version)] {
+        &self.1
     }
 
     pub fn hash(&self) -> Digest {
-        hash_of("view", self)
+        hash_of("view", &*self.leaves())
+    }
+
+    /// What is hashed of each slot. Its digest takes in its annex, so one path proves both, or that
+    /// there is none.
+    pub(super) fn leaves(&self) -> Cow<'_, [Version]> {
+        let mut leaves = Cow::from(&self.0);
+        for (cell, annex) in &self.1 {
+            let leaf = &mut leaves.to_mut()[usize::from(slot_of(*cell))];
+            leaf.digest = Body::digest_of_cells(&encode(&(*leaf, annex)));
+        }
+        leaves
     }
 
     /// The sum of the seqs. Of two comparable views, the one that covers the other weighs more.
     pub fn weight(&self) -> u64 {
-        self.0.iter().map(|version| version.seq).fold(0, u64::saturating_add)
+        self.cells().map(|(_, version)| version.seq).fold(0, u64::saturating_add)
     }
 
-    pub fn seq(&self, slot: NodeId) -> Seq {
-        self.0.get(usize::from(slot)).map_or(0, |version| version.seq)
+    /// Every slot, and then the annexes that have been written. A view's values are in this order.
+    pub fn cells(&self) -> impl Iterator<Item = (NodeId, Version)> + '_ {
+        (0..).zip(self.0.iter().copied()).chain(self.1.iter().copied())
     }
 
-    /// The slots that have been written.
-    pub fn entries(&self) -> impl Iterator<Item = Entry> + '_ {
-        let entry = |(slot, v): (NodeId, &Version)| Entry { slot, seq: v.seq, digest: v.digest };
-        (0..).zip(&self.0).map(entry).filter(|entry| entry.seq > 0)
-    }
-
-    /// Looks up a value for each slot, or lists the entries for which there is none.
-    pub fn values(&self, find: impl Fn(&Entry) -> Option<Bytes>) -> Result<Vec<Bytes>, Vec<Entry>> {
-        let (mut values, mut missing) = (vec![Bytes::new(); self.0.len()], Vec::new());
-        for entry in self.entries().filter(|entry| !entry.is_void()) {
-            match find(&entry) {
-                Some(value) => values[usize::from(entry.slot)] = value,
-                None => missing.push(entry),
-            }
+    /// The cell's place among [`View::cells`].
+    pub fn index(&self, cell: NodeId) -> Option<usize> {
+        match is_annex(cell) {
+            true => self.find_annex(cell).ok().map(|at| self.slots() + at),
+            false => Some(usize::from(cell)).filter(|at| *at < self.slots()),
         }
+    }
+
+    fn find_annex(&self, cell: NodeId) -> Result<usize, usize> {
+        self.1.binary_search_by_key(&cell, |it| it.0)
+    }
+
+    pub fn version(&self, cell: NodeId) -> Version {
+        match is_annex(cell) {
+            true => self.find_annex(cell).map_or_else(|_| Version::default(), |at| self.1[at].1),
+            false => self.0.get(usize::from(cell)).copied().unwrap_or_default(),
+        }
+    }
+
+    /// The cell with the slot's newest entry, and so with its claims (P1).
+    pub fn newest_cell(&self, slot: NodeId) -> NodeId {
+        let annex = annex_of(slot);
+        let is_newer = !self.1.is_empty() && self.version(annex).seq > self.version(slot).seq;
+        if is_newer { annex } else { slot }
+    }
+
+    /// That of the slot's newest entry. Clients get that of its value, from [`View::version`].
+    pub fn seq(&self, slot: NodeId) -> Seq {
+        // An observer has no slot, and its number may be that of an annex.
+        if is_annex(slot) { 0 } else { self.version(self.newest_cell(slot)).seq }
+    }
+
+    /// The cells that have been written, each under its own number.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> + '_ {
+        let entry = |(slot, Version { seq, digest })| Entry { slot, seq, digest };
+        self.cells().map(entry).filter(|entry| entry.seq > 0)
+    }
+
+    /// Looks up a value for each cell, or lists the entries for which there is none.
+    pub fn values(&self, find: impl Fn(&Entry) -> Option<Bytes>) -> Result<Vec<Bytes>, Vec<Entry>> {
+        let mut missing = Vec::new();
+        let value = |(slot, Version { seq, digest })| {
+            let entry = Some(Entry { slot, seq, digest }).filter(|it| !it.is_void() && seq > 0)?;
+            let value = find(&entry);
+            missing.extend(value.is_none().then_some(entry));
+            value
+        };
+        let values = self.cells().map(value).map(Option::unwrap_or_default).collect();
         if missing.is_empty() { Ok(values) } else { Err(missing) }
     }
 
     /// The value of `entry`, if this view holds it and `values` are the view's.
     pub fn value<'a>(&self, values: &'a [Bytes], entry: &Entry) -> Option<&'a Bytes> {
-        self.holds(entry).then(|| &values[usize::from(entry.slot)])
+        self.index(entry.cell()).filter(|_| self.holds(entry)).map(|at| &values[at])
     }
 
     pub fn holds(&self, entry: &Entry) -> bool {
-        self.0.get(usize::from(entry.slot))
-            == Some(&Version { seq: entry.seq, digest: entry.digest })
+        let (cell, Entry { seq, digest, .. }) = (entry.cell(), *entry);
+        self.index(cell).is_some() && self.version(cell) == Version { seq, digest }
     }
 
     /// Whether it is its own join with `other`.
@@ -77,16 +187,19 @@ impl View {
     }
 
     fn raised_by(&self, entry: &Entry) -> Option<Version> {
-        let (old, Entry { seq, digest, .. }) = (self.0.get(usize::from(entry.slot))?, *entry);
-        if old.seq == seq && old.digest != digest && seq > 0 && seq.is_multiple_of(2) {
-            return Some(Version { seq: seq + 1, digest: Digest::VOID });
-        }
-        (old.seq < seq).then_some(Version { seq, digest })
+        self.0.get(usize::from(slot_of(entry.slot)))?;
+        self.version(entry.cell()).raised_by(entry)
     }
 
     /// Joins one entry in, and says whether that changed the view.
     pub fn join(&mut self, entry: &Entry) -> bool {
-        self.raised_by(entry).map(|version| self.0[usize::from(entry.slot)] = version).is_some()
+        let (cell, Some(version)) = (entry.cell(), self.raised_by(entry)) else { return false };
+        match is_annex(cell).then(|| self.find_annex(cell)) {
+            None => self.0[usize::from(cell)] = version,
+            Some(Ok(at)) => self.1[at].1 = version,
+            Some(Err(at)) => self.1.insert(at, (cell, version)),
+        }
+        true
     }
 }
 
@@ -95,7 +208,7 @@ impl View {
 pub struct Snapshot {
     pub certificate: Certificate,
     pub view: View,
-    /// One [`Body`] a slot; empty for a slot that is void or was never written.
+    /// One [`Body`] for each of [`View::cells`]. It is empty for one that is void or was never written.
     pub values: Vec<Bytes>,
     /// Set if it has only some of the slots. The others then look unwritten, and must not be shown.
     pub part: Option<Arc<Part>>,
@@ -138,26 +251,34 @@ impl Snapshot {
             && self.round() > crate::roster::first_round_at(self.round())
     }
 
-    /// Whether the slot's owner signed two values for the seq below the slot's (R5).
-    pub fn is_void(&self, slot: NodeId) -> bool {
-        self.view.0.get(usize::from(slot)).is_some_and(|version| version.digest == Digest::VOID)
+    /// Whether the cell's owner signed two values for the seq below the cell's (R5).
+    pub fn is_void(&self, cell: NodeId) -> bool {
+        self.view.version(cell).digest == Digest::VOID
     }
 
-    /// The slot's value and claims together.
-    pub fn body(&self, slot: NodeId) -> &[u8] {
-        self.values.get(usize::from(slot)).map_or(&[], |body| body)
+    /// The cell's value and claims together.
+    pub fn body(&self, cell: NodeId) -> &Bytes {
+        static EMPTY: Bytes = Bytes::new();
+        self.view.index(cell).map_or(&EMPTY, |at| &self.values[at])
+    }
+
+    /// The seq and the body of the slot's newest entry, which has its claims (P1).
+    pub fn newest(&self, slot: NodeId) -> (Seq, &Bytes) {
+        (self.view.seq(slot), self.body(self.view.newest_cell(slot)))
     }
 
     /// The slot's value as clients get it, unless it is void or was never given one.
     pub fn value(&self, slot: NodeId) -> Option<&[u8]> {
-        Body::of(self.body(slot)).value.filter(|_| self.view.seq(slot) > 0 && !self.is_void(slot))
+        let is_written = self.view.version(slot).seq > 0;
+        Body::of(self.body(slot)).value.filter(|_| is_written && !self.is_void(slot))
     }
 
-    /// Every slot in order, with no body for one that is void or was never written.
+    /// Each slot's newest entry in order, with no body for one that is void or was never written.
     pub fn slots(&self) -> impl Iterator<Item = (NodeId, Seq, Option<&Bytes>)> {
-        (0..).zip(self.view.0.iter().zip(&self.values)).map(|(slot, (version, value))| {
-            let has_value = version.seq > 0 && version.digest != Digest::VOID;
-            (slot, version.seq, has_value.then_some(value))
+        (0..self.view.slots() as NodeId).map(|slot| {
+            let cell = self.view.newest_cell(slot);
+            let Version { seq, digest } = self.view.version(cell);
+            (slot, seq, (seq > 0 && digest != Digest::VOID).then(|| self.body(cell)))
         })
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::Header;
 use super::record::{Record, State, Trust};
 use crate::crypto::Digest;
-use crate::lattice::{Certificate, Coding, Entry, Height, Seq, View};
+use crate::lattice::{Certificate, Coding, Entry, Height, View};
 use crate::rebuild::{Progress, Rebuild};
 use crate::roster::number_at;
 use crate::salvage::{Coded, Packed};
@@ -28,7 +28,6 @@ pub(crate) struct Stored {
     pub rebuild: Option<Rebuild>,
     pub closed_for: Option<Digest>,
     pub kept: Salvage,
-    pub signed: Option<(Seq, Bytes)>,
 }
 
 impl Stored {
@@ -43,7 +42,6 @@ impl Stored {
             rebuild: None,
             closed_for: None,
             kept: Salvage::default(),
-            signed: None,
         }
     }
 }
@@ -60,7 +58,7 @@ impl crate::Kernel {
         Header::take_from(&mut records);
         let (Record::State(state)
         | Record::Checkpoint(state, _)
-        | Record::CheckpointAndKept(state, ..)) = open(records.first()?, &mut None)?
+        | Record::CheckpointAndKept(state, ..)) = borsh::from_slice(records.first()?).ok()?
         else {
             return None;
         };
@@ -68,22 +66,11 @@ impl crate::Kernel {
     }
 }
 
-/// The record, or the checkpoint that it holds. A signed value in it goes to `signed`.
-fn open(record: &[u8], signed: &mut Option<(Seq, Bytes)>) -> Option<Record> {
-    let record = borsh::from_slice(record).ok()?;
-    let Record::Signed(seq, value, checkpoint) = &record else { return Some(record) };
-    *signed = Some((*seq, value.clone()));
-    match checkpoint {
-        Some(checkpoint) => borsh::from_slice(checkpoint).ok(),
-        None => Some(record),
-    }
-}
-
 fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
     let (mut states, mut values, mut shards, mut best) = (Vec::new(), Vec::new(), Vec::new(), None);
-    let (mut kept, mut is_copy, mut signed) = (Packed::default(), None, None);
+    let (mut kept, mut is_copy) = (Packed::default(), None);
     for (at, record) in records.iter().enumerate() {
-        match (at, open(record, &mut signed)?) {
+        match (at, borsh::from_slice(record).ok()?) {
             (0, Record::Born) if records.len() == 1 => {
                 // H4: a member that was in an earlier roster enters this one with what that left.
                 let is_new = roster.arrival_of(roster.keys(me)?) == Some(roster.number());
@@ -106,7 +93,6 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
                 best = Some(state.best.clone());
                 states.push(state.upgrade()?);
             }
-            (1.., Record::Signed(..)) => {}
             (1.., Record::Format2Values(more)) => values.extend(more),
             // No state follows these, since a start's first write is a checkpoint.
             (1.., Record::Copied) => is_copy = Some(true),
@@ -141,18 +127,7 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
     let mut rebuild = Rebuild::new(roster, target, view, coded, lock, find)?;
     rebuild.progress = progress;
     let rebuild = Some(rebuild);
-    Some(Stored {
-        sound,
-        is_copy,
-        voted,
-        best,
-        snapshot,
-        shards,
-        rebuild,
-        closed_for,
-        kept,
-        signed,
-    })
+    Some(Stored { sound, is_copy, voted, best, snapshot, shards, rebuild, closed_for, kept })
 }
 
 /// R16: the last snapshot in `states` that needs no shards, and the seals from there on that need none.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::format2;
 use crate::crypto::{Digest, Signature, encode};
-use crate::lattice::{Batch, Certificate, Coding, Entry, Height, Places, Seal, Seq, SignedEntry};
+use crate::lattice::{Batch, Certificate, Coding, Entry, Height, Places, Seal, SignedEntry};
 use crate::salvage::Packed;
 use crate::{Contents, Filled, Held, Kernel, NodeId, Roster, Sealed, Shard};
 
@@ -32,9 +32,6 @@ pub(super) enum Record {
     Copied,
     /// The operator has said that the member may vote from the records before this one.
     Trusted,
-    /// The last value that the member has signed, at this seq (P1). It replaces the store together
-    /// with a checkpoint, so it may hold that record too.
-    Signed(Seq, Bytes, Option<Vec<u8>>),
 }
 
 /// What a member may do on the strength of its store (R12). The order is part of the disk format.
@@ -84,7 +81,7 @@ impl StoredSeal {
     pub fn whole(sealed: &Sealed) -> Self {
         let (seal, batch) = (sealed.seal().clone(), sealed.filled().batch());
         let entries = Some(batch.entries().to_vec());
-        Self { seal, places: batch.places(), entries, signatures: sealed.signatures() }
+        Self { seal, places: batch.cells(), entries, signatures: sealed.signatures() }
     }
 
     /// With the values that `find` has, under the roster with that digest. `None` if it rests on shards.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::record::{CodedBatch, Record, State, StoredSeal, Trust};
 use crate::acceptor::Acceptor;
 use crate::crypto::{Digest, encode};
-use crate::lattice::{Coding, Entry, Height, Round, Seq};
+use crate::lattice::{Coding, Entry, Height, Round, Seq, is_annex, slot_of};
 use crate::{Effect, Kernel, NodeId, Sealed, Shard, Share, Snapshot, Standing, Subject};
 
 /// With this many writes unsynced, the member signs nothing new until the disk catches up.
@@ -28,7 +28,7 @@ pub struct Write {
     pub record: Vec<u8>,
 }
 
-/// How the store has one slot of the snapshot.
+/// How the store has one cell of the snapshot.
 #[derive(Clone, Copy, Debug, Default)]
 struct Kept {
     seq: Seq,
@@ -53,7 +53,8 @@ pub(crate) struct Log {
     /// Shares that wait for the write with this number.
     held: VecDeque<(u64, Share)>,
     // Since the last checkpoint:
-    kept: Vec<Kept>,
+    /// Each slot, and then its annex.
+    kept: Vec<[Kept; 2]>,
     values: BTreeSet<Digest>,
     appended_bytes: u64,
     checkpoint_bytes: u64,
@@ -80,7 +81,7 @@ impl Log {
                 && filled.raises(&before.snapshot.view)
                 && !filled.raises(&snapshot.view);
             let coding = cut.coding().filter(|_| is_taken_in)?;
-            Some(CodedBatch { id: cut.batch, coding, places: filled.batch().places() })
+            Some(CodedBatch { id: cut.batch, coding, places: filled.batch().cells() })
         };
         // R17: records can only add to a view.
         if !snapshot.view.covers(&before.snapshot.view) {
@@ -104,21 +105,25 @@ impl Log {
         values.filter(|(digest, _)| self.values.insert(*digest)).map(|(_, v)| v.clone()).collect()
     }
 
+    fn kept_in(&mut self, cell: NodeId) -> &mut Kept {
+        &mut self.kept[usize::from(slot_of(cell))][usize::from(is_annex(cell))]
+    }
+
     /// What the store lacks of `snapshot`: entries to write whole, and batches to name.
     fn take_changes(&mut self, snapshot: &Snapshot) -> (Vec<Entry>, Vec<CodedBatch>) {
-        let slots = snapshot.values.len();
-        self.kept.resize(slots, Kept::default());
+        let slots = snapshot.view.slots();
+        self.kept.resize(slots, Default::default());
         let coded = std::mem::take(&mut self.certified);
         for batch in &coded {
-            for (slot, seq) in batch.places.list(slots).unwrap_or_default() {
-                let kept = &mut self.kept[usize::from(slot)];
+            for (cell, seq) in batch.places.list_cells(slots).unwrap_or_default() {
+                let kept = self.kept_in(cell);
                 if seq > kept.seq {
                     *kept = Kept { seq, coded_in: Some(batch.coding.round) };
                 }
             }
         }
         let mut is_due = |entry: &Entry| {
-            let kept = &mut self.kept[usize::from(entry.slot)];
+            let kept = self.kept_in(entry.slot);
             let is_old =
                 kept.coded_in.is_some_and(|it| it + SETTLE_AFTER_ROUNDS <= snapshot.round());
             let is_due = entry.seq > kept.seq || is_old;
@@ -199,13 +204,6 @@ impl Kernel {
         self.write(false, &Record::Shard(coding, shard))
     }
 
-    pub(crate) fn save_signed_value(&mut self) -> u64 {
-        match self.owner.stored_value.clone().filter(|_| !self.log.is_checkpoint_due()) {
-            Some((seq, value)) => self.write(false, &Record::Signed(seq, value, None)),
-            None => self.save_state(),
-        }
-    }
-
     /// Writes the header, with the state.
     pub(crate) fn save_header(&mut self) -> u64 {
         self.log.is_header_new = true;
@@ -236,7 +234,7 @@ impl Kernel {
             (log.kept, log.values, log.certified) = Default::default();
         }
         let (entries, coded) = log.take_changes(snapshot);
-        let value = |entry: &Entry| (entry.digest, &snapshot.values[usize::from(entry.slot)]);
+        let value = |entry: &Entry| (entry.digest, snapshot.body(entry.slot));
         let mut values = log.unwritten(entries.iter().map(value));
         let lock = lock.iter().map(|sealed| log.store_seal(sealed, &mut values)).collect();
         let kept = is_checkpoint.then(|| self.kept.beyond(snapshot)).filter(|it| !it.is_empty());
@@ -252,10 +250,6 @@ impl Kernel {
             Some(kept) => Record::CheckpointAndKept(state, self.shards.all(), kept),
             None if is_checkpoint => Record::Checkpoint(state, self.shards.all()),
             None => Record::State(state),
-        };
-        let record = match self.owner.stored_value.clone().filter(|_| is_checkpoint) {
-            Some((seq, value)) => Record::Signed(seq, value, Some(encode(&record))),
-            None => record,
         };
         self.write(is_checkpoint, &record)
     }

@@ -50,7 +50,7 @@ fn decode(roster: &Roster, stored: &StoredSeal, shards: &BTreeMap<u16, &Shard>) 
     let code = Code::new(roster).filter(|code| shards.len() >= code.needed)?;
     let quorate = Quorate::check(roster, &stored.seal)?;
     let values = code.decode(shards.values().copied())?;
-    let batch = Batch::of(&stored.places.list(roster.slots())?, &values)?;
+    let batch = Batch::of(&stored.places.list_cells(roster.slots())?, &values)?;
     let values = BTreeMap::from_iter(batch.entries().iter().copied().zip(values));
     let stored = StoredSeal { entries: Some(batch.entries().to_vec()), ..stored.clone() };
     let sealed = stored.restore(roster.digest(), |entry: &Entry| values.get(entry).cloned())?;
@@ -72,10 +72,10 @@ impl Salvage {
         let mut joined = BTreeSet::new();
         for stored in &coded.seals {
             let Some(Coding { round, root }) = stored.seal.warrant.coding() else { continue };
-            let places = stored.places.list(roster.slots()).unwrap_or_default();
+            let places = stored.places.list_cells(roster.slots()).unwrap_or_default();
             // At an equal seq, another batch may have a rival value (R5).
             let may_raise = !joined.contains(&stored.seal.warrant.batch())
-                && places.iter().any(|(slot, seq)| *seq >= view.seq(*slot));
+                && places.iter().any(|(cell, seq)| *seq >= view.version(*cell).seq);
             let Some(shards) = shards.get(&root).filter(|_| may_raise) else { continue };
             let number = number_at(round);
             let Some(its) = rosters.entry(number).or_insert_with(|| roster.earlier(number)) else {

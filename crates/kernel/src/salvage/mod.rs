@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 pub(crate) use self::coded::Coded;
 use crate::crypto::{Digest, encode};
-use crate::lattice::{Certificate, Entry, View, Warrant};
+use crate::lattice::{Certificate, Entry, View, Warrant, slot_of};
 use crate::log::{Stored, StoredSeal, recover};
 use crate::roster::number_at;
 use crate::{Contents, Held, Kernel, Quorate, Roster, Sealed, Snapshot};
@@ -128,7 +128,7 @@ impl Salvage {
 
     /// The view that a restart of `roster` begins from: the join of all that is needed and whole.
     pub fn contents(&self, roster: &Roster) -> Arc<Contents> {
-        let items = BTreeMap::from_iter(self.needed().items().map(|it| (*it.entry(), it)));
+        let items = BTreeMap::from_iter(self.needed().items().map(|it| (it.entry().in_cell(), it)));
         let mut view = View::empty(roster.slots());
         items.keys().for_each(|entry| _ = view.join(entry));
         Contents::gather(view, |entry| items.get(entry).cloned())
@@ -137,11 +137,11 @@ impl Salvage {
 
     fn items(&self) -> impl Iterator<Item = Arc<Held>> {
         let sealed = self.seals.iter().flat_map(|(_, it)| it.filled().items().iter().cloned());
-        self.views.iter().flat_map(|it| items_of(it)).chain(sealed)
+        self.views.iter().flat_map(|it| Held::all_of(&it.view, &it.values)).chain(sealed)
     }
 
     fn slots(&self) -> usize {
-        self.items().map(|it| usize::from(it.entry().slot) + 1).max().unwrap_or(0)
+        self.items().map(|it| usize::from(slot_of(it.entry().slot)) + 1).max().unwrap_or(0)
     }
 
     /// Its values are those with a digest that `is_new`.
@@ -204,12 +204,6 @@ impl Salvage {
         }
         Some(all)
     }
-}
-
-fn items_of(snapshot: &Snapshot) -> impl Iterator<Item = Arc<Held>> {
-    let held =
-        |entry: Entry| Held::unsigned(entry, snapshot.values[usize::from(entry.slot)].clone());
-    snapshot.view.entries().map(held)
 }
 
 impl Kernel {

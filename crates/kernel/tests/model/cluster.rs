@@ -20,6 +20,8 @@ const ALL: Set = 0b111;
 pub enum Pick {
     /// The liar's, this far above the first round's seq, and with this value.
     Liars(Seq, u8),
+    /// The same with claims, and no value.
+    LiarsClaims(Seq, u8),
     /// The owner's first, second, and so on.
     Owners(usize),
     /// One in the owner's slot that it never signed.
@@ -62,6 +64,8 @@ pub struct Bounds {
     pub successors: usize,
     /// Members close only once a quorum has committed (H10). Otherwise they may at any time.
     pub chooses: bool,
+    /// Any of the owner's updates may be one of its claims.
+    pub claims: bool,
     /// The owner signs only once there is a hand-over.
     pub signs_late: bool,
     /// It begins with keys that were just made, and not with members that vote.

@@ -90,10 +90,10 @@ impl Member {
                     }
                     shares.push(share.subject);
                 }
-                // An update's value is its number.
+                // An update's value, or its claims, are its number.
                 Effect::Updated { request, snapshot, .. } => {
-                    let shown = snapshot.values[usize::from(self.slot)].first();
-                    let is_shown = shown.is_some_and(|it| u64::from(*it) >= request);
+                    let shown = world::parts(Digest::of(snapshot.newest(self.slot).1));
+                    let is_shown = shown.into_iter().any(|it| u64::from(it) >= request);
                     ensure(is_shown, "P1: an update was acknowledged by a view without it")?;
                 }
                 Effect::Advanced { snapshot, .. } => {

@@ -1,12 +1,12 @@
 //! What must hold in every state.
 
 use stillframe_kernel::Salvage;
-use stillframe_kernel::lattice::{Round, View};
+use stillframe_kernel::lattice::{Round, View, slot_of};
 
 use crate::cluster::{Cluster, State};
 use crate::member::{Violation, ensure};
 use crate::table::{BallotId, Input};
-use crate::world::{self, LIAR, covers};
+use crate::world::{self, LIAR, OWNER, covers};
 
 /// Exchanges of all that the correct members know, beyond one for each round that they must end.
 const EXCHANGES_SPARE: Round = 4;
@@ -49,9 +49,12 @@ impl Cluster {
             let is_higher = self.table.height(pair[1]) > self.table.height(pair[0]);
             let is_chain = is_higher && covers(self.view(pair[1]), self.view(pair[0]));
             ensure(is_chain, "P2: a certificate does not cover one that is no higher")?;
+            let value = |it: BallotId| world::parts(self.view(it).version(OWNER).digest)[0];
+            ensure(value(pair[1]) >= value(pair[0]), "P1: a slot goes back to an earlier value")?;
         }
         let entries = certificates.iter().chain(hand_overs).flat_map(|it| self.view(*it).entries());
-        let is_owned = entries.filter(|it| it.slot != LIAR).all(|it| state.signed.contains(&it));
+        let is_signed = |entry| state.signed.iter().any(|it| it.in_cell() == entry);
+        let is_owned = entries.filter(|it| slot_of(it.slot) != LIAR).all(is_signed);
         ensure(is_owned, "P3: a correct owner's slot is void, or holds what it never signed")?;
         let first_round = world::roster(1).first_round();
         let last = certificates.iter().rfind(|it| self.table.height(**it).round < first_round);

@@ -5,6 +5,7 @@ use std::mem::discriminant;
 
 use rustc_hash::FxHashSet;
 use stillframe_kernel::Standing;
+use stillframe_kernel::lattice::slot_of;
 
 use crate::cluster::{Bounds, Cluster, State};
 use crate::member::Violation;
@@ -27,6 +28,8 @@ pub enum Sight {
     Rejoin,
     /// The owner has signed again.
     SecondUpdate,
+    /// A certificate shows a value, and later claims in its slot's annex.
+    ValueUnderClaims,
     /// A quorum has committed to a successor.
     Decision,
     TwoHandOvers,
@@ -48,8 +51,10 @@ impl Cluster {
         let is_late = |cut| {
             self.table.cuts[cut].1.item(OWNER).is_some_and(|it| state.late.contains(it.entry()))
         };
+        let is_under_claims = |slot| (1..view.seq(slot)).contains(&view.version(slot).seq);
         let seen = [
-            (Sight::Void, view.entries().any(|it| it.slot == LIAR && it.is_void())),
+            (Sight::Void, view.entries().any(|it| slot_of(it.slot) == LIAR && it.is_void())),
+            (Sight::ValueUnderClaims, [OWNER, LIAR].into_iter().any(is_under_claims)),
             (Sight::OwnersEntry, view.seq(OWNER) > 0),
             (Sight::Forgery, sealed().any(|cut| self.table.is_forged(cut))),
             (Sight::Renewal, sealed().any(|cut| self.table.cuts[cut].0.renewed)),

@@ -1,6 +1,6 @@
 //! The bounds of each search. `docs/testing.md` has their sizes.
 
-use crate::cluster::Pick::{Forged, Guess, Liars, Owners};
+use crate::cluster::Pick::{Forged, Guess, Liars, LiarsClaims, Owners};
 use crate::cluster::{Bounds, Budget, Pick};
 use crate::search::Sight::*;
 use crate::search::{search, walk};
@@ -168,6 +168,43 @@ fn a_lost_disk_rejoins() {
 #[test]
 fn an_owner_loses_its_disk() {
     search(plain(3, Budget { lost_disks: 1, updates: 2, ..NOTHING }), &[SecondUpdate]);
+}
+
+/// The entry from before the loss may be certified before the one after it, with it, or later.
+#[test]
+fn an_owner_loses_its_disk_and_then_claims() {
+    let budget = Budget { lost_disks: 1, updates: 2, ..TWO_CUTS };
+    let batches: &[&[Pick]] = &[&[Owners(0)], &[Owners(1)]];
+    search(
+        Bounds { batches, cut_rounds: [2, 0], claims: true, ..plain(2, budget) },
+        &[ValueUnderClaims],
+    );
+}
+
+/// A value may come below an annex, at its seq or above it, and an annex may be void.
+const WITH_CLAIMS: &[&[Pick]] = &[
+    &[Owners(0)],
+    &[Owners(1), LiarsClaims(4, 1)],
+    &[Owners(2), Liars(2, 2)],
+    &[Liars(0, 1)],
+    &[LiarsClaims(0, 1)],
+    &[LiarsClaims(2, 1)],
+    &[LiarsClaims(2, 2)],
+    &[Liars(6, 1)],
+];
+
+#[test]
+fn annexes_outlast_restarts_on_walks() {
+    let bounds = Bounds { batches: WITH_CLAIMS, claims: true, ..coded(12, EVERYTHING) };
+    let sights = [ValueUnderClaims, Void, Rebuild, Rejoin];
+    walk(Bounds { cut_rounds: [10, 0], settles: true, salvages: true, ..bounds }, 0..100, &sights);
+}
+
+#[test]
+fn annexes_outlast_a_change_on_walks() {
+    let bounds = Bounds { batches: WITH_CLAIMS, claims: true, ..plain(3, EVERYTHING) };
+    let bounds = Bounds { cut_rounds: [3, 4], is_coded: true, salvages: true, ..bounds };
+    walk(two_rosters(bounds, 5), 0..200, &[TwoHandOvers, Inheritance, Rejoin]);
 }
 
 #[test]

@@ -4,7 +4,8 @@
 //! A member is shown a certificate or a seal only just before it acts on it. Showing it earlier
 //! would leave the adversary fewer choices, and no others.
 
-use stillframe_kernel::lattice::{Round, seq_of};
+use stillframe_kernel::crypto::Digest;
+use stillframe_kernel::lattice::{Entry, Round, seq_of};
 use stillframe_kernel::{Kernel, Standing};
 
 use crate::cluster::{Cluster, Pick, State};
@@ -32,6 +33,7 @@ pub enum Step {
     },
     Sign {
         base: Option<BallotId>,
+        is_claim: bool,
     },
     Sync {
         who: usize,
@@ -115,7 +117,9 @@ impl Cluster {
                 state.left.updates > 0 && !(self.bounds.signs_late && hand_overs.is_empty());
             if who == usize::from(OWNER) && may_sign {
                 let count = if self.bounds.chooses { is_early.into() } else { bases.len() };
-                steps.extend(bases[..count].iter().map(|&base| Step::Sign { base }));
+                for &is_claim in &[false, true][..=usize::from(self.bounds.claims)] {
+                    steps.extend(bases[..count].iter().map(|&base| Step::Sign { base, is_claim }));
+                }
             }
             if state.left.slow_scans > 0 && self.known(state, who).stated.is_some() {
                 steps.push(Step::BeginScan { who });
@@ -177,6 +181,10 @@ impl Cluster {
         for batch in self.bounds.batches.iter().filter(|_| state.left.cuts > 0) {
             let entry = |pick: &Pick| match *pick {
                 Pick::Liars(above, value) => Some(world::entry(LIAR, seq + above, value)),
+                Pick::LiarsClaims(above, claims) => {
+                    let digest = Digest::of(&world::body(None, claims));
+                    Some(Entry { slot: LIAR, seq: seq + above, digest })
+                }
                 Pick::Owners(nth) => state.signed.get(nth).copied(),
                 Pick::Forged => Some(world::entry(OWNER, seq, FORGED)),
                 Pick::Guess => Some(world::entry(OWNER, seq, 1)),
@@ -315,10 +323,11 @@ impl Cluster {
             Step::Vouch { who, round, input, is_slow } => {
                 return self.vouch(state, who, round, input, is_slow);
             }
-            Step::Sign { base } => {
+            Step::Sign { base, is_claim } => {
                 let (who, signed) = (usize::from(OWNER), state.signed.len());
                 self.adopt(state, who, base)?;
-                self.give(state, who, Input::Sign(signed as u8 + 1))?;
+                let update = if is_claim { Input::Claim } else { Input::Sign };
+                self.give(state, who, update(signed as u8 + 1))?;
                 state.left.updates -= 1;
                 return Ok(state.signed.len() > signed);
             }

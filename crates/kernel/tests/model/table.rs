@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use stillframe_kernel::crypto::{Digest, hash_of};
-use stillframe_kernel::lattice::{Ballot, Cut, Entry, Height, Round, View};
+use stillframe_kernel::lattice::{Ballot, Body, Cut, Entry, Height, Round, View};
 use stillframe_kernel::{Entrance, Filled, Freshness, HandOver, NodeId, Salvage, Sealed, Subject};
 
 use crate::cluster::Bounds;
@@ -31,6 +31,8 @@ pub enum Input {
     Renew(SealId),
     /// An update with this value comes, and is signed if it may be.
     Sign(u8),
+    /// The same with these claims.
+    Claim(u8),
     Sync,
     Checkpoint,
     /// That many unsynced writes reach the disk.
@@ -304,11 +306,18 @@ impl Table {
                     self.cuts.number(hash_of("", &renewal), || (renewal, sealed.filled().clone()));
                 }
             }
-            Input::Sign(value) => {
-                kernel.handle_update(value.into(), vec![value].into());
-                outputs.extend(
-                    kernel.sign_update(world::NOW).map(|held| Output::Signed(*held.entry())),
-                );
+            Input::Sign(number) | Input::Claim(number) => {
+                let update = match input {
+                    Input::Sign(_) => vec![number].into(),
+                    _ => Body::setting_claims(kernel.witness().roster().number(), &[number]),
+                };
+                kernel.handle_update(number.into(), update);
+                let [_, shown] = world::parts(Digest::of(kernel.snapshot().newest(OWNER).1));
+                if let Some(held) = kernel.sign_update(world::NOW) {
+                    let [_, claims] = world::parts(held.entry().digest);
+                    assert!(claims >= shown, "P1: an entry sets the slot's claims back");
+                    outputs.push(Output::Signed(*held.entry()));
+                }
             }
             Input::Sync => member.sync(),
             Input::Checkpoint => kernel.checkpoint(),

@@ -1,5 +1,6 @@
 //! The members, their rosters, and all that the adversary can put together.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
 use stillframe_kernel::crypto::{Digest, MultiSignature, SecretKeys, Statement};
 use stillframe_kernel::lattice::{
-    Ballot, Certificate, Cut, Entry, Published, Round, Seal, Seq, View, Warrant,
+    Ballot, Body, Certificate, Cut, Entry, Published, Round, Seal, Seq, View, Warrant, slot_of,
 };
 use stillframe_kernel::roster::{Edit, Member, number_at};
 use stillframe_kernel::{
@@ -19,7 +20,7 @@ pub const OWNER: NodeId = 0;
 /// Roster 1 gives this slot to a new site.
 pub const REPLACED: NodeId = 2;
 pub const LIAR: NodeId = 3;
-/// Every value is one byte. The owner's updates count up from 1, and it never signs this one.
+/// Every value is one byte, and so are all claims. The owner's updates count up from 1, and it never signs this one.
 pub const FORGED: u8 = 0;
 
 /// Time stands still in every search but that of `dates`.
@@ -39,6 +40,25 @@ static KEYS: LazyLock<Vec<SecretKeys>> = LazyLock::new(|| {
 });
 
 static LIARS: LazyLock<[Kernel; 2]> = LazyLock::new(|| [0, 1].map(|it| start(it, LIAR, vec![], 0)));
+
+/// All that any search signs, by digest.
+static BODIES: LazyLock<BTreeMap<Digest, Bytes>> = LazyLock::new(|| {
+    let values = || [None].into_iter().chain((1..8).map(Some));
+    let claimed = (1..8).flat_map(|claims| values().map(move |value| body(value, claims)));
+    let bare = (0..=u8::MAX).map(|value| Bytes::from(vec![value]));
+    bare.chain(claimed).map(|it| (Digest::of(&it), it)).collect()
+});
+
+pub fn body(value: Option<u8>, claims: u8) -> Bytes {
+    let value = value.as_ref().map(std::slice::from_ref);
+    Body { value, claims: &[claims], is_of_earlier_key: false }.encode()
+}
+
+/// The numbers of the updates that gave a body its value and its claims, or 0.
+pub fn parts(digest: Digest) -> [u8; 2] {
+    let body = BODIES.get(&digest).map(|it| Body::of(it)).unwrap_or_default();
+    [body.value.unwrap_or_default(), body.claims].map(|it| it.first().copied().unwrap_or(0))
+}
 
 pub fn roster(number: u32) -> &'static Arc<Roster> {
     &ROSTERS[number as usize]
@@ -95,11 +115,11 @@ pub fn entry(slot: NodeId, seq: Seq, value: u8) -> Entry {
 
 /// With its owner's signature, unless it is [`FORGED`].
 pub fn held(entry: &Entry) -> Arc<Held> {
-    let Some(value) = (0..=u8::MAX).find(|it| Digest::of(&[*it]) == entry.digest) else {
+    let Some(bytes) = BODIES.get(&entry.digest) else {
         return Held::void(entry.slot, entry.seq);
     };
-    let (number, bytes) = (number_at(entry.seq).min(1), Bytes::from(vec![value]));
-    let signer = keys(if value == FORGED { LIAR } else { entry.slot }, number);
+    let (number, bytes) = (number_at(entry.seq).min(1), bytes.clone());
+    let signer = keys(if bytes[..] == [FORGED] { LIAR } else { slot_of(entry.slot) }, number);
     Held::new(Published::sign(roster(number), signer, entry.slot, entry.seq, bytes)).unwrap()
 }
 
@@ -164,5 +184,5 @@ pub fn sealed_hand_over(ballot: Ballot, view: &View) -> Option<Sealed> {
 
 /// The order that the promises speak of. It does not use the kernel's join.
 pub fn covers(high: &View, low: &View) -> bool {
-    high.0.iter().zip(&low.0).all(|(high, low)| high.seq > low.seq || high == low)
+    low.cells().all(|(cell, low)| high.version(cell).seq > low.seq || high.version(cell) == low)
 }

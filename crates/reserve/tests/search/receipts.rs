@@ -37,7 +37,8 @@ fn asking(site: u16, amount: u64) -> Bytes {
 }
 
 fn certified(values: Vec<Bytes>) -> Snapshot {
-    let view = View(values.iter().map(|it| Version { seq: 4, digest: Digest::of(it) }).collect());
+    let view =
+        View::of(values.iter().map(|it| Version { seq: 4, digest: Digest::of(it) }).collect());
     let (roster, ballot) = (roster(), Ballot::new(1, view.hash(), view.weight(), None));
     let votes =
         [0, 1, 2].map(|it| keys(it).share(it.into(), Statement::Vote(&ballot).topic(&roster)));

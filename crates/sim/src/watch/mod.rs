@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stillframe_core::crypto::Digest;
 use stillframe_core::io::{Halt, Standing};
-use stillframe_core::lattice::{Ballot, Certificate, Entry, Height, Published, View};
+use stillframe_core::lattice::{Ballot, Certificate, Entry, Height, Published, View, slot_of};
 use stillframe_core::members::Members;
 use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
 
@@ -232,13 +232,14 @@ impl Watch {
         let ballot = certificate.ballot;
         if !has_quorum
             || (ballot.view, ballot.weight) != (view.hash(), view.weight())
-            || values.len() != self.roster.slots()
+            || values.len() != self.roster.slots() + view.annexes().len()
         {
             return self.report(id, "uncertified", format!("gave out {view:?} as {ballot:?}"));
         }
         self.certificate(certificate);
         for entry in view.entries() {
-            let value = &values[usize::from(entry.slot)];
+            let value = snapshot.body(entry.slot);
+            let entry = Entry { slot: slot_of(entry.slot), ..entry };
             let is_honest = self.is_honest(entry.slot);
             if entry.is_void() && value.is_empty() && !is_honest {
                 continue;
@@ -272,7 +273,8 @@ impl Watch {
     fn view(&mut self, view: &View) {
         let weight = view.weight();
         let covers = |high: &View, low: &View| {
-            high.0.iter().zip(&low.0).all(|(high, low)| high.seq > low.seq || high == low)
+            low.cells()
+                .all(|(cell, low)| high.version(cell).seq > low.seq || high.version(cell) == low)
         };
         let below = self.views.range(..=weight).next_back().filter(|(_, low)| !covers(view, low));
         let above = self.views.range(weight..).next().filter(|(_, high)| !covers(high, view));

@@ -147,7 +147,7 @@ fn known_issue_each_liar_that_gives_a_receipt_and_withholds_a_hand_over_costs_a_
 #[test]
 fn a_liar_that_answers_at_once_with_nothing_and_offers_again_is_not_stayed_with() {
     let (mut world, offer) = left_behind(4);
-    let nothing = Message::from(Note::Values { view: View(Vec::new()), slots: Vec::new() });
+    let nothing = Message::from(Note::Values { view: View::empty(0), slots: Vec::new() });
     lose(&mut world, |from, to, _| from == LATE && to == 1);
     for turn in 0..80 {
         world.send(1, &[LATE], nothing.clone());

@@ -2,9 +2,11 @@
 
 use stillframe_core::crypto::Digest;
 use stillframe_core::io::Standing;
+use stillframe_core::{Message, NodeId};
+use stillframe_sim::disk::Image;
 use stillframe_sim::{Verdict, ms};
 
-use crate::script::{carries_entry_of, cluster, entries_of, is};
+use crate::script::{Script, carries_entry_of, cluster, entries_of, ids, is};
 
 #[test]
 fn an_entry_from_before_a_restart_is_certified_after_it_and_is_no_twin() {
@@ -25,6 +27,44 @@ fn an_entry_from_before_a_restart_is_certified_after_it_and_is_no_twin() {
     let scan = script.scan(x);
     assert!(script.answer(scan).view.holds(&old));
     script.finish(&[b, x, y, z]);
+}
+
+/// X signs a second value and loses its disk, and its next process is asked for a claim. The late
+/// value is certified while the claim's entry is on its way.
+#[test]
+fn a_claim_after_a_lost_disk_sets_no_late_value_back() {
+    let (mut script, [b, x, y, z]) = cluster();
+    let shown = |script: &mut Script| {
+        let scan = script.scan(y);
+        script.answer(scan).view.version(x as NodeId)
+    };
+    // The late entry's seq must still be in the window once the restart has used up its rounds.
+    script.urge(x, 40);
+    let first = script.update(x);
+    script.answer(first);
+    script.forget();
+    script.block(Verdict::Drop, move |_, _, message| carries_entry_of(message, x));
+    script.update(x);
+    script.until("X signs the second value", |world| !entries_of(world, x).is_empty());
+    let late = entries_of(&script, x).remove(0);
+    script.swap_disk(x, Image::default());
+    script.start(x);
+    script.until("X votes again", |world| is(world, x, Standing::Voting));
+
+    script.forget();
+    let claim = script.claim(x, b"400 kW");
+    script.until("X signs the claim", |world| !entries_of(world, x).is_empty());
+    let seq = late.seq;
+    script.block(Verdict::Drop, move |from, _, it| from == x && carries_entry_of(it, x));
+    script.send(z, &ids(&[b, y]), Message::Plea(late.into()));
+    script.wait(ms(1000));
+    assert_eq!(shown(&mut script).seq, seq, "the late value is certified first");
+    let before = shown(&mut script);
+    script.unblock();
+    let (claimed, _) = script.answer(claim).saved.unwrap();
+    assert!(claimed > before.seq);
+    assert_eq!(shown(&mut script), before, "a claim has changed the slot");
+    script.finish(&[b, y, z]);
 }
 
 #[test]
