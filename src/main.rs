@@ -13,7 +13,7 @@ use std::sync::LazyLock;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use stillframe_cli::note;
-use stillframe_core::message::WIRE_VERSION;
+use stillframe_core::message::OWN_VERSIONS;
 
 use crate::commands::{first_start, init, join, keygen, node, roster, trust_copy, up};
 
@@ -21,7 +21,7 @@ use crate::commands::{first_start, init, join, keygen, node, roster, trust_copy,
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 static VERSION: LazyLock<String> =
-    LazyLock::new(|| format!("{} (wire version {WIRE_VERSION})", env!("CARGO_PKG_VERSION")));
+    LazyLock::new(|| format!("{} (wire version {OWN_VERSIONS})", env!("CARGO_PKG_VERSION")));
 
 #[derive(Parser)]
 #[command(version = VERSION.as_str(), about)]

@@ -15,7 +15,7 @@ use crate::logging;
 /// How long a node that has stopped waits to write its last lines to a blocked log.
 const LAST_WORDS: Duration = Duration::from_secs(3);
 
-/// Another process holds the node's key, so a restart would not help.
+/// Another process holds the node's key, or the fleet speaks another version. A restart would not help.
 const EXIT_HALTED: u8 = 4;
 
 #[derive(clap::Args)]
@@ -28,7 +28,8 @@ pub struct Args {
     set: Vec<String>,
     #[command(flatten)]
     log: logging::Options,
-    /// Only check node.toml, with the tokens and certificate that it names, and exit
+    /// Only check node.toml, with the tokens and certificate that it names, and that this program
+    /// speaks the roster's wire version
     #[arg(long)]
     check_settings: bool,
     /// Die with this parent process, however it ends
@@ -53,7 +54,9 @@ pub fn run(args: &Args) -> ExitCode {
 
 fn serve(args: &Args) -> Result<()> {
     if args.check_settings {
-        return stillframe_node::check_api(&Folder(args.dir.clone()).read_settings(&args.set)?.api);
+        let folder = Folder(args.dir.clone());
+        folder.check_version()?;
+        return stillframe_node::check_api(&folder.read_settings(&args.set)?.api);
     }
     if let Some(parent) = args.parent {
         set_parent_process_death_signal(Some(Signal::KILL))?;

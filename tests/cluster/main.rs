@@ -27,4 +27,5 @@ mod status;
 mod systemd;
 mod twins;
 mod upgrades;
+mod versions;
 mod volatile;

@@ -302,8 +302,9 @@ async function refresh() {
 function drawFleet({ sites }) {
   const states = { voting: "Voting", not_voting: STATES.unable, ...STATES };
   const time = (ms) => (ms == null ? null : span(ms));
+  const wire = (word) => word && [...new Set(word.wire_versions)].join(" to ");
   const row = ({ slot, address, region, labels, state, cause, answer_ms, own_word: word }) => {
-    const said = [word?.lag, time(word?.round_trip_ms), time(word?.sync_ms), word && `${word.paused_percent}%`, word?.version];
+    const said = [word?.lag, time(word?.round_trip_ms), time(word?.sync_ms), word && `${word.paused_percent}%`, word?.version, wire(word)];
     const texts = [slot, labels?.name ?? address, region, states[state], cause, time(answer_ms), ...said];
     return element("tr", { className: isWell({ state, cause }) ? "" : "troubled" }, ...texts.map((text) => element("td", {}, text ?? "–")));
   };

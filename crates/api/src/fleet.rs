@@ -5,18 +5,21 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use serde::Deserialize;
 use stillframe_client::Status;
 use stillframe_client::fleet::{Cause, Fleet, OwnWord, Site, SiteState};
 use stillframe_client::wire::Problem;
 use stillframe_core::NodeId;
+use stillframe_core::crypto::Signature;
 use stillframe_core::message::Health;
+use stillframe_core::roster::Challenge;
 use tokio::time::{Instant, sleep};
+use utoipa::IntoParams;
 
 use crate::Handle;
 use crate::app::App;
 use crate::failure::Failure;
 use crate::handle::Word;
-use crate::monitor::NoQuery;
 use crate::request::Params;
 use crate::waits::millis;
 
@@ -34,10 +37,23 @@ const TRIP_MICROS: (u32, u32) = (400_000, 4);
 /// A site that is this far behind is in trouble, even if nothing else says so yet.
 const ROUNDS_BEHIND_MIN: u64 = 20;
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct FleetQuery {
+    /// Each voter signs this with its wire versions, as `stillframe roster version` needs.
+    #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{32}$")]
+    challenge: Option<HexChallenge>,
+}
+
+#[derive(Deserialize)]
+struct HexChallenge(#[serde(with = "hex")] Challenge);
+
 /// Ask every voter how it is doing
 #[utoipa::path(
     get,
     path = "/v1/fleet",
+    params(FleetQuery),
     responses(
         (status = 200, description = "A row for each voter, within about 2 s", body = Fleet),
         (status = "4XX", description = "Refused", body = Problem),
@@ -46,17 +62,22 @@ const ROUNDS_BEHIND_MIN: u64 = 20;
 )]
 pub(crate) async fn fleet(
     State(app): State<Arc<App>>,
-    _: Params<NoQuery>,
+    Params(query): Params<FleetQuery>,
 ) -> Result<Json<Fleet>, Failure> {
     let (handle, deadline) = (&app.handle, Instant::now() + WAIT_MAX);
     handle.check_votes()?;
     handle.check_membership()?;
     let (roster, me) = (handle.roster(), handle.slot());
+    let challenge = query.challenge.map(|it| it.0);
+    let signature_of = |id: NodeId| handle.signature_of(id, challenge?);
     let status = loop {
-        let is_lacking = |id: &NodeId| *id != me && handle.word_of(*id, FRESH_FOR).is_none();
+        let is_lacking = |id: &NodeId| {
+            let is_unsigned = challenge.is_some() && signature_of(*id).is_none();
+            is_unsigned || *id != me && handle.word_of(*id, FRESH_FOR).is_none()
+        };
         let lacking = Vec::from_iter(roster.voters().iter().filter(is_lacking));
         let is_done = lacking.is_empty() || Instant::now() >= deadline;
-        handle.want_surveyed(lacking);
+        handle.want_surveyed(lacking, challenge);
         let status = app.status().await?;
         if is_done {
             break status;
@@ -81,7 +102,7 @@ pub(crate) async fn fleet(
             state,
             cause: usual.cause(state, word),
             answer_ms: word.map(|word| millis(word.trip)),
-            own_word: word.map(own_word),
+            own_word: word.map(|word| own_word(word, signature_of(slot))),
         }
     };
     Ok(Json(Fleet { slot: me, sites: words.iter().map(site).collect() }))
@@ -109,7 +130,7 @@ fn state_of(slot: NodeId, status: &Status) -> SiteState {
     lists.iter().find(|(list, _)| list.contains(&slot)).map_or(SiteState::Voting, |it| it.1)
 }
 
-fn own_word(Word { rounds_behind, health, .. }: Word) -> OwnWord {
+fn own_word(Word { rounds_behind, health, .. }: Word, signature: Option<Signature>) -> OwnWord {
     let [major, minor, patch] = health.release;
     OwnWord {
         lag: rounds_behind,
@@ -118,6 +139,8 @@ fn own_word(Word { rounds_behind, health, .. }: Word) -> OwnWord {
         paused_percent: health.paused_percent,
         catching_up: health.is_catching_up,
         version: format!("{major}.{minor}.{patch}"),
+        wire_versions: [health.versions.oldest, health.versions.newest],
+        signature: signature.map(hex::encode),
     }
 }
 

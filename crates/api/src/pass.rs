@@ -16,8 +16,8 @@ use crate::request::Params;
 
 /// A challenge is given out for this long, and its answer is taken for as long again.
 const CHALLENGE_LASTS: Duration = Duration::from_secs(300);
-/// All that `roster submit`, `apply` and `withdraw` ask for.
-const PATHS: [&str; 3] = ["/v1/roster", "/v1/status", "/v1/scan"];
+/// All that `roster submit`, `apply`, `version` and `withdraw` ask for.
+const PATHS: [&str; 4] = ["/v1/fleet", "/v1/roster", "/v1/status", "/v1/scan"];
 
 /// Makes challenges that no other process gives, and that nobody can foresee. It stores none of them.
 #[derive(Clone, Copy)]

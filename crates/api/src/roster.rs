@@ -14,6 +14,7 @@ use stillframe_client::wire::{Answer, Problem};
 use stillframe_client::{Proof, Standing, Status};
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
+use stillframe_core::message::check_version;
 use stillframe_core::roster::{Edit, RosterError, SignedChange};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use utoipa::IntoParams;
@@ -71,6 +72,7 @@ pub(crate) async fn submit(
             return Err(conflict(advice));
         }
         let next = follow(current, signed.clone()).await?;
+        check_version(&next).map_err(conflict)?;
         await_quorum(&app, &next, deadline).await?;
         check_open(&app, number, deadline).await?;
         app.handle.submit(signed.clone()).await?;

@@ -3,7 +3,7 @@
 use stillframe_client::wire::{Kind, NewKey, OtherVersion};
 use stillframe_client::{Standing as Stage, Status as Report};
 use stillframe_core::io::Standing;
-use stillframe_core::message::WIRE_VERSION;
+use stillframe_core::message::OWN_VERSIONS;
 use stillframe_core::{NodeId, Roster, nat};
 
 use crate::handle::Condition;
@@ -67,7 +67,7 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
             .map(|&(slot, wire_version)| OtherVersion { slot, wire_version })
             .collect(),
         version: env!("CARGO_PKG_VERSION").into(),
-        wire_version: WIRE_VERSION,
+        wire_version: roster.wire_version(),
         round_trip_ms: millis(status.round_trip),
         scans: None,
         updates: None,
@@ -147,7 +147,7 @@ fn warnings(report: &Report, roster: &Roster) -> Vec<String> {
         nodes(&foreign).map(|nodes| {
             let versions = runs(&sorted(others.iter().map(|other| other.wire_version)));
             format!(
-                "Wire version {versions} is spoken by {nodes}, and {WIRE_VERSION} here: run the \
+                "Wire version {versions} is spoken by {nodes}, and {OWN_VERSIONS} here: run the \
                  same release everywhere."
             )
         }),

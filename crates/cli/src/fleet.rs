@@ -1,13 +1,14 @@
 //! `stillframe status --fleet`, as text for people.
 
 use stillframe_client::fleet::{Cause, Fleet, Site, SiteState};
+use stillframe_core::roster::Versions;
 use stillframe_core::roster::labels::NAME;
 
 use crate::display::escape;
 
-const HEADINGS: [&str; 11] = [
+const HEADINGS: [&str; 12] = [
     "SLOT", "SITE", "REGION", "STATE", "CAUSE", "ANSWER", "LAG*", "TRIP*", "SYNC*", "PAUSED*",
-    "VERSION*",
+    "VERSION*", "WIRE*",
 ];
 
 pub fn table(fleet: &Fleet) -> String {
@@ -59,6 +60,8 @@ fn row(site: &Site) -> [String; HEADINGS.len()] {
         word.and_then(|it| it.sync_ms).map(time),
         word.map(|it| format!("{}%", it.paused_percent)),
         word.map(|it| escape(&it.version)),
+        word.map(|it| it.wire_versions)
+            .map(|[oldest, newest]| Versions { oldest, newest }.to_string()),
     ];
     cells.map(|cell| cell.unwrap_or("-".into()))
 }

@@ -227,6 +227,12 @@ impl Client {
         serde_json::from_slice(&self.get("/v1/fleet").await?).map_err(Error::garbled)
     }
 
+    /// [`Client::fleet`], for which each voter signs `challenge` with its wire versions.
+    pub async fn signed_fleet(&self, challenge: [u8; 16]) -> Result<crate::fleet::Fleet, Error> {
+        let target = format!("/v1/fleet?challenge={:032x}", u128::from_be_bytes(challenge));
+        serde_json::from_slice(&self.get(&target).await?).map_err(Error::garbled)
+    }
+
     /// Puts the next roster in force. `change` is the operator's signed change, in its binary form.
     pub async fn submit_roster(&self, change: impl Into<Bytes>) -> Result<Status, Error> {
         let target = format!("/v1/roster?timeout_ms={}", self.node_timeout_ms());

@@ -67,4 +67,9 @@ pub struct OwnWord {
     /// It has just started, and does not vote yet.
     pub catching_up: bool,
     pub version: String,
+    /// The oldest and the newest wire version that its program speaks.
+    pub wire_versions: [u16; 2],
+    /// Its signature on those and the request's challenge, in hexadecimal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signature: Option<String>,
 }

@@ -302,7 +302,7 @@ pub struct Status {
     /// The release that this node runs.
     #[serde(default)]
     pub version: String,
-    /// Only members with the same one can work together.
+    /// The one that the node's roster puts in force.
     #[serde(default)]
     pub wire_version: u16,
     pub round_trip_ms: f64,

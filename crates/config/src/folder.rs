@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{Fate, Listed};
+use stillframe_core::message::check_version;
 use stillframe_core::{NodeId, Roster, Tuning};
 
 use crate::listening::{self, LaterListen};
@@ -124,6 +125,21 @@ impl Folder {
         Settings::read(&self.settings(), overrides)
     }
 
+    /// Refuses a voter's folder if this program does not speak the wire version that may be in force.
+    /// It reads no secret, and takes a folder that has no roster yet.
+    pub fn check_version(&self) -> Result<()> {
+        if !self.roster().exists() {
+            return Ok(());
+        }
+        let (roster, fate) = roster::read_unproven(&self.roster())?;
+        let own = keys::read_public(&self.public_key()).ok();
+        if own.is_some_and(|own| roster.guest_id(&own.signing).is_some()) {
+            return Ok(());
+        }
+        let submitted = roster.earlier(roster.number() - fate.unsubmitted);
+        Ok(check_version(submitted.as_ref().unwrap_or(&roster))?)
+    }
+
     /// Refuses the folder of a member that does not vote.
     pub fn load(&self, overrides: &[String]) -> Result<Config> {
         match self.load_any(overrides)? {
@@ -203,6 +219,7 @@ impl Folder {
             Some(listen) => (listen, None),
             None => listening::choose([&own, &later], is_anothers, listening::is_this_machine),
         };
+        settings.warn_of_shared(&roster);
         Ok(Config {
             me,
             keys,

@@ -110,6 +110,13 @@ enum EditTable {
         slot: NodeId,
         labels: Labels,
     },
+    Version {
+        wire: u16,
+    },
+    Set {
+        name: String,
+        value: String,
+    },
     Pool(TermsTable),
     Settle {
         pool: String,
@@ -238,6 +245,8 @@ fn parse_edits(edit: Vec<EditTable>) -> Result<Vec<Edit>> {
         }
         EditTable::Operator { key: Operator(key) } => Ok(Edit::Operator(key)),
         EditTable::Label { slot, labels } => Ok(Edit::Label(slot, labels)),
+        EditTable::Version { wire } => Ok(Edit::Version(wire)),
+        EditTable::Set { name, value } => Ok(Edit::Setting(name, value)),
         EditTable::Pool(terms) => Ok(Edit::Pool(PoolEdit::Set(terms.into()))),
         EditTable::Settle { pool, free_from, since } => {
             Ok(Edit::Pool(PoolEdit::FreeFrom { pool, period: free_from, since }))
@@ -293,6 +302,8 @@ fn format_edits(edits: Vec<Edit>) -> Vec<EditTable> {
         }
         Edit::Operator(key) => EditTable::Operator { key: Operator(key) },
         Edit::Label(slot, labels) => EditTable::Label { slot, labels },
+        Edit::Version(wire) => EditTable::Version { wire },
+        Edit::Setting(name, value) => EditTable::Set { name, value },
         Edit::Pool(PoolEdit::Set(terms)) => EditTable::Pool(terms.into()),
         Edit::Pool(PoolEdit::FreeFrom { pool, period, since }) => {
             EditTable::Settle { pool, free_from: period, since }

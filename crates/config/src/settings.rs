@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use stillframe_core::Tuning;
+use stillframe_core::{Roster, Tuning};
 
 use crate::text;
 
@@ -116,6 +116,24 @@ impl Settings {
              [api]\nlisten = \"{api_listen}\"\n"
         );
         text::create(path, &text, text::PUBLIC)
+    }
+
+    /// A file that was written for 0.3.0 may have settings that now belong in the roster.
+    pub(crate) fn warn_of_shared(&self, roster: &Roster) {
+        let TuningSettings { cutter_rounds, poll_block, poll_gap_ms, .. } = &self.tuning;
+        let given = [
+            ("cutter_rounds", cutter_rounds.is_some()),
+            ("poll_block", poll_block.is_some()),
+            ("poll_gap_ms", poll_gap_ms.is_some()),
+        ];
+        for (name, _) in given.into_iter().filter(|it| it.1) {
+            match roster.setting(name) {
+                Some(value) => tracing::warn!("tuning.{name} is ignored: the roster has {value}"),
+                None => tracing::warn!(
+                    "all members must share tuning.{name}: move it to the roster with `stillframe roster set`"
+                ),
+            }
+        }
     }
 
     pub(crate) fn tuning(&self) -> Tuning {

@@ -36,6 +36,7 @@ impl Context {
         entropy: [u8; 32],
         now: Time,
     ) -> Self {
+        let tuning = tuning.under(&roster);
         Self {
             grid: roster.intern(roster.digest(), || Arc::new(Grid::new(&roster, &tuning))),
             roster,

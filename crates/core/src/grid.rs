@@ -28,6 +28,7 @@ pub struct Grid {
 
 impl Grid {
     pub fn new(roster: &Roster, tuning: &Tuning) -> Self {
+        let tuning = tuning.clone().under(roster);
         let region = |id: &NodeId| &roster.listing().members[usize::from(*id)].region;
         let mut order: Vec<_> = roster.voters().iter().collect();
         order.sort_by_key(region);

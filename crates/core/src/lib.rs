@@ -36,6 +36,7 @@ mod publisher;
 mod read;
 mod restart;
 mod samples;
+pub mod shared;
 mod spread;
 pub mod stages;
 mod turnout;

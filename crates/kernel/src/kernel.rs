@@ -50,6 +50,11 @@ pub enum Halt {
          stop the copy, or replace the key if it was stolen"
     )]
     Twin { slot: NodeId, seq: Seq },
+    #[error(
+        "roster {roster} puts wire version {version} in force, and this program speaks only \
+         {spoken}: install a release that speaks it, and start the node again"
+    )]
+    Version { roster: u32, version: u16, spoken: crate::roster::Versions },
 }
 
 /// What a kernel starts from.

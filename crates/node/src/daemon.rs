@@ -117,6 +117,7 @@ fn serve<P: Machine + Send>(
     }
     let checkpoint = records.first().cloned().unwrap_or_default();
     let mut site = Site::new(listed, me, keys, tuning, records, random(), Time::ZERO);
+    site.check_start()?;
     remains.into_iter().for_each(|records| site.keep_remains(&roster, records));
     if site.has_dropped_records() {
         log.keep_unusable()?;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use stillframe_core::io::Standing;
-use stillframe_core::message::Health;
+use stillframe_core::message::{Health, OWN_VERSIONS};
 use stillframe_core::{Status, Time};
 
 /// A turn on a machine that is only busy can end this long after it was due.
@@ -53,6 +53,8 @@ impl Gauges {
             paused_percent: self.paused_percent(),
             is_catching_up: status.standing != Standing::Voting || status.settling,
             release: release.map(|number| number.parse().unwrap_or(0)),
+            versions: OWN_VERSIONS,
+            signature: None,
         }
     }
 

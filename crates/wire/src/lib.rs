@@ -5,6 +5,9 @@
 //! - Each kind of message has a number, which is never changed or used again.
 //! - The fields of a released kind never change, nor do the types in them. Add a new kind instead.
 //! - A node skips a kind of [`Message`], [`Read`], [`Note`] or [`Nat`] that it does not know.
+//! - A kind that rounds or scans need is sent only under a roster whose wire version has it.
+//! - The greeting, [`Note`], [`Survey`] and [`Health`] serve every version, since they carry a node from
+//!   one roster to the next. So does each version of [`guest`] that a release has had.
 
 mod codec;
 mod envelope;
@@ -28,6 +31,7 @@ pub use nat::Nat;
 pub use note::Note;
 pub use read::{Poll, Read, Report, Request, Tags, Tick};
 pub use round::{Convicted, Proof, Proposal, Pushed, Recap};
+pub use stillframe_kernel::roster::Versions;
 pub use stillframe_kernel::{Answer, LastVote, Nonce, Shard, Share, Subject};
 pub use survey::{Health, Survey};
-pub use versions::{Versions, WIRE_VERSION};
+pub use versions::{OWN_VERSIONS, WIRE_VERSION, check_version};

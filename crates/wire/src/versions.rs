@@ -1,25 +1,16 @@
-//! The range of wire versions that opens a greeting.
+//! The wire versions that this release speaks.
 
-use std::fmt;
+use stillframe_kernel::roster::Versions;
+use stillframe_kernel::{Halt, Roster};
 
-/// The newest wire version that this release speaks.
+/// The newest that this release speaks. Each roster says which one is in force.
 pub const WIRE_VERSION: u16 = 8;
 
-/// The wire versions that a node speaks. Two nodes exchange messages if they have one in common.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Versions {
-    pub oldest: u16,
-    pub newest: u16,
-}
+pub const OWN_VERSIONS: Versions = Versions { oldest: 8, newest: WIRE_VERSION };
 
-impl Versions {
-    /// Those of this release.
-    pub const OWN: Self = Self { oldest: 8, newest: WIRE_VERSION };
-}
-
-impl fmt::Display for Versions {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { oldest, newest } = self;
-        if oldest == newest { write!(f, "{newest}") } else { write!(f, "{oldest} to {newest}") }
-    }
+/// H13: a voter takes no part under a roster whose version it does not speak.
+pub fn check_version(roster: &Roster) -> Result<(), Halt> {
+    let (version, spoken) = (roster.wire_version(), OWN_VERSIONS);
+    let refusal = Halt::Version { roster: roster.number(), version, spoken };
+    if spoken.contains(version) { Ok(()) } else { Err(refusal) }
 }

@@ -12,12 +12,10 @@ use stillframe_client::{Error, Status};
 use stillframe_config::read_roster;
 use stillframe_core::Roster;
 
-use super::{Operator, submit};
+use super::{Operator, names, submit};
 use crate::commands::{PEER_PORT_DEFAULT, port};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// A line of progress names at most this many sites.
-const NAMED_MAX: usize = 8;
 
 #[derive(clap::Args)]
 #[group(id = "apply")]
@@ -94,8 +92,6 @@ fn absentees(status: &Status, next: &Roster) -> Option<String> {
     let absent = Vec::from_iter(next.staying().iter().filter(|slot| !status.has_vote_of(*slot)));
     let margin = next.staying().len().saturating_sub(next.quorum());
     (status.roster < next.number() && absent.len() > margin.div_ceil(2)).then(|| {
-        let named = Vec::from_iter(absent.iter().take(NAMED_MAX).map(|slot| next.title(*slot)));
-        let more = if absent.len() > NAMED_MAX { ", ..." } else { "" };
-        format!("{} site(s) do not vote yet: {}{more}.", absent.len(), named.join(", "))
+        format!("{} site(s) do not vote yet: {}.", absent.len(), names::some_of(next, &absent))
     })
 }

@@ -17,7 +17,8 @@ use super::guests::{self, Admit, Limit, Limiting};
 use super::restart::{Choice, Views};
 use super::signed::Signed;
 use super::sites::{Sites, outline, outline_operator};
-use super::{names, plan, sites};
+use super::version::Switch;
+use super::{names, plan, shared, sites, submit};
 use crate::commands::pools::{self, FreeFrom, NewTerms};
 
 const LEFT_OUT: &str = "LEFT OUT";
@@ -131,6 +132,21 @@ pub enum Command {
         #[command(flatten)]
         signing: Signing,
     },
+    /// Put another wire version in force, once the voters have signed that they speak it
+    Version {
+        #[command(flatten)]
+        switch: Switch,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Change settings that all members must share
+    Set {
+        /// Such as poll_gap_ms=20
+        #[arg(required = true, value_name = "NAME=VALUE", value_parser = shared::edit)]
+        settings: Vec<Edit>,
+        #[command(flatten)]
+        signing: Signing,
+    },
     /// Replace the operator's key
     Operator {
         /// The new secret key. It is made here, unless the file exists
@@ -160,6 +176,9 @@ pub struct Signing {
 }
 
 pub async fn run(command: &Command) -> Result<()> {
+    if let Command::Version { switch, signing } = command {
+        return switch_version(command, switch, signing).await;
+    }
     let Command::Apply { apply, signing: Signing { operator, dry_run: false }, .. } = command
     else {
         return sign(command);
@@ -170,6 +189,31 @@ pub async fn run(command: &Command) -> Result<()> {
     client.status().await.context("nothing was changed")?;
     sign(command)?;
     apply.carry_out(operator).await
+}
+
+/// It submits at once, while the voters' word is fresh. A second run asks again, and signs nothing more.
+async fn switch_version(command: &Command, switch: &Switch, signing: &Signing) -> Result<()> {
+    let (operator, connection, version) = (&signing.operator, &switch.connection, switch.version);
+    let (roster, fate) = read_roster_and_fate(&operator.file.roster)?;
+    let (client, is_signed) =
+        (operator.client(connection, &roster).await?, roster.wire_version() == version);
+    let in_force = client.status().await.context("nothing was changed")?;
+    let (path, theirs) = (operator.file.roster.display(), in_force.roster);
+    ensure!(
+        theirs <= roster.number(),
+        "{path} is old, for the node is at roster {theirs}: take the copy in any node's folder"
+    );
+    if is_signed && fate.in_force() == roster.number() {
+        return deliver(&format!("Wire version {version} is in force already.\n"));
+    }
+    // A change that has come into force only needs its certificate in the file.
+    if in_force.wire_version != version || !is_signed {
+        switch.ask_voters(&roster, &client).await?;
+    }
+    if !is_signed {
+        sign(command)?;
+    }
+    if signing.dry_run { Ok(()) } else { submit::all(operator, connection).await }
 }
 
 fn sign(command: &Command) -> Result<()> {
@@ -183,6 +227,8 @@ fn sign(command: &Command) -> Result<()> {
     | Command::Move { signing, .. }
     | Command::Pool { signing, .. }
     | Command::Settle { signing, .. }
+    | Command::Version { signing, .. }
+    | Command::Set { signing, .. }
     | Command::Operator { signing, .. }
     | Command::Restart { signing, .. }) = command;
     let (path, key_path) = (&signing.operator.file.roster, signing.operator.key_path());
@@ -286,6 +332,7 @@ fn sign(command: &Command) -> Result<()> {
                  run `stillframe roster submit`, which makes this file current"
             }
             Command::Apply { .. } => "A new site that has not run `stillframe join` needs a copy",
+            Command::Version { .. } => "If its submission fails, run this command again",
             _ => "Put it in force with `stillframe roster submit`",
         };
         say!("{} now holds it. {advice}.", path.display());
@@ -370,6 +417,8 @@ fn edits(
                 region.iter().for_each(|region| member.region.clone_from(region));
             })
         }
+        Command::Version { switch, .. } => Ok(vec![Edit::Version(switch.version)]),
+        Command::Set { settings, .. } => Ok(settings.clone()),
         Command::Operator { new_key, .. } => {
             let key = new_operator(new_key, new_seed)?;
             let was = |it: &Edit| *it == Edit::Operator(key);
@@ -440,6 +489,7 @@ fn summary(old: &Roster, new: &Roster, remarks: &str) -> String {
     text += &names::differences(old, new);
     text += &guests::differences(old, new);
     text += &pools::describe(new, Some(old));
+    text += &shared::describe(new, Some(old));
     let figures = |roster: &Roster| [roster.voters().len(), roster.quorum(), roster.faults()];
     let names = ["Members", "Quorum", "May fail or lie (f)"];
     for ((name, old), new) in names.iter().zip(figures(old)).zip(figures(new)) {

@@ -9,9 +9,11 @@ mod overlap;
 mod pass;
 mod plan;
 mod restart;
+mod shared;
 mod signed;
 mod sites;
 mod submit;
+mod version;
 mod withdraw;
 
 use std::path::PathBuf;
@@ -109,6 +111,7 @@ fn show(file: &File) -> Result<()> {
     }
     text += &guests::listing(&roster);
     text += &super::pools::describe(&roster, None);
+    text += &shared::describe(&roster, None);
     text.extend(
         roster.operator().map(|key| format!("Operator: {}\n", sites::outline_operator(key))),
     );

@@ -55,3 +55,10 @@ pub fn differences(old: &Roster, new: &Roster) -> String {
     };
     changed.map(line).collect()
 }
+
+/// The first few of `slots`, for one line of progress.
+pub fn some_of(roster: &Roster, slots: &[NodeId]) -> String {
+    const NAMED_MAX: usize = 8;
+    let named = slots.iter().take(NAMED_MAX).map(|slot| roster.title(*slot));
+    Vec::from_iter(named.chain((slots.len() > NAMED_MAX).then(|| "...".into()))).join(", ")
+}

@@ -22,6 +22,10 @@ pub struct Args {
 }
 
 pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
+    all(operator, connection).await
+}
+
+pub async fn all(operator: &Operator, connection: &Connection) -> Result<()> {
     let (file, roster) = (&operator.file, read_roster(&operator.file.roster)?);
     let last = roster.changes().len().checked_sub(1).with_context(|| {
         format!("{} holds only the first roster, which is never submitted", file.roster.display())

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use stillframe_core::crypto::Signature;
 use stillframe_core::lattice::Round;
 use stillframe_core::message::Health;
+use stillframe_core::roster::Challenge;
 use stillframe_core::{NodeId, Time};
 
 use super::{Handle, Inbox};
@@ -26,7 +28,9 @@ pub(super) struct Surveys(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     words: BTreeMap<NodeId, Word>,
-    wanted: Vec<NodeId>,
+    /// Each member's last signature on its wire versions. Answers that have none leave it.
+    signatures: BTreeMap<NodeId, (Challenge, Signature)>,
+    wanted: (Vec<NodeId>, Option<Challenge>),
 }
 
 impl Surveys {
@@ -42,7 +46,7 @@ impl Inbox {
     }
 
     /// Look after each [`Command::Status`](super::Command::Status).
-    pub fn take_members_to_survey(&self) -> Vec<NodeId> {
+    pub fn take_members_to_survey(&self) -> (Vec<NodeId>, Option<Challenge>) {
         std::mem::take(&mut self.surveys.state().wanted)
     }
 
@@ -50,6 +54,10 @@ impl Inbox {
     pub fn note_health(&self, from: NodeId, trip: Duration, rounds_behind: u64, health: Health) {
         let word = Word { came_at: since_boot(), trip, rounds_behind, health };
         self.surveys.state().words.insert(from, word);
+    }
+
+    pub fn note_signature(&self, from: NodeId, challenge: Challenge, signature: Signature) {
+        self.surveys.state().signatures.insert(from, (challenge, signature));
     }
 }
 
@@ -60,8 +68,14 @@ impl Handle {
         word.filter(|word| since_boot() < word.came_at + age)
     }
 
+    /// The member's answer to `challenge`. Only the operator checks it.
+    pub(crate) fn signature_of(&self, member: NodeId, challenge: Challenge) -> Option<Signature> {
+        let last = self.0.surveys.state().signatures.get(&member).copied();
+        last.filter(|last| last.0 == challenge).map(|last| last.1)
+    }
+
     /// They are asked when the driver next gives its status.
-    pub(crate) fn want_surveyed(&self, members: Vec<NodeId>) {
-        self.0.surveys.state().wanted = members;
+    pub(crate) fn want_surveyed(&self, members: Vec<NodeId>, challenge: Option<Challenge>) {
+        self.0.surveys.state().wanted = (members, challenge);
     }
 }

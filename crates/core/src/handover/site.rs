@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
-use stillframe_kernel::{Entrance, HandOver, Kernel, Listed, Nonce, Progress, Storage};
+use stillframe_kernel::{Entrance, Halt, HandOver, Kernel, Listed, Nonce, Progress, Storage};
 
 use super::choice::Choosing;
 use super::fetch::Fetch;
@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::crypto::SecretKeys;
 use crate::lattice::Certificate;
 use crate::members::Members;
-use crate::message::{Lane, Nat};
+use crate::message::{Lane, Nat, check_version};
 use crate::{
     Machine, Message, Node, NodeId, Output, Reader, RequestId, Roster, Status, Time, Tuning,
     Unpacked, Unpacking,
@@ -94,7 +94,16 @@ impl Site {
             outputs,
         };
         site.follow_folder(folder);
+        if let Err(halt) = check_version(site.roster()) {
+            site.outputs.push_front(Output::Halt(halt));
+        }
         site
+    }
+
+    /// Whether the site can run. If not, its store must stay as it is, for a program that can.
+    pub fn check_start(&self) -> Result<(), Halt> {
+        let halt = |it: &Output| if let Output::Halt(it) = it { Some(it.clone()) } else { None };
+        self.outputs.iter().find_map(halt).map_or(Ok(()), Err)
     }
 
     /// Keeps for a salvage, and for nothing else, what the intact `records` of a damaged store hold.
@@ -135,10 +144,15 @@ impl Site {
     /// Leaves the current roster for `roster`, a later one.
     pub(super) fn enter(&mut self, roster: Arc<Roster>, ground: Ground) {
         self.collect_outputs();
-        self.outputs.push_back(Output::Roster(roster.clone()));
         self.fetch = Fetch::default();
         let Context { me, now, .. } = self.node.base.cx;
-        if roster.keys(me) != self.roster().keys(me) {
+        let is_retired = roster.keys(me) != self.roster().keys(me);
+        // H13. It saves nothing of that roster, and so comes back as a site that was off.
+        if !is_retired && let Err(halt) = check_version(&roster) {
+            return self.outputs.push_back(Output::Halt(halt));
+        }
+        self.outputs.push_back(Output::Roster(roster.clone()));
+        if is_retired {
             self.node.base.kernel.retire();
             let (hand_over, certificate) = match ground {
                 Ground::HandOver(whole) => (Some(whole), None),

@@ -38,6 +38,10 @@ pub enum Edit {
     Guests(GuestEdit),
     /// These replace the name and labels of the slot's site.
     Label(NodeId, Labels),
+    /// The voters speak this wire version from the new roster on (H13).
+    Version(u16),
+    /// A setting that all members share gets this value.
+    Setting(String, String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -96,6 +100,8 @@ pub(super) struct Edition {
     pub staying: Members,
     pub pools: Pools,
     pub labels: BTreeMap<NodeId, Labels>,
+    pub wire_version: u16,
+    pub settings: BTreeMap<String, String>,
     pub founding: Option<Founding>,
 }
 
@@ -114,6 +120,8 @@ impl Edition {
             staying: Members::default(),
             pools: Pools::default(),
             labels: BTreeMap::new(),
+            wire_version: super::FIRST_WIRE_VERSION,
+            settings: BTreeMap::new(),
             founding: None,
         };
         let (edits, spent) = (std::mem::take(&mut edition.listing.guests), edition.spent_keys());
@@ -138,6 +146,8 @@ impl Edition {
             | Edit::Restart { .. }
             | Edit::Pool(_)
             | Edit::Label(..)
+            | Edit::Version(_)
+            | Edit::Setting(..)
             | Edit::Guests(_) => voters,
         });
         let (old, most) = (self.listing.faults, most_faults(voters));
@@ -228,6 +238,8 @@ impl Edition {
             Edit::Guests(edit) => self.edit_guests(edit, number, |key| spent.contains(key))?,
             Edit::Label(slot, labels) => self.label(*slot, labels)?,
             Edit::Pool(edit) => self.pools.edit(number, edit)?,
+            Edit::Version(version) => self.wire_version = *version,
+            Edit::Setting(name, value) => self.set(name, value)?,
         }
         Ok(())
     }
@@ -242,6 +254,8 @@ impl Edition {
                 | Edit::Restart { .. }
                 | Edit::Pool(_)
                 | Edit::Label(..)
+                | Edit::Version(_)
+                | Edit::Setting(..)
                 | Edit::Guests(_) => None,
             })
         });

@@ -1,4 +1,5 @@
-//! What the operator signs into a cluster's first roster besides its members: pools and labels.
+//! What the operator signs into a cluster's first roster besides its members: pools, labels and
+//! the wire version.
 
 use super::change::is_signed;
 use super::{Edit, Edition, Roster, RosterError};
@@ -37,6 +38,7 @@ impl Edition {
             match edit {
                 Edit::Pool(edit) => self.pools.edit(0, edit)?,
                 Edit::Label(slot, labels) => self.label(*slot, labels)?,
+                Edit::Version(version) => self.wire_version = *version,
                 _ => return Err(RosterError::NotSigned(0)),
             }
         }

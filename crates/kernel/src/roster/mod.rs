@@ -9,8 +9,10 @@ mod pass;
 mod past;
 pub mod pools;
 mod roles;
+mod settings;
 #[cfg(all(test, feature = "stand-in"))]
 mod tests;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +29,7 @@ pub use self::past::Past;
 pub use self::past::SigningKey;
 use self::pools::PoolError;
 pub use self::roles::{Owners, Peers, Role, Voters};
+pub use self::versions::{Challenge, FIRST_WIRE_VERSION, Versions};
 use crate::crypto::{Digest, KeyFault, PublicKeys, Verifier};
 use crate::lattice::{Round, View};
 use crate::members::Members;
@@ -115,6 +118,8 @@ pub enum RosterError {
         "slot {0} has over {LABELS_MAX} labels, or one that is not 1 to {LABEL_CHARACTERS_MAX} characters"
     )]
     BadLabels(NodeId),
+    #[error("a setting's name and its value each take 1 to {LABEL_CHARACTERS_MAX} characters")]
+    BadSetting,
     #[error(transparent)]
     Pool(#[from] PoolError),
 }

@@ -68,6 +68,8 @@ impl Roster {
                     | Edit::Restart { .. }
                     | Edit::Pool(_)
                     | Edit::Label(..)
+                    | Edit::Version(_)
+                    | Edit::Setting(..)
                     | Edit::Guests(_) => (None, None),
                 };
                 if leaving == coming {

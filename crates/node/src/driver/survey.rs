@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use stillframe_core::message::{Health, Survey};
+use stillframe_config::Config;
+use stillframe_core::message::{Health, OWN_VERSIONS, Survey};
 use stillframe_core::{Machine, Message, NodeId, Time};
 
 use super::Driver;
@@ -23,12 +24,16 @@ pub struct Surveys {
 
 impl<P: Machine> Driver<P> {
     pub(super) fn survey_if_wanted(&mut self, now: Time) {
-        let mut wanted = self.requests.inbox.take_members_to_survey();
+        let (mut wanted, challenge) = self.requests.inbox.take_members_to_survey();
         wanted.retain(|id| self.config.roster.voters().contains(*id));
         if !wanted.is_empty() && now >= self.surveys.may_ask_at {
             self.surveys.may_ask_at = now + GAP;
-            let survey =
-                Survey { micros: now.as_micros() as u64, round: self.requests.inbox.round() };
+            let (micros, round) = (now.as_micros() as u64, self.requests.inbox.round());
+            let survey = Survey { micros, round, challenge };
+            if wanted.contains(&self.config.me) {
+                wanted.retain(|id| *id != self.config.me);
+                self.handle_health(now, self.config.me, survey, self.answer(survey));
+            }
             self.route(now, wanted, &Message::Survey(survey));
         }
     }
@@ -37,10 +42,15 @@ impl<P: Machine> Driver<P> {
         let may_answer_at = self.surveys.may_answer_at.entry(from).or_default();
         if now >= *may_answer_at {
             *may_answer_at = now + GAP / 2;
-            let round = self.surveys.own.round.max(self.requests.inbox.round());
-            let health = Box::new(Health { round, ..self.surveys.own });
-            self.route(now, vec![from], &Message::Health(survey, health));
+            self.route(now, vec![from], &Message::Health(survey, self.answer(survey).into()));
         }
+    }
+
+    fn answer(&self, survey: Survey) -> Health {
+        let Config { roster, keys, .. } = &self.config;
+        let signature = survey.challenge.map(|it| roster.sign_versions(it, OWN_VERSIONS, keys));
+        let round = self.surveys.own.round.max(self.requests.inbox.round());
+        Health { round, versions: OWN_VERSIONS, signature, ..self.surveys.own }
     }
 
     pub(super) fn handle_health(
@@ -57,5 +67,8 @@ impl<P: Machine> Driver<P> {
             survey.round.saturating_sub(health.round),
             health,
         );
+        if let Some((challenge, signature)) = survey.challenge.zip(health.signature) {
+            self.requests.inbox.note_signature(from, challenge, signature);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use stillframe_core::crypto::{Digest, encode as to_bytes};
 use stillframe_core::handover::Progress;
-use stillframe_core::message::{Lane, Versions};
+use stillframe_core::message::{Lane, OWN_VERSIONS};
 
 use super::Fault;
 use super::lineage::Lineage;
@@ -29,7 +29,7 @@ impl Hello {
 
 /// The versions come first, so that every release can read them.
 pub fn encode(cluster: &[u8; 16], hello: Hello) -> Vec<u8> {
-    to_bytes(&(Versions::OWN.newest, Versions::OWN.oldest, cluster, hello))
+    to_bytes(&(OWN_VERSIONS.newest, OWN_VERSIONS.oldest, cluster, hello))
 }
 
 /// Reads the greeting of a member of `cluster` that has a wire version in common with this node.
@@ -38,7 +38,7 @@ pub fn check(cluster: &[u8; 16], mut rest: &[u8]) -> Result<Hello, Fault> {
     let malformed = || Fault::Refused("its greeting is malformed".into());
     let mut version = || u16::deserialize(&mut rest).map_err(|_| malformed());
     let (newest, oldest) = (version()?, version()?);
-    if newest < Versions::OWN.oldest || oldest > Versions::OWN.newest {
+    if newest < OWN_VERSIONS.oldest || oldest > OWN_VERSIONS.newest {
         return Err(Fault::OtherVersion(newest));
     }
     let (theirs, mut rest) = rest.split_first_chunk().ok_or_else(malformed)?;

@@ -45,7 +45,7 @@ use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 use stillframe_config::Config;
 use stillframe_core::handover::{Note, Tidings};
-use stillframe_core::message::{Lane, Versions};
+use stillframe_core::message::{Lane, OWN_VERSIONS};
 use stillframe_core::{NodeId, Roster};
 
 pub use self::callbacks::Dial;
@@ -92,7 +92,7 @@ enum Fault {
     Tls(#[from] rustls::Error),
     #[error(
         "it speaks wire version {0}, and this node speaks {own}: run the same release on both",
-        own = Versions::OWN
+        own = OWN_VERSIONS
     )]
     OtherVersion(u16),
     #[error("{0}")]

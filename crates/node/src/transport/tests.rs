@@ -375,7 +375,7 @@ fn another_wire_version_is_named() {
     greeting[..2].copy_from_slice(&999u16.to_le_bytes());
     greeting.extend(b"a later field");
     assert_eq!(hello::check(&[1; 16], &greeting).unwrap(), hello());
-    let super::Versions { oldest, newest } = super::Versions::OWN;
+    let stillframe_core::message::Versions { oldest, newest } = super::OWN_VERSIONS;
     for (newest, oldest) in [(999, newest + 1), (oldest - 1, 0)] {
         greeting[..4].copy_from_slice([newest, oldest].map(u16::to_le_bytes).as_flattened());
         let refusal = hello::check(&[1; 16], &greeting).unwrap_err().to_string();

@@ -1,0 +1,114 @@
+//! `stillframe roster version`: asks the voters whether they speak a wire version, before it is signed (H13).
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use hex::FromHex;
+use stillframe_cli::{Connection, say};
+use stillframe_client::Client;
+use stillframe_client::fleet::Site;
+use stillframe_config::keys;
+use stillframe_core::roster::{Challenge, Versions};
+use stillframe_core::{NodeId, Roster};
+
+use super::names;
+
+/// A node waits 2 s for answers, and keeps one that comes later for the next request.
+const REQUESTS_MAX: usize = 3;
+
+#[derive(clap::Args)]
+#[group(id = "switch")]
+pub struct Switch {
+    /// The wire version to put in force. `stillframe --version` says which ones a program speaks
+    #[arg(id = "wire", value_name = "VERSION")]
+    pub version: u16,
+    /// Switch though this many voters are silent or cannot speak it. Each counts among the f until it
+    /// is upgraded [default: a tenth of f]
+    #[arg(long, value_name = "COUNT")]
+    leave_behind: Option<usize>,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
+impl Switch {
+    /// Succeeds if enough voters of `roster` have just signed that they speak the version.
+    pub async fn ask_voters(&self, roster: &Roster, client: &Client) -> Result<()> {
+        let challenge = keys::random();
+        let mut words = BTreeMap::new();
+        for _ in 0..REQUESTS_MAX {
+            let fleet = client.signed_fleet(challenge).await.context("nothing was changed")?;
+            words.extend(fleet.sites.iter().flat_map(|site| word_of(site, roster, challenge)));
+            if words.len() == roster.voters().len() {
+                break;
+            }
+        }
+        let (version, voters) = (self.version, roster.voters().len());
+        let mut behind = BTreeMap::<_, Vec<_>>::new();
+        for voter in roster.voters().iter() {
+            let why = match words.get(&voter) {
+                Some(versions) if versions.contains(version) => continue,
+                Some(versions) => format!("Speak only {versions}"),
+                None => "Gave no signed answer".into(),
+            };
+            behind.entry(why).or_default().push(voter);
+        }
+        let (count, faults) = (behind.values().map(Vec::len).sum::<usize>(), roster.faults());
+        say!(
+            "{} of {voters} voters have signed that they speak wire version {version}.",
+            voters - count
+        );
+        for (why, voters) in behind {
+            say!("  {why}: {}.", names::some_of(roster, &voters));
+        }
+        ensure!(
+            count <= faults,
+            "{count} voters would be left behind, and the fleet tolerates {faults}: upgrade or start \
+             them first. Nothing was changed"
+        );
+        ensure!(
+            count <= self.leave_behind.unwrap_or(faults / 10),
+            "{count} voter(s) would be left behind: upgrade or start them first, or give \
+             --leave-behind {count}, after which only {} more may fail or lie. Nothing was changed",
+            faults - count
+        );
+        Ok(())
+    }
+}
+
+/// The node that was asked may lie, so only the voter's own signature counts.
+fn word_of(site: &Site, roster: &Roster, challenge: Challenge) -> Option<(NodeId, Versions)> {
+    let word = site.own_word.as_ref()?;
+    let ([oldest, newest], signature) = (word.wire_versions, word.signature.as_ref()?);
+    let (versions, signature) = (Versions { oldest, newest }, FromHex::from_hex(signature).ok()?);
+    roster
+        .are_versions_signed(challenge, versions, site.slot, &signature)
+        .then_some((site.slot, versions))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_a_voters_own_answer_to_this_challenge_counts() {
+        let (roster, keys) = Roster::stand_in(4, 1);
+        let (asked, earlier, spoken) = ([1; 16], [2; 16], Versions { oldest: 8, newest: 9 });
+        let shown = |slot: NodeId, newest: u16, challenge| {
+            let word = json!({
+                "lag": 0, "round_trip_ms": 0, "paused_percent": 0, "catching_up": false, "version": "",
+                "wire_versions": [8, newest],
+                "signature": hex::encode(roster.sign_versions(challenge, spoken, &keys[1])),
+            });
+            let site = json!({"slot": slot, "address": "", "region": "", "state": "voting", "own_word": word});
+            word_of(&serde_json::from_value(site).unwrap(), &roster, asked)
+        };
+        assert_eq!(shown(1, 9, asked), Some((1, spoken)));
+        for (slot, newest, challenge) in
+            [(1, 9, earlier), (1, 10, asked), (2, 9, asked), (9, 9, asked)]
+        {
+            assert_eq!(shown(slot, newest, challenge), None);
+        }
+    }
+}
