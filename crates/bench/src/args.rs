@@ -75,6 +75,10 @@ pub(crate) struct ReportArgs {
     /// May be repeated
     #[arg(long, value_name = "FROM-TO")]
     pub outage: Vec<Span>,
+    /// These nodes restart during these seconds after the warm-up. Their operations of that time may
+    /// fail, and are left out of the figures. May be repeated
+    #[arg(long, value_name = "NODES=FROM-TO")]
+    pub restart: Vec<Restart>,
     /// Let any operation fail, which leaves P5 unchecked. Failures still count as infinitely slow
     #[arg(long)]
     pub allow_failures: bool,
@@ -164,6 +168,21 @@ impl FromStr for Group {
     fn from_str(text: &str) -> Result<Self> {
         let (name, nodes) = text.split_once('=').context("write it as cellular=0-149")?;
         Ok(Self { name: name.to_owned(), nodes: nodes.parse()? })
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Restart {
+    pub nodes: Nodes,
+    pub span: Span,
+}
+
+impl FromStr for Restart {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (nodes, span) = text.split_once('=').context("write it as 0-9=10-12.5")?;
+        Ok(Self { nodes: nodes.parse()?, span: span.parse()? })
     }
 }
 

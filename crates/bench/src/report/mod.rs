@@ -135,10 +135,19 @@ impl<'a> Measured<'a> {
         let mut window = args.window.map_or(workload.measured(0), |span| workload.times(0, span));
         window.end = window.end.min(timings.end.saturating_sub(timings.start)).max(window.start);
         let on_the_clock = timings.start + window.start..timings.start + window.end;
+        let is_restarting = |sample: &Sample| {
+            let restarts = args.restart.iter().filter(|it| it.nodes.0.contains(&sample.node));
+            let end =
+                sample.due + sample.wait.map_or(Time::from(workload.timeout_ms) * 1000, Time::from);
+            restarts
+                .map(|it| workload.times(0, it.span))
+                .any(|it| sample.due < it.end && end >= it.start)
+        };
         Self {
             timings,
             samples: (timings.samples.iter())
                 .filter(|sample| window.contains(&sample.due) && args.is_live(sample.node))
+                .filter(|sample| !is_restarting(sample))
                 .collect(),
             ages: age::ages(recording, |node| args.is_live(node), &on_the_clock),
             window,
@@ -176,9 +185,17 @@ pub(crate) fn assumptions(timings: &Timings, args: &ReportArgs) -> Assumptions {
         args.down.iter().map(|down| Excuse { nodes: Some(down.0.clone()), ..Excuse::ALWAYS });
     let outages = (args.outage.iter())
         .map(|span| Excuse { nodes: None, during: timings.workload.times(timings.start, *span) });
+    let restarts = args.restart.iter().map(|it| Excuse {
+        nodes: Some(it.nodes.0.clone()),
+        during: timings.workload.times(timings.start, it.span),
+    });
     Assumptions {
         faulty: args.faulty.clone().unwrap_or_default().0,
         clock_error: Time::from(args.clock_error_ms) * 1000,
-        excuses: down.chain(outages).chain(args.allow_failures.then_some(Excuse::ALWAYS)).collect(),
+        excuses: down
+            .chain(outages)
+            .chain(restarts)
+            .chain(args.allow_failures.then_some(Excuse::ALWAYS))
+            .collect(),
     }
 }
