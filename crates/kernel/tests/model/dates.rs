@@ -206,6 +206,19 @@ fn values_may_come_any_time_after_a_timely_certificate() {
     assert_eq!(node.outlets(), EVERY_OUTLET);
 }
 
+/// A disk that may be old counts among the f for as long as its member has only mustered.
+#[test]
+fn the_wait_begins_only_when_r11_ends() {
+    let mut others = [1, 2, LIAR].map(|slot| Member::voting(slot, 4));
+    others[0] = others[0].restart_on(others[0].disk.clone());
+    muster(&mut others);
+    others[0].kernel.advance_settling(Time::ZERO);
+    assert!(!others[0].kernel.has_settled(HOUR));
+    catch_up(&mut others, HOUR);
+    let has_settled = |after| others[0].kernel.has_settled(HOUR + after);
+    assert_eq!([PAUSE * 2 - TICK, PAUSE * 2].map(has_settled), [false, true]);
+}
+
 /// H11.
 #[test]
 fn a_member_that_holds_a_bid_settles_only_after_the_next_rosters_first_certificate() {

@@ -4,6 +4,7 @@
 //! correct shares make a quorum. `steps` has what the adversary can do, `promises` what must hold,
 //! and `searches` the bounds. `refusals`, `misuse` and `salvage` try single calls that no search makes.
 
+mod annexes;
 mod choices;
 mod cluster;
 mod confirmations;

@@ -85,6 +85,17 @@ fn a_member_that_misses_a_round_before_that_poll_catches_up_and_still_votes() {
 }
 
 #[test]
+fn and_it_counts_among_the_f_again() {
+    let (mut member, view) = (Member::voting(OWNER, 4), view_with(&[]));
+    let later = std::time::Duration::from_secs(60);
+    member.kernel.advance_settling(world::NOW);
+    member.enter(&entrance());
+    assert!(member.kernel.has_settled(later));
+    member.adopt(ballot(2, &view), &view);
+    assert!(!member.kernel.has_settled(later));
+}
+
+#[test]
 fn the_owner_of_a_lost_update_finds_out_whatever_the_slot_holds_instead() {
     let instead = [None, Some(12), Some(14), Some(16), Some(seq_of(round(1)))];
     for (seq, entrance) in instead.into_iter().flat_map(|seq| both_entrances().map(|it| (seq, it)))

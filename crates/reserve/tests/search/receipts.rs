@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, SecretKeys, Statement, encode};
-use stillframe_kernel::lattice::{Ballot, Body, Certificate, Version, View};
+use stillframe_kernel::lattice::{Ballot, Body, Certificate, Entry, Version, View};
 use stillframe_kernel::roster::{Listing, Member};
 use stillframe_kernel::{Roster, Snapshot};
 use stillframe_reserve::{Flaw, Grant, Receipt};
@@ -36,9 +36,15 @@ fn asking(site: u16, amount: u64) -> Bytes {
     world.view.slots[usize::from(site)].1.clone().unwrap()
 }
 
+fn view_of(values: &[Bytes]) -> View {
+    View::of(values.iter().map(|it| Version { seq: 4, digest: Digest::of(it) }).collect())
+}
+
 fn certified(values: Vec<Bytes>) -> Snapshot {
-    let view =
-        View::of(values.iter().map(|it| Version { seq: 4, digest: Digest::of(it) }).collect());
+    certify(view_of(&values), values)
+}
+
+fn certify(view: View, values: Vec<Bytes>) -> Snapshot {
     let (roster, ballot) = (roster(), Ballot::new(1, view.hash(), view.weight(), None));
     let votes =
         [0, 1, 2].map(|it| keys(it).share(it.into(), Statement::Vote(&ballot).topic(&roster)));
@@ -82,6 +88,21 @@ fn a_site_cannot_prove_a_grant_that_the_rule_forbids() {
     }
     snapshot.values[1] = "no claims".into();
     assert_eq!(receipt(&snapshot, 6).check(&roster()).err(), Some(Flaw::NotCertified));
+}
+
+#[test]
+fn a_rival_counts_by_its_newest_entry_in_either_cell() {
+    let (older, newer) = (asking(1, 4), asking(1, 5));
+    let annexed = |body: &Bytes| Body { value: None, ..Body::of(body) }.encode();
+    for (slot, annex, seq, fits) in
+        [(&older, &newer, 6, false), (&newer, &older, 6, true), (&newer, &older, 2, false)]
+    {
+        let values = vec![asking(0, 6), slot.clone(), "idle".into(), annexed(annex)];
+        let mut view = view_of(&values[..3]);
+        view.join(&Entry { slot: 1, seq, digest: Digest::of(&values[3]) });
+        let flaw = receipt(&certify(view, values), 6).check(&roster()).err();
+        assert_eq!(flaw, (!fits).then_some(Flaw::NoRoom(0)));
+    }
 }
 
 #[test]
