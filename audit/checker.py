@@ -134,17 +134,31 @@ class Checker:
         for lower, higher in pairwise(sorted(self.chain, key=attrgetter("round"))):
             if lower.round < higher.round and (why := behind(higher, lower)):
                 yield "round", why
-        by_id: dict[str, View] = {}
-        by_seqs: dict[tuple[int, ...], View] = {}  # For each number of slots.
         streams: dict[tuple[int, int], View] = {}
         for view in self.views:
-            for other in by_id.setdefault(view.id, view), by_seqs.setdefault(view.seqs[: view.slots], view):
-                if (other.id, other.seqs) != (view.id, view.seqs):
-                    yield "id", f"{show(view)} and {show(other)} agree in only one of id and slots"
             if view.kind == "watch":
                 if why := behind(view, streams.get((view.node, view.start), view)):
                     yield "watch", why
                 streams[view.node, view.start] = view
+        yield from self.ids()
+
+    def ids(self) -> Iterator[Violation]:
+        """An id names one view, and a view has one id.
+
+        Claims can change a view and none of its slots. So where sites reserve, equal slots may have several
+        ids, but only one after another: an id never comes back in a later round than the next one's.
+        """
+        by_id: dict[str, list[View]] = defaultdict(list)
+        for view in sorted(self.views, key=attrgetter("round")):
+            by_id[view.id].append(view)
+            if (first := by_id[view.id][0]).seqs != view.seqs:
+                yield "id", f"{show(view)} and {show(first)} have one id and different slots"
+        latest: dict[tuple[int, ...], View] = {}  # For each number of slots.
+        for views in sorted(by_id.values(), key=lambda views: (views[0].round, views[-1].round)):
+            view, seqs = views[0], views[0].seqs[: views[0].slots]
+            if (other := latest.get(seqs)) and (not self.grants or view.round < other.round):
+                yield "id", f"{show(view)} and {show(other)} have equal slots and different ids"
+            latest[seqs] = views[-1]
 
     def real_time(self) -> Iterator[Violation]:
         """Whatever began after an answer was received must come after it in the chain.

@@ -169,6 +169,19 @@ def one_id_for_two_views(c: Checker) -> None:
     c.chain[-1].id = c.chain[0].id
 
 
+@plant("id")
+def two_ids_for_one_view(c: Checker) -> None:
+    c.history.grants = []
+    c.history.views.append(replace(last := c.chain[-1], id="another", round=last.round + 1))
+
+
+@plant("id")
+def id_comes_back_among_claims(c: Checker) -> None:
+    c.history.grants, last = [Grant(0, 0, 1)], c.chain[-1]
+    for later, name in enumerate(["another", last.id], 1):
+        c.history.views.append(replace(last, id=name, round=last.round + later))
+
+
 @plant("watch")
 def watch_goes_back(c: Checker) -> None:
     view = next(v for v in reversed(c.views) if v.kind == "watch")
