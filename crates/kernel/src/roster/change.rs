@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::guests::{GuestEdit, Guests};
 use super::labels::Labels;
+use super::past::Tenures;
 use super::pools::{Cause, PoolEdit, Pools};
 use super::{Founding, Listing, Member, NodeId, RosterError, most_faults, quorum_of};
 use crate::crypto::{Digest, SecretKeys, Signature, hash_of};
@@ -98,6 +99,7 @@ pub(super) struct Edition {
     pub changes: Vec<SignedChange>,
     /// The voters that the last change left with their key and address.
     pub staying: Members,
+    pub tenures: Tenures,
     pub pools: Pools,
     pub labels: BTreeMap<NodeId, Labels>,
     pub wire_version: u16,
@@ -118,6 +120,7 @@ impl Edition {
             operator,
             changes: Vec::new(),
             staying: Members::default(),
+            tenures: Tenures::default(),
             pools: Pools::default(),
             labels: BTreeMap::new(),
             wire_version: super::FIRST_WIRE_VERSION,
@@ -133,6 +136,7 @@ impl Edition {
             edition.digest = hash_of("first guests", &(edition.digest, edit));
         }
         edition.count_owners();
+        edition.note_tenures();
         Ok(edition)
     }
 
@@ -173,6 +177,7 @@ impl Edition {
         change.edits.iter().try_for_each(|edit| self.edit(edit, &spent))?;
         (self.listing.number, self.listing.faults) = (change.number, change.faults);
         self.count_owners();
+        self.note_tenures();
         self.digest = change.digest();
         self.changes.push(signed.clone());
         let (staying, needed) = (self.staying.len(), self.staying_needed());

@@ -1,9 +1,9 @@
 //! Who was in each of the rosters that led to this one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::{Edit, GuestEdit, Roster, quorum_of};
+use super::{Edition, Listing, Roster, quorum_of};
 use crate::crypto::Digest;
 
 /// The Ed25519 key by which a member's connections are known.
@@ -41,54 +41,34 @@ impl Roster {
     }
 
     pub fn past(&self) -> Past {
-        let first = self.first();
-        let mut slots = Vec::from_iter(first.members.iter().map(|member| member.keys.signing));
-        let mut tenures = BTreeMap::from_iter(slots.iter().map(|key| (*key, 0..u32::MAX)));
-        let mut counts = vec![(slots.len(), first.faults)];
-        for change in self.changes().iter().map(|it| &it.change) {
-            let mut voters = counts[counts.len() - 1].0;
-            for edit in &change.edits {
-                let (leaving, coming) = match edit {
-                    Edit::Add(new) => {
-                        slots.push(new.keys.signing);
-                        (None, Some(new.keys.signing))
-                    }
-                    Edit::Guests(GuestEdit::Admit(light, Some(_))) => {
-                        slots.extend(light.iter().map(|keys| keys.signing));
-                        (None, None)
-                    }
-                    Edit::Retire(slot) | Edit::Guests(GuestEdit::Demote(slot, _)) => {
-                        (Some(slots[usize::from(*slot)]), None)
-                    }
-                    Edit::Replace(slot, new) => {
-                        let key = new.keys.signing;
-                        (Some(std::mem::replace(&mut slots[usize::from(*slot)], key)), Some(key))
-                    }
-                    Edit::Operator(_)
-                    | Edit::Restart { .. }
-                    | Edit::Pool(_)
-                    | Edit::Label(..)
-                    | Edit::Version(_)
-                    | Edit::Setting(..)
-                    | Edit::Guests(_) => (None, None),
-                };
-                if leaving == coming {
-                    continue;
-                }
-                if let Some(tenure) = leaving.and_then(|key| tenures.get_mut(&key)) {
-                    (tenure.end, voters) = (change.number, voters - 1);
-                }
-                if let Some(key) = coming {
-                    tenures.insert(key, change.number..u32::MAX);
-                    voters += 1;
-                }
-            }
-            counts.push((voters, change.faults));
-        }
-        let size = |(digest, (voters, faults)): (Digest, (usize, u16))| {
+        let size = |(digest, &(voters, faults)): (Digest, &(usize, u16))| {
             let faults = usize::from(faults);
             Size { digest, faults, spare: voters.saturating_sub(quorum_of(voters, faults)) }
         };
-        Past { tenures, sizes: self.digests().zip(counts).map(size).collect() }
+        let Tenures { of_keys, counts } = &self.edition.tenures;
+        Past { tenures: of_keys.clone(), sizes: self.digests().zip(counts).map(size).collect() }
+    }
+}
+
+/// It is read off each edition as that is made, so that only [`Edition::apply`] need know what an edit does.
+#[derive(Clone, Default)]
+pub(super) struct Tenures {
+    of_keys: BTreeMap<SigningKey, Range<u32>>,
+    /// The voters and the f of each roster.
+    counts: Vec<(usize, u16)>,
+}
+
+impl Edition {
+    pub(super) fn note_tenures(&mut self) {
+        let Listing { number, faults, members, .. } = &self.listing;
+        let key = |slot| members[usize::from(slot)].keys.signing;
+        let present = BTreeSet::from_iter(self.voters.iter().map(key));
+        for (_, tenure) in self.tenures.of_keys.iter_mut().filter(|it| !present.contains(it.0)) {
+            tenure.end = tenure.end.min(*number);
+        }
+        for key in present {
+            self.tenures.of_keys.entry(key).or_insert(*number..u32::MAX);
+        }
+        self.tenures.counts.push((self.voters.len(), *faults));
     }
 }

@@ -85,3 +85,37 @@ fn only_a_slot_whose_key_was_replaced_is_rekeyed() {
     assert_eq!(rekeyed_after(Edit::Replace(1, member(1, 7, "west"))), [(1, 7), (5, 4)]);
     assert_eq!(rekeyed_after(Edit::Retire(5)), [(1, 7)]);
 }
+
+#[test]
+fn a_tenure_is_the_rosters_that_list_the_key_whatever_slots_light_sites_took() {
+    let keys = |id, generation| SecretKeys::stand_in(id, generation).public();
+    let member = |id, generation| Member {
+        keys: keys(id, generation),
+        address: format!("member-{id}:1"),
+        region: String::new(),
+    };
+    let limits = Limits { value_bytes: 256, gap_ms: 200 };
+    let light = |id| GuestEdit::Admit(vec![(&keys(id, 0)).into()], Some(limits));
+    let mut rosters = vec![Roster::stand_in_with(7, 1, vec![light(7)]).0];
+    for edit in [
+        Edit::Add(member(8, 0)),
+        Edit::Guests(light(9)),
+        Edit::Add(member(10, 0)),
+        Edit::Add(member(11, 0)),
+        Edit::Retire(8),
+        Edit::Replace(10, member(10, 6)),
+        Edit::Replace(0, Member { region: "moved".into(), ..member(0, 0) }),
+        Edit::Guests(GuestEdit::Demote(11, limits)),
+    ] {
+        let last = &rosters[rosters.len() - 1];
+        let change = last.propose(vec![edit]).sign(&SecretKeys::from_seed(&[0; 32]));
+        rosters.push(last.follow(&[change]).unwrap());
+    }
+    let past = rosters[rosters.len() - 1].past();
+    for (roster, size) in rosters.iter().zip(&past.sizes) {
+        let listed = roster.voters().iter().map(|id| roster.keys(id).unwrap().signing);
+        let tenured = past.tenures.iter().filter(|(_, it)| it.contains(&roster.number()));
+        assert_eq!(BTreeSet::from_iter(listed), tenured.map(|(key, _)| *key).collect());
+        assert_eq!(size.spare, roster.voters().len() - roster.quorum());
+    }
+}
