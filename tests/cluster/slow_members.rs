@@ -78,18 +78,36 @@ async fn a_hung_disk_is_given_as_the_cause_and_a_dead_site_has_none() {
     .await;
 }
 
+/// Node 2 runs a tenth of the time.
+async fn starve(cluster: &Cluster) {
+    loop {
+        for (signal, millis) in [(Signal::STOP, 900), (Signal::CONT, 100)] {
+            cluster.nodes[2].as_ref().unwrap().signal(signal);
+            tokio::time::sleep(Duration::from_millis(millis)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_starved_member_that_is_alone_in_its_region_is_named_until_it_is_well() {
+    let cluster = Cluster::running(4).await;
+    cluster.operate("roster move 2 --region=island").unwrap();
+    cluster.submit(0, "roster.toml").unwrap();
+    let is_named = async || cluster.client(0).status().await.unwrap().slow == [2];
+    let is_counted =
+        async || is_named().await && cluster.metric(0, "stillframe_members_slow").await == 1.0;
+    tokio::select! {
+        () = starve(&cluster) => {}
+        () = until("node 2 is named", is_counted) => {}
+    }
+    cluster.nodes[2].as_ref().unwrap().signal(Signal::CONT);
+    until("it is named no more", async || !is_named().await).await;
+}
+
 #[tokio::test]
 async fn a_starved_processor_is_given_as_the_cause_and_its_node_owns_up() {
     let cluster = Cluster::running(4).await;
-    let starve = async {
-        loop {
-            for (signal, millis) in [(Signal::STOP, 900), (Signal::CONT, 100)] {
-                cluster.nodes[2].as_ref().unwrap().signal(signal);
-                tokio::time::sleep(Duration::from_millis(millis)).await;
-            }
-        }
-    };
-    is_blamed(&cluster, Cause::Processor, starve).await;
+    is_blamed(&cluster, Cause::Processor, starve(&cluster)).await;
     cluster.nodes[2].as_ref().unwrap().signal(Signal::CONT);
     let warnings = cluster.client(2).status().await.unwrap().warnings;
     assert!(warnings[0].starts_with("This node has lately stood still"), "{warnings:?}");

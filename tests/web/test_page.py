@@ -90,6 +90,8 @@ def test_names_and_labels_are_found_and_stay_text(cluster: Cluster, page: Page) 
         expect(page.locator("#found li")).to_contain_text(found)
     cluster.kill(1)
     expect(page.locator("#warnings")).to_contain_text(f"node 1 ({markup})")
+    page.get_by_text("Which site is slow").click()
+    expect(page.locator("#fleet-rows tr").first).to_contain_text(markup)
     expect(page.locator("img")).to_have_count(0)
 
 
@@ -260,6 +262,9 @@ def test_a_search_puts_an_exact_name_first(cluster: Cluster, page: Page) -> None
         page.get_by_label("Find a site").press("Enter")
         expect(page.locator("#slot-name")).to_have_text(f"Slot {slots[0]}")
         expect(page.locator("#slot-region")).to_have_text(sites[slots[0]][1])
+    # There is no such zone, though the addresses in the other two have its digit.
+    page.get_by_label("Find a site").fill("zone 0")
+    expect(page.locator("#found-note")).to_have_text("0 of 6 found")
 
 
 def test_it_greys_out_before_a_silent_nodes_request_fails(
@@ -412,6 +417,26 @@ def test_a_slow_site_is_marked_and_a_node_in_doubt_claims_no_margin(
     expect(page.locator("#updates-note")).to_have_text("None can finish")
     expect(page.locator("#updates-trend")).to_have_attribute("points", "")
     expect(page.locator("#slot-doubt")).to_be_visible()
+
+
+def test_a_starved_node_blames_itself_first(cluster: Cluster, page: Page) -> None:
+    page.goto(cluster.url(0))
+    is_done = threading.Event()
+
+    def starve() -> None:
+        while not is_done.is_set():
+            for sent, seconds in (signal.SIGSTOP, 0.9), (signal.SIGCONT, 0.1):
+                cluster.running[0].send_signal(sent)
+                is_done.wait(seconds)
+
+    starver = threading.Thread(target=starve)
+    starver.start()
+    try:
+        first = page.locator("#warnings li").first
+        expect(first).to_contain_text("This node has lately stood still")
+    finally:
+        is_done.set()
+        starver.join()
 
 
 def test_the_table_of_sites_puts_those_in_trouble_first(

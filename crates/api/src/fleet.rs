@@ -119,6 +119,11 @@ pub(crate) fn own_warning(handle: &Handle) -> Option<String> {
     })
 }
 
+/// Whether a member's own word shows a fault of its processor or its disk, which this node does not share.
+pub fn is_held_back(health: Health, own: Health) -> bool {
+    Usual::among(&[own]).local_cause(health).is_some()
+}
+
 fn state_of(slot: NodeId, status: &Status) -> SiteState {
     let lists = [
         (&status.equivocators, SiteState::Lying),
@@ -172,19 +177,24 @@ impl Usual {
         let Some(Word { health, rounds_behind, .. }) = word else {
             return is_late.then_some(Cause::Link);
         };
-        let is_high =
-            |own: u32, usual: u32, (least, times)| own > usual.saturating_mul(times).max(least);
-        if is_high(health.paused_percent.into(), self.paused_percent, PAUSED_PERCENT) {
-            return Some(Cause::Processor);
-        }
-        if is_high(health.sync_micros.unwrap_or(0), self.sync_micros, SYNC_MICROS) {
-            return Some(Cause::Disk);
-        }
         let is_behind =
             is_late || state == SiteState::Unheard || rounds_behind >= ROUNDS_BEHIND_MIN;
         let is_far = is_high(health.trip_micros, self.trip_micros, TRIP_MICROS);
-        (is_far || (is_behind && !health.is_catching_up)).then_some(Cause::Link)
+        let is_link = is_far || (is_behind && !health.is_catching_up);
+        self.local_cause(health).or(is_link.then_some(Cause::Link))
     }
+
+    fn local_cause(&self, health: Health) -> Option<Cause> {
+        if is_high(health.paused_percent.into(), self.paused_percent, PAUSED_PERCENT) {
+            return Some(Cause::Processor);
+        }
+        is_high(health.sync_micros.unwrap_or(0), self.sync_micros, SYNC_MICROS)
+            .then_some(Cause::Disk)
+    }
+}
+
+fn is_high(own: u32, usual: u32, (least, times): (u32, u32)) -> bool {
+    own > usual.saturating_mul(times).max(least)
 }
 
 #[cfg(test)]

@@ -48,6 +48,7 @@ mod turns;
 mod waits;
 
 pub use clock::Clock;
+pub use fleet::is_held_back;
 pub use handle::{Command, Handle, Inbox, Purpose, channel};
 pub use server::{Server, serve};
 pub use settings::{ServeError, Settings, TlsFiles};

@@ -135,6 +135,7 @@ impl<P: Machine> Driver<P> {
             Command::Submit(next) => core.handle_message(now, me, Note::Next(next).into()),
             Command::Status { request } => {
                 let mut status = core.status(now);
+                self.surveys.complete(&mut status);
                 let slot = |proof: &Equivocation| proof.0.entry.slot;
                 status.equivocations.retain(|proof| saved.iter().any(|it| slot(it) == slot(proof)));
                 inbox.status(request, status)

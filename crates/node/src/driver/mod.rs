@@ -121,7 +121,9 @@ impl<P: Machine> Driver<P> {
     }
 
     fn report(&mut self, now: Time) {
-        let status = self.core.status(now);
+        let mut status = self.core.status(now);
+        self.survey_a_loner(now);
+        self.surveys.complete(&mut status);
         self.remind_of_evidence(now, &status.equivocations);
         self.allowances.set_shunned(&status.unread);
         let proofs = status.equivocations.iter();

@@ -1,17 +1,29 @@
 //! Asks the other voters how they are while a client wants to know, and answers when they ask.
+//!
+//! It also keeps asking the **loners**: voters whose region is too small for the census to tell a slow
+//! one from a far one. Those are listed as slow on their own word.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use stillframe_api::is_held_back;
 use stillframe_config::Config;
+use stillframe_core::members::Members;
 use stillframe_core::message::{Health, OWN_VERSIONS, Survey};
-use stillframe_core::{Machine, Message, NodeId, Time};
+use stillframe_core::roster::Challenge;
+use stillframe_core::{Machine, Message, NodeId, Roster, Status, Time};
 
 use super::Driver;
 use crate::health::Gauges;
 
 /// The least time between two questions to a member. One that asks twice as often is not answered.
 const GAP: Duration = Duration::from_millis(200);
+
+/// A region of this many voters has a usual one, even if another is slow.
+const REGION_MIN: usize = 3;
+/// A node asks each loner once in this many reports, or once in a report for every ten voters. A loner
+/// is thus asked at most ten times a second, and a node asks at most once in a report.
+const REPORTS_MIN: usize = 5;
 
 #[derive(Default)]
 pub struct Surveys {
@@ -20,6 +32,27 @@ pub struct Surveys {
     pub own: Health,
     may_ask_at: Time,
     may_answer_at: HashMap<NodeId, Time>,
+    reports: usize,
+    loners: Members,
+    held_back: Members,
+}
+
+impl Surveys {
+    /// Adds the loners that are slow, unless the status has worse to say of them.
+    pub fn complete(&self, status: &mut Status) {
+        let listed = Members::from_iter(
+            [&status.slow, &status.unheard, &status.not_voting].into_iter().flatten().copied(),
+        );
+        status.slow.extend(self.held_back.iter().filter(|id| !listed.contains(*id)));
+    }
+}
+
+fn loners(roster: &Roster) -> Members {
+    let mut regions = BTreeMap::<_, Vec<_>>::new();
+    for id in roster.voters().iter() {
+        regions.entry(&roster.listing().members[usize::from(id)].region).or_default().push(id);
+    }
+    regions.into_values().filter(|voters| voters.len() < REGION_MIN).flatten().collect()
 }
 
 impl<P: Machine> Driver<P> {
@@ -28,14 +61,31 @@ impl<P: Machine> Driver<P> {
         wanted.retain(|id| self.config.roster.voters().contains(*id));
         if !wanted.is_empty() && now >= self.surveys.may_ask_at {
             self.surveys.may_ask_at = now + GAP;
-            let (micros, round) = (now.as_micros() as u64, self.requests.inbox.round());
-            let survey = Survey { micros, round, challenge };
+            let survey = self.survey(now, challenge);
             if wanted.contains(&self.config.me) {
                 wanted.retain(|id| *id != self.config.me);
                 self.handle_health(now, self.config.me, survey, self.answer(survey));
             }
             self.route(now, wanted, &Message::Survey(survey));
         }
+    }
+
+    /// Call it with each report.
+    pub(super) fn survey_a_loner(&mut self, now: Time) {
+        let (Config { roster, me, .. }, surveys) = (&self.config, &mut self.surveys);
+        surveys.loners = loners(roster);
+        surveys.held_back =
+            surveys.held_back.iter().filter(|id| surveys.loners.contains(*id)).collect();
+        surveys.reports += 1;
+        let cycle = REPORTS_MIN.max(roster.voters().len() / 10).max(surveys.loners.len());
+        let turn = surveys.loners.iter().nth((surveys.reports + usize::from(*me)) % cycle);
+        if let Some(loner) = turn.filter(|id| id != me) {
+            self.route(now, vec![loner], &Message::Survey(self.survey(now, None)));
+        }
+    }
+
+    fn survey(&self, now: Time, challenge: Option<Challenge>) -> Survey {
+        Survey { micros: now.as_micros() as u64, round: self.requests.inbox.round(), challenge }
     }
 
     pub(super) fn handle_survey(&mut self, now: Time, from: NodeId, survey: Survey) {
@@ -60,6 +110,11 @@ impl<P: Machine> Driver<P> {
         survey: Survey,
         health: Health,
     ) {
+        if self.surveys.loners.contains(from) && is_held_back(health, self.surveys.own) {
+            self.surveys.held_back.insert(from);
+        } else {
+            self.surveys.held_back.remove(from);
+        }
         let trip = now.saturating_sub(Duration::from_micros(survey.micros));
         self.requests.inbox.note_health(
             from,
