@@ -322,7 +322,8 @@ impl Cluster {
         cluster.ready(0).await;
         cluster.operate("roster move 0 --region=north").unwrap();
         cluster.copy("roster.toml", "copy.toml");
-        cluster.submit(0, "roster.toml --token-file=node-0/read").unwrap_err();
+        let without_the_key = "roster.toml --token-file=node-0/read --operator-key=absent.key";
+        assert_says(cluster.submit(0, without_the_key).unwrap_err(), "read");
         assert_says(cluster.operate("roster restart --empty").unwrap(), "LEFT OUT");
         cluster
     }

@@ -7,7 +7,7 @@ use stillframe_config::{keys, read_roster};
 use stillframe_core::crypto::encode;
 use stillframe_core::roster::Edit;
 
-use crate::common::Cluster;
+use crate::common::{Cluster, Process};
 use crate::rosters::assert_says;
 
 #[tokio::test]
@@ -40,6 +40,25 @@ async fn only_the_new_operator_key_changes_the_roster() {
     (0..4).for_each(|node| cluster.kill(node));
     cluster.start_all().await;
     assert_eq!(cluster.scan(0).await[3], "after");
+}
+
+#[tokio::test]
+async fn the_operators_key_stands_in_for_a_token_until_it_is_replaced() {
+    let mut cluster = Cluster::init(1);
+    for name in ["main", "read"] {
+        fs::write(cluster.folder(0).join(name), name.repeat(8)).unwrap();
+    }
+    let tokens = "--set=api.token_file=main,api.read_token_file=read";
+    cluster.nodes[0] = Some(Process::spawn(cluster.command(0).arg(tokens)));
+    cluster.ready(0).await;
+    cluster.operate("roster move 0 --region=north").unwrap();
+    cluster.submit(0, "roster.toml --token-file=node-0/read").unwrap();
+
+    cluster.operate("roster operator --new-key=new.key").unwrap();
+    cluster.submit(0, "roster.toml").unwrap();
+    assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "use the new key");
+    cluster.submit(0, "roster.toml --token-file=node-0/main").unwrap();
+    cluster.submit(0, "roster.toml --operator-key=new.key").unwrap();
 }
 
 #[tokio::test]

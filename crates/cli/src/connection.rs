@@ -35,6 +35,10 @@ impl Connection {
         Ok(slots.into_iter().fold(self.client()?, Client::with_slots))
     }
 
+    pub fn has_token(&self) -> bool {
+        self.token_file.is_some()
+    }
+
     pub fn client(&self) -> Result<Client> {
         let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
         let mut client = match &self.ca_file {

@@ -36,6 +36,8 @@ pub async fn all(operator: &Operator, connection: &Connection) -> Result<()> {
     for signed in &roster.changes()[first..] {
         let number = signed.change.number;
         let next = roster.earlier(number).expect("it leads to the file's last");
+        // The change before may have replaced the operator's key.
+        let client = operator.client(connection, &roster).await?;
         let status = one(&file.roster, &next, &client).await?;
         if connection.json {
             say!("{}", serde_json::to_string(&status)?);
