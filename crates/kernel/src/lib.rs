@@ -63,6 +63,7 @@ mod salvage;
 mod secrets;
 mod settling;
 mod share;
+mod tagging;
 mod verified;
 mod voucher;
 mod waiting;

@@ -1,7 +1,7 @@
-//! The keys that a member shares with each other one, for the tags of R13.
+//! The keys that a member shares with each other one, for the tags of R13 and G6.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use crate::crypto::SecretKeys;
 use crate::{NodeId, Roster};
@@ -10,20 +10,26 @@ type Key = [u8; 32];
 
 pub(crate) struct Secrets {
     own: SecretKeys,
-    /// By slot.
-    voters: Vec<Option<Key>>,
-    /// By exchange key. Each is derived on first use, since 10,000 would hold a start up for 0.7 s.
+    /// A light site's is derived on first use, since 10,000 would hold a start up for 0.7 s.
+    by_slot: Vec<OnceLock<Key>>,
+    /// By exchange key, so that they outlast the roster.
     guests: Mutex<BTreeMap<Key, Key>>,
 }
 
 impl Secrets {
-    pub fn new(roster: &Roster, own: &SecretKeys) -> Self {
-        let mut voters = Vec::new();
-        for (slot, member) in roster.listing().seated() {
-            voters.resize(slot.into(), None);
-            voters.push(Some(own.shared_with(&member.keys)));
+    /// `me` is the member that holds `own`.
+    pub fn new(roster: &Roster, me: NodeId, own: &SecretKeys) -> Self {
+        let mut by_slot = Vec::new();
+        // A slot that has gone to a light site may have another key than its last voter had.
+        let voters = roster.listing().seated().filter(|(slot, _)| !roster.is_light(*slot));
+        for (slot, member) in voters {
+            by_slot.resize(slot.into(), OnceLock::new());
+            by_slot.push(own.shared_with(&member.keys).into());
         }
-        Self { own: own.clone(), voters, guests: Mutex::default() }
+        if roster.guest(me).is_none() {
+            by_slot.resize(roster.slots(), OnceLock::new());
+        }
+        Self { own: own.clone(), by_slot, guests: Mutex::default() }
     }
 
     fn guests(&self) -> MutexGuard<'_, BTreeMap<Key, Key>> {
@@ -38,10 +44,13 @@ impl Secrets {
     /// # Panics
     /// If `member` has never been a voter, and is no guest.
     pub fn shared_with(&self, roster: &Roster, member: NodeId) -> Key {
-        // A voter that was demoted keeps its seat, with the keys that it had then.
-        let Some(exchange) = roster.guest(member).map(|it| it.keys.exchange) else {
-            return self.voters[usize::from(member)].expect("tags are only for members");
+        let of_guest = || {
+            let exchange = roster.guest(member).expect("tags are only for members").keys.exchange;
+            let derive = || self.own.shared_with_holder_of(exchange);
+            *self.guests().entry(exchange).or_insert_with(derive)
         };
-        *self.guests().entry(exchange).or_insert_with(|| self.own.shared_with_holder_of(exchange))
+        self.by_slot
+            .get(usize::from(member))
+            .map_or_else(of_guest, |key| *key.get_or_init(of_guest))
     }
 }

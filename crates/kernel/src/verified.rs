@@ -10,6 +10,7 @@ use crate::crypto::{Digest, Signature, Statement};
 use crate::lattice::{
     Batch, Certificate, Entry, Published, Seal, Seq, SignedEntry, Version, View, Warrant,
 };
+use crate::members::Members;
 use crate::{Contents, NodeId, Roster, Shard, VALUE_BYTES_MAX};
 
 /// An entry with the value that has its digest. Its signature is checked on demand, and once.
@@ -19,6 +20,8 @@ pub struct Held {
     value: Bytes,
     /// The digest of the roster under which the signature was found good, or `None` if it was not.
     signed_under: OnceLock<Option<Digest>>,
+    /// The digest of a roster, and the voter of it that has found the owner's tag right (G6).
+    pub(crate) tagged_for: OnceLock<(Digest, NodeId)>,
 }
 
 impl Held {
@@ -34,8 +37,7 @@ impl Held {
 
     /// `value` must have the entry's digest.
     pub(crate) fn unsigned(entry: Entry, value: Bytes) -> Arc<Self> {
-        let signed = SignedEntry { entry, signature: [0; 64] };
-        Arc::new(Self { signed, value, signed_under: None.into() })
+        Self::with(SignedEntry { entry, signature: [0; 64] }, value, None.into())
     }
 
     /// The entries of a view with these values, without their signatures.
@@ -48,12 +50,16 @@ impl Held {
 
     /// `value` must have the entry's digest.
     pub(crate) fn unchecked(signed: SignedEntry, value: Bytes) -> Arc<Self> {
-        Arc::new(Self { signed, value, signed_under: OnceLock::new() })
+        Self::with(signed, value, OnceLock::new())
     }
 
     /// An entry that the kernel has just signed.
     pub(crate) fn own(roster: &Roster, signed: SignedEntry, value: Bytes) -> Arc<Self> {
-        Arc::new(Self { signed, value, signed_under: Some(roster.digest()).into() })
+        Self::with(signed, value, Some(roster.digest()).into())
+    }
+
+    fn with(signed: SignedEntry, value: Bytes, verdict: OnceLock<Option<Digest>>) -> Arc<Self> {
+        Arc::new(Self { signed, value, signed_under: verdict, tagged_for: OnceLock::new() })
     }
 
     pub fn entry(&self) -> &Entry {
@@ -211,26 +217,24 @@ impl Quorate {
             }
     }
 
-    /// R4: whether the slot's entry needs its owner's signature, since the owner did not vouch.
-    pub fn needs_signature(&self, slot: NodeId) -> bool {
-        needs_signature(&self.seal, slot)
+    /// R4: whether the slot's entry needs its owner's signature, since the owner did not vouch. The vouchers
+    /// have checked a light site's (G6).
+    pub fn needs_signature(&self, roster: &Roster, slot: NodeId) -> bool {
+        self.seal.warrant.cut().is_some_and(|cut| !cut.renewed)
+            && !self.seal.vouchers.signers.contains(slot)
+            && !roster.is_light(slot)
     }
 
     /// R4. `None` if `filled` is not its batch, or lacks a value or a signature that it needs.
     pub fn fill(&self, roster: &Roster, filled: Arc<Filled>) -> Option<Sealed> {
-        let is_owned = |(entry, held): (&Entry, &Arc<Held>)| {
-            !self.needs_signature(entry.slot) || held.is_signed(roster)
-        };
+        let needed = || filled.entries().filter(|(it, _)| self.needs_signature(roster, it.slot));
         let is_valid = self.roster == roster.digest()
             && self.is_for(roster, &filled.batch)
             && (filled.is_whole() || self.seal.warrant.cut().is_none())
-            && filled.entries().all(is_owned);
-        is_valid.then(|| Sealed::trusted(self.roster, self.seal.clone(), filled))
+            && needed().all(|(_, held)| held.is_signed(roster));
+        let signed = needed().map(|(entry, _)| entry.slot).collect();
+        is_valid.then(|| Sealed::trusted(self.roster, self.seal.clone(), filled, signed))
     }
-}
-
-fn needs_signature(seal: &Seal, slot: NodeId) -> bool {
-    seal.warrant.cut().is_some_and(|cut| !cut.renewed) && !seal.vouchers.signers.contains(slot)
 }
 
 /// A valid seal with its values.
@@ -240,11 +244,18 @@ pub struct Sealed {
     seal: Seal,
     filled: Arc<Filled>,
     roster: Digest,
+    /// The slots whose owners' signatures it rests on.
+    signed: Members,
 }
 
 impl Sealed {
-    pub(crate) fn trusted(roster: Digest, seal: Seal, filled: Arc<Filled>) -> Self {
-        Self { id: seal.warrant.id(), seal, filled, roster }
+    pub(crate) fn trusted(
+        roster: Digest,
+        seal: Seal,
+        filled: Arc<Filled>,
+        signed: Members,
+    ) -> Self {
+        Self { id: seal.warrant.id(), seal, filled, roster, signed }
     }
 
     pub(crate) fn is_under(&self, roster: &Roster) -> bool {
@@ -270,7 +281,7 @@ impl Sealed {
 
     /// The owners' signatures that its validity rests on.
     pub(crate) fn signatures(&self) -> Vec<(NodeId, Signature)> {
-        let needed = self.filled.entries().filter(|(it, _)| needs_signature(&self.seal, it.slot));
+        let needed = self.filled.entries().filter(|(it, _)| self.signed.contains(it.slot));
         needed.map(|(entry, held)| (entry.slot, held.signed.signature)).collect()
     }
 }
@@ -336,6 +347,7 @@ impl HandOver {
             roster.digest(),
             Seal { warrant, vouchers: self.certificate.votes.clone() },
             Arc::new(filled),
+            Members::default(),
         )
     }
 }

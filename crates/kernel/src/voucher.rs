@@ -69,6 +69,9 @@ impl Kernel {
         let is_own = |held: &std::sync::Arc<crate::Held>| {
             self.owner.has_signed(held.entry()) || held.is_signed(&self.roster)
         };
+        let is_unproven = |held: &std::sync::Arc<crate::Held>| {
+            self.must_check_signature(held) && !held.is_signed(&self.roster)
+        };
         // A round below the roster's first would allow all the seqs that this roster has.
         if cut.round < self.roster.first_round()
             || cut.renewed
@@ -77,7 +80,8 @@ impl Kernel {
             // H1: a second hand-over could hold an entry that was signed after the roster had ended.
             || self.closed_for().is_some()
             // H10: so could a guess at an entry, which its owner may sign at any later time.
-            || self.is_wary() && !filled.items().iter().all(|held| held.is_signed(&self.roster))
+            // G6: and no one checks a light site's entry after its vouchers.
+            || filled.items().iter().any(is_unproven)
             || !filled
                 .batch()
                 .entries()

@@ -58,7 +58,7 @@ impl Witness {
         nonce: Nonce,
         snapshot: Arc<Snapshot>,
     ) -> Self {
-        let keys = Arc::new(Secrets::new(&roster, keys));
+        let keys = Arc::new(Secrets::new(&roster, me, keys));
         let state = WitnessState { stated: None, snapshot, seen_at: Time::ZERO, open: None };
         let (polls, state) = ((nonce, 0.into()), Mutex::new(state));
         let (answered_polls, first_fresh_round) = Default::default();
@@ -124,7 +124,8 @@ impl Witness {
         let voted = self.stated()?;
         let said = self.digest_of(voted);
         let tag = |&(scanner, nonce): &(NodeId, Nonce)| {
-            (self.roster.peers().contains(scanner) || self.roster.guest(scanner).is_some())
+            let is_member = self.roster.peers().contains(scanner) || self.roster.is_light(scanner);
+            (is_member || self.roster.guest(scanner).is_some())
                 .then(|| self.tag(scanner, self.me, nonce, said))
         };
         Some((voted, scanners.iter().map(tag).collect::<Option<_>>()?))
@@ -155,7 +156,7 @@ impl Witness {
         Nonce(self.mac(self.me, &encode(&("poll", self.polls.0, number, drawn))))
     }
 
-    fn mac<const N: usize>(&self, peer: NodeId, message: &[u8]) -> [u8; N] {
+    pub(crate) fn mac<const N: usize>(&self, peer: NodeId, message: &[u8]) -> [u8; N] {
         let mac = blake3::keyed_hash(&self.keys.shared_with(&self.roster, peer), message);
         *mac.as_bytes().first_chunk().expect("a hash is longer than a tag or a nonce")
     }

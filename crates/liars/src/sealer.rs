@@ -42,7 +42,15 @@ pub(crate) fn cut_of(round: Round, mut entries: Vec<Published>) -> (Proposal, Fi
     let filled =
         Filled::new(entries.into_iter().flat_map(Held::new).collect()).expect("it is sorted");
     let cut = Cut { round, batch: filled.batch().id(), root: None, renewed: false };
-    (Proposal { cut, places: filled.batch().places(), wave_in_micros: 0 }, filled)
+    (
+        Proposal {
+            cut,
+            places: filled.batch().places(),
+            light_places: Default::default(),
+            wave_in_micros: 0,
+        },
+        filled,
+    )
 }
 
 impl Sealer {

@@ -7,10 +7,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rayon::prelude::*;
+use stillframe_core::crypto::Work;
+use stillframe_core::message::Read;
 use stillframe_core::{Message, NodeId};
 use stillframe_liars::guests::{GatewayLie, GuestLie};
 use stillframe_sim::chaos::{Plan, TIMEOUT};
-use stillframe_sim::guests::{Crowd, Guests};
+use stillframe_sim::guests::{Crowd, Guests, Wish};
 use stillframe_sim::load::Load;
 use stillframe_sim::{Setup, Verdict, World, ms};
 
@@ -126,6 +128,59 @@ fn light_entries_leave_with_the_waves() {
     world.run_for(ms(2000)).unwrap();
     let [along, alone] = *counts.borrow();
     assert!(along > 1000 && alone < along / 10, "{along} left with a wave, and {alone} alone");
+}
+
+fn finished(world: &World, wish: Wish) -> usize {
+    guests(world).visitors.iter().flat_map(|it| &it.waits).filter(|it| it.0 == wish).count()
+}
+
+/// 49 voters, and 400 light sites that each write and scan twice a second.
+#[test]
+fn a_light_operation_costs_the_voters_few_signatures_and_packets() {
+    let crowd = Crowd { light: 400, per_second: 2.0, adjacent: Some(1), ..Crowd::default() };
+    let mut world = fleet(Setup { disk_latency: ms(30), measuring: true, ..Setup::new(49) }, crowd);
+    world.start_all();
+    world.run_for(ms(2500)).unwrap();
+    world.clients.loads.fill(Load { scans_per_second: 100.0, ..Load::default() });
+
+    // Guests' polls that went alone, and along with another. The cuts that one voter got, and their bytes.
+    let counts = Rc::new(RefCell::new([0; 4]));
+    let seen = counts.clone();
+    world.filter(move |parcel, to| {
+        let [alone, along, cuts, bytes] = &mut *seen.borrow_mut();
+        match &parcel.message {
+            Message::Read(Read::Poll(it)) if it.request.guest.is_some() => *alone += 1,
+            Message::Read(Read::Polls(all)) => *along += all.len() - 1,
+            cut @ Message::Cut(_) if to == 0 => {
+                (*cuts, *bytes) = (*cuts + 1, *bytes + cut.encode().len())
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    let before = finished(&world, Wish::Update);
+    let signatures = Work::of(|| world.run_for(ms(1000)).unwrap()).signatures as usize;
+    let (entries, [alone, along, cuts, bytes]) =
+        (finished(&world, Wish::Update) - before, *counts.borrow());
+    assert!(entries > 500, "{entries}");
+    // The site signs, and its gateway and that one's row of seven check.
+    assert!(signatures < entries * 15, "{signatures} signatures for {entries} entries");
+    assert!(bytes < cuts * 150 + entries * 2, "{bytes} bytes in {cuts} cuts of {entries} entries");
+    assert!(along > 500 && alone < along * 2, "{along} polls shared a packet, and {alone} did not");
+}
+
+/// Every job is then late, and raced.
+#[test]
+fn guests_do_not_keep_dialling_while_rounds_are_slow() {
+    let crowd = Crowd { light: 20, per_second: 0.5, adjacent: Some(1), ..Crowd::default() };
+    let mut world = fleet(Setup { disk_latency: ms(600), ..Setup::new(7) }, crowd);
+    world.start_all();
+    let dials = |world: &World| guests(world).visitors.iter().map(|it| it.dials).sum::<usize>();
+    world.run_for(ms(20_000)).unwrap();
+    let before = (dials(&world), finished(&world, Wish::Update));
+    world.run_for(ms(30_000)).unwrap();
+    let (dials, updates) = (dials(&world) - before.0, finished(&world, Wish::Update) - before.1);
+    assert!(updates > 200 && dials * 10 < updates, "{dials} dials for {updates} updates");
 }
 
 #[test]

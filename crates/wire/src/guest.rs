@@ -16,7 +16,7 @@ use crate::Tags;
 pub const KNOCK: [u8; 2] = [b'G', 1];
 
 /// The longest messages that a correct guest and a correct gateway send. Both grow with the slots.
-pub const TO_GATEWAY_BYTES_MAX: usize = 8192 + 28 * SLOTS_MAX;
+pub const TO_GATEWAY_BYTES_MAX: usize = 8192 + 36 * SLOTS_MAX;
 pub const TO_GUEST_BYTES_MAX: usize = (256 << 10) + 40 * SLOTS_MAX;
 
 /// The most proofs that come with one view.
@@ -60,12 +60,19 @@ pub enum Errand {
         /// Keep each voter's tag apart, and go on after the first answer, since some are spoilt.
         singly: bool,
     } = 0,
-    /// Pass the entry on, and show a view that has it, or that it has become too old for.
-    Publish(Published) = 1,
+    /// Pass the entry on, and show a view that has it, or that it has become too old for. It has every voter's tag.
+    Publish(Tagged) = 1,
     /// Have this round certified, even with nothing new, and show a view that is no earlier.
     Reach(Round) = 2,
     /// Show a view of at least this height.
     Watch(Height) = 3,
+}
+
+/// A light site's entry, with its owner's tags for some voters, in the order of their ids (G6).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tagged {
+    pub entry: Published,
+    pub tags: Vec<u64>,
 }
 
 impl Errand {
@@ -76,7 +83,7 @@ impl Errand {
         let next = snapshot.round() + 1;
         match *self {
             Self::Poll { .. } => false,
-            Self::Publish(Published { slot, seq, .. }) => {
+            Self::Publish(Tagged { entry: Published { slot, seq, .. }, .. }) => {
                 snapshot.view.seq(slot) >= seq || (seq < seq_of(next) && !may_cut(seq, next))
             }
             Self::Reach(round) => snapshot.round() >= round,

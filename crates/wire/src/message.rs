@@ -7,6 +7,7 @@ use stillframe_kernel::members::Members;
 use stillframe_kernel::{Answer, Nonce, Share};
 use strum::{EnumDiscriminants, FromRepr};
 
+use crate::guest::Tagged;
 use crate::{
     Enclosed, Goods, Health, Lane, Nat, Note, Proof, Proposal, Pushed, Read, Recap, Survey, Want,
 };
@@ -97,8 +98,9 @@ pub enum Message {
     /// For the recipient's router, which is under no roster.
     Nat(Box<Nat>) = 25,
 
-    /// Light sites' entries: from their gateway for its row, or from that row for a subscriber.
-    Light(Vec<Published>) = 26,
+    /// Light sites' entries. A row mate gets them from their gateway, with the tags of all who may subscribe
+    /// to it. A subscriber gets its own tag.
+    Light(Vec<Tagged>) = 26,
 
     /// From an owner that is expected in this round's wave: it has nothing for it, so do not wait.
     Pass(Round) = 27,
@@ -176,7 +178,9 @@ impl Message {
         match self.bare() {
             Self::Under(..) | Self::Handover(_) | Self::Nat(_) => "handover",
             Self::Read(Read::Ping(_) | Read::Pong(_)) => "ping",
-            Self::Read(Read::Poll(_) | Read::Report(_)) => "poll",
+            Self::Read(Read::Poll(_) | Read::Report(_) | Read::Polls(_) | Read::Reports(_)) => {
+                "poll"
+            }
             Self::Read(Read::Question { .. } | Read::Stated { .. }) => "poll_voter",
             Self::Bundle(_) => "bundle",
             Self::Light(_) => "light",

@@ -31,6 +31,9 @@ pub enum Read {
     } = 4,
     /// From a hub to a scanner: all of the block's answers so far.
     Report(Box<Report>) = 5,
+    /// Several of those, which share a packet. All polls but the first are for guests.
+    Polls(Vec<Poll>) = 6,
+    Reports(Vec<Report>) = 7,
 }
 
 /// A turn as a block's hub, counted on the block's beat.

@@ -23,6 +23,8 @@ pub struct Proposal {
     pub cut: Cut,
     /// Names the batch for those who have its entries. Only the cut's id binds the two.
     pub places: Places,
+    /// The rest of that name, packed: the slots and seqs of light sites' entries.
+    pub light_places: Bytes,
     /// How long owners should wait before they start the next wave.
     pub wave_in_micros: u32,
 }

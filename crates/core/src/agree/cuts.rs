@@ -13,7 +13,7 @@ use super::advocate::has_passed_over;
 use super::incumbent::Incumbency;
 use super::pleas::is_bare;
 use super::vouched::Vouched;
-use super::{Pleas, Stock, Voter};
+use super::{Pleas, Stock, Voter, naming};
 use crate::base::{Base, stagger};
 use crate::context::doubled;
 use crate::crypto::Digest;
@@ -55,10 +55,12 @@ pub(super) fn wait_of(rank: u32, step: Duration) -> Duration {
     stagger(if lands { steps } else { rank }, step)
 }
 
-/// H10. A relay may have spoilt this node's copy of a signature, so it is fetched from the cutter.
+/// H10, G6. A relay may have spoilt this node's copy of a signature, so it is fetched from the cutter.
 fn lacks_signatures(base: &mut Base, stock: &mut Stock, cutter: &Members, filled: &Filled) -> bool {
-    Held::check_all(&base.cx.roster, filled.items(), &mut base.cx.rng);
-    let unsigned = filled.items().iter().filter(|held| held.verdict() == Some(false));
+    let needed =
+        Vec::from_iter(filled.items().iter().filter(|it| base.kernel.must_check_signature(it)));
+    Held::check_all(&base.cx.roster, needed.iter().copied(), &mut base.cx.rng);
+    let unsigned = needed.iter().filter(|held| held.verdict() == Some(false));
     let slots = Vec::from_iter(unsigned.map(|held| held.entry().slot));
     if slots.is_empty() {
         return false;
@@ -184,6 +186,11 @@ impl Cuts {
         let (cut, slots) = (proposal.cut, base.cx.roster.slots());
         let is_of_use = cut.round > base.round() || cut.is_live_in(base.round());
         is_of_use.then(|| self.incumbency.note_cut(base, from, cut));
+        let packed = std::mem::take(&mut proposal.light_places);
+        proposal
+            .places
+            .rare
+            .extend(naming::unpack(&base.cx.roster, cut.round, &packed).into_iter().flatten());
         if proposal.places.common.len() > slots || proposal.places.list(slots).is_none() {
             // It could be as long as a message, and the batch can be asked for.
             proposal.places = Places::default();
@@ -428,7 +435,7 @@ impl Cuts {
         else {
             return;
         };
-        if base.kernel.is_wary() && lacks_signatures(base, stock, &holders, &filled) {
+        if lacks_signatures(base, stock, &holders, &filled) {
             return;
         }
         self.first.iter_mut().for_each(|first| first.is_filled |= first.cut == cut);

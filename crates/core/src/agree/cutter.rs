@@ -10,7 +10,7 @@ use super::cuts::{Foremost, vouches_max, wait_of};
 use super::pleas::{is_bare, is_left_out};
 use super::probe::Probe;
 use super::ripening::news;
-use super::{Cuts, Pleas, Ripening, Stock, Voter};
+use super::{Cuts, Pleas, Ripening, Stock, Voter, naming};
 use crate::base::{Base, stagger};
 use crate::context::doubled;
 use crate::lattice::{Cut, Round, may_cut};
@@ -383,9 +383,11 @@ impl Cutter {
         let is_coded = may_code && is_worth_coding(base, &filled);
         let root = is_coded.then(|| base.kernel.code(&filled)).flatten();
         let wave_in = stock.wave.next_in(base, filled.items().len(), bytes);
+        let (places, light_places) = naming::name(&base.cx.roster, round, filled.batch().entries());
         let proposal = Proposal {
             cut: Cut { round, batch: filled.batch().id(), root, renewed: false },
-            places: filled.batch().places(),
+            places,
+            light_places,
             wave_in_micros: wave_in.as_micros().try_into().unwrap_or(u32::MAX),
         };
         offer(base, &proposal);

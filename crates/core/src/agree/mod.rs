@@ -11,6 +11,7 @@ mod collector;
 mod cuts;
 mod cutter;
 mod incumbent;
+mod naming;
 mod pleas;
 mod probe;
 mod recaps;

@@ -21,9 +21,15 @@ pub(crate) struct GuestPoll {
     pub effort: u8,
 }
 
+/// A light site's entry whose signature has been checked, and its tag for each voter.
+pub(crate) struct GuestEntry {
+    pub held: Arc<Held>,
+    pub tags: Vec<u64>,
+}
+
 /// What a light site needs of the rounds.
 pub(super) enum Work {
-    Entry(Arc<Held>),
+    Entry(GuestEntry),
     Round(Round),
 }
 
@@ -32,8 +38,8 @@ pub(crate) struct Desk {
     /// For the read path, which answers with the hubs' reports.
     pub polls: Vec<GuestPoll>,
     pub(super) reports: Vec<(NodeId, Report)>,
-    /// For the node: light sites' entries, which have been checked, and the round that they need to end.
-    pub entries: Vec<Arc<Held>>,
+    /// For the node: light sites' entries, and the round that they need to end.
+    pub entries: Vec<GuestEntry>,
     pub wanted_round: Round,
     /// From the node: its proofs of equivocation.
     pub marks: Marks,

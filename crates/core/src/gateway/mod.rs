@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-pub(crate) use self::desk::{Desk, GuestPoll};
+pub(crate) use self::desk::{Desk, GuestEntry, GuestPoll};
 use self::reply::Stock;
 use self::task::Task;
 use crate::context::Budget;
@@ -262,7 +262,7 @@ impl Gateway {
         let (slot, errand) = self.current_tasks(id).and_then(|(guest, mut all)| {
             Some((guest, all.find_map(|it| it.take_work(now, stock))?))
         })?;
-        let bytes = if let Errand::Publish(entry) = &errand { entry.value.len() } else { 0 };
+        let bytes = if let Errand::Publish(it) = &errand { it.entry.value.len() } else { 0 };
         match stock.check_work(slot, errand) {
             Some(work) => {
                 self.board.desk().add_work(work);
@@ -270,7 +270,7 @@ impl Gateway {
             }
             None => self.close(id),
         }
-        Some(light_cost(self.roster(), bytes))
+        Some(light_cost(self.roster(), slot, bytes))
     }
 
     /// Hands the seat the next message of each of its tasks.

@@ -8,7 +8,7 @@ use super::reply::{SLOT_BYTES, Stock};
 use crate::grid::Grid;
 use crate::lattice::Height;
 use crate::members::Members;
-use crate::message::guest::{Ask, Errand, ToGuest};
+use crate::message::guest::{Ask, Errand, Tagged, ToGuest};
 use crate::message::{Nonce, Report, Request, Tags};
 use crate::{NodeId, Time};
 
@@ -78,7 +78,7 @@ impl Task {
     /// Its errand, if that needs the rounds and is due.
     pub fn take_work(&mut self, now: Time, stock: &Stock) -> Option<Errand> {
         let is_work = match &self.ask.errand {
-            Errand::Publish(entry) => !stock.marks.contains_key(&entry.slot),
+            Errand::Publish(Tagged { entry, .. }) => !stock.marks.contains_key(&entry.slot),
             errand => matches!(errand, Errand::Reach(_)),
         };
         let is_due = is_work
@@ -124,7 +124,7 @@ impl Task {
                 Members::from_iter(fresh).len() >= roster.quorum()
             }
             // A twin must learn that its key has been convicted.
-            Errand::Publish(entry) if marks.contains_key(&entry.slot) => {
+            Errand::Publish(Tagged { entry, .. }) if marks.contains_key(&entry.slot) => {
                 !self.ask.marked.contains(entry.slot) || self.ask.errand.is_met_by(snapshot)
             }
             errand => errand.is_met_by(snapshot),

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use stillframe_kernel::{Certified, Chosen, GuestKernel, Held};
 
 use super::links::{LinkId, Links};
-use super::pace::Pace;
+use super::pace::{Pace, poll_gathering};
 use crate::lattice::{Height, Part, Path, Places, Published, annex_of, slot_of};
 use crate::message::guest::{Ask, Errand, Runs, Shown, ToGateway};
 use crate::{NodeId, Roster, Time};
@@ -34,6 +35,8 @@ pub(super) struct Job {
     held: Items,
     attempts: BTreeMap<LinkId, Attempt>,
     hedges: u32,
+    /// How long a correct gateway may keep it back.
+    kept_back: Duration,
     /// Since when an answer has been due, or the last hedge if that is later.
     due_since: Option<Time>,
 }
@@ -63,7 +66,8 @@ impl Job {
             marked: Runs::of(kernel.equivocations().keys().copied().filter(is_chosen)),
         };
         let (attempts, hedges, due_since) = Default::default();
-        Self { errand, chosen, began_at: now, ask, held, attempts, hedges, due_since }
+        let kept_back = poll_gathering(kernel.roster()) * u32::from(errand.lane() == super::SCANS);
+        Self { errand, chosen, began_at: now, ask, held, attempts, hedges, kept_back, due_since }
     }
 
     pub fn uses(&self, link: LinkId) -> bool {
@@ -152,7 +156,8 @@ impl Job {
         let is_dialling = !self.attempts.keys().any(|link| links.is_answered(*link));
         let pace = if is_dialling { &Pace::FOR_POLLS } else { pace };
         let bytes = self.attempts.values().map(|it| it.recent_bytes).max().unwrap_or(0);
-        self.due_since.map_or(Time::MAX, |since| since + pace.patience(self.hedges, bytes))
+        self.due_since
+            .map_or(Time::MAX, |since| since + self.kept_back + pace.patience(self.hedges, bytes))
     }
 
     pub fn begin_view(&mut self, now: Time, link: LinkId, certified: Certified, path: Path) {

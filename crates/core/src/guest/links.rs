@@ -1,7 +1,7 @@
 //! A guest's connections to its gateways.
 //!
 //! Each guest has its own order of all the voters, so guests spread evenly, and no few liars can be the
-//! only gateways of any. It keeps one link, and opens more only while that one is late.
+//! only gateways of any. It keeps one link, and has more only while answers keep coming late.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

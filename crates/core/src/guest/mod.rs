@@ -21,12 +21,13 @@ pub use self::links::LinkId;
 use self::links::Links;
 pub(crate) use self::links::distance;
 use self::pace::Pace;
+pub(crate) use self::pace::poll_gathering;
 use crate::context::Budget;
 use crate::crypto::SecretKeys;
 use crate::io::Halt;
 use crate::lattice::{Certificate, Equivocation, Height, Round, Seq, has_seq};
 use crate::message::Tags;
-use crate::message::guest::{Errand, MARKS_MAX, ToGateway, ToGuest};
+use crate::message::guest::{Errand, MARKS_MAX, Tagged, ToGateway, ToGuest};
 use crate::{NodeId, RequestId, Roster, Snapshot, Time};
 
 /// [`Errand::lane`] of each kind of request.
@@ -329,8 +330,11 @@ impl Guest {
                 self.deadline = self.deadline.min(due_at);
             }
         }
-        let jobs = &self.jobs;
-        self.links.close_spares(|link| jobs.iter().flatten().any(|job| job.uses(link)));
+        // While the fleet is slow every job is raced, and a handshake for each would slow it further.
+        if !self.paces.iter().any(Pace::has_raced_lately) {
+            let jobs = &self.jobs;
+            self.links.close_spares(|link| jobs.iter().flatten().any(|job| job.uses(link)));
+        }
     }
 
     fn is_due(&mut self, now: Time, at: Time) -> bool {
@@ -394,7 +398,9 @@ impl Guest {
             let entry = self.kernel.sign_update(now).inspect(|_| self.entries.spend(now, gap));
             let (errand, chosen) = match entry {
                 Some(entry) => {
-                    (Errand::Publish(entry.published()), self.kernel.chosen_by_updates())
+                    let tags = self.kernel.tags_on(entry.entry()).expect("it has just signed it");
+                    let tagged = Tagged { entry: entry.published(), tags };
+                    (Errand::Publish(tagged), self.kernel.chosen_by_updates())
                 }
                 None => (Errand::Reach(round + 1), Some(self.kernel.own_slot())),
             };

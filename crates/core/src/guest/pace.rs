@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::Roster;
 use crate::context::doubled;
 
 const SLACK: Duration = Duration::from_millis(50);
@@ -14,6 +15,12 @@ const WAIT_MAX: Duration = Duration::from_secs(2);
 const TRIES_PER_DOUBLING: u32 = 4;
 /// Fewer bytes say more about the round trip than about the link's rate.
 const TIMED_BYTES_MIN: usize = 64 << 10;
+
+/// The longest that a gateway keeps a guest's poll back, so that it can share packets. In a large fleet a poll
+/// takes many.
+pub(crate) fn poll_gathering(roster: &Roster) -> Duration {
+    SLACK * 2 * roster.voters().len().min(600) as u32 / 600
+}
 
 pub(super) struct Pace {
     /// From an ask to the start of its view, and for each KiB of that view's values.
@@ -48,6 +55,10 @@ impl Pace {
             blend(&mut self.per_kib, to_send / (bytes >> 10) as u32);
         }
         self.late = self.late << 1 | u8::from(was_race);
+    }
+
+    pub fn has_raced_lately(&self) -> bool {
+        self.late > 0
     }
 
     /// Whether the last job was late, and was not the only one of late.

@@ -19,6 +19,7 @@ mod proxy;
 mod reader;
 mod rota;
 mod scanner;
+mod sharing;
 mod strain;
 
 use std::time::Duration;

@@ -11,8 +11,9 @@ use super::scanner::direct_cost;
 use super::{Board, RoundTrips, gap, tick_length};
 use crate::context::{Budget, Context};
 use crate::gateway::GuestPoll;
-use crate::message::{Poll, Read, Report, Request};
-use crate::{NodeId, Time};
+use crate::guest::poll_gathering;
+use crate::message::{Poll, Read, Report, Request, Tick};
+use crate::{Message, NodeId, Output, Time};
 
 /// A question has room for this many guests, besides the voters' own polls.
 pub(super) const GUESTS_PER_QUESTION_MAX: usize = 96;
@@ -53,6 +54,21 @@ pub(super) struct Proxy {
     direct: Budget,
     /// Among a few, it is the hub of all its guests' polls. This is when it last asked for them.
     asked_at: Time,
+    /// Among more, polls wait for one of the node's own, whose packets they then share.
+    waiting_since: Option<Time>,
+}
+
+/// By block, the hub and the tick of a poll of this node's own that is about to leave.
+fn own_turns(cx: &Context) -> BTreeMap<usize, (NodeId, Tick)> {
+    let turn = |output: &Output| match output {
+        Output::Send { to, message: Message::Read(Read::Poll(poll)) }
+            if poll.scanner == cx.me && poll.hops == 0 && !poll.request.idle =>
+        {
+            to.first().map(|hub| (cx.grid.block_of(*hub), (*hub, poll.tick)))
+        }
+        _ => None,
+    };
+    cx.outputs.iter().rev().flat_map(turn).collect()
 }
 
 impl Proxy {
@@ -75,6 +91,11 @@ impl Proxy {
             self.asked_at = cx.now;
             return vec![(0, question(polls))];
         }
+        let (since, own) = (*self.waiting_since.get_or_insert(cx.now), own_turns(cx));
+        if own.len() * 2 <= cx.grid.blocks() && !cx.is_due(since + poll_gathering(&cx.roster)) {
+            return Vec::new();
+        }
+        self.waiting_since = None;
         let mut direct = Vec::new();
         for GuestPoll { request, effort } in desk.polls.drain(..) {
             let voters = cx.roster.voters().len();
@@ -90,9 +111,12 @@ impl Proxy {
             for block in 0..cx.grid.blocks() {
                 let ticks =
                     (rota.next_tick(cx, trips, block, gap)..).step_by(stride(cx, gap) as usize);
-                for tick in ticks.take(if has_spare { HUBS_MAX.into() } else { 1 }) {
-                    let poll = Poll { scanner: cx.me, tick, hops: 0, request };
-                    cx.send(rota.hub(cx, block, tick), Read::Poll(poll));
+                let shared = own.get(&block).copied().filter(|_| !has_spare);
+                let turns = shared.into_iter().chain(ticks.map(|it| (rota.hub(cx, block, it), it)));
+                for (hub, tick) in
+                    Vec::from_iter(turns.take(if has_spare { HUBS_MAX.into() } else { 1 }))
+                {
+                    cx.send(hub, Read::Poll(Poll { scanner: me, tick, hops: 0, request }));
                 }
             }
         }

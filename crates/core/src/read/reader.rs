@@ -14,6 +14,7 @@ use super::pings::Pings;
 use super::proxy::Proxy;
 use super::rota::Rota;
 use super::scanner::Scanner;
+use super::sharing::{share_packets, unshare};
 use crate::context::Context;
 use crate::message::Read;
 use crate::{Message, NodeId, Output, RequestId, Time, Tuning};
@@ -107,6 +108,10 @@ impl Reader {
                 self.board.notices().trips = self.pings.trips();
             }
             Read::Poll(poll) => self.intake.handle_poll(cx, (&self.rota, trips), from, poll),
+            Read::Polls(all) => unshare(all).for_each(|it| self.dispatch(from, it)),
+            Read::Reports(all) => {
+                all.into_iter().for_each(|it| self.dispatch(from, Read::Report(it.into())))
+            }
             Read::Question { number, beat, scanners } => {
                 if self.answering.handle_question(
                     cx,
@@ -171,7 +176,7 @@ impl Reader {
             self.hubs.values_mut().for_each(|hub| hub.advance(&mut self.cx, held, beat));
             // A step that acted may have set a timer.
             if !has_acted && self.cx.loopback.is_empty() && self.cx.outputs.len() == outputs {
-                return;
+                return share_packets(&mut self.cx.outputs);
             }
             while let Some(Message::Read(read)) = self.cx.loopback.pop_front() {
                 self.dispatch(self.cx.me, read);

@@ -1,10 +1,13 @@
 //! Spreads light sites' entries from their gateways to every voter, in the same two hops as a wave.
 //!
 //! They leave with a wave's messages if those come soon, which costs no further packet or wake-up.
+//! The gateway's row checks each signature. Every other voter checks only its own tag (G6).
+//!
 //! No round waits for them. A cutter takes one only once it has had twice the
 //! time that spreading takes. By then every voter holds it, or the cutter has seen a rival value too.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +15,10 @@ use stillframe_kernel::Held;
 
 use super::{Pool, Relay, Wave};
 use crate::base::Base;
-use crate::context::Budget;
-use crate::lattice::{Entry, Published, Seq, may_cut, round_of};
+use crate::context::{Budget, Context};
+use crate::gateway::GuestEntry;
+use crate::lattice::{Entry, Round, Seq, may_cut, round_of};
+use crate::message::guest::Tagged;
 use crate::roster::LIGHT_ENTRY_BYTES;
 use crate::{Message, NodeId, Roster, Time};
 
@@ -41,8 +46,10 @@ pub(crate) fn is_light_round_due(base: &mut Base) -> bool {
     base.cx.is_due(base.pace.round_at + Duration::from_millis(150))
 }
 
-/// How much of one gateway's time an entry with that many bytes uses up.
-pub(crate) fn light_cost(roster: &Roster, value_bytes: usize) -> Duration {
+/// How much of one gateway's time an entry of `slot` with that many bytes uses up. A short value costs as
+/// much as the site's longest, since its tags and its signature do.
+pub(crate) fn light_cost(roster: &Roster, slot: NodeId, value_bytes: usize) -> Duration {
+    let value_bytes = value_bytes.max(roster.limits(slot).map_or(0, |it| it.value_bytes.into()));
     let bytes =
         (value_bytes + LIGHT_ENTRY_BYTES) as u64 * (roster.voters().len() as u64).max(SHARES);
     Duration::from_micros(bytes * 1_000_000 / SHARES / u64::from(roster.light_bytes_per_second()))
@@ -51,25 +58,46 @@ pub(crate) fn light_cost(roster: &Roster, value_bytes: usize) -> Duration {
 /// Entries that leave together.
 #[derive(Default)]
 struct Gathering {
-    entries: Vec<Arc<Held>>,
+    entries: Vec<GuestEntry>,
     /// When they last had the chance.
     left_at: Time,
 }
 
 impl Gathering {
-    fn take(&mut self, now: Time) -> Vec<Message> {
+    fn take(&mut self, now: Time) -> Vec<GuestEntry> {
         self.left_at = now;
-        let message =
-            |some: &[Arc<Held>]| Message::Light(some.iter().map(|it| it.published()).collect());
-        std::mem::take(&mut self.entries).chunks(ENTRIES_PER_MESSAGE_MAX).map(message).collect()
+        std::mem::take(&mut self.entries)
     }
 }
 
-/// An entry whose signature has yet to be checked.
+/// A message with `entries`, each of which keeps the tags at these `places`.
+fn message_of(entries: &[GuestEntry], places: impl Iterator<Item = usize> + Clone) -> Message {
+    let tagged = |GuestEntry { held, tags }: &GuestEntry| Tagged {
+        entry: held.published(),
+        tags: places.clone().flat_map(|at| tags.get(at)).copied().collect(),
+    };
+    Message::Light(entries.iter().map(tagged).collect())
+}
+
+/// For each member of this node's row, the voters that the grid lets subscribe to it, each with its place
+/// among all voters.
+type Audiences = BTreeMap<NodeId, Vec<(NodeId, usize)>>;
+
+fn audiences(cx: &Context) -> Audiences {
+    let mut all = Audiences::from_iter(cx.row_mates().chain([cx.me]).map(|id| (id, Vec::new())));
+    for (place, id) in cx.roster.voters().iter().enumerate() {
+        for source in cx.grid.sources(id, cx.row()).filter(|_| cx.grid.row_of(id) != cx.row()) {
+            all.entry(source).or_default().push((id, place));
+        }
+    }
+    all
+}
+
+/// An entry that has yet to be taken in.
 struct Arrival {
     at: Time,
     from: NodeId,
-    held: Arc<Held>,
+    entry: GuestEntry,
 }
 
 #[derive(Default)]
@@ -77,15 +105,19 @@ pub(crate) struct Lights {
     /// What this node's own guests have given it, and what its row has.
     for_row: Gathering,
     for_subscribers: Gathering,
-    /// What row mates have sent, and what sources have.
+    audiences: OnceCell<Audiences>,
+    /// What row mates have sent, and what sources have sent without the right tag.
     from_row: Vec<Arrival>,
-    from_sources: VecDeque<Arrival>,
+    untagged: VecDeque<Arrival>,
     relayed: BTreeMap<Entry, Time>,
     peers: BTreeMap<NodeId, Budget>,
     repeats: Budget,
     /// Each slot's rate, and the highest seq that has been charged to it.
-    rates: BTreeMap<NodeId, (Budget, Seq)>,
-    unripe: BTreeSet<(Time, Entry)>,
+    rates: Vec<(Budget, Seq)>,
+    /// Roughly in order of arrival.
+    unripe: VecDeque<(Time, Entry)>,
+    /// The last round in which any ripened.
+    ripened_in: Round,
 }
 
 fn gathering_time(base: &Base) -> Duration {
@@ -95,10 +127,10 @@ fn gathering_time(base: &Base) -> Duration {
 impl Lights {
     /// This node's gateway has checked these, and has kept to its budget. When rounds are late, every light
     /// site sends its entry again, and to further gateways. So few that have spread are spread again.
-    pub fn publish(&mut self, base: &Base, pool: &Pool, mut entries: Vec<Arc<Held>>) {
+    pub fn publish(&mut self, base: &Base, pool: &Pool, mut entries: Vec<GuestEntry>) {
         let cost = REPEAT_COSTS * base.cx.roster.voters().len() as u32;
-        entries.retain(|held| {
-            let Entry { slot, seq, digest } = *held.entry();
+        entries.retain(|it| {
+            let Entry { slot, seq, digest } = *it.held.entry();
             pool.find(slot, seq, Some(digest)).is_none()
                 || self.repeats.try_spend(base.cx.now, cost, RELAY_AGAIN_AFTER)
         });
@@ -111,66 +143,91 @@ impl Lights {
         base: &mut Base,
         pool: &mut Pool,
         from: NodeId,
-        entries: Vec<Published>,
+        entries: Vec<Tagged>,
     ) {
         let (roster, now, row) = (base.cx.roster.clone(), base.cx.now, base.cx.grid.row_of(from));
         let is_gateway = row == base.cx.row();
         let gateways = if is_gateway { 1 } else { base.cx.grid.row_members(row).len() as u32 };
         let (budget, round) = (self.peers.entry(from).or_default(), base.round());
-        let is_paid = |it: &Published| {
-            budget.try_spend(now, light_cost(&roster, it.value.len()) / gateways, PEER_SAVED)
+        let is_paid = |Tagged { entry, .. }: &Tagged| {
+            let cost = light_cost(&roster, entry.slot, entry.value.len());
+            budget.try_spend(now, cost / gateways, PEER_SAVED)
         };
-        let is_of_use = |it: &Published| {
-            roster.limits(it.slot).is_some()
+        let is_of_use = |Tagged { entry: it, tags }: &Tagged| {
+            roster.is_light(it.slot)
                 && roster.allows(it.slot, &it.value)
+                && tags.len() <= if is_gateway { roster.voters().len() } else { 1 }
                 && it.seq > base.kernel.snapshot().view.seq(it.slot)
                 && may_cut(it.seq, round.max(round_of(it.seq)))
         };
+        let arrival = |Tagged { entry, tags }| {
+            Some(Arrival { at: now, from, entry: GuestEntry { held: Held::new(entry)?, tags } })
+        };
         let paid = entries.into_iter().take_while(is_paid);
-        let entries = paid.filter(is_of_use).flat_map(Held::new);
-        let mut arrivals = Vec::from_iter(entries.map(|held| Arrival { at: now, from, held }));
-        let is_full =
-            self.from_row.len() + self.from_sources.len() + arrivals.len() > UNCHECKED_MAX;
+        let mut arrivals = Vec::from_iter(paid.filter(is_of_use).flat_map(arrival));
+        for Arrival { entry: GuestEntry { held, tags }, .. } in std::mem::take(&mut arrivals) {
+            if !is_gateway && tags.first().is_some_and(|tag| base.kernel.check_tag(&held, *tag)) {
+                self.admit(base, pool, (now, from), held);
+            } else {
+                arrivals.push(Arrival { at: now, from, entry: GuestEntry { held, tags } });
+            }
+        }
+        let is_full = self.from_row.len() + self.untagged.len() + arrivals.len() > UNCHECKED_MAX;
         // A rival value must be seen before the first is ripe.
-        let is_urgent = |Arrival { held, .. }: &mut Arrival| {
-            is_full
-                || base.cx.grid.is_flat()
-                || pool.find(held.entry().slot, held.entry().seq, None).is_some()
+        let is_urgent = |it: &mut Arrival| {
+            let Entry { slot, seq, .. } = *it.entry.held.entry();
+            is_full || base.cx.grid.is_flat() || pool.find(slot, seq, None).is_some()
         };
         let urgent = arrivals.extract_if(.., is_urgent).collect();
         match is_gateway {
             true => self.from_row.extend(arrivals),
-            false => self.from_sources.extend(arrivals),
+            false => self.untagged.extend(arrivals),
         }
-        self.take_in(base, pool, urgent);
+        self.check(base, pool, urgent);
     }
 
-    fn take_in(&mut self, base: &mut Base, pool: &mut Pool, mut arrivals: Vec<Arrival>) {
+    /// Takes in those whose signatures are good.
+    fn check(&mut self, base: &mut Base, pool: &mut Pool, mut arrivals: Vec<Arrival>) {
         let now = base.cx.now;
         arrivals.retain(|it| !base.peers.is_banned(it.from, now));
-        Held::check_all(&base.cx.roster, arrivals.iter().map(|it| &it.held), &mut base.cx.rng);
-        for Arrival { at, from, held } in arrivals {
+        let all = arrivals.iter().map(|it| &it.entry.held);
+        Held::check_all(&base.cx.roster, all, &mut base.cx.rng);
+        for Arrival { at, from, entry } in arrivals {
+            let held = entry.held.clone();
             if held.verdict() != Some(true) {
                 base.ban(from);
                 continue;
             }
             let is_gateway = base.cx.grid.row_of(from) == base.cx.row();
-            let entry = *held.entry();
             // A rival value is relayed too, so that every cutter sees both before either is ripe.
-            let is_new = self.relayed.get(&entry).is_none_or(|at| now >= *at + RELAY_AGAIN_AFTER);
+            let is_new =
+                self.relayed.get(held.entry()).is_none_or(|at| now >= *at + RELAY_AGAIN_AFTER);
             if is_gateway && !base.cx.grid.is_flat() && is_new {
-                self.relayed.insert(entry, now);
-                self.for_subscribers.entries.push(held.clone());
+                self.relayed.insert(*held.entry(), now);
+                self.for_subscribers.entries.push(entry);
             }
-            if pool.insert(base, held, None).is_some() && self.is_within_rate(base, &entry) {
-                self.unripe.insert((at, entry));
-            }
+            self.admit(base, pool, (at, from), held);
+        }
+    }
+
+    /// A sender answers for the signature, even where the tag has spared its check.
+    fn admit(
+        &mut self,
+        base: &mut Base,
+        pool: &mut Pool,
+        (at, from): (Time, NodeId),
+        held: Arc<Held>,
+    ) {
+        let entry = *held.entry();
+        if pool.insert(base, held, Some(from)).is_some() && self.is_within_rate(base, &entry) {
+            self.unripe.push_back((at, entry));
         }
     }
 
     /// G5. An entry counts once, or a liar could use a site's rate up by repeating it.
     fn is_within_rate(&mut self, base: &Base, entry: &Entry) -> bool {
-        let (budget, charged) = self.rates.entry(entry.slot).or_default();
+        self.rates.resize(base.cx.roster.slots(), Default::default());
+        let (budget, charged) = &mut self.rates[usize::from(entry.slot)];
         let gap = base.cx.roster.light_gap(entry.slot).unwrap_or_default();
         let is_within =
             entry.seq <= *charged || budget.try_spend(base.cx.now, gap, gap * ENTRIES_SAVED);
@@ -191,9 +248,7 @@ impl Lights {
         if relay.has_just_published(now)
             || !self.for_row.entries.is_empty() && base.cx.is_due(due_at)
         {
-            for message in self.for_row.take(now) {
-                base.cx.send_all([relay.listeners(base), vec![base.cx.me]].concat(), message);
-            }
+            self.send_to_row(base, relay);
         }
         let has_any = !self.from_row.is_empty() || !self.for_subscribers.entries.is_empty();
         // A relay holds no entry for longer, since the time to ripen rests on that.
@@ -203,27 +258,46 @@ impl Lights {
         if relay.has_just_relayed(now) || has_any && base.cx.is_due(due_at) {
             self.relayed.retain(|_, at| now < *at + RELAY_AGAIN_AFTER);
             let arrivals = std::mem::take(&mut self.from_row);
-            self.take_in(base, pool, arrivals);
-            self.for_subscribers.take(now).into_iter().for_each(|it| relay.send_along(base, it));
+            self.check(base, pool, arrivals);
+            self.send_to_subscribers(base, relay);
         }
         // By then the wave that they came with has spread, and the processor has time.
-        if self.from_sources.front().is_some_and(|it| base.cx.is_due(it.at + gap)) {
-            let count = self.from_sources.len().min(CHECKS_PER_TURN);
-            let arrivals = self.from_sources.drain(..count).collect();
-            self.take_in(base, pool, arrivals);
+        if self.untagged.front().is_some_and(|it| base.cx.is_due(it.at + gap)) {
+            let count = self.untagged.len().min(CHECKS_PER_TURN);
+            let arrivals = self.untagged.drain(..count).collect();
+            self.check(base, pool, arrivals);
             base.cx.go_on_soon();
         }
         self.ripen(base, pool);
     }
 
-    fn ripen(&mut self, base: &mut Base, pool: &mut Pool) {
-        let (gap, now) = (gathering_time(base), base.cx.now);
-        let takes = (gap + base.pace.trips.far) * 2;
-        // They ripen in batches, since each batch costs a wake-up.
-        while self.unripe.first().is_some_and(|(at, _)| base.cx.is_due(*at + takes + gap / 4)) {
-            for (_, entry) in self.unripe.extract_if(.., |(at, _)| *at + takes <= now) {
-                pool.ripen_light(&entry, base.round());
+    fn send_to_row(&mut self, base: &mut Base, relay: &Relay) {
+        for some in self.for_row.take(base.cx.now).chunks(ENTRIES_PER_MESSAGE_MAX) {
+            let audiences = self.audiences.get_or_init(|| audiences(&base.cx));
+            for mate in relay.listeners(base).into_iter().chain([base.cx.me]) {
+                base.cx.send(mate, message_of(some, audiences[&mate].iter().map(|it| it.1)));
             }
+        }
+    }
+
+    fn send_to_subscribers(&mut self, base: &mut Base, relay: &mut Relay) {
+        for some in self.for_subscribers.take(base.cx.now).chunks(ENTRIES_PER_MESSAGE_MAX) {
+            let audience = &self.audiences.get_or_init(|| audiences(&base.cx))[&base.cx.me];
+            let place_of = |id| audience.binary_search_by_key(&id, |it| it.0).ok();
+            relay.send_along(base, |id| message_of(some, place_of(id).into_iter()));
+        }
+    }
+
+    /// The first of a round may have to open it. The rest ripen in turns that the node takes anyway.
+    fn ripen(&mut self, base: &mut Base, pool: &mut Pool) {
+        let (gap, now, round) = (gathering_time(base), base.cx.now, base.round());
+        let takes = (gap + base.pace.trips.far) * 2;
+        while let Some((_, entry)) = self.unripe.pop_front_if(|(at, _)| *at + takes <= now) {
+            pool.ripen_light(&entry, round);
+            self.ripened_in = round;
+        }
+        if let Some((at, _)) = self.unripe.front().filter(|_| self.ripened_in < round) {
+            base.cx.is_due(*at + takes + gap / 4);
         }
     }
 }

@@ -20,6 +20,9 @@ use crate::members::Members;
 const HEAD_BYTES: usize = 12;
 const SLOT_BYTES: usize = 40;
 
+/// BLAKE3 hashes this many bytes several times as fast together as chunk by chunk.
+const WIDE_BYTES: usize = 16 * CHUNK_LEN;
+
 type Span = Range<usize>;
 
 /// What a view's hash needs besides the versions of the chosen slots.
@@ -34,7 +37,7 @@ pub struct Path {
 /// A view's hash tree, from which any number of paths can be taken.
 pub struct ViewTree {
     bytes: Vec<u8>,
-    /// By where each subtree starts and ends.
+    /// By where each subtree starts and ends. A whole view's tree leaves out the small ones.
     hashes: BTreeMap<(usize, usize), ChainingValue>,
     root: Digest,
 }
@@ -105,15 +108,22 @@ impl ViewTree {
     fn hash(&mut self, span: Span, mut reading: Option<&mut Reading>) -> Option<ChainingValue> {
         let hash = if let Some(it) = reading.as_deref_mut().filter(|it| !it.chosen.touch(&span)) {
             *it.siblings.split_off_first()?
+        } else if reading.is_none() && span.len() <= WIDE_BYTES {
+            self.hash_bytes(&span)
         } else if let Some([left, right]) = halves(&span) {
             let left = self.hash(left, reading.as_deref_mut())?;
             merge_subtrees_non_root(&left, &self.hash(right, reading)?, Mode::Hash)
         } else {
-            let chunk = self.fill(span.clone(), reading)?;
-            Hasher::new().set_input_offset(span.start as u64).update(chunk).finalize_non_root()
+            self.fill(span.clone(), reading)?;
+            self.hash_bytes(&span)
         };
         self.hashes.insert((span.start, span.end), hash);
         Some(hash)
+    }
+
+    fn hash_bytes(&self, span: &Span) -> ChainingValue {
+        let bytes = &self.bytes[span.clone()];
+        Hasher::new().set_input_offset(span.start as u64).update(bytes).finalize_non_root()
     }
 
     /// The chunk's bytes, once the path has filled its gaps.
@@ -131,7 +141,8 @@ impl ViewTree {
         let mut open = vec![all.clone()];
         while let Some(span) = open.pop() {
             if span != all && !chosen.touch(&span) {
-                path.siblings.extend(self.hashes.get(&(span.start, span.end)));
+                let known = self.hashes.get(&(span.start, span.end)).copied();
+                path.siblings.push(known.unwrap_or_else(|| self.hash_bytes(&span)));
             } else if let Some([left, right]) = halves(&span) {
                 open.extend([right, left]);
             } else {

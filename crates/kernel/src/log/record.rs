@@ -98,7 +98,8 @@ impl StoredSeal {
             Some(Held::unchecked(SignedEntry { entry: *entry, signature }, value))
         };
         let items = batch.entries().iter().flat_map(item).collect();
-        Some(Sealed::trusted(roster, self.seal.clone(), Arc::new(Filled::part_of(batch, items)?)))
+        let filled = Arc::new(Filled::part_of(batch, items)?);
+        Some(Sealed::trusted(roster, self.seal.clone(), filled, signatures.into_keys().collect()))
     }
 }
 

@@ -89,6 +89,8 @@ pub(super) struct Guests {
     bytes_per_second: u32,
     /// The bytes of one largest entry from every light site.
     wave_bytes: u64,
+    /// The light sites' limits again, by slot, since a voter looks them up for every entry.
+    limits: Vec<Option<Limits>>,
 }
 
 impl Default for Guests {
@@ -99,6 +101,7 @@ impl Default for Guests {
             next_observer: FIRST_OBSERVER,
             bytes_per_second: LIGHT_BYTES_PER_SECOND,
             wave_bytes: 0,
+            limits: Vec::new(),
         }
     }
 }
@@ -211,6 +214,12 @@ impl Edition {
             usize::from(it.value_bytes) + self.claims_bytes(slot) + LIGHT_ENTRY_BYTES
         };
         self.guests.wave_bytes = light().map(largest).sum::<usize>() as u64;
+        let mut limits = Vec::new();
+        for (slot, its) in light() {
+            limits.resize(slot.into(), None);
+            limits.push(Some(its));
+        }
+        self.guests.limits = limits;
     }
 
     /// It never falls, since a site carries its claims on: one that has voted keeps a voter's.
@@ -240,7 +249,11 @@ impl Roster {
 
     /// Those of the slot's owner, if that is a light site.
     pub fn limits(&self, slot: NodeId) -> Option<Limits> {
-        self.guest(slot)?.limits
+        *self.edition.guests.limits.get(usize::from(slot))?
+    }
+
+    pub fn is_light(&self, slot: NodeId) -> bool {
+        self.limits(slot).is_some()
     }
 
     /// G5: whether the slot may hold `body`, if its owner is a light site.

@@ -21,7 +21,7 @@ fn poll(hosts: &Hosts, guest: &mut GuestKernel) {
 }
 
 /// A light site that has its floor, and the round that lets it sign.
-fn serving() -> (Hosts, GuestKernel) {
+pub fn serving() -> (Hosts, GuestKernel) {
     let (hosts, mut guest) = (Hosts::new(), start_guest(0));
     poll(&hosts, &mut guest);
     show(&mut guest, NOW, hosts.top(), None).unwrap();

@@ -27,4 +27,5 @@ mod searches;
 mod steps;
 mod successors;
 mod table;
+mod tags;
 mod world;

@@ -5,7 +5,7 @@ use stillframe_core::Roster;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::lattice::Published;
 use stillframe_core::message::Nonce;
-use stillframe_core::message::guest::{Ask, Errand, Runs};
+use stillframe_core::message::guest::{Ask, Errand, Runs, Tagged};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GuestLie {
@@ -38,8 +38,11 @@ impl GuestLie {
     /// What one voter gets in place of `ask`.
     pub fn twist(self, ask: &Ask, roster: &Roster, keys: &SecretKeys, rng: &mut Rng) -> Ask {
         let mut ask = Ask { number: rng.u32(..), ..ask.clone() };
-        let sign =
-            |slot, seq, value: Vec<u8>| Published::sign(roster, keys, slot, seq, value.into());
+        // Its tags are all wrong, so that every voter has to check the signature.
+        let sign = |slot, seq, value: Vec<u8>| Tagged {
+            entry: Published::sign(roster, keys, slot, seq, value.into()),
+            tags: vec![0; roster.voters().len()],
+        };
         match (self, &mut ask.errand) {
             (Self::Flood, errand @ Errand::Poll { .. }) => {
                 let nonce = Nonce(std::array::from_fn(|_| rng.u8(..)));
@@ -47,10 +50,14 @@ impl GuestLie {
                 (ask.slots, ask.held) = Default::default();
             }
             (Self::Equivocate, Errand::Publish(it)) => {
-                *it = sign(it.slot, it.seq, vec![rng.u8(..)])
+                *it = sign(it.entry.slot, it.entry.seq, vec![rng.u8(..)])
             }
-            (Self::Bloat, Errand::Publish(it)) => *it = sign(it.slot, it.seq + 2, vec![0; 4000]),
-            (Self::Usurp, Errand::Publish(it)) => *it = sign(it.slot - 1, it.seq, vec![0]),
+            (Self::Bloat, Errand::Publish(it)) => {
+                *it = sign(it.entry.slot, it.entry.seq + 2, vec![0; 4000])
+            }
+            (Self::Usurp, Errand::Publish(it)) => {
+                *it = sign(it.entry.slot - 1, it.entry.seq, vec![0])
+            }
             (Self::Overreach, errand @ Errand::Publish(_)) => *errand = Errand::Reach(u64::MAX),
             (Self::Overreach, _) => ask.slots = Some(Runs(vec![(rng.u16(..), rng.u16(..))])),
             (Self::Hurry, errand) => {

@@ -21,15 +21,15 @@ pub fn prepare(socket: &TcpStream) -> Result<()> {
     SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)
 }
 
-/// Returns the bytes that it took.
+/// The messages share their packets. Returns the bytes that they took.
 pub async fn write(
     stream: &mut (impl AsyncWrite + Unpin),
-    message: &impl BorshSerialize,
+    messages: impl IntoIterator<Item = impl BorshSerialize>,
 ) -> Result<u64> {
-    let frame = encode(&encode(message));
-    stream.write_all(&frame).await?;
+    let frames = Vec::from_iter(messages.into_iter().map(|it| encode(&encode(&it)))).concat();
+    stream.write_all(&frames).await?;
     stream.flush().await?;
-    Ok((frame.len() + TLS_BYTES) as u64)
+    Ok((frames.len() + TLS_BYTES) as u64)
 }
 
 /// `admit` is given the message's length before any memory is. Returns the bytes that it took too.

@@ -36,6 +36,8 @@ const HANDSHAKE_COSTS: Duration = Duration::from_millis(2);
 const MESSAGE_COSTS: Duration = Duration::from_micros(500);
 const BYTE_COSTS: Duration = Duration::from_nanos(250);
 const TOLL_SAVED: Duration = Duration::from_millis(500);
+/// The tags, the certificate and the slots of one answer.
+const MESSAGES_PER_WRITE_MAX: usize = 3;
 /// An idle guest polls once a minute.
 const SILENCE_MAX: Duration = Duration::from_secs(150);
 
@@ -243,10 +245,12 @@ impl Hall {
             }
         };
         let write = async {
-            while let Some((message, bytes)) = unsent.recv().await {
-                let sent = timeout(PATIENCE, frames::write(&mut output, &message)).await??;
+            let mut next = Vec::new();
+            while unsent.recv_many(&mut next, MESSAGES_PER_WRITE_MAX).await > 0 {
+                let (messages, bytes): (Vec<_>, Vec<_>) = next.drain(..).unzip();
+                let sent = timeout(PATIENCE, frames::write(&mut output, messages)).await??;
                 self.metrics.bytes_sent.inc_by(sent);
-                self.tell(seat, Event::Sent(bytes));
+                self.tell(seat, Event::Sent(bytes.iter().sum()));
             }
             Ok(())
         };

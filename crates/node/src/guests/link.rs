@@ -95,7 +95,7 @@ impl Dialler {
         };
         let write = async {
             while let Some(message) = unsent.recv().await {
-                self.metrics.bytes_sent.inc_by(frames::write(&mut output, &message).await?);
+                self.metrics.bytes_sent.inc_by(frames::write(&mut output, [message]).await?);
                 self.metrics.messages_sent.inc();
             }
             Ok(())

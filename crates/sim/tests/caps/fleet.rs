@@ -107,7 +107,12 @@ impl Fleet {
     }
 
     pub fn offer_cut(&mut self, liar: NodeId, to: &[NodeId], cut: Cut) {
-        let proposal = Proposal { cut, places: Places::default(), wave_in_micros: 0 };
+        let proposal = Proposal {
+            cut,
+            places: Places::default(),
+            light_places: Default::default(),
+            wave_in_micros: 0,
+        };
         self.send(liar.into(), to, Message::Cut(Box::new(proposal)));
     }
 

@@ -89,7 +89,8 @@ impl Script {
 
     pub fn propose(&mut self, liar: Pid, to: &[Pid], cut: Cut) {
         let places = self.plot().batches[&cut.batch].0.places();
-        let proposal = Proposal { cut, places, wave_in_micros: 0 };
+        let proposal =
+            Proposal { cut, places, light_places: Default::default(), wave_in_micros: 0 };
         self.send(liar, &ids(to), Message::Cut(Box::new(proposal)));
     }
 

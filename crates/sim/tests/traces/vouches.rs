@@ -71,7 +71,12 @@ fn a_slot_that_is_no_voters() {
     let own = script.entry(b, script.seq(), "value");
     // The cut names no places, so only the batch's list shows the slot.
     let cut = script.cut_of(&[Published { slot: 4, ..own.clone() }]);
-    let proposal = Proposal { cut, places: Places::default(), wave_in_micros: 0 };
+    let proposal = Proposal {
+        cut,
+        places: Places::default(),
+        light_places: Default::default(),
+        wave_in_micros: 0,
+    };
     script.send(b, &[x as NodeId], Message::Cut(Box::new(proposal)));
     script.wait(ms(2000));
     assert!(script.was_asked_by(x) && !has_signed(&script, &[x], Subject::Cut(cut)));
