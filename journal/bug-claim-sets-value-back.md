@@ -36,6 +36,20 @@ so the arguments for the chain, for freshness and for salvage hold as they are. 
 An entry with a value still carries claims on. So claims that a dead process signed, and that were never acknowledged, can show and then be replaced by the next process. Nobody was granted them, and a give-back
 that is undone only counts for more. The search of reservations has both cases (`Step::Surface`).
 
+## What it costs and gains
+
+`scripts/bench/reserve target/release 100 --periods 10` on one 32-core machine, without LTO, three runs each in turn. Times are in ms. The host was short of processors in the second runs, most of all in the first column's.
+
+| All sites ask at once | With the sync, `e2fb37f1` | With annexes, `112e6da6` |
+|---|---|---|
+| Acknowledgment p50, if all fit | 99, 125, 97 | 91, 97, 92 |
+| Acknowledgment p99 | 158, 192, 146 | 137, 145, 137 |
+| Reservation p50, if all fit | 103, 105, 87 | 87, 109, 84 |
+| Reservation p50, contested | 238, 428, 254 | 237, 226, 234 |
+| Reservation p99, contested | 329, 547, 393 | 332, 299, 352 |
+
+[A fleet with no pool](reservations.md#a-fleet-with-no-pool) is as fast as before. The first build stopped every observer as a twin, since the first observer's number is that of slot 0's annex. A test on real nodes showed it.
+
 ## Tests
 
 | Test | Shows |

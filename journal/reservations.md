@@ -46,6 +46,14 @@ A word that comes with a change is about that change alone. Otherwise raising a 
 Claims that a slot lists count even against that word. We first capped them at a lowered rating, so that a liar could keep back no more than its present one. A model tester named too early a period, and 1,500 of 1,000 were granted.
 An operator's slip is likelier than a liar whose rating was lowered, and costs more. So a liar can keep back the highest rating that it has had, in the periods that it lists.
 
+We looked again for a cap that is safe, and found none that a view alone can decide. An honest site that sold before the change, under a period that was named too early, and a liar that claims after it, sign the same bytes.
+
+| Option | Verdict |
+|---|---|
+| The earlier rating only for entries that were signed under an earlier roster | An honest site signs its claims again with its next update |
+| The earlier rating only within `periods` of the named period | It covers a slip of a few periods, but not one of units, such as 0 for 2,000,000, which is the likelier |
+| Each node caps a site at what it listed in the first view that the node had after the change | It is safe. But receipts would need that view too, rivals would plan differently, and a restart would forget it |
+
 ## Bugs of the first version
 
 A model tester found these on real nodes within minutes. `9753a72` mends them.
@@ -80,6 +88,19 @@ A receipt was 200 KB, since it holds all 100 periods of every site. A hash tree 
 
 With claims that are only asked for left out of the count, `test_market.py` sold 1,101 of 900 in its third period.
 
+## A fleet with no pool
+
+`scripts/bench/local` at 100 nodes and the full load, on one idle 32-core machine, without LTO. Each pair ran in turn, three times. These two commits are all that reservations added to the path of values.
+
+| | Before `9ac0611d`, tails | After | Before `112e6da6`, annexes | After |
+|---|---|---|---|---|
+| Median CPU of a node, cores | 0.219, 0.219, 0.220 | 0.219, 0.220, 0.219 | 0.179, 0.186, 0.179 | 0.179, 0.185, 0.180 |
+| Rounds in 12 s | 187, 193, 195 | 193, 196, 200 | | |
+| Acknowledgment p99, ms | | | 130, 140, 131 | 130, 143, 131 |
+| Scan p99, ms | | | 12.2, 13.5, 12.5 | 12.2, 17.0, 13.8 |
+
+The host was short of processors in the second runs of the last two columns.
+
 ## The old ways of overselling
 
 Tests are in `python/tests/test_oversales.py`, unless they say otherwise.
@@ -89,12 +110,14 @@ Tests are in `python/tests/test_oversales.py`, unless they say otherwise.
 | A scan taken for a lock | `test_of_two_sites_that_see_the_same_room_one_gets_it` |
 | Telemetry, an MQTT pipe, [a takeover](bug-takeover-undoes-sale.md) or [a second agent](bug-writers-shared.md) erases a claim | `test_no_update_and_no_takeover_erases_a_claim`, and `test_two_agents_at_each_node_share_its_rating` in `test_dispatcher_faults.py` |
 | [A late update](bug-late-update-undoes-newer.md), also [after a restart](bug-stamps-forgotten.md) | `test_telemetry_after_a_restart_carries_the_claims`, and `test_a_slot_never_falls_below_its_sales` in `test_order.py` |
+| [A stray agent's late opening](bug-abandoned-opening.md) | `test_no_update_and_no_takeover_erases_a_claim` |
+| [A program that missed a disaster](bug-agent-stops-with-no-successor.md) writes its old claims | The same for an agent, and the search's `a_process_that_served_an_ended_roster_erases_no_later_claim` for a node |
 | [A clock in 1970](bug-slow-clock-lowers-claim.md) | `test_no_wrong_clock_frees_a_sale_or_stops_a_site` |
 | [A liar or a blackout empties the shelf](bug-sale-falls-off-the-shelf.md) | The same, and the search's `refusals_push_no_period_out`. No other site can move a claim now |
 | [A new key clears a thief's mark](bug-new-key-frees-sold-power.md) | `test_a_new_key_frees_nothing_that_a_thief_hid` |
 | [Too few saw the mark](bug-thiefs-claim-outlives-its-mark.md) | The same: there is no mark, and every node restarts |
 | [The new key signs the thief's claim](bug-new-key-signs-thiefs-claim.md) | The same |
-| [A retirement](bug-retired-site-frees-sold-power.md) | `test_a_retirement_frees_nothing_that_was_sold` |
+| [A retirement](bug-retired-site-frees-sold-power.md) | `test_a_retirement_frees_nothing_that_was_sold`, and the search's `a_retired_site_counts_for_what_it_may_have_sold` for a void or garbled slot |
 | [A disaster](bug-disaster-frees-sold-power.md) | `test_a_disaster_frees_nothing_that_it_may_have_lost` |
 
 **Limit.** A thief who is not yet caught can give back a sold claim, as its owner could. No rule can tell the two apart.

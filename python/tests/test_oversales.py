@@ -136,11 +136,14 @@ def test_a_retirement_frees_nothing_that_was_sold(market: Cluster, sites: Sites)
 def test_a_disaster_frees_nothing_that_it_may_have_lost(market: Cluster, sites: Sites) -> None:
     sites[1].update("telemetry")
     assert sites[1].reserve("line", NOW + 1, 500)
+    # This site has no value, so its claim is in its annex.
+    assert sites[2].reserve("line", NOW + 2, 550)
     saved = sites[0].scan(proof=True)
     assert sites[0].reserve("line", NOW, SITE_KW)
     market.restart(saved, f"--free-from={NOW + 1}")
     assert [site.reserve("line", NOW, 1).reason for site in sites] == ["in_doubt"] * 4
     assert_room(sites[2], NOW + 1, 500)
+    assert_room(sites[3], NOW + 2, 450)
     assert sites[0].scan().slots[1].value == b"telemetry"
 
 

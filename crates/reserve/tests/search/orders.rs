@@ -182,9 +182,11 @@ fn a_thiefs_claims_are_not_believed_under_a_new_key() {
 
 #[test]
 fn a_retired_site_counts_for_what_it_may_have_sold() {
-    let (theft, retire) = (Steal(0, Some("nothing".into())), Change(Retire(0), None));
-    let own = [reserve(0, 1, 0, 6), theft, retire, Change(Settle, Some(2))];
-    never_oversells(terms(), &[&own, &[reserve(1, 1, 0, 6)]]);
+    for left in [Some("nothing".into()), Some(Body::setting_claims(0, b"\xff")), None] {
+        let (theft, retire) = (Steal(0, left), Change(Retire(0), None));
+        let own = [reserve(0, 1, 0, 6), theft, retire, Change(Settle, Some(2))];
+        never_oversells(terms(), &[&own, &[reserve(1, 1, 0, 6)]]);
+    }
 }
 
 #[test]
