@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stillframe_kernel::crypto::Statement;
 use stillframe_kernel::lattice::{Certificate, Height, Seal, Warrant};
 use stillframe_kernel::{
-    Answer, Effect, Entrance, Freshness, Kernel, NoVouch, Quorate, Sealed, Standing,
+    Answer, Effect, Entrance, Freshness, Kernel, NoVouch, Quorate, Sealed, Standing, Subject,
 };
 
 use crate::member::{Disk, Member};
@@ -137,6 +137,15 @@ fn succeed(member: &mut Member, entrance: &Entrance) -> Kernel {
 fn a_roster_is_not_entered_without_proof() {
     let genesis = Entrance::Certificate(Certificate::genesis(world::roster(1)));
     succeed(&mut Member::voting(OWNER, 4), &genesis);
+}
+
+#[test]
+#[should_panic = "not shown to be in force"]
+fn nor_on_a_ballot_that_names_it_and_has_no_quorum() {
+    let (roster, round) = (world::roster(1), world::roster(1).first_round() + 1);
+    let ballot = ballot_for(round, &view_of(&[]), None).under(roster);
+    let votes = world::sum(roster, Subject::Ballot(ballot).topic(roster), &[1, LIAR]);
+    succeed(&mut Member::voting(OWNER, 4), &Entrance::Certificate(Certificate { ballot, votes }));
 }
 
 #[test]

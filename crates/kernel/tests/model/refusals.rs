@@ -112,6 +112,11 @@ fn a_cut_from_before_the_roster_is_refused() {
     let first = world::roster(1).first_round();
     assert_eq!(member.vouch(first + 1, entry(LIAR, seq_of(first + 1), 1)), Ok(()));
     assert_eq!(member.vouch(first - 1, entry(LIAR, first + (1 << 30), 1)), Err(NoVouch::Never));
+    let empty = world::filled(&[]);
+    assert_eq!(
+        member.kernel.vouch(&world::cut(first - 1, &empty, false), &empty),
+        Err(NoVouch::Never)
+    );
 }
 
 #[test]
