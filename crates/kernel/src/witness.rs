@@ -118,6 +118,11 @@ impl Witness {
         self.state().snapshot.height()
     }
 
+    /// Derives the key that it shares with a guest, which the guest's first poll or entry would wait for.
+    pub fn prepare_for(&self, guest: NodeId) {
+        self.roster.guest(guest).inspect(|_| _ = self.keys.shared_with(&self.roster, guest));
+    }
+
     /// R13: the last vote and a tag for each scanner. `None` if the member may not answer, or a
     /// scanner is neither a peer nor a guest.
     pub fn answer(&self, scanners: &[(NodeId, Nonce)]) -> Option<(LastVote, Vec<u64>)> {

@@ -32,6 +32,8 @@ const SEATS_EACH_MAX: usize = 2;
 const FLEET_POLLS_PER_SECOND: u32 = 6000;
 const POLL_EVERY_MIN: Duration = Duration::from_millis(4);
 const SENT_BYTES_PER_SECOND: u64 = 16_000_000;
+/// So many keys take 10 ms to derive.
+const KEYS_AT_ONCE: usize = 200;
 /// Each budget can be saved up for this long.
 const SAVED: Duration = Duration::from_secs(1);
 /// A seat is handed no more while this much has yet to leave.
@@ -86,6 +88,8 @@ pub struct Gateway {
     stock: Option<Stock>,
     seats: BTreeMap<SeatId, Seat>,
     budgets: [Budget; 3],
+    /// The next slot whose key it is to derive, and when.
+    preparing: (usize, Time),
     outputs: VecDeque<GatewayOutput>,
     deadline: Time,
 }
@@ -93,9 +97,9 @@ pub struct Gateway {
 impl Gateway {
     pub(crate) fn new(board: Arc<Board>, me: NodeId, tuning: Tuning, waker: Waker) -> Self {
         board.desk().waker = Some(waker.clone());
-        let (grid, deadline) = (Grid::new(board.witness.roster(), &tuning), Time::MAX);
-        let (stock, seats, budgets, outputs) = Default::default();
-        Self { board, me, tuning, grid, waker, stock, seats, budgets, outputs, deadline }
+        let (grid, deadline) = (Grid::new(board.witness.roster(), &tuning), Time::ZERO);
+        let (stock, seats, budgets, preparing, outputs) = Default::default();
+        Self { board, me, tuning, grid, waker, stock, seats, budgets, preparing, outputs, deadline }
     }
 
     fn roster(&self) -> &Arc<Roster> {
@@ -110,7 +114,7 @@ impl Gateway {
         while let Some(board) = self.board.successor.get().cloned() {
             board.desk().waker = Some(self.waker.clone());
             (self.grid, self.stock) = (Grid::new(board.witness.roster(), &self.tuning), None);
-            self.board = board;
+            (self.board, self.preparing) = (board, Default::default());
         }
     }
 
@@ -170,6 +174,7 @@ impl Gateway {
     pub fn advance(&mut self, now: Time) {
         self.follow_site();
         self.deadline = Time::MAX;
+        self.prepare_keys(now);
         let is_busy = self.seats.values().any(|seat| seat.tasks.iter().any(Option::is_some));
         let (reports, marks) = {
             let mut desk = self.board.desk();
@@ -190,6 +195,19 @@ impl Gateway {
         self.make_room(now);
         while self.ration(now, Ration::Bytes, &mut stock) {}
         self.stock = Some(stock);
+    }
+
+    /// Thousands of guests' first polls would otherwise cost the read path half a second, just as load begins.
+    fn prepare_keys(&mut self, now: Time) {
+        let (witness, (next, due_at)) = (&self.board.witness, &mut self.preparing);
+        let slots = witness.roster().slots() * usize::from(witness.roster().light_sites() > 0);
+        if *next < slots && *due_at <= now {
+            // A member that is starting has more urgent work.
+            let end = slots.min(*next + KEYS_AT_ONCE * usize::from(witness.stated().is_some()));
+            (*next..end).for_each(|slot| witness.prepare_for(slot as NodeId));
+            (*next, *due_at) = (end, now + SAVED / 10);
+        }
+        self.deadline = if *next < slots { *due_at } else { Time::MAX };
     }
 
     fn held_bytes(&self) -> usize {
@@ -226,7 +244,7 @@ impl Gateway {
                 return false;
             }
             let cost = match ration {
-                Ration::Polls => self.poll(id),
+                Ration::Polls => self.poll(id, stock),
                 Ration::Entries => self.publish(now, id, stock),
                 Ration::Bytes => self.send(now, id, stock, &mut held_bytes),
             };
@@ -247,10 +265,10 @@ impl Gateway {
         Some((seat.guest, tasks))
     }
 
-    fn poll(&mut self, id: SeatId) -> Option<Duration> {
+    fn poll(&mut self, id: SeatId, stock: &Stock) -> Option<Duration> {
         let poll = self
             .current_tasks(id)
-            .and_then(|(guest, mut all)| all.find_map(|it| it.take_poll(guest)))?;
+            .and_then(|(guest, mut all)| all.find_map(|it| it.take_poll(guest, stock)))?;
         if self.board.desk().add_poll(poll) {
             self.outputs.push_back(GatewayOutput::WakeReader);
         }

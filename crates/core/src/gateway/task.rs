@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::GuestPoll;
 use super::reply::{SLOT_BYTES, Stock};
 use crate::grid::Grid;
-use crate::lattice::Height;
+use crate::lattice::{Height, Round};
 use crate::members::Members;
 use crate::message::guest::{Ask, Errand, Tagged, ToGuest};
 use crate::message::{Nonce, Report, Request, Tags};
@@ -40,6 +40,10 @@ impl Task {
     /// An ask that is made again keeps what the `last` has gathered, and finishes what that is sending.
     pub fn after(last: Option<Self>, ask: Ask, ask_bytes: usize) -> Self {
         if let Some(last) = last.filter(|last| last.ask.number == ask.number) {
+            // An entry comes again without its tags.
+            let is_entry = matches!(last.ask.errand, Errand::Publish(_));
+            let (ask, ask_bytes) =
+                if is_entry { (last.ask, last.ask_bytes) } else { (ask, ask_bytes) };
             return Self { ask, ask_bytes, is_new: true, ..last };
         }
         let (spread_at, reports, claimed, shown, has_shown_roster, outbox, outbox_bytes) =
@@ -68,8 +72,16 @@ impl Task {
         if let Errand::Poll { nonce, .. } = self.ask.errand { Some(nonce) } else { None }
     }
 
-    pub fn take_poll(&mut self, guest: NodeId) -> Option<GuestPoll> {
+    /// A poll that a quorum has answered is late only for want of a view, so it is not sent again, unless
+    /// the guest has been shown one and found the tags spoilt.
+    pub fn take_poll(&mut self, guest: NodeId, stock: &Stock) -> Option<GuestPoll> {
         let Errand::Poll { nonce, effort, singly } = self.ask.errand else { return None };
+        if self.is_new
+            && self.shown.is_none()
+            && self.is_answered(stock, stock.snapshot.round() + 2)
+        {
+            self.is_new = false;
+        }
         let (thorough, guest) = (singly || effort > 0, Some(guest));
         let request = Request { nonce, singly, thorough, idle: false, guest };
         std::mem::take(&mut self.is_new).then_some(GuestPoll { request, effort })
@@ -110,6 +122,12 @@ impl Task {
             self.claimed.pop_last();
         }
         self.reports.insert((report.block, hub), parts);
+    }
+
+    /// Whether hubs say that a quorum has answered, with votes of `round` at the latest.
+    fn is_answered(&self, stock: &Stock, round: Round) -> bool {
+        let near = self.claimed.iter().take_while(|(height, _)| height.round <= round);
+        Members::from_iter(near.flat_map(|(_, it)| it.iter())).len() >= stock.roster.quorum()
     }
 
     fn goes_on(&self) -> bool {

@@ -92,7 +92,11 @@ impl Job {
     }
 
     fn send(&self, links: &mut Links, link: LinkId) {
-        let ask = Ask { errand: self.errand.clone(), ..self.ask.clone() };
+        let mut ask = Ask { errand: self.errand.clone(), ..self.ask.clone() };
+        // The tags are most of an entry's bytes, and a gateway keeps them.
+        if let (Errand::Publish(it), true) = (&mut ask.errand, self.uses(link)) {
+            it.tags.clear();
+        }
         links.send(link, ToGateway::Ask(ask.into()));
     }
 

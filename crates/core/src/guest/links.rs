@@ -21,6 +21,9 @@ const HANDSHAKE_MAX: Duration = Duration::from_secs(4);
 /// While no voter is up, thousands of guests must not dial without pause.
 const DIAL_EVERY: Duration = Duration::from_millis(250);
 const DIALS_SAVED: u32 = DIALLED_MAX as u32;
+/// When three gateways are all late, the fleet probably is, and handshakes would slow it further. So after
+/// this many have given way to others, one more does only after [`HANDSHAKE_MAX`].
+const SWAPS_SAVED: u32 = 4;
 
 /// Numbers a guest's connections. None is used twice.
 pub type LinkId = u64;
@@ -46,6 +49,7 @@ pub(super) struct Links {
     /// The first is asked first, and the rest are spares.
     open: Vec<Link>,
     dials: Budget,
+    swaps: Budget,
     last_id: LinkId,
     last_number: u32,
     /// The roster of the last gateway that did not know the guest, until one has served it.
@@ -108,6 +112,9 @@ impl Links {
         let unanswered = Vec::from_iter(self.ids().filter(|id| !self.is_answered(*id)));
         let most = DIALLED_MAX.min(self.order.len());
         if self.open.len() - unanswered.len() >= LINKS_MAX {
+            if !self.swaps.try_spend(now, HANDSHAKE_MAX, HANDSHAKE_MAX * SWAPS_SAVED) {
+                return;
+            }
             self.close(spare.unwrap_or(self.open[0].id));
         } else if self.open.len() >= most {
             // On a slow link, a handshake must be left the time to end.

@@ -120,8 +120,11 @@ pub(crate) struct Lights {
     ripened_in: Round,
 }
 
+/// While rounds are slow, so are the relays, and further packets would slow both. Entries then gather, and
+/// ripen, for as long as a round takes.
 fn gathering_time(base: &Base) -> Duration {
-    GATHER_PER_ROW * base.cx.grid.rows() as u32
+    let least = GATHER_PER_ROW * base.cx.grid.rows() as u32;
+    base.pace.work().clamp(least, least * 4)
 }
 
 impl Lights {
