@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::lattice::Round;
 use crate::members::Members;
 use crate::message::{Nonce, Report};
+use crate::samples::median;
 use crate::{NodeId, Time};
 
 /// An answer is late once it has taken this much longer than twice its block's first ones.
@@ -132,12 +133,4 @@ impl Census {
 /// `members` must be in the grid's order.
 fn regions<'a>(cx: &'a Context, members: &'a [NodeId]) -> impl Iterator<Item = &'a [NodeId]> {
     members.chunk_by(|a, b| cx.grid.region_of(*a) == cx.grid.region_of(*b))
-}
-
-/// Of two in the middle, the lower.
-fn median<T: Ord>(all: impl Iterator<Item = T>) -> Option<T> {
-    let mut all = Vec::from_iter(all);
-    all.sort_unstable();
-    let middle = all.len().checked_sub(1)? / 2;
-    Some(all.swap_remove(middle))
 }

@@ -16,6 +16,14 @@ pub(crate) fn is_slower(trip: Duration, other: Duration) -> bool {
     trip >= other * 3 / 2 + SLOW_BY
 }
 
+/// Of two in the middle, the lower.
+pub(crate) fn median<T: Ord>(all: impl Iterator<Item = T>) -> Option<T> {
+    let mut all = Vec::from_iter(all);
+    all.sort_unstable();
+    let middle = all.len().checked_sub(1)? / 2;
+    Some(all.swap_remove(middle))
+}
+
 /// The last few measurements of something that liars can stretch at most a third of.
 #[derive(Clone, Default)]
 pub(crate) struct Samples<const KEPT: usize> {

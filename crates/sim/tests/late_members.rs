@@ -1,4 +1,4 @@
-//! Scans beside members that fall silent. Times are simulated.
+//! Members that fall silent or run only now and then, and fleets that are busy throughout. Times are simulated.
 
 use clap::Parser;
 use stillframe_sim::measure;
@@ -9,14 +9,51 @@ struct Arguments {
     options: measure::Options,
 }
 
+fn report(flags: &str) -> String {
+    let line = format!("measure {flags}");
+    measure::run(&Arguments::parse_from(line.split_whitespace()).options, None).unwrap()
+}
+
+fn figure(report: &str, row: &str, column: usize) -> f64 {
+    let row = report.lines().find(|line| line.starts_with(&format!(" {row} "))).unwrap();
+    row.split_whitespace().nth(column).unwrap().parse().unwrap()
+}
+
+fn p99(report: &str, operation: &str) -> f64 {
+    figure(report, operation, 4)
+}
+
+/// By the median member, in a second.
+fn sent(report: &str, kind: &str) -> f64 {
+    figure(report, kind, 1)
+}
+
 /// They count as absent only after 2.5 s, and until then a third of all turns are theirs.
 #[test]
 fn polls_soon_pass_over_a_third_that_falls_silent() {
-    let line = "measure -n 120 --poll-block 15 --poll-gap 60ms --updates 1 --value-bytes 100 \
-                --settle 2s --span 3s --lie silent --lie-late";
-    let report =
-        measure::run(&Arguments::parse_from(line.split_whitespace()).options, None).unwrap();
-    let row = report.lines().find(|line| line.starts_with(" scan ")).unwrap();
-    let p99: f64 = row.split_whitespace().nth(4).unwrap().parse().unwrap();
-    assert!(p99 < 300.0, "{report}");
+    let report = report(
+        "-n 120 --poll-block 15 --poll-gap 60ms --updates 1 --value-bytes 100 \
+         --settle 2s --span 3s --lie silent --lie-late",
+    );
+    assert!(p99(&report, "scan") < 300.0, "{report}");
+}
+
+/// Every quorum then needs all the rest, who share their cores with members that wake to a backlog.
+#[test]
+fn rounds_soon_pass_over_a_third_that_runs_a_tenth_of_the_time() {
+    let report = report(
+        "--fleet -n 200 --poll-block 25 --poll-gap 36ms --part-time 66 \
+         --settle 3s --warm-up 2500ms --span 2500ms",
+    );
+    assert!(p99(&report, "scan") < 500.0 && p99(&report, "update") < 1500.0, "{report}");
+}
+
+/// Five scans a second are 40 polls to the hubs of eight blocks, and each has one report.
+#[test]
+fn a_fleet_that_is_busy_throughout_asks_no_further_hubs() {
+    let report = report(
+        "--fleet -n 64 --poll-block 8 --poll-gap 60ms --work 3 --start-speedup 4 \
+         --settle 3s --warm-up 2s --span 3s",
+    );
+    assert!(sent(&report, "Poll") < 55.0 && sent(&report, "Report") < 65.0, "{report}");
 }

@@ -47,8 +47,10 @@ impl Advocate {
             return;
         }
         let view = base.kernel.joined_view();
+        // Cutters hold a slow owner's entry back until it has spread, so it gets a round more.
+        let by = |slot| round - Round::from(base.peers.slow.contains(slot));
         let waiting = news(base, pool, &view)
-            .filter(|it| is_passed_over(pool, &view, it.entry().slot, round));
+            .filter(|it| is_passed_over(pool, &view, it.entry().slot, by(it.entry().slot)));
         let entries = Vec::from_iter(waiting.cloned());
         self.case = (!entries.is_empty()).then(|| (round, Probe::begin(base, entries)));
     }

@@ -285,7 +285,8 @@ impl Cutter {
                 let row = base.cx.grid.row_of(slot);
                 let is_direct =
                     row != base.cx.row() && base.sources(base.cx.me, row).next() == Some(slot);
-                let hop = base.pace.patience() * u32::from(is_direct);
+                let is_relied_on = is_direct && !base.peers.absent.contains(slot);
+                let hop = base.pace.patience() * u32::from(is_relied_on);
                 stock.pool.newest_by(slot, self.round, spread_by.saturating_sub(hop))
             }
             _ => Some(*held),

@@ -19,6 +19,8 @@ pub(crate) struct Incumbency {
     cuts: BTreeMap<NodeId, (Cut, Time)>,
     /// Whether the last round ended without its wave.
     was_stifled: bool,
+    /// Whether its advocate had to cut.
+    was_censored: bool,
 }
 
 impl Incumbency {
@@ -53,21 +55,26 @@ impl Incumbency {
             (cut.round > ended || cut.is_live_in(ended)) && sealed.iter().all(|it| it.0 != *cut)
         });
         let was_stifled = std::mem::take(&mut self.was_stifled);
-        let (mut served, mut has_censored) = (Vec::new(), false);
+        let (mut served, mut has_censored) = (Vec::new(), std::mem::take(&mut self.was_censored));
         for (cut, cutter, size) in sealed {
             let is_first = base.rank(cut.round, cutter) == 0;
+            let place = base.order(ended).members().iter().position(|id| *id == cutter);
             if cut.round == ended && !stock.is_slight(size) {
-                served.push((base.rank(ended, cutter), cutter));
+                served.push((place, cutter));
             } else if cut.round == ended && is_first {
                 self.was_stifled = stock.has_twice(base, size);
             } else {
-                has_censored |= !is_first && base.order(cut.round).advocate() == cutter;
+                // Such a seal comes about when its round ends, so only some nodes have it by then.
+                let is_late = !is_first && base.order(cut.round).advocate() == cutter;
+                has_censored |= is_late && cut.round < ended;
+                self.was_censored |= is_late && cut.round == ended;
             }
         }
         if let Some((_, cutter)) = served.into_iter().min() {
             let stays = match incumbent == Some(cutter) {
                 true => !has_censored,
-                false => was_stifled || has_stood_in(base, ended, cutter),
+                // Nodes differ over who is absent or late, and must still agree on this.
+                false => was_stifled || base.order(ended).drawn() != cutter,
             };
             incumbent = stays.then_some(cutter);
         } else if self.was_stifled {
@@ -78,11 +85,4 @@ impl Incumbency {
         // Among a few, a failed cutter costs little.
         incumbent.filter(|_| !base.round().is_multiple_of(TERM_ROUNDS) && !base.cx.grid.is_flat())
     }
-}
-
-/// Whether a member that is neither absent nor slow came before `cutter`. Nodes differ over who is banned.
-fn has_stood_in(base: &mut Base, round: Round, cutter: NodeId) -> bool {
-    let order = base.order(round);
-    let mut before = order.members().iter().take_while(|id| **id != cutter);
-    before.any(|id| !base.peers.absent.contains(*id) && !base.peers.slow.contains(*id))
 }

@@ -93,7 +93,9 @@ impl Reminders {
 fn lull(base: &Base) -> Duration {
     let pace = &base.pace;
     // While many are to spare, those that it lacks are more likely late than lost.
-    match base.peers.absent.len() * 3 > base.cx.roster.faults() {
+    match base.peers.absent.iter().filter(|id| base.peers.is_unheard(*id)).count() * 3
+        > base.cx.roster.faults()
+    {
         true => pace.trips.far.max(pace.needed_trip) + pace.linger() + pace.sync.usual(),
         false => pace.patience(),
     }

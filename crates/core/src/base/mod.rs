@@ -101,10 +101,10 @@ impl Base {
         let (peers, now) = (&self.peers, self.cx.now);
         let is_waited_for = |other: &&NodeId| !peers.is_passed_over(**other, now);
         let before = order.members().iter().take_while(|other| **other != id);
-        if !peers.slow.contains(id) {
+        if !peers.said_slow().contains(id) {
             return before.filter(is_waited_for).count() as u32;
         }
-        let slow_before = before.filter(|other| peers.slow.contains(**other)).count();
+        let slow_before = before.filter(|other| peers.said_slow().contains(**other)).count();
         (order.members().iter().filter(is_waited_for).count() + slow_before) as u32
     }
 
@@ -112,7 +112,7 @@ impl Base {
     pub fn needs_slow(&self) -> bool {
         let is_quick = |id: &NodeId| !self.peers.is_passed_over(*id, self.cx.now);
         let quick = self.cx.roster.voters().iter().filter(is_quick);
-        !self.peers.slow.is_empty() && quick.count() < self.cx.roster.quorum()
+        !self.peers.said_slow().is_empty() && quick.count() < self.cx.roster.quorum()
     }
 
     /// The collectors of `round`. For each that is absent, slow or a proven liar, another of its region collects,
@@ -129,7 +129,7 @@ impl Base {
                 let public = after.chain(order.members()).filter(|id| !self.hidden.contains(**id));
                 all.extend(public.filter(is_near).find(is_fit));
             }
-            if self.peers.slow.contains(*unfit) && has_near(&all) {
+            if self.peers.said_slow().contains(*unfit) && has_near(&all) {
                 all.retain(|id| id != unfit || grid.is_flat() || self.cx.tuning.leaderless);
             }
         }

@@ -38,6 +38,7 @@ pub struct Order {
     /// For each [`Sum`].
     collectors: [Vec<NodeId>; 2],
     advocate: NodeId,
+    drawn: NodeId,
 }
 
 impl Order {
@@ -64,8 +65,10 @@ impl Order {
         let advocate = if tuning.cutter_rounds > 1 { draw(round)[0] } else { members[0] };
         let mut candidates = members.clone();
         members.sort_by_key(|id| hidden.contains(*id));
+        let drawn = members[0];
         if grid.is_flat() || tuning.leaderless {
-            return Self { collectors: [members.clone(), members.clone()], members, advocate };
+            let collectors = [members.clone(), members.clone()];
+            return Self { collectors, members, advocate, drawn };
         }
         let has_public = roster.voters().iter().any(|id| !hidden.contains(id));
         // The first cutters are spared.
@@ -74,7 +77,7 @@ impl Order {
             let is_public = |id: &NodeId| !has_public || !hidden.contains(*id);
             one_a_region(grid, &Vec::from_iter(candidates.iter().copied().filter(is_public)))
         });
-        Self { members, collectors, advocate }
+        Self { members, collectors, advocate, drawn }
     }
 
     /// The same order, but with `first` before all others. The collectors and the advocate stay.
@@ -88,6 +91,11 @@ impl Order {
     /// Every voter. The first cuts the round's batch, and each other stands in if those before it fail.
     pub fn members(&self) -> &[NodeId] {
         &self.members
+    }
+
+    /// The member that cuts first if there is no incumbent.
+    pub fn drawn(&self) -> NodeId {
+        self.drawn
     }
 
     /// The member that cuts for owners whom the round leaves out. It changes even while an order stands.

@@ -67,7 +67,6 @@ impl Pace {
         if self.was_paused_since(now, now) {
             self.woke_at = now;
         }
-        self.lateness.end_span(now.saturating_sub(self.aged_at));
         let due_at = std::mem::replace(&mut self.aged_at, now) + LOOK_EVERY;
         self.lateness.note_timer(now.saturating_sub(due_at));
         let harmless = self.harmless();

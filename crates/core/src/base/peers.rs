@@ -28,10 +28,13 @@ struct Peer {
 
 pub(crate) struct Peers {
     peers: Vec<Peer>,
-    /// Those that polls have not lately found able to vote.
+    /// Those that polls have not lately found able to vote, and the late.
     pub absent: Members,
-    /// Those that say that their links are slow, while a quorum can do without them.
+    /// Those that say that their links are slow, and the late.
     pub slow: Members,
+    /// Those whose answers to polls are usually late, as far as a quorum can do without them.
+    late: Members,
+    said_slow: Members,
     /// The owners that the kernel has convicted. It keeps the proofs.
     equivocators: Members,
     pub bad_shares: BTreeMap<NodeId, Share>,
@@ -46,10 +49,42 @@ impl Peers {
             peers: vec![Peer::default(); cx.roster.slots()],
             absent,
             slow: Members::default(),
+            late: Members::default(),
+            said_slow: Members::default(),
             equivocators,
             bad_shares,
             untold,
         }
+    }
+
+    /// Takes what polls have found. `late` has the worst first.
+    ///
+    /// No one waits for a late member, as for a dead one, and its entries get time to spread, as a slow one's.
+    /// But what a quorum cannot do without is the fleet's own pace.
+    pub fn judge(&mut self, cx: &Context, unheard: Members, late: &[NodeId]) {
+        let counts = |id: &NodeId| {
+            !(unheard.contains(*id) || self.said_slow.contains(*id) || self.is_caught(*id, cx.now))
+        };
+        let spare =
+            cx.roster.voters().iter().filter(counts).count().saturating_sub(cx.roster.quorum());
+        self.late = late.iter().copied().filter(counts).take(spare).collect();
+        self.absent = unheard.iter().chain(self.late.iter()).collect();
+        self.slow = self.said_slow.iter().chain(self.late.iter()).collect();
+    }
+
+    /// Whether it is absent, and not only late.
+    pub fn is_unheard(&self, id: NodeId) -> bool {
+        self.absent.contains(id) && !self.late.contains(id)
+    }
+
+    /// Those that have given up their turns. Nodes may differ over who is late, but all have the same word of these.
+    pub fn said_slow(&self) -> &Members {
+        &self.said_slow
+    }
+
+    pub fn set_said_slow(&mut self, said_slow: Members) {
+        self.slow = said_slow.iter().chain(self.late.iter()).collect();
+        self.said_slow = said_slow;
     }
 
     pub fn note_heard(&mut self, id: NodeId, now: Time) {

@@ -1,5 +1,5 @@
-//! A member whose link is slow, or that runs only part of the time, says so. It still owns, votes and scans,
-//! but no one waits for it.
+//! A member whose link is slow says so. It still owns, votes and scans, but no one waits for it. A full processor
+//! is no cause to speak, since a busy fleet would then make itself more work.
 //!
 //! All must agree on whose turn it is, so they go by its own word and not by what each has measured.
 
@@ -54,7 +54,7 @@ impl Slowness {
     /// Call this at each look at the board. `is_skipping`: this node's link cannot carry the waves.
     pub fn look(&mut self, base: &mut Base, is_skipping: bool) {
         let least = base.pace.trips.least;
-        if is_skipping || base.pace.lateness.is_part_time() {
+        if is_skipping {
             if self.is_lateness_common(base) {
                 return self.heed(base);
             }
@@ -99,7 +99,7 @@ impl Slowness {
         // It would take several rounds to measure this, and stand-ins would split the votes meanwhile.
         let peers = &base.peers;
         let spare = base.cx.roster.voters().len() - base.cx.roster.quorum();
-        let present = peers.slow.iter().filter(|id| !peers.absent.contains(*id));
+        let present = peers.said_slow().iter().filter(|id| !peers.absent.contains(*id));
         let mut trips = Vec::from_iter(present.map(|id| self.said[&id].0));
         trips.sort_unstable();
         let needed = trips.into_iter().nth_back(spare.saturating_sub(peers.absent.len()));
@@ -117,6 +117,6 @@ impl Slowness {
             if laggards * 2 < base.cx.roster.voters().len() { spare.max(laggards) } else { spare };
         let usual = trips.into_iter().nth_back(spare).unwrap_or_default();
         let slow = self.said.iter().filter(|(_, (trip, _))| is_slower(*trip, usual));
-        base.peers.slow = slow.map(|(id, _)| *id).collect();
+        base.peers.set_said_slow(slow.map(|(id, _)| *id).collect());
     }
 }

@@ -65,11 +65,12 @@ impl Node {
             } else {
                 Members::default()
             };
-            let unfit = [&gone, &peers.slow, self.base.hidden(), &peers.convicted()];
+            let unfit = [&gone, peers.said_slow(), self.base.hidden(), &peers.convicted()];
             notices.excused = Some(unfit.iter().flat_map(|members| members.iter()).collect());
             // Those that it had missed before that are still gone, or one lost answer would bring back f dead members.
             let is_still = |id: &NodeId| is_known || peers.absent.contains(*id);
-            self.base.peers.absent = absent.iter().filter(is_still).collect();
+            let unheard = absent.iter().filter(is_still).collect();
+            self.base.peers.judge(&self.base.cx, unheard, &notices.late);
         }
         notices.awaits_view
     }

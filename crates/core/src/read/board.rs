@@ -39,6 +39,8 @@ pub(crate) struct Notices {
     /// From the node, until the read path takes it: those that should not be hubs.
     pub excused: Option<Members>,
     pub trips: RoundTrips,
+    /// Those whose answers are usually late or missing, with the worst first.
+    pub late: Vec<NodeId>,
     /// When each slot's member last answered a poll, and those that said that they cannot vote.
     pub heard_at: Vec<Option<Time>>,
     pub abstaining: Members,

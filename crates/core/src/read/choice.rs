@@ -5,19 +5,17 @@
 //! have lately failed. A hub that has failed is still asked, but does not count.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::poll::SLACK;
 use super::rota::Rota;
 use super::tick_length;
 use crate::NodeId;
 use crate::context::Context;
-use crate::grid::BLOCKS_MIN;
 use crate::message::Tick;
 
 /// The share of polls that may need a hedge.
 const RISK: f64 = 0.001;
-/// The share that may wait for a slow hub.
-const SLOW_RISK: f64 = 0.05;
 const HUBS_MAX: i32 = 4;
 /// The rates follow about this many polls.
 const POLLS_WEIGHED: usize = 6;
@@ -27,10 +25,8 @@ const OWED_MAX: u8 = 64;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Outcome {
-    Prompt,
-    Slow,
-    /// It brought too few answers, but no other hub brought many more.
-    Short,
+    /// By how much more than twice the poll's other hubs.
+    Late(Duration),
     Lost,
 }
 
@@ -46,23 +42,15 @@ pub(super) struct Choice {
     /// The polls that each hub must serve before it is relied on again. Any machine is slow now
     /// and then, so it may owe one.
     owed: BTreeMap<NodeId, u8>,
-    /// The shares of the hubs that were relied on, and failed, or failed or were slow.
+    /// The share of the hubs that were relied on, and failed.
     failing: f64,
-    lagging: f64,
 }
 
 impl Choice {
     /// How many hubs of each block to rely on, if a quorum can do without `spare` blocks.
     pub fn hubs(&self, cx: &Context, spare: usize) -> usize {
-        let needed = |rate: f64, allowed, most| {
-            let risk = |hubs| chance_of_over(spare, cx.grid.blocks(), rate.powi(hubs));
-            (1..most).find(|hubs| risk(*hubs) < allowed).unwrap_or(most)
-        };
-        // Hubs may be slow because the whole fleet is busy. So that earns one more hub at most, and none
-        // in a small fleet, where each poll has a question of its own.
-        let while_slow = if cx.grid.blocks() > BLOCKS_MIN { 2 } else { 1 };
-        needed(self.failing, RISK, HUBS_MAX).max(needed(self.lagging, SLOW_RISK, while_slow))
-            as usize
+        let risk = |hubs| chance_of_over(spare, cx.grid.blocks(), self.failing.powi(hubs));
+        (1..HUBS_MAX).find(|hubs| risk(*hubs) < RISK).unwrap_or(HUBS_MAX) as usize
     }
 
     /// The turns of different hubs from `first` on, until `count` can be relied on.
@@ -79,7 +67,7 @@ impl Choice {
             let hub = rota.hub(cx, block, tick);
             if turns.iter().all(|turn| turn.hub != hub) {
                 let is_relied_on = self.owed.get(&hub).is_none_or(|owed| *owed <= 1)
-                    && rota.attendance.misses(hub) == 0;
+                    && rota.attendance.polls.misses(hub) == 0;
                 turns.push(Turn { hub, tick, is_relied_on });
                 relied_on += usize::from(is_relied_on);
             }
@@ -98,17 +86,14 @@ impl Choice {
     pub fn note(&mut self, cx: &Context, turn: &Turn, outcome: Outcome) {
         let owed = self.owed.remove(&turn.hub).unwrap_or(0);
         let owed = match outcome {
-            Outcome::Prompt => owed.saturating_sub(1),
-            Outcome::Short => owed,
-            Outcome::Slow => owed + u8::from(owed < 4),
+            Outcome::Late(by) if by <= SLACK / 2 => owed.saturating_sub(1),
+            Outcome::Late(by) => owed.max((owed + if by > SLACK { 4 } else { 1 }).min(8)),
             Outcome::Lost => (owed * 2 + 8).min(OWED_MAX),
         };
         self.owed.extend((owed > 0).then_some((turn.hub, owed)));
         if turn.is_relied_on {
             let asks = (POLLS_WEIGHED * cx.grid.blocks()) as f64;
-            let follow = |rate: &mut f64, is_so: bool| *rate += (f64::from(is_so) - *rate) / asks;
-            follow(&mut self.failing, matches!(outcome, Outcome::Short | Outcome::Lost));
-            follow(&mut self.lagging, outcome != Outcome::Prompt);
+            self.failing += (f64::from(outcome == Outcome::Lost) - self.failing) / asks;
         }
     }
 }

@@ -50,6 +50,8 @@ struct Question {
     reported: (usize, usize),
     /// When it next reports whatever has come. Each time is four times as far from the question.
     report_at: Time,
+    /// The earliest time for the first such report, until most of the block have answered.
+    soonest: Option<Time>,
     /// Second answers may come until then.
     follow_ups_until: Time,
     is_crowded: bool,
@@ -114,7 +116,7 @@ impl Hub {
             let served = self.open.iter().position(|it| it.is_served);
             self.open.remove(served.unwrap_or(self.open.len() / 2));
         }
-        let report_at = cx.now + hub_wait(trips) + strained_gap(cx);
+        let wait = hub_wait(trips) + strained_gap(cx);
         self.open.push_back(Question {
             number,
             asked_at: cx.now,
@@ -129,8 +131,9 @@ impl Hub {
             reports: 0,
             is_served: false,
             reported: (0, 0),
-            report_at,
-            follow_ups_until: report_at + follow_up_for(cx, trips),
+            report_at: cx.now + wait * 4,
+            soonest: Some(cx.now + wait).filter(|_| rota.spare(cx) != Some(0)),
+            follow_ups_until: cx.now + wait + follow_up_for(cx, trips),
             is_crowded,
             held: None,
         });
@@ -141,6 +144,10 @@ impl Question {
     /// Reports if that is due, and says whether the question stays open.
     fn advance(&mut self, cx: &mut Context, block: usize, held: Height, beat: u64) -> bool {
         self.held.get_or_insert(held);
+        // The rest get as long again as most took, so a block that is busy throughout has no more reports.
+        if let Some(at) = self.soonest.take_if(|_| self.awaited.is_most(&self.answered)) {
+            self.report_at = at.max(cx.now + cx.now.saturating_sub(self.asked_at));
+        }
         let is_late = cx.now >= self.report_at;
         if is_late {
             self.report_at = cx.now + cx.now.saturating_sub(self.asked_at) * 3;

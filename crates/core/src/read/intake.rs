@@ -2,7 +2,6 @@
 //! comes next. So a poll that is late or misdirected costs a message, and not a question.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use super::hub::Gathered;
 use super::proxy::GuestPolls;
@@ -15,11 +14,10 @@ use crate::{NodeId, Time};
 
 /// A poll that has been passed on this often stays, since the block is out of step.
 const HOPS_MAX: u8 = 2;
-/// Questions out of turn: the least time that each is charged, and how many can be saved up.
-const OUT_OF_TURN_EVERY_MAX: Duration = Duration::from_millis(500);
+/// A member may ask out of turn half as often as it has a turn, and save up this many such questions.
 const OUT_OF_TURN_SAVED: u32 = 2;
 /// A scanner may be repeating an old poll as it sends a new one.
-const POLLS_EACH_MAX: usize = 2;
+pub(super) const POLLS_EACH_MAX: usize = 2;
 const TURNS_KEPT: usize = 32;
 /// Whatever ticks the polls name, a hub asks once a tick over time, which is within its ration at voters.
 const QUESTIONS_SAVED: u32 = 16;
@@ -76,7 +74,7 @@ impl Intake {
             return None;
         }
         let size = cx.grid.block_members(cx.grid.block_of(cx.me)).len() as u32;
-        let every = (tick_length(cx) * size / 2).min(OUT_OF_TURN_EVERY_MAX);
+        let every = tick_length(cx) * size * 2;
         let every = every.max(strained_gap(cx) * size / 4);
         if let Some((_, tick)) = self.turn.filter(|(at, _)| cx.is_due(*at)) {
             self.used.truncate(TURNS_KEPT - 1);

@@ -53,20 +53,15 @@ impl RoundTrips {
 }
 
 /// How long a hub's turn lasts. A small cluster has few scans, and can afford a question for nearly each.
-/// From 300 to 600 voters it is half of `poll_gap`. A larger fleet is shorter of processor time.
 fn tick_length(cx: &Context) -> Duration {
-    let voters = cx.roster.voters().len();
-    gap_among(cx, voters.min((voters / 2).max(300)))
-}
-
-fn gap_among(cx: &Context, voters: usize) -> Duration {
-    (cx.tuning.poll_gap * voters.min(600) as u32 / 600).max(Duration::from_micros(100))
+    let voters = cx.roster.voters().len().min(600);
+    (cx.tuning.poll_gap * voters as u32 / 600).max(Duration::from_micros(100))
 }
 
 /// A scanner may always poll this often, which is ten times a second in a fleet of 600 or more. It may
 /// poll at every tick while the fleet as a whole stays below that.
 fn fair_gap(cx: &Context) -> Duration {
-    gap_among(cx, cx.roster.voters().len()) * 8
+    tick_length(cx) * 8
 }
 
 /// How long this node's polls may be gathered. Less than its round trips would gain it little.

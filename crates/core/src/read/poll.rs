@@ -1,14 +1,15 @@
 //! One nonce: where it has been sent, and what has come back.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::attendance::Attendance;
 use super::choice::{Choice, Outcome, Turn};
 use super::rota::{Awaited, Rota};
 use super::{RoundTrips, gap, hub_wait};
 use crate::context::{Context, doubled};
 use crate::members::Members;
 use crate::message::{self, Read, Report, Request};
+use crate::samples::median;
 use crate::{NodeId, Time};
 
 /// What a busy machine adds to a poll.
@@ -19,24 +20,21 @@ struct Ask {
     turn: Turn,
     /// The most awaited answers that it brought.
     brought: usize,
-    /// When it would have reported on idle machines, and the most that it had brought soon after.
+    /// When it would have reported on idle machines, and how long after that it brought most of its block.
     due_at: Time,
-    brought_promptly: usize,
+    late_by: Option<Duration>,
 }
 
 #[derive(Default)]
 pub(super) struct Block {
     asks: Vec<Ask>,
     awaited: Awaited,
-    /// The places of the voters whose tags were right, and of those that kept no hub waiting.
+    /// The places of the voters whose tags were right, of those that came soon after a quorum's, and of
+    /// those that also came soon after most of their block's.
     pub right: Members,
+    present: Members,
     timely: Members,
-    /// A report that comes later is from a slow hub, and says little about its voters.
-    late_at: Time,
-    /// When each hub first reported.
-    reported_at: BTreeMap<NodeId, Time>,
-    /// The rest have been noted as missing.
-    is_counted: bool,
+    reported_at: Option<Time>,
     /// The poll was passed on, and then answered. That excuses the hubs that were asked.
     is_relayed: bool,
     /// A report has had over half of the awaited tags right.
@@ -49,7 +47,7 @@ impl Block {
     }
 
     pub fn is_most(&self, places: &Members) -> bool {
-        self.awaited.count(places) * 2 > self.awaited.enough
+        self.awaited.is_most(places)
     }
 }
 
@@ -65,7 +63,6 @@ pub(super) struct Poll {
     pub is_served: bool,
     /// When its first hubs have all had their time, until they have been judged.
     judge_at: Option<Time>,
-    are_voters_judged: bool,
 }
 
 impl Poll {
@@ -81,7 +78,6 @@ impl Poll {
             quorum_at: None,
             is_served: false,
             judge_at: None,
-            are_voters_judged: false,
         }
     }
 
@@ -107,7 +103,7 @@ impl Poll {
 
     /// When it will have been judged, if it has not been yet.
     pub fn judged_by(&self) -> Option<Time> {
-        self.judge_at.map(|at| at * 2 - self.sent_at)
+        self.judge_at
     }
 
     /// How many blocks a quorum can do without.
@@ -129,22 +125,22 @@ impl Poll {
         turn: Turn,
         gathering: Duration,
     ) {
-        let (Block { asks, late_at, .. }, Turn { hub, tick, .. }) = (&mut self.blocks[block], turn);
-        let due_at = cx.now + trips.to(cx, hub) + trips.near * 2 + gathering;
-        *late_at = (due_at + SLACK).max(*late_at);
+        let (asks, Turn { hub, tick, .. }) = (&mut self.blocks[block].asks, turn);
         if asks.iter().all(|ask| ask.turn.hub != hub) && cx.now == self.sent_at {
-            asks.push(Ask { turn, brought: 0, due_at, brought_promptly: 0 });
-            self.judge_at = self.judge_at.max(Some(*late_at));
+            let takes = trips.to(cx, hub) + trips.near * 2 + gathering;
+            asks.push(Ask { turn, brought: 0, due_at: cx.now + takes, late_by: None });
+            // A hub or a voter that is only slow has been heard by then.
+            self.judge_at = self.judge_at.max(Some(cx.now + (takes + SLACK) * 2));
         }
         let poll = message::Poll { scanner: cx.me, tick, hops: 0, request: self.request };
         cx.send(hub, Read::Poll(poll));
     }
 
-    /// `hub` has brought the `right` answers of its block. The node's own questions may take `wait`.
+    /// `hub` has brought the `right` answers of its block.
     pub fn note_answers(
         &mut self,
         cx: &Context,
-        (rota, trips, wait): (&mut Rota, RoundTrips, Duration),
+        trips: RoundTrips,
         (hub, report): (NodeId, &Report),
         right: &Members,
     ) {
@@ -154,73 +150,80 @@ impl Poll {
         block.is_relayed |= report.is_relayed && block.is_most(right);
         if let Some(ask) = block.asks.iter_mut().find(|ask| ask.turn.hub == hub) {
             ask.brought = ask.brought.max(block.awaited.count(right));
-            if cx.now <= ask.due_at + SLACK / 2 {
-                ask.brought_promptly = ask.brought;
+            if block.awaited.is_most(right) {
+                ask.late_by.get_or_insert(cx.now.saturating_sub(ask.due_at));
             }
         }
-        if cx.now > if hub == cx.me { self.asked_at + wait } else { block.late_at } {
+        // The time runs from when most of the block have answered, so a lying hub cannot start it early.
+        let since = block.reported_at.map_or(Duration::ZERO, |at| cx.now.saturating_sub(at));
+        if block.is_most(&block.right) {
+            block.reported_at.get_or_insert(cx.now);
+        }
+        // Members that a quorum needs are not late, however long they take.
+        if self.quorum_at.is_some_and(|at| cx.now > at + hub_wait(trips) + trips.far * 2) {
             return;
         }
-        let since = cx.now.saturating_sub(*block.reported_at.entry(hub).or_insert(cx.now));
         let is_timely = |place: &NodeId| {
             let is_far = cx.grid.region_of(members[usize::from(*place)]) != cx.grid.region_of(hub);
             since <= hub_wait(trips) + trips.far * u32::from(is_far)
         };
-        for place in right.iter().filter(is_timely) {
-            // A hedge shows that the first hub was at fault. One note undoes the miss, and one counts.
-            if block.is_counted && !block.timely.contains(place) {
-                (0..2).for_each(|_| rota.attendance.note(members[usize::from(place)], true));
-            }
-            block.timely.insert(place);
-        }
+        block.timely.extend(right.iter().filter(is_timely));
+        block.present.extend(right.iter());
+    }
+
+    /// Whether this poll and `other` first went to the same turn of some hub.
+    pub fn shares_a_turn_with(&self, other: &Self) -> bool {
+        let has =
+            |block: &Block, ask: &Ask| block.asks.iter().any(|it| it.turn.tick == ask.turn.tick);
+        (self.blocks.iter().zip(&other.blocks))
+            .any(|(own, other)| own.asks.iter().any(|it| has(other, it)))
+    }
+
+    /// Its answers will count against no one.
+    pub fn excuse(&mut self) {
+        self.judge_at = None;
     }
 
     /// If so few have answered, the fault may well be this node's.
     fn is_telling(&self, cx: &Context) -> bool {
-        let answers: usize = self.blocks.iter().map(|block| block.timely.len()).sum();
+        let answers: usize = self.blocks.iter().map(|block| block.right.len()).sum();
         answers * 4 > cx.roster.voters().len()
     }
 
-    fn judge_voters(&mut self, cx: &Context, rota: &mut Rota) {
-        let is_telling = self.is_telling(cx);
-        for (at, block) in self.blocks.iter_mut().enumerate() {
+    fn judge_voters(&self, cx: &Context, attendance: &mut Attendance) {
+        for (at, block) in self.blocks.iter().enumerate() {
             // Otherwise the hub may not have waited for the rest.
-            block.is_counted =
-                is_telling && (self.request.thorough || !block.awaited.is_met_by(&block.timely));
-            for (place, id) in (0..).zip(cx.grid.block_members(at)).filter(|_| block.is_counted) {
-                rota.attendance.note(*id, *id == cx.me || block.timely.contains(place));
+            let is_whole = attendance.note_block(at, block.present.is_empty())
+                && (self.request.thorough || !block.awaited.is_met_by(&block.timely));
+            for (place, id) in (0..).zip(cx.grid.block_members(at)) {
+                let is_in = |places: &Members| *id == cx.me || places.contains(place);
+                attendance.polls.note(*id, is_in(&block.timely), is_whole);
+                attendance.rounds.note(*id, is_in(&block.present), is_whole);
             }
         }
     }
 
-    /// Judges the voters once they have had their time, and the hubs as long again after. A hub that was
-    /// only slow has been heard by then.
-    pub fn judge(&mut self, cx: &Context, rota: &mut Rota, choice: &mut Choice) {
-        if self.judge_at.is_none_or(|at| cx.now < at) {
-            return;
-        }
-        if !std::mem::replace(&mut self.are_voters_judged, true) {
-            self.judge_voters(cx, rota);
-        }
-        if Some(cx.now) >= self.judged_by() {
-            self.judge_at = None;
+    /// Judges the voters and the hubs once they have had their time, and says whether it has just done so.
+    pub fn judge(&mut self, cx: &Context, rota: &mut Rota, choice: &mut Choice) -> bool {
+        let is_due = self.judge_at.take_if(|at| cx.now >= *at).is_some() && self.is_telling(cx);
+        if is_due {
+            self.judge_voters(cx, &mut rota.attendance);
             self.judge_hubs(cx, choice);
         }
+        is_due
     }
 
+    /// A hub is held only against the others, since further hubs would not hurry late voters or a busy fleet.
     fn judge_hubs(&self, cx: &Context, choice: &mut Choice) {
-        let (spare, is_telling) = (self.spare_answers(cx) / self.blocks.len(), self.is_telling(cx));
-        for block in self.blocks.iter().filter(|_| is_telling) {
-            let enough = block.awaited.enough;
-            let needed = enough - spare.min(enough / 4);
-            let best = block.awaited.count(&block.right);
+        let asks = self.blocks.iter().flat_map(|block| &block.asks);
+        let usual = median(asks.flat_map(|ask| ask.late_by)).unwrap_or_default();
+        for block in self.blocks.iter().filter(|block| block.awaited.enough > 0) {
+            let best = block.awaited.count(&block.right).min(block.awaited.enough);
             for ask in &block.asks {
                 let outcome = match ask.brought {
-                    0 if block.is_relayed || enough == 0 => continue,
-                    _ if ask.brought_promptly >= needed => Outcome::Prompt,
-                    brought if brought >= needed => Outcome::Slow,
-                    brought if brought > 0 && brought * 4 >= best * 3 => Outcome::Short,
-                    _ => Outcome::Lost,
+                    0 if block.is_relayed => continue,
+                    brought if brought == 0 || brought * 8 < best * 7 => Outcome::Lost,
+                    _ => Outcome::Late(ask.late_by.unwrap_or_default().saturating_sub(usual * 2)),
                 };
                 choice.note(cx, &ask.turn, outcome);
             }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::attendance::{Attendance, MISSES_MAX};
+use super::attendance::Attendance;
 use super::{RoundTrips, tick_length};
 use crate::context::Context;
 use crate::members::Members;
@@ -46,6 +46,11 @@ impl Awaited {
         places.iter().filter(|it| self.places.contains(*it)).count()
     }
 
+    /// Whether `places` have over half of what makes a report.
+    pub fn is_most(&self, places: &Members) -> bool {
+        self.count(places) * 2 > self.enough
+    }
+
     pub fn is_met_by(&self, places: &Members) -> bool {
         self.count(places) >= self.enough
     }
@@ -65,7 +70,7 @@ impl Rota {
         Self {
             beats: vec![Beat::default(); cx.grid.blocks()],
             excused: Members::default(),
-            attendance: Attendance::new(cx.roster.slots()),
+            attendance: Attendance::new(cx.roster.slots(), cx.grid.blocks()),
         }
     }
 
@@ -87,7 +92,7 @@ impl Rota {
             false => HEARD_MAX,
         };
         let has_fit = cx.grid.block_members(block).iter().any(|id| self.is_fit(*id));
-        let (excused, late) = (&self.excused, self.attendance.late());
+        let (excused, late) = (&self.excused, self.attendance.polls.listed());
         let counts = |id: NodeId| !has_fit || !(excused.contains(id) || late.contains(id));
         if !counts(from) {
             return;
@@ -114,12 +119,12 @@ impl Rota {
     }
 
     pub fn is_fit(&self, id: NodeId) -> bool {
-        !self.excused.contains(id) && !self.attendance.late().contains(id)
+        !self.excused.contains(id) && !self.attendance.polls.listed().contains(id)
     }
 
     pub fn hub(&self, cx: &Context, block: usize, tick: Tick) -> NodeId {
         let hubs = || cx.grid.hubs(block, tick);
-        let faults = |id: &NodeId| (self.excused.contains(*id), self.attendance.misses(*id));
+        let faults = |id: &NodeId| (self.excused.contains(*id), self.attendance.polls.misses(*id));
         let best = hubs().find(|id| self.is_fit(*id)).or_else(|| hubs().min_by_key(faults));
         best.expect("a block has members")
     }
@@ -129,7 +134,7 @@ impl Rota {
     fn may_be_own(&self, cx: &Context, tick: Tick) -> bool {
         let block = cx.grid.block_of(cx.me);
         let is_sure = |id: &NodeId| {
-            !self.excused.contains(*id) && (*id == cx.me || self.attendance.misses(*id) == 0)
+            !self.excused.contains(*id) && (*id == cx.me || self.attendance.polls.misses(*id) == 0)
         };
         cx.grid.hubs(block, tick).find(is_sure).unwrap_or_else(|| self.hub(cx, block, tick))
             == cx.me
@@ -137,7 +142,8 @@ impl Rota {
 
     /// How many fit members a quorum can spare, unless it needs others too.
     pub fn spare(&self, cx: &Context) -> Option<usize> {
-        let late = self.attendance.late().iter().filter(|id| !self.excused.contains(*id)).count();
+        let late =
+            self.attendance.polls.listed().iter().filter(|id| !self.excused.contains(*id)).count();
         cx.roster.voters().len().checked_sub(cx.roster.quorum() + self.excused.len() + late)
     }
 
@@ -146,9 +152,13 @@ impl Rota {
     /// is a tenth of the block, and a scanner can do without a quarter of its hubs.
     pub fn awaited(&self, cx: &Context, block: usize) -> Awaited {
         let (voters, quorum) = (cx.roster.voters().len(), cx.roster.quorum());
-        let is_lost = |id: NodeId| self.attendance.misses(id) == MISSES_MAX;
-        let lost =
-            self.attendance.late().iter().filter(|id| is_lost(*id) && !self.excused.contains(*id));
+        let is_lost = |id: NodeId| self.attendance.polls.is_lost(id);
+        let lost = self
+            .attendance
+            .polls
+            .listed()
+            .iter()
+            .filter(|id| is_lost(*id) && !self.excused.contains(*id));
         let (spare, lost, unexcused) =
             (self.spare(cx), lost.count(), voters.saturating_sub(self.excused.len()));
         // If the fit are no quorum, it waits for the next best too.

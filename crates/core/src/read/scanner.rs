@@ -8,6 +8,7 @@ use stillframe_kernel::{DATE_HOLDS_FOR, Dated, Freshness, Release};
 use super::choice::{Choice, Turn};
 use super::confirm::OWN;
 use super::hub::ANSWERS_EACH_MAX;
+use super::intake::POLLS_EACH_MAX;
 use super::poll::Poll;
 use super::rota::Rota;
 use super::strain::Strain;
@@ -153,8 +154,7 @@ impl Scanner {
         }
         drop(notices);
 
-        let wait = poll.wait(cx, trips, self.took.usual());
-        poll.note_answers(cx, (rota, trips, wait), (from, &report), &usable);
+        poll.note_answers(cx, trips, (from, &report), &usable);
         // Any voter has seen the nonce, so hints count only from one hub that has done the work.
         if poll.blocks[block].is_most(&usable)
             && from != cx.me
@@ -177,7 +177,15 @@ impl Scanner {
 
     pub fn advance(&mut self, cx: &mut Context, board: &Board, rota: &mut Rota, trips: RoundTrips) {
         self.release(cx);
-        self.polls.iter_mut().for_each(|poll| poll.judge(cx, rota, &mut self.choice));
+        for poll in &mut self.polls {
+            if poll.judge(cx, rota, &mut self.choice) {
+                board.notices().late = rota.attendance.rounds.ranked();
+                // Rounds suffer for as long as nodes differ over who is late.
+                if rota.attendance.rounds.is_unsettled(cx.roster.voters().len()) {
+                    self.census_at = self.census_at.min(poll.sent_at);
+                }
+            }
+        }
         self.retire(cx, trips);
         // After a blackout no poll can succeed, and hundreds of scanners would keep the voters from coming back.
         let is_starting = {
@@ -331,6 +339,12 @@ impl Scanner {
             |_: &usize| self.spare.try_spend(cx.now, FURTHER_HUBS_COST, SPARE_SAVED / 2);
         let count = 1 + (1..wanted).filter(&mut can_pay).count();
         self.ask(cx, (rota, trips), at, 0..blocks, count);
+        // A hub keeps only the newest of a scanner's polls for its turn.
+        if let Some(old) = at.checked_sub(POLLS_EACH_MAX)
+            && self.polls[old].shares_a_turn_with(&self.polls[at])
+        {
+            self.polls[old].excuse();
+        }
         // In a small fleet on slow links, so is asking the voters. A block may have no fit hub at all.
         let lacks_hubs =
             |block| cx.grid.block_members(block).iter().all(|id| rota.excused.contains(*id));
@@ -341,7 +355,7 @@ impl Scanner {
         }
         if is_census {
             self.census_at = cx.now + CENSUS_EVERY;
-            board.notices().note_census(cx, trips, request, rota.attendance.late());
+            board.notices().note_census(cx, trips, request, rota.attendance.polls.listed());
         }
         if !idle {
             self.pacing.spend(cx.now, pace);

@@ -174,7 +174,7 @@ impl Sources {
 
 /// A source that is slow or hidden is better than none.
 fn unfitness(base: &Base, id: NodeId) -> u8 {
-    match base.peers.absent.contains(id) || base.peers.is_caught(id, base.cx.now) {
+    match base.peers.is_unheard(id) || base.peers.is_caught(id, base.cx.now) {
         true => 2,
         false => u8::from(base.peers.slow.contains(id) || base.hidden().contains(id)),
     }
