@@ -1,6 +1,7 @@
 //! Members on cellular links, among members on fast ones. Times are simulated, so runs repeat exactly.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -107,12 +108,16 @@ fn seven_members_on_thin_links_keep_up_for_as_long_as_the_load_lasts() {
 
 /// 16 busy members, of whom the first five in the list have come to be on very slow links.
 fn with_a_slow_third(seed: u64) -> (World, Vec<usize>) {
+    with_a_slow_third_after(seed, |_| {})
+}
+
+fn with_a_slow_third_after(seed: u64, prepare: impl FnOnce(&mut World)) -> (World, Vec<usize>) {
     let geography = Geography { round_trip_near: ms(80), ..Geography::default() };
     let mut world = World::new(Setup { geography, seed, ..Setup::new(16) });
     let values = ValueKind::Random(2048);
     let load = Load { updates_per_second: 5.0, scans_per_second: 2.0, values, impatience: 0.0 };
     world.clients.loads.fill(load);
-    world.transport.log = Some(Vec::new());
+    prepare(&mut world);
     world.start_all();
     world.run_for(ms(5000)).unwrap();
     let mut pids = Vec::from_iter(0..16);
@@ -154,35 +159,48 @@ fn a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips() {
 /// They might as well be liars. Every wait of a node follows the round trip that it has found.
 #[test]
 fn a_node_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members() {
-    let (mut world, pids) = with_a_slow_third(0);
-    let caller = pids[5] as NodeId;
-    let supplied = Rc::<RefCell<Members>>::default();
-    let seen = supplied.clone();
-    // Its entries are lost, which makes it impatient.
-    world.filter(move |parcel, to| match &parcel.message {
-        Message::Bundle(entries) if parcel.from == caller => {
-            seen.borrow_mut()
-                .extend(matches!(&entries[..], [it] if it.slot == caller).then_some(to));
-            Verdict::Drop
-        }
-        _ => Verdict::Pass,
+    // Whether each member wants each other's bundles, by its last word.
+    let wishes = Rc::<RefCell<BTreeMap<(NodeId, NodeId), bool>>>::default();
+    let (caller, supplied) = (Rc::new(Cell::new(None)), Rc::<RefCell<Members>>::default());
+    let (mut world, pids) = with_a_slow_third_after(0, |world| {
+        let (wishes, caller, seen) = (wishes.clone(), caller.clone(), supplied.clone());
+        world.filter(move |parcel, to| match &parcel.message {
+            Message::Subscribe { on } => {
+                wishes.borrow_mut().insert((parcel.from, to), *on);
+                Verdict::Pass
+            }
+            // Its entries are lost, which makes it impatient.
+            Message::Bundle(entries) if Some(parcel.from) == caller.get() => {
+                let is_own = matches!(&entries[..], [it] if it.slot == parcel.from);
+                seen.borrow_mut().extend(is_own.then_some(to));
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        })
     });
-    for _ in 0..100 {
-        world.run_for(ms(100)).unwrap();
-        assert!(world.status(caller.into()).unwrap().round_trip < SLOW_ROUND_TRIP / 2);
-    }
+    caller.set(Some(pids[5] as NodeId));
+    let caller = pids[5] as NodeId;
     let grid = Grid::new(&world.roster, &world.setup.tuning);
     let in_row = |id: &NodeId| grid.row_of(*id) == grid.row_of(caller);
-    assert_eq!(supplied.borrow().iter().filter(in_row).count(), 3, "the rest of its row");
-    let log = world.transport.log.take().unwrap();
-    let has_subscribed = |id: &NodeId| {
-        grid.sources(*id, grid.row_of(caller)).next() == Some(caller)
-            || log
-                .iter()
-                .any(|it| it.from == *id && matches!(it.message, Message::Subscribe { on: true }))
-    };
-    assert!(supplied.borrow().iter().all(|id| in_row(&id) || has_subscribed(&id)));
-    assert!(supplied.borrow().len() < 15, "it sends its entries to all");
+    let (mut wanted_until, mut mates, mut spared) = ([None; 16], Members::default(), 0);
+    for _ in 0..100 {
+        let wants = |id: &NodeId| wishes.borrow().get(&(*id, caller)) == Some(&true);
+        let before = Members::from_iter((0..16).filter(wants));
+        world.run_for(ms(100)).unwrap();
+        assert!(world.status(caller.into()).unwrap().round_trip < SLOW_ROUND_TRIP / 2);
+        // A word that ends a subscription takes a while to arrive.
+        for id in (0..16).filter(|id| wants(id) || before.contains(*id)) {
+            wanted_until[usize::from(id)] = Some(world.now() + SLOW_ROUND_TRIP);
+        }
+        let is_due =
+            |id: &NodeId| in_row(id) || wanted_until[usize::from(*id)] >= Some(world.now());
+        let supplied = supplied.take();
+        assert!(supplied.iter().all(|id| is_due(&id)), "it sends its entries to all");
+        mates.extend(supplied.iter().filter(in_row));
+        spared += usize::from(!supplied.is_empty() && !(0..16).all(|id| is_due(&id)));
+    }
+    assert_eq!(mates.len(), 3, "the rest of its row");
+    assert!(spared > 0, "every member had always subscribed");
 }
 
 /// Clients give up after 5 s, as they do by default, so a scanner that serves only old polls serves no one.
@@ -192,7 +210,6 @@ fn after_a_blackout_every_member_of_a_bare_quorum_with_slow_links_soon_scans_in_
     for seed in [0, 1, 2, 3, 15, 25, 34, 38] {
         let (mut world, pids) = with_a_slow_third(seed);
         pids[2..5].iter().for_each(|pid| world.network.lag[*pid] = Duration::ZERO);
-        world.transport.log = None;
         world.clients.loads.iter_mut().for_each(|load| load.scans_per_second = 8.0);
         (0..16).for_each(|pid| world.crash(pid));
         pids[..11].iter().for_each(|pid| world.start(*pid));
