@@ -57,6 +57,14 @@ fn a_lone_update_waits_for_no_wave() {
     assert!(report.update_p50() < 4.0, "{}", report.0);
 }
 
+/// A check takes 1.25 ms. The seal's collector and the voters make one each, and only the owner checks the certificate first.
+#[test]
+fn a_lone_update_waits_for_three_checks_of_a_sum() {
+    let flags = "-n 16 --regions 1 --updates 0.5 --span 20s";
+    let (free, charged) = (Report::of(flags), Report::of(&format!("{flags} --work 1")));
+    assert!(charged.update_p50() - free.update_p50() < 6.1, "{}{}", free.0, charged.0);
+}
+
 #[test]
 fn members_that_run_a_tenth_of_the_time_slow_updates_no_more_than_dead_ones() {
     for seats in ["", "--side-by-side"] {
