@@ -122,7 +122,7 @@ impl Publisher {
     fn sign(&mut self, base: &mut Base, stock: &mut Stock) -> Option<Arc<Held>> {
         let held = base.kernel.sign_update(base.cx.now)?;
         (self.last, self.ready) = (Some((held.clone(), base.cx.now)), None);
-        stock.wave.note_entry(base, held.entry().seq);
+        stock.wave.note_entry(base, base.cx.me, held.entry().seq);
         Some(held)
     }
 

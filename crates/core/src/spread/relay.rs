@@ -12,6 +12,7 @@ use super::outbox::{Mail, Outbox};
 use super::wave::window;
 use super::{Pool, Wave};
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
+use crate::context::doubled;
 use crate::lattice::{Round, Seq, seq_of};
 use crate::members::Members;
 use crate::message::Pushed;
@@ -137,7 +138,7 @@ impl Relay {
             if may_push(base, wave, from, &pushed)
                 && let Some(held) = pool.take_pushed(base, from, &pushed)
             {
-                wave.note_entry(base, seq);
+                wave.note_entry(base, slot, seq);
                 if is_mate && self.pending.get(&slot).is_none_or(|(older, _)| older.seq <= seq) {
                     self.pending.insert(slot, (pushed, held));
                 }
@@ -182,16 +183,16 @@ impl Relay {
                 || self.relayed.get(id).is_some_and(|(seq, ..)| *seq >= seq_of(round))
         };
         let may_come = |id: NodeId| !ready.contains(id) && !wave.passed().contains(id);
+        // Each bundle costs a message to every row, so those that come late gather for longer and longer.
+        let sent = self.bundles.1 * u32::from(self.bundles.0 == round);
         let send_at = match base.cx.grid.row_members(base.cx.row()).iter().all(is_in) {
-            true if wave.is_quiet() && self.bundles.0 != round => Time::ZERO,
-            true if wave.awaited().is_empty() => self.sent_at + linger,
+            true if wave.is_quiet() && sent == 0 => Time::ZERO,
             // Owners that write seldom are not expected, but they too sign on the beat.
             true if base.cx.row_mates().any(may_come) => {
-                self.sent_at.max(wave.starts_at) + linger / 2
+                self.sent_at.max(wave.starts_at) + doubled(linger / 2, sent * 2, linger * 4)
             }
             true => self.sent_at + linger / 2,
-            // Each bundle costs a message to every row, so stragglers gather for longer and longer.
-            false => since + linger * (2 + self.bundles.1 * u32::from(self.bundles.0 == round)),
+            false => since + linger * (2 + sent),
         };
         if base.cx.is_due(send_at) {
             let entries = self.pending.extract_if(.., |slot, _| ready.contains(*slot));

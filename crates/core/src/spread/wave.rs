@@ -33,6 +33,9 @@ pub(crate) struct Wave {
     /// When the first entry of this round arrived, and the first cut.
     pub first_entry_at: Option<Time>,
     pub cut_at: Option<Time>,
+    /// That entry's owner, and whether another has signed too.
+    first_owner: Option<NodeId>,
+    is_crowded: bool,
     /// When that cut said that the next wave should start.
     next_at: Option<Time>,
     /// The periods of the last few waves, newest first.
@@ -92,7 +95,7 @@ impl Wave {
 
     /// Whether updates come one at a time, so that waiting would gather no others.
     pub fn is_quiet(&self) -> bool {
-        self.quiet_in == 0
+        self.quiet_in == 0 && !self.is_crowded
     }
 
     pub fn window(&self) -> Duration {
@@ -120,9 +123,11 @@ impl Wave {
         now < self.full_until
     }
 
-    pub fn note_entry(&mut self, base: &Base, seq: Seq) {
+    pub fn note_entry(&mut self, base: &Base, owner: NodeId, seq: Seq) {
         if seq == seq_of(base.round()) {
             self.first_entry_at.get_or_insert(base.cx.now);
+            // The view will not show it, if the cut has gone with the first entry of a crowd.
+            self.is_crowded |= *self.first_owner.get_or_insert(owner) != owner;
         }
     }
 
@@ -181,6 +186,7 @@ impl Wave {
         let bytes = if is_next { bytes } else { 0 };
         let entries = changed().count();
         self.quiet_in = match entries {
+            _ if std::mem::take(&mut self.is_crowded) => QUIET_AFTER_WAVES,
             0 => self.quiet_in,
             // Light sites keep no beat, so their entries would come one to a round.
             1 if changed().all(|(slot, ..)| base.cx.roster.voters().contains(slot)) => {
@@ -212,6 +218,6 @@ impl Wave {
             self.starts_at =
                 wanted.max(certified_at + rest.min(period / 2)).clamp(now, now + period);
         }
-        (self.first_entry_at, self.cut_at) = (None, None);
+        (self.first_entry_at, self.first_owner, self.cut_at) = (None, None, None);
     }
 }
