@@ -189,8 +189,8 @@ pub struct Tuning {
     /// A relay spreads its bundles over this much of the time that their bytes take at
     /// `wave_bytes_per_second`, so that scans do not queue behind a burst. More delays updates.
     pub relay_percent: u8,
-    /// After a certificate, owners wait for this much of the time that a round costs the processors, so that
-    /// all can sign together and scans get the new view first. It is at most half of a wave's period.
+    /// A wave begins this much of the time that a round costs the processors after the last round should have
+    /// ended, so that slower nodes can sign with the rest. That wait is at most half of a wave's period.
     pub rest_percent: u8,
     /// In a large cluster, a hub's turn lasts this long. Longer means fewer messages and slower scans.
     /// All members must agree on it.
@@ -224,7 +224,7 @@ impl Default for Tuning {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
             relay_percent: 30,
-            rest_percent: 30,
+            rest_percent: 60,
             poll_gap: Duration::from_millis(12),
             poll_block: 75,
             flat_voters_max: 12,

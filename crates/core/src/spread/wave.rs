@@ -2,7 +2,7 @@
 //!
 //! Owners sign together, so that relays send few bundles and one cut takes them all. The beat comes
 //! from messages, and no clock is shared: a cut says when the wave's bytes will have been paid for, and
-//! the certificate begins a rest in which slower nodes finish the round.
+//! slower nodes will have finished the round. Cuts reach the nodes much closer together than those finish.
 
 use std::time::Duration;
 
@@ -66,6 +66,11 @@ pub(crate) fn period(cx: &Context, entries: usize, value_bytes: usize) -> Durati
 fn slack_period(base: &Base, entries: usize, value_bytes: usize) -> Duration {
     let slack = base.pace.to_agree() * 100 / OPEN_PERCENT;
     period(&base.cx, entries, value_bytes).max(slack.min(base.cx.tuning.wave_gap_min * 5 / 2))
+}
+
+/// How much later than most a slow node finishes a round.
+fn rest(base: &Base) -> Duration {
+    base.pace.work() * u32::from(base.cx.tuning.rest_percent) / 100
 }
 
 /// A relay spreads its sends over this long, in a wave of so many bytes.
@@ -139,8 +144,8 @@ impl Wave {
     /// What a cutter of such a batch tells the owners.
     pub fn next_in(&self, base: &Base, entries: usize, value_bytes: usize) -> Duration {
         let began_at = self.first_entry_at.unwrap_or_default().saturating_sub(base.pace.trips.near);
-        (self.starts_at.max(began_at) + slack_period(base, entries, value_bytes))
-            .saturating_sub(base.cx.now)
+        let paid_at = self.starts_at.max(began_at) + slack_period(base, entries, value_bytes);
+        paid_at.saturating_sub(base.cx.now).max(base.pace.to_agree() + rest(base))
     }
 
     /// The snapshot has risen from `old`, by a certificate that came at `certified_at`.
@@ -198,8 +203,7 @@ impl Wave {
             let gap = base.cx.tuning.wave_gap_min / QUIET_SPEED_UP;
             (gap.max(base.cx.time_for(bytes)), Duration::ZERO)
         } else {
-            let rest = base.pace.work() * u32::from(base.cx.tuning.rest_percent) / 100;
-            (slack_period(base, entries, bytes), rest)
+            (slack_period(base, entries, bytes), rest(base))
         };
         self.window = window(&base.cx, bytes, period);
         let [_, early] = std::mem::take(&mut self.passed);
@@ -214,9 +218,10 @@ impl Wave {
         if self.starts_at < now {
             // A cutter can move the beat only so far.
             let began_at = self.starts_at.max(self.first_entry_at.unwrap_or_default());
-            let wanted = wanted.clamp(self.starts_at + period / 2, began_at + period * 9 / 8);
+            let latest =
+                (began_at + period * 9 / 8).max(certified_at + (rest * 3 / 2).min(period / 2));
             self.starts_at =
-                wanted.max(certified_at + rest.min(period / 2)).clamp(now, now + period);
+                wanted.clamp(self.starts_at + period / 2, latest).clamp(now, now + period);
         }
         (self.first_entry_at, self.first_owner, self.cut_at) = (None, None, None);
     }
