@@ -70,13 +70,15 @@ impl Relay {
         base.cx.row_mates().filter(|id| self.wish(base, *id) != Some(false)).collect()
     }
 
+    fn serves(&self, base: &Base, id: NodeId) -> bool {
+        base.cx.grid.row_of(id) != base.cx.row()
+            && self.wish(base, id).unwrap_or(self.defaults.contains(id))
+    }
+
     pub fn subscribers(&self, base: &Base) -> Vec<NodeId> {
         let (grid, row) = (&base.cx.grid, base.cx.row());
         let all: Members = self.defaults.iter().chain(self.wishes.keys().copied()).collect();
-        let subscribes = |id: &NodeId| {
-            grid.row_of(*id) != row && self.wish(base, *id).unwrap_or(self.defaults.contains(*id))
-        };
-        let mut subscribers: Vec<_> = all.iter().filter(subscribes).collect();
+        let mut subscribers: Vec<_> = all.iter().filter(|id| self.serves(base, *id)).collect();
         // Each row starts with a different other, so that no one is sent to by all at once.
         subscribers.sort_by_key(|id| (grid.row_of(*id) + grid.rows() - row) % grid.rows());
         subscribers
@@ -177,6 +179,9 @@ impl Relay {
             return self.pending_since = None;
         }
         let (since, linger) = (*self.pending_since.get_or_insert(base.cx.now), base.pace.linger());
+        // The cut takes a further hop, so the few relays that its cutter hears from gather for less long.
+        let cutter = base.cutter_at(0).filter(|id| self.serves(base, *id));
+        let linger = if cutter.is_some() { linger / 3 } else { linger };
         let is_in = |id: &NodeId| {
             !wave.expects(*id)
                 || base.peers.is_passed_over(*id, base.cx.now)
