@@ -12,12 +12,11 @@ use crate::fetch::{Key, Route};
 use crate::lattice::{Round, Seq, View, seq_of};
 use crate::members::Members;
 use crate::message::{Goods, Wanted};
-use crate::spread::{Pool, is_light_round_due, seconds};
+use crate::spread::{Pool, is_light_round_due};
 use crate::{NodeId, Time};
 
 /// The job that asks row mates for the awaited entries.
 const GLEANING: Key = Key::Other(Digest([1; 32]));
-const GLEANING_TRIES: u32 = 4;
 /// An owner that misses the cut waits a further round, whereas all wait while the cut does. The longest waits
 /// matter most, so the time of the missing counts this many times as much.
 const MISS_WEIGHT: u32 = 10;
@@ -163,21 +162,19 @@ impl Ripening {
         let share = self.missing.len() as f64 / stock.wave.awaited().len().max(1) as f64;
         let worth = (stock.wave.round_time() * MISS_WEIGHT).mul_f64(share);
         let ends_at = (quiet_since + worth).min(latest + linger);
-        // Relays serve the cutter and its seconds first, so what lags most of the wave has a slow source.
-        let glean_at =
-            self.most_at.map_or(Time::MAX, |at| at.max(reached_at)).min(quiet_since) + linger;
+        // Relays serve the cutter first, and its row mates within their window.
+        let half = stock.wave.window() / 2;
         if is_next
             && self.has_news
-            && base.cx.is_due(glean_at)
-            && stock.fetcher.tries(GLEANING) < GLEANING_TRIES
+            && base.cx.is_due((quiet_since + linger.max(half)).min(latest))
+            && stock.fetcher.tries(GLEANING) < 2
         {
             let wanted = self.missing.iter().map(|slot| Wanted {
                 slot,
                 seq: seq_of(self.round),
                 digest: None,
             });
-            let seconds = seconds(&base.cx.grid, base.cx.me);
-            stock.fetcher.want_entries(base, GLEANING, Route::Holders(&seconds), wanted);
+            stock.fetcher.want_entries(base, GLEANING, Route::Near(&Members::default()), wanted);
         } else {
             stock.fetcher.keep(GLEANING);
         }

@@ -24,4 +24,4 @@ pub(crate) use relay::Relay;
 pub(crate) use sources::Sources;
 pub(crate) use turns::{LARGE_BYTES_MIN, is_own_turn, may_spread};
 pub use unpacking::{Unpacked, Unpacking};
-pub(crate) use wave::{Wave, seconds};
+pub(crate) use wave::Wave;

@@ -9,7 +9,7 @@ use stillframe_kernel::Held;
 use super::delta::whole;
 use super::intake::{entries_max, may_push};
 use super::outbox::{Mail, Outbox};
-use super::wave::{seconds, window};
+use super::wave::window;
 use super::{Pool, Wave};
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::context::doubled;
@@ -88,9 +88,8 @@ impl Relay {
     fn in_order_of_need(&self, base: &mut Base) -> Vec<NodeId> {
         let (mut to, cutter) = (self.subscribers(base), base.cutter_at(0));
         to.sort_by_key(|id| base.cx.grid.region_of(*id) == base.cx.grid.region_of(base.cx.me));
-        if let Some(cutter) = cutter {
-            let seconds = seconds(&base.cx.grid, cutter);
-            to.sort_by_key(|id| *id != cutter && !seconds.contains(*id));
+        if let Some(at) = to.iter().position(|id| Some(*id) == cutter) {
+            to[..=at].rotate_right(1);
         }
         to
     }

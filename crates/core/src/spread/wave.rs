@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::context::Context;
-use crate::grid::Grid;
 use crate::lattice::{Round, Seq, round_of, seq_of};
 use crate::members::Members;
 use crate::samples::LAPSE_AFTER;
@@ -72,14 +71,6 @@ fn slack_period(base: &Base, entries: usize, value_bytes: usize) -> Duration {
 /// How much later than most a slow node finishes a round.
 fn rest(base: &Base) -> Duration {
     base.pace.work() * u32::from(base.cx.tuning.rest_percent) / 100
-}
-
-/// The row mates that relays serve as early as the cutter, so that it can ask them for what its own sources are
-/// late with. They stand far from it, since neighbours often share a machine or a line.
-pub(crate) fn seconds(grid: &Grid, cutter: NodeId) -> Members {
-    let row = grid.row_members(grid.row_of(cutter));
-    let from_cutter = row.iter().cycle().skip_while(|id| **id != cutter).take(row.len());
-    from_cutter.step_by(row.len().div_ceil(3)).skip(1).copied().collect()
 }
 
 /// A relay spreads its sends over this long, in a wave of so many bytes.
