@@ -221,9 +221,7 @@ impl Relay {
         let (to, round) = (self.in_order_of_need(base), base.round());
         self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });
         let all_bytes: usize = entries.iter().map(|(pushed, _)| pushed.bytes.len()).sum();
-        // A relay that is late has less time left, since its subscribers need every row for the cut.
         let window = window(&base.cx, all_bytes * base.cx.grid.rows(), wave.period());
-        let window = window.saturating_sub(base.cx.now.saturating_sub(wave.began_at()));
         let (mut bundle, mut bytes) = (Vec::new(), 0);
         self.schedule = (to.clone(), window);
         for (pushed, held) in entries {

@@ -98,11 +98,6 @@ impl Wave {
         }
     }
 
-    /// After an idle spell, a wave begins with its first entry.
-    pub fn began_at(&self) -> Time {
-        self.starts_at.max(self.first_entry_at.unwrap_or_default())
-    }
-
     /// Whether updates come one at a time, so that waiting would gather no others.
     pub fn is_quiet(&self) -> bool {
         self.quiet_in == 0 && !self.is_crowded
@@ -222,8 +217,9 @@ impl Wave {
         // A wave that is still to come keeps its time, or hurried rounds would put it off for ever.
         if self.starts_at < now {
             // A cutter can move the beat only so far.
-            let latest = (self.began_at() + period * 9 / 8)
-                .max(certified_at + (rest * 3 / 2).min(period / 2));
+            let began_at = self.starts_at.max(self.first_entry_at.unwrap_or_default());
+            let latest =
+                (began_at + period * 9 / 8).max(certified_at + (rest * 3 / 2).min(period / 2));
             self.starts_at =
                 wanted.clamp(self.starts_at + period / 2, latest).clamp(now, now + period);
         }
