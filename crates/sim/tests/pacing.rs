@@ -65,6 +65,17 @@ fn a_lone_update_waits_for_three_checks_of_a_sum() {
     assert!(charged.update_p50() - free.update_p50() < 6.1, "{}{}", free.0, charged.0);
 }
 
+/// The first update finds the fleet quiet, and is cut alone. The crowd behind it must not be hurried too.
+#[test]
+fn a_load_that_begins_at_once_soon_makes_whole_waves() {
+    for seed in 1..=3 {
+        let onset = "-n 64 --scans 0.1 --warm-up 0s --span 250ms --work 2";
+        let report =
+            Report::of(&format!("{onset} --round-trip-near 4ms --jitter 2ms --seed {seed}"));
+        assert!(report.figure(" Bundle ", 1) < 240.0, "{}", report.0);
+    }
+}
+
 #[test]
 fn members_that_run_a_tenth_of_the_time_slow_updates_no_more_than_dead_ones() {
     for seats in ["", "--side-by-side"] {
