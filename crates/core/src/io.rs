@@ -187,7 +187,9 @@ pub struct Tuning {
     /// Updates that come one at a time need only a quarter of it.
     pub wave_gap_min: Duration,
     /// A relay spreads its bundles over this much of the time that their bytes take at
-    /// `wave_bytes_per_second`, so that scans do not queue behind a burst. More delays updates.
+    /// `wave_bytes_per_second`, so that scans do not queue behind a burst. It is off, since the last
+    /// subscribers then get their values after the cut. Try 30 on links of some hundreds of Mbit/s where
+    /// scans suffer from each wave: see `journal/stragglers.md`.
     pub relay_percent: u8,
     /// A wave begins this much of the time that a round costs the processors after the last round should have
     /// ended, so that slower nodes can sign with the rest. That wait is at most half of a wave's period.
@@ -223,7 +225,7 @@ impl Default for Tuning {
         Self {
             wave_bytes_per_second: 8_500_000,
             wave_gap_min: Duration::from_millis(30),
-            relay_percent: 30,
+            relay_percent: 0,
             rest_percent: 60,
             poll_gap: Duration::from_millis(12),
             poll_block: 75,

@@ -162,11 +162,11 @@ impl Ripening {
         let share = self.missing.len() as f64 / stock.wave.awaited().len().max(1) as f64;
         let worth = (stock.wave.round_time() * MISS_WEIGHT).mul_f64(share);
         let ends_at = (quiet_since + worth).min(latest + linger);
-        // Relays serve the cutter first, and its row mates within their window.
-        let half = stock.wave.window() / 2;
+        // What lags most of the wave may only have a slow source. Row mates have other sources.
+        let lags_from = self.most_at.map_or(quiet_since, |at| at.clamp(reached_at, quiet_since));
         if is_next
             && self.has_news
-            && base.cx.is_due((quiet_since + linger.max(half)).min(latest))
+            && base.cx.is_due(lags_from + linger.max(stock.wave.window() / 2))
             && stock.fetcher.tries(GLEANING) < 2
         {
             let wanted = self.missing.iter().map(|slot| Wanted {
