@@ -178,9 +178,11 @@ impl Relay {
             return self.pending_since = None;
         }
         let (since, linger) = (*self.pending_since.get_or_insert(base.cx.now), base.pace.linger());
-        // The cut takes a further hop, so the few relays that its cutter hears from gather for less long.
-        let cutter = base.cutter_at(0).filter(|id| self.serves(base, *id));
-        let linger = if cutter.is_some() { linger / 3 } else { linger };
+        // What the cutter hears takes two more hops to reach the voters, as its cut. So the few relays that it hears
+        // from may be that much quicker. If they gained more, voters would fetch what their own still gather.
+        let is_cutters = base.cutter_at(0).is_some_and(|id| self.serves(base, id));
+        let lead = (base.pace.trips.far / 3).min(linger * 2 / 3);
+        let linger = linger - lead * u32::from(is_cutters);
         let is_in = |id: &NodeId| {
             !wave.expects(*id)
                 || base.peers.is_passed_over(*id, base.cx.now)
@@ -194,7 +196,8 @@ impl Relay {
             true if wave.is_quiet() && sent == 0 => Time::ZERO,
             // Owners that write seldom are not expected, but they too sign on the beat.
             true if base.cx.row_mates().any(may_come) => {
-                self.sent_at.max(wave.starts_at) + doubled(linger / 2, sent * 2, linger * 4)
+                let gap = if wave.awaited().is_empty() { linger } else { linger / 2 };
+                self.sent_at.max(wave.starts_at) + doubled(gap, sent.saturating_sub(1), linger * 4)
             }
             true => self.sent_at + linger / 2,
             false => since + linger * (2 + sent),
