@@ -197,7 +197,8 @@ impl Relay {
             // Owners that write seldom are not expected, but they too sign on the beat.
             true if base.cx.row_mates().any(may_come) => {
                 let gap = if wave.awaited().is_empty() { linger } else { linger / 2 };
-                self.sent_at.max(wave.starts_at) + doubled(gap, sent.saturating_sub(1), linger * 4)
+                self.sent_at.max(wave.starts_at)
+                    + doubled(gap, sent.saturating_sub(1), base.cx.tuning.wave_gap_min)
             }
             true => self.sent_at + linger / 2,
             false => since + linger * (2 + sent),
