@@ -29,6 +29,7 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [blackouts](blackouts.md) | What kept a fleet of 600 from coming back |
 | [pacing-waves](pacing-waves.md) | How waves of values are paced |
 | [beat-and-period](beat-and-period.md) | Owners pass, rounds leave slack, and a lone update goes at once |
+| [stragglers](stragglers.md) | Where a round of 600 spends its time, and why the cut sets the beat |
 | [incumbent](incumbent.md) | Rounds among late and lying members: a stand-in keeps its turn |
 | [shards](shards.md) † | A voter stores one shard of each wave |
 | [differences](differences.md) † | Values travel as differences |

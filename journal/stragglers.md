@@ -5,6 +5,8 @@ its tails. So every node wrote down when each event of each round reached it, an
 
 Each fleet figure is one run of 10 s, as scan / acknowledgment p99 in ms. "Steal" is the part of a machine that other tenants took. It moves the figures more than most steps here do, so compare only runs with like steal.
 
+"Now" is the run that is marked as kept below.
+
 ## Where a node's second goes
 
 | Sent in a second | 9eed51c | Now | The prototype, by its code |
@@ -81,6 +83,9 @@ So fewer polls were most of the gain. The steps below leave the period alone, an
   The beat still takes eight rounds to forget how quick empty rounds were.
 
 With 199 killed the figures were 166 / 1,253, against 184 / 1,212. Among 199 liars they were 116 / 1,281, against 127 / 942 in an earlier set.
+
+**What the simulated tests found.** With no delay between regions, the cut of eager sources overtook the other relays, so voters fetched and left good sources. Their lead is now at most the cut's two hops, which on the fleet is as measured.
+Gaps between bundles that grew fourfold did the same, and on slow links they held updates up. They now double from the third bundle on, up to the least gap between waves. The figures for the start of a load are from before that.
 
 ## What lost
 
