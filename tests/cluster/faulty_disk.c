@@ -2,7 +2,7 @@
  * "full" fails writes, "fsync" fails syncs, and "hang" holds syncs back,
  * each of which makes "hung". "log.next" holds back only those of a checkpoint.
  * "align" refuses direct writes, as where they need more alignment than 4 KiB.
- * "unsynced" fails syncs of the receipt alone.
+ * "slow" adds 150 ms to each sync. "unsynced" fails syncs of the receipt alone.
  * "log" fails reads of the log past its first sector. "receipt" fails all use of
  * the receipt until it is emptied, as the kernel must read a block to change a part. */
 #define _GNU_SOURCE
@@ -67,6 +67,7 @@ int fdatasync(int file) {
     const char *hang = is_bad(file, "log.next") ? "log.next" : "hang";
     if (is_set(hang)) close(creat(path_of("hung"), 0600));
     while (is_set(hang)) usleep(10000);
+    if (is_set("slow")) usleep(150000);
     if (is_set("unsynced") && is_named(file, "receipt")) return fail(EIO);
     if (!is_set("fsync")) return syscall(SYS_fdatasync, file);
     return fail(EIO);

@@ -27,7 +27,8 @@ use crate::waits::millis;
 const FRESH_FOR: Duration = Duration::from_secs(3);
 /// One that is late for its request, as over a full link, is still shown in the next.
 const SHOWN_FOR: Duration = Duration::from_secs(15);
-const WAIT_MAX: Duration = Duration::from_secs(2);
+/// A full link can hold a message for a second each way, and lose most. Clients give up after 5 s.
+const WAIT_MAX: Duration = Duration::from_secs(4);
 const LOOK_GAP: Duration = Duration::from_millis(70);
 
 /// A figure is a cause if it is above both its least and so many times the fleet's median.
@@ -55,7 +56,7 @@ struct HexChallenge(#[serde(with = "hex")] Challenge);
     path = "/v1/fleet",
     params(FleetQuery),
     responses(
-        (status = 200, description = "A row for each voter, within about 2 s", body = Fleet),
+        (status = 200, description = "A row for each voter, within about 4 s", body = Fleet),
         (status = "4XX", description = "Refused", body = Problem),
         (status = 503, description = "The node is stopping or overloaded", body = Problem),
     )
@@ -120,8 +121,11 @@ pub(crate) fn own_warning(handle: &Handle) -> Option<String> {
 }
 
 /// Whether a member's own word shows a fault of its processor or its disk, which this node does not share.
+/// One node says less of what is usual than a fleet's median does, so every bar is twice as high.
 pub fn is_held_back(health: Health, own: Health) -> bool {
-    Usual::among(&[own]).local_cause(health).is_some()
+    let (paused_percent, sync_micros) =
+        (health.paused_percent / 2, health.sync_micros.map(|it| it / 2));
+    Usual::among(&[own]).local_cause(Health { paused_percent, sync_micros, ..health }).is_some()
 }
 
 fn state_of(slot: NodeId, status: &Status) -> SiteState {
@@ -208,6 +212,13 @@ mod tests {
         let word = Some(Word { health, ..Word::default() });
         let cause = Usual::among(&[idle, idle, idle, health]).cause(SiteState::NotVoting, word);
         assert_eq!(cause, Some(Cause::Disk));
+    }
+
+    #[test]
+    fn a_member_on_a_busy_machine_is_not_held_against_one_that_is_a_little_less_busy() {
+        let paused = |paused_percent| Health { paused_percent, ..Health::default() };
+        assert!(!is_held_back(paused(27), paused(10)));
+        assert!(is_held_back(paused(85), paused(10)));
     }
 
     #[test]

@@ -13,8 +13,8 @@ use stillframe_core::{NodeId, Roster};
 
 use super::names;
 
-/// A node waits 2 s for answers, and keeps one that comes later for the next request.
-const REQUESTS_MAX: usize = 3;
+/// A node waits 4 s for answers, and keeps one that comes later for the next request.
+const REQUESTS_MAX: usize = 2;
 
 #[derive(clap::Args)]
 #[group(id = "switch")]

@@ -16,8 +16,9 @@ use stillframe_core::{Machine, Message, NodeId, Roster, Status, Time};
 use super::Driver;
 use crate::health::Gauges;
 
-/// The least time between two questions to a member. One that asks twice as often is not answered.
-const GAP: Duration = Duration::from_millis(200);
+/// The least time between two answers to a member. Questions go twice as often until one is answered,
+/// since a full link loses most.
+const GAP: Duration = Duration::from_millis(100);
 
 /// A region of this many voters has a usual one, even if another is slow.
 const REGION_MIN: usize = 3;
@@ -60,7 +61,7 @@ impl<P: Machine> Driver<P> {
         let (mut wanted, challenge) = self.requests.inbox.take_members_to_survey();
         wanted.retain(|id| self.config.roster.voters().contains(*id));
         if !wanted.is_empty() && now >= self.surveys.may_ask_at {
-            self.surveys.may_ask_at = now + GAP;
+            self.surveys.may_ask_at = now + GAP / 2;
             let survey = self.survey(now, challenge);
             if wanted.contains(&self.config.me) {
                 wanted.retain(|id| *id != self.config.me);
@@ -91,7 +92,7 @@ impl<P: Machine> Driver<P> {
     pub(super) fn handle_survey(&mut self, now: Time, from: NodeId, survey: Survey) {
         let may_answer_at = self.surveys.may_answer_at.entry(from).or_default();
         if now >= *may_answer_at {
-            *may_answer_at = now + GAP / 2;
+            *may_answer_at = now + GAP;
             self.route(now, vec![from], &Message::Health(survey, self.answer(survey).into()));
         }
     }
