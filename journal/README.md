@@ -20,6 +20,7 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [restarts](restarts.md) | Starting again when too few sites have their data |
 | [reservations](reservations.md) | The node keeps claims beside the value, and only the operator ends a doubt |
 | [joining](joining.md) | A new site knocks until it is listed, and `apply` signs its whole plan first |
+| [rolling-upgrades](rolling-upgrades.md) | The roster names the wire version, and the operator switches it |
 | [guests](guests.md) | Light sites and observers check everything, and ride on the voters' polls and cuts |
 | **Speed** | |
 | [polls](polls.md) † | Scans ask voters under pairwise keys, not through the lead |
