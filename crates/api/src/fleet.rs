@@ -79,9 +79,10 @@ pub(crate) async fn fleet(
         let lacking = Vec::from_iter(roster.voters().iter().filter(is_lacking));
         let is_done = lacking.is_empty() || Instant::now() >= deadline;
         handle.want_surveyed(lacking, challenge);
-        let status = app.status().await?;
+        // The driver asks them as it gives its status. If it is too busy for one, it may give the next.
+        let status = app.status().await;
         if is_done {
-            break status;
+            break status?;
         }
         sleep(LOOK_GAP).await;
     };
