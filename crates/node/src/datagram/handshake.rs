@@ -7,7 +7,7 @@ use super::peer::{Attempt, Offer, Peer};
 use super::session::Session;
 use super::socket::Ends;
 use super::wire::{Header, Index, Kind};
-use super::{Host, Local, noise};
+use super::{Host, Local};
 
 /// Makes a hello as long as its reply, which has the replier's index in this place.
 const PADDING: [u8; size_of::<Index>()] = [0; _];
@@ -30,7 +30,7 @@ impl Local {
     ) -> Option<()> {
         if peer.attempt.is_none() && self.affords(now, peer, FOR_ATTEMPTS) {
             let (mut state, greeting) = (self.noise.start(id, &peer.keys, true), host.greeting(id));
-            let message = [&PADDING, &noise::write(&mut state, &greeting)?[..]].concat();
+            let message = [&PADDING, &state.write(&self.noise.keys, &greeting)?[..]].concat();
             let index = Index::from_le_bytes(random());
             peer.attempt = Some(Attempt { state, index, greeting, message });
         }
@@ -59,10 +59,10 @@ impl Local {
         if !peer.offers.iter().flatten().any(|offer| is_its(&offer.session)) {
             self.affords(now, peer, class).then_some(())?;
             let mut state = self.noise.start(header.from, &peer.keys, false);
-            let greeting = noise::read(&mut state, body.get(PADDING.len()..)?)?;
+            let greeting = state.read(body.get(PADDING.len()..)?)?;
             host.accepts(&greeting).then_some(())?;
             let (index, message) =
-                (random(), noise::write(&mut state, &host.greeting(header.from))?);
+                (random(), state.write(&self.noise.keys, &host.greeting(header.from))?);
             let reply = [&index, &message[..]].concat();
             let session =
                 Session::new(state, self.noise.me, Index::from_le_bytes(index), header.index);
@@ -90,7 +90,7 @@ impl Local {
     ) -> Option<()> {
         let (their_index, message) = body.split_first_chunk()?;
         let mut attempt = peer.attempt.take_if(|attempt| attempt.index == header.index)?;
-        let greeting = noise::read(&mut attempt.state, message)?;
+        let greeting = attempt.state.read(message)?;
         host.accepts(&greeting).then_some(())?;
         // The hello may be older than the peer's process, which must be told only what still holds.
         if attempt.greeting != host.greeting(header.from) {

@@ -4,11 +4,10 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use snow::HandshakeState;
 use stillframe_core::Time;
 use stillframe_core::crypto::PublicKeys;
 
-use super::noise::Noise;
+use super::noise::{Handshake, Noise};
 use super::parts::Parts;
 use super::path::{Path, Route};
 use super::quality::Quality;
@@ -24,7 +23,7 @@ const HELD_MAX: usize = 16;
 
 /// A handshake that this node has begun. Its hello is repeated as it is, which costs next to nothing.
 pub struct Attempt {
-    pub state: HandshakeState,
+    pub state: Handshake,
     pub index: Index,
     pub greeting: Vec<u8>,
     pub message: Vec<u8>,

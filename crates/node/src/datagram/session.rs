@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use snow::{HandshakeState, StatelessTransportState};
+use snow::StatelessTransportState;
 use stillframe_core::window::Window;
 use stillframe_core::{NodeId, Time};
 
+use super::noise::Handshake;
 use super::socket::{Batch, Ends};
 use super::wire::{
     DATAGRAM_BYTES_MAX, HEADER_BYTES, Header, Index, Kind, PART_BYTES_MAX, PREFIX_BYTES, TAG_BYTES,
@@ -56,8 +57,8 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(state: HandshakeState, me: NodeId, index: Index, their_index: Index) -> Self {
-        let state = state.into_stateless_transport_mode().expect("the handshake is over");
+    pub fn new(done: Handshake, me: NodeId, index: Index, their_index: Index) -> Self {
+        let state = done.state.into_stateless_transport_mode().expect("the handshake is over");
         let cipher = Arc::new(Cipher { state, me, their_index, next_nonce: AtomicU64::new(0) });
         Self { index, cipher, heard_at: Time::ZERO, window: Window::default() }
     }

@@ -2,8 +2,8 @@
 //!
 //! | Kind | After the header | Authenticated by |
 //! |---|---|---|
-//! | `Hello` | Noise's first message, then a tag | the pair's key, then Noise |
-//! | `Reply` | the replier's index, Noise's second message, then a tag | the same |
+//! | `Hello` | a signature, Noise's first message, then a tag | the pair's key, then Noise and the signature |
+//! | `Reply` | the replier's index, a signature, Noise's second message, then a tag | the same |
 //! | `Data` | the encrypted flags, part number, count of parts and part | the session |
 //! | `Unknown` | a tag | the pair's key |
 
