@@ -1,7 +1,8 @@
-//! The shares on one subject, and the search for bad ones among them.
+//! The shares and partial sums on one subject, and the search for bad ones among them.
 
 use std::collections::BTreeMap;
 
+use super::partials::Partials;
 use crate::base::Base;
 use crate::context::shuffle;
 use crate::crypto::MultiSignature;
@@ -17,51 +18,161 @@ struct Group {
 
 pub(super) struct Tally {
     pub subject: Subject,
-    /// Every voter whose share has been taken, good or bad.
+    /// Every voter whose share has been taken, good or bad, or is in a chosen partial sum.
     pub voters: Members,
-    pub unchecked: BTreeMap<NodeId, Share>,
+    /// Those of them whose own share has been taken.
+    pub direct: Members,
+    unchecked: BTreeMap<NodeId, Share>,
     /// Those whose signatures on their shares have been found good.
-    pub named: Members,
+    named: Members,
     groups: Vec<Group>,
     good: Vec<Share>,
-    /// When it last took a share.
+    partials: Partials,
+    /// Whether a sum with partial sums in it has failed. Each is then checked before it is used.
+    doubts_partials: bool,
+    /// When it last took a share or a partial sum.
     pub grew_at: Time,
     pub quorum_at: Option<Time>,
+    /// At an aggregator: how many shares it has passed on, and since when it has had more.
+    pub sent: usize,
+    pub unsent_since: Option<Time>,
     pub is_done: bool,
 }
 
 impl Tally {
     pub fn new(subject: Subject) -> Self {
-        let (voters, unchecked, named, groups, good, grew_at, quorum_at) = Default::default();
-        Self { subject, voters, unchecked, named, groups, good, grew_at, quorum_at, is_done: false }
+        let (voters, direct, unchecked, named, groups, good, partials) = Default::default();
+        let (doubts_partials, grew_at, quorum_at, sent, unsent_since, is_done) = Default::default();
+        Self {
+            subject,
+            voters,
+            direct,
+            unchecked,
+            named,
+            groups,
+            good,
+            partials,
+            doubts_partials,
+            grew_at,
+            quorum_at,
+            sent,
+            unsent_since,
+            is_done,
+        }
     }
 
-    /// Whether the shares that are good or unchecked could make a quorum.
+    /// Says whether it is the voter's first.
+    pub fn add_share(&mut self, share: Share) -> bool {
+        let is_new = !self.direct.contains(share.voter);
+        if is_new {
+            self.direct.insert(share.voter);
+            self.voters.insert(share.voter);
+            self.unchecked.insert(share.voter, share);
+        }
+        is_new
+    }
+
+    /// Says whether it is that aggregator's largest yet.
+    pub fn add_partial(&mut self, from: NodeId, sum: MultiSignature) -> bool {
+        let is_larger = self.partials.add(from, sum);
+        self.count_voters();
+        is_larger
+    }
+
+    /// Drops what `from` has sent, but for a share that has been checked.
+    pub fn forget(&mut self, from: NodeId) {
+        if self.unchecked.remove(&from).is_some() {
+            self.direct.remove(from);
+            self.named.remove(from);
+        }
+        self.partials.remove(from);
+        self.count_voters();
+    }
+
+    fn count_voters(&mut self) {
+        self.voters.clone_from(self.partials.signers());
+        self.voters.extend(self.direct.iter());
+    }
+
+    /// How many voters a sum could have, leaving out the shares that are bad or being searched.
+    pub fn usable(&self) -> usize {
+        let covered = self.partials.signers();
+        if covered.is_empty() {
+            return self.good.len() + self.unchecked.len();
+        }
+        let shares = self.good.iter().chain(self.unchecked.values());
+        covered.len() + shares.filter(|share| !covered.contains(share.voter)).count()
+    }
+
+    /// Whether partial sums come, but none from some block. All its aggregators may then have failed.
+    pub fn lacks_a_block(&self, base: &Base) -> bool {
+        let grid = &base.cx.grid;
+        let is_unheard =
+            |block| !grid.block_members(block).iter().any(|id| self.voters.contains(*id));
+        !self.partials.signers().is_empty() && (0..grid.blocks()).any(is_unheard)
+    }
+
+    /// Whether it is worth trying for a quorum's sum.
     pub fn may_have_quorum(&self, base: &Base) -> bool {
-        !self.is_done && self.good.len() + self.unchecked.len() >= base.cx.roster.quorum()
+        !self.is_done && !self.is_checking_partials() && self.usable() >= base.cx.roster.quorum()
+    }
+
+    fn is_checking_partials(&self) -> bool {
+        !self.is_done && self.doubts_partials && !self.partials.are_checked()
     }
 
     pub fn is_searching(&self) -> bool {
-        !self.groups.is_empty()
+        !self.groups.is_empty() || self.is_checking_partials()
     }
 
-    /// Takes the unchecked shares for a try, and returns them with their sum and the good ones'. Those of
-    /// the `accused` are searched instead, if the rest are enough.
+    /// Takes the unchecked shares for a try, and returns them with the sum of all that it can use. Those of
+    /// the `accused` are left out, if the rest are enough.
     pub fn take_sum(&mut self, base: &mut Base, accused: &Members) -> (Vec<Share>, MultiSignature) {
-        let (apart, mut shares): (Vec<_>, Vec<_>) = std::mem::take(&mut self.unchecked)
-            .into_values()
-            .partition(|it| accused.contains(it.voter));
-        if self.good.len() + shares.len() >= base.cx.roster.quorum() {
-            self.unchecked.extend(apart.into_iter().map(|share| (share.voter, share)));
-        } else {
-            shares.extend(apart);
-        }
+        let (usable, covered) = (self.usable(), self.partials.signers());
+        let is_open = |id: &NodeId| !covered.contains(*id);
+        let apart = self.unchecked.keys().filter(|id| is_open(id) && accused.contains(**id));
+        let spares_accused = usable - apart.count() >= base.cx.roster.quorum();
+        let is_taken = |id: &NodeId| is_open(id) && !(spares_accused && accused.contains(*id));
+        let shares = self.unchecked.extract_if(.., |id, _| is_taken(id)).map(|(_, share)| share);
+        let shares = Vec::from_iter(shares);
         let parts: Vec<_> = self.good.iter().chain(&shares).map(Share::multi).collect();
-        (shares, base.cx.roster.add_up(parts.iter()))
+        (shares, base.cx.roster.add_up(self.partials.chosen().chain(&parts)))
     }
 
-    /// The sum of `shares` and the good ones is bad.
-    pub fn begin_search(&mut self, base: &mut Base, mut shares: Vec<Share>) {
+    /// For an aggregator: the sum of its shares, unless that is bad. It takes a pairing if any is unchecked.
+    pub fn take_checked_sum(
+        &mut self,
+        base: &mut Base,
+        accused: &Members,
+    ) -> Option<MultiSignature> {
+        let (mut shares, sum) = self.take_sum(base, accused);
+        let (roster, count) = (&base.cx.roster, self.good.len() + shares.len());
+        if shares.is_empty() || roster.is_multi_signed(self.subject.topic(roster), &sum, count) {
+            self.good.append(&mut shares);
+            return Some(sum);
+        }
+        self.begin_search(base, shares);
+        None
+    }
+
+    /// The sum that [`Tally::take_sum`] gave with `shares` is bad. Partial sums are few, so they are checked first.
+    pub fn handle_bad_sum(&mut self, base: &mut Base, mut shares: Vec<Share>) {
+        let covered = self.partials.signers();
+        // Two liars' shares may be good only together, and a partial sum may have displaced one of them.
+        if self.good.iter().any(|share| covered.contains(share.voter)) {
+            shares.append(&mut self.good);
+        }
+        let are_checked = self.partials.are_checked();
+        let cleared = shares.extract_if(.., |it| !are_checked || covered.contains(it.voter));
+        self.unchecked.extend(cleared.map(|share| (share.voter, share)));
+        match are_checked {
+            true => self.begin_search(base, shares),
+            false => self.doubts_partials = true,
+        }
+    }
+
+    /// The sum of `shares` is bad.
+    fn begin_search(&mut self, base: &mut Base, mut shares: Vec<Share>) {
         let before = shares.len();
         // Collectors then find different liars first, and tell each other.
         shuffle(&mut shares, &mut base.cx.rng);
@@ -105,6 +216,10 @@ impl Tally {
 
     /// Takes one pairing at most. Groups that may be good go first, since a quorum can do without the rest.
     pub fn search(&mut self, base: &mut Base) {
+        if self.is_checking_partials() {
+            self.partials.check_one(base, self.subject.topic(&base.cx.roster));
+            return self.count_voters();
+        }
         let key = |at: &usize| match &self.groups[*at] {
             Group { is_bad: false, shares } => (0, usize::MAX - shares.len()),
             Group { is_bad: true, shares } => (1, shares.len()),

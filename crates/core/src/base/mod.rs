@@ -4,6 +4,7 @@ mod order;
 mod pace;
 mod peers;
 mod rations;
+mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ pub(crate) use peers::Peers;
 pub(crate) use rations::Chore;
 use rations::Rations;
 use stillframe_kernel::Kernel;
+pub(crate) use tree::Reach;
 
 use crate::NodeId;
 use crate::context::Context;

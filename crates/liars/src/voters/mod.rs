@@ -1,5 +1,6 @@
 //! Lies in a member's replies.
 
+mod bad_partial;
 mod bad_share;
 mod bad_tag;
 mod dole;
@@ -15,6 +16,7 @@ mod slow_pong;
 mod tout;
 mod withhold_shares;
 
+pub(crate) use bad_partial::BadPartial;
 pub(crate) use bad_share::BadShare;
 pub(crate) use bad_tag::BadTag;
 pub(crate) use dole::Dole;

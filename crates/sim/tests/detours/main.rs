@@ -1,5 +1,6 @@
 //! A fleet large enough to have collectors, hubs and relays finds its way around those that fail it.
 
+mod aggregators;
 mod collectors;
 mod cutters;
 mod fleet;
