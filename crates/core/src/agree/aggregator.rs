@@ -38,7 +38,7 @@ impl Aggregator {
             to.sort_by_key(|id| base.cx.grid.region_of(*id) == base.cx.grid.region_of(me));
             base.cx.send_all(to, Message::Partial(Box::new(Partial { subject, sum })));
         }
-        self.tallies.search(base);
+        self.tallies.search(base, evidence);
     }
 }
 

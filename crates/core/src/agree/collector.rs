@@ -90,7 +90,7 @@ impl Collector {
                 None => tally.handle_bad_sum(base, shares),
             }
         }
-        self.tallies.search(base);
+        self.tallies.search(base, evidence);
         None
     }
 }

@@ -8,6 +8,7 @@ use crate::NodeId;
 use crate::base::Base;
 use crate::crypto::{Digest, hash_of};
 use crate::message::{Partial, Share, Subject};
+use crate::spread::Evidence;
 
 #[derive(Default)]
 pub(super) struct Tallies {
@@ -81,10 +82,10 @@ impl Tallies {
     }
 
     /// Takes one step of one search, if there is any.
-    pub fn search(&mut self, base: &mut Base) {
+    pub fn search(&mut self, base: &mut Base, evidence: &Evidence) {
         let searching = self.iter_mut().filter(|tally| tally.is_searching());
         if let Some(tally) = searching.min_by_key(|tally| tally.is_done) {
-            tally.search(base);
+            tally.search(base, &evidence.accused());
             base.cx.go_on_soon();
         }
     }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use super::partials::Partials;
-use crate::base::Base;
+use crate::base::{Base, Sum};
 use crate::context::shuffle;
 use crate::crypto::MultiSignature;
 use crate::members::Members;
 use crate::message::{Proof, Share, Subject};
-use crate::{NodeId, Time};
+use crate::{Message, NodeId, Time};
 
 /// Shares whose voters have put their names to them, and whether their sum is known to be bad.
 struct Group {
@@ -215,12 +215,15 @@ impl Tally {
     }
 
     /// Takes one pairing at most. Groups that may be good go first, since a quorum can do without the rest.
-    pub fn search(&mut self, base: &mut Base) {
+    /// The `accused` go last, since whoever accuses them has most likely done that work.
+    pub fn search(&mut self, base: &mut Base, accused: &Members) {
         if self.is_checking_partials() {
             self.partials.check_one(base, self.subject.topic(&base.cx.roster));
             return self.count_voters();
         }
+        self.set_apart(accused);
         let key = |at: &usize| match &self.groups[*at] {
+            Group { shares, .. } if shares.iter().any(|it| accused.contains(it.voter)) => (2, 0),
             Group { is_bad: false, shares } => (0, usize::MAX - shares.len()),
             Group { is_bad: true, shares } => (1, shares.len()),
         };
@@ -242,10 +245,32 @@ impl Tally {
         self.groups.extend((!rest.is_empty()).then_some(Group { shares: rest, is_bad: is_good }));
         match &shares[..] {
             _ if is_good => self.good.append(&mut shares),
-            [share] => base.peers.convict(Proof::BadShare(share.clone())),
+            [share] => convict(base, share),
             _ => self.groups.push(Group { shares, is_bad: true }),
         }
     }
+
+    /// Gives each of the `accused` a group of its own. The group that it leaves may then be good.
+    fn set_apart(&mut self, accused: &Members) {
+        let mut apart = Vec::new();
+        for group in self.groups.iter_mut().filter(|group| group.shares.len() > 1) {
+            let before = apart.len();
+            apart.extend(group.shares.extract_if(.., |share| accused.contains(share.voter)));
+            group.is_bad &= apart.len() == before || group.shares.len() > 6;
+        }
+        self.groups.extend(apart.into_iter().map(|it| Group { shares: vec![it], is_bad: false }));
+    }
+}
+
+/// Those who add up this voter's shares now or next are told at once, so that they need not find it again.
+fn convict(base: &mut Base, share: &Share) {
+    let (round, proof) = (share.subject.round(), Proof::BadShare(share.clone()));
+    let steps = [round, round + 1].map(|round| [(round, Sum::Seal), (round, Sum::Certificate)]);
+    let to = steps.into_iter().flatten().flat_map(|(round, sum)| base.parents(round, sum));
+    let mut to = Members::from_iter(to);
+    to.remove(base.cx.me);
+    base.cx.send_all(to.iter().collect(), Message::Proofs(vec![proof.clone()]));
+    base.peers.convict(proof);
 }
 
 #[cfg(all(test, feature = "stand-in", feature = "lies"))]
@@ -266,6 +291,7 @@ mod tests {
         let (roster, now) = (Arc::new(roster), Time::ZERO);
         let subject = Subject::Ballot(Certificate::genesis(&roster).ballot);
         // Member 0 collects. Those in `nameless` do not put their names to their bad shares.
+        // Members 2 and 5 are accused, rightly or not.
         for (liars, nameless) in (0..1 << 7).flat_map(|liars| [(liars, 0), (liars, 0b101_0110)]) {
             let lies = |id: &NodeId| liars >> id & 1 == 1;
             let share = |id: NodeId| {
@@ -286,7 +312,7 @@ mod tests {
             let (mut base, mut tally) = (Base::new(cx, kernel), Tally::new(subject));
             tally.begin_search(&mut base, (0..7).map(share).collect());
             while tally.is_searching() {
-                tally.search(&mut base);
+                tally.search(&mut base, &Members::from_iter([2, 5]));
             }
             let bad = Vec::from_iter((0..7).filter(|id| base.peers.is_caught(*id, now)));
             let mut good = Vec::from_iter(tally.good.iter().map(|share| share.voter));
