@@ -201,10 +201,6 @@ pub struct Tuning {
     pub poll_block: usize,
     /// Up to this many voters, everyone talks to everyone. All members must agree on it.
     pub flat_voters_max: usize,
-    /// From this many voters on, shares and their sums pass through aggregators. All members must agree on it.
-    pub aggregate_from_voters: usize,
-    /// How many aggregators a block has for each sum. All members must agree on it.
-    pub aggregators: usize,
     /// A wave with at least this many bytes of values is stored as one shard a voter.
     pub code_from_bytes: usize,
     /// The least time that a node waits before it takes a lasting need for a fault. Measured delays
@@ -234,8 +230,6 @@ impl Default for Tuning {
             poll_gap: Duration::from_millis(12),
             poll_block: 75,
             flat_voters_max: 12,
-            aggregate_from_voters: 1000,
-            aggregators: 5,
             code_from_bytes: 9000,
             patience_min: Duration::from_millis(150),
             checkpoint_after_bytes: 8 << 20,

@@ -72,13 +72,6 @@ impl Share {
     }
 }
 
-impl crate::Kernel {
-    /// Puts this member's name to a cut, so that others can pass it on. No rule rests on that.
-    pub fn sign_proposal(&self, digest: Digest) -> Signature {
-        self.keys.sign(Statement::Proposal(digest).topic(&self.roster))
-    }
-}
-
 impl std::fmt::Debug for Share {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{} signs {:?}", self.voter, self.subject)

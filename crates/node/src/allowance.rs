@@ -90,10 +90,8 @@ impl Allowances {
             || (self.shunned.contains(from) && !message.is_read_from_shunned())
             || (self.convicted.contains(from) && matches!(message.bare(), Message::Bundle(_)));
         if !is_counted {
-            let is_pushed = matches!(
-                message.bare(),
-                Message::Bundle(_) | Message::Light(_) | Message::Cut(_) | Message::SignedCut(_)
-            );
+            let is_pushed =
+                matches!(message.bare(), Message::Bundle(_) | Message::Light(_) | Message::Cut(_));
             return is_pushed.then(|| self.note_pushed(now, from, length)).flatten();
         }
         self.note_in_vain(now, from, length)

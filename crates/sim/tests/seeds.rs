@@ -44,20 +44,6 @@ fn larger_clusters_pass_with_the_least_caps() {
     });
 }
 
-/// Only fleets have aggregators, and few seeds are so large.
-#[test]
-fn clusters_with_aggregators_pass() {
-    (2000..2060).into_par_iter().for_each(|seed| {
-        let mut plan = Plan::new(seed, Some(13 + seed as usize % 7));
-        let tuning = &mut plan.setup.tuning;
-        (tuning.aggregate_from_voters, tuning.aggregators) = (0, 1 + seed as usize % 3);
-        if let Some(Choice(lies)) = plan.lies.as_mut().filter(|_| seed % 5 == 0) {
-            lies.push("bad-partial".parse().unwrap());
-        }
-        passes(&plan);
-    });
-}
-
 /// A run reaches a cap if it goes another way when only that cap has its usual size.
 #[test]
 fn the_seeds_reach_every_cap() {

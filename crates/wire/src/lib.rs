@@ -30,7 +30,7 @@ pub use message::{Message, SKIPPING, URGENT_PROOFS_MAX};
 pub use nat::Nat;
 pub use note::Note;
 pub use read::{Poll, Read, Report, Request, Tags, Tick};
-pub use round::{Convicted, Partial, Proof, Proposal, Pushed, Recap, SignedCut};
+pub use round::{Convicted, Proof, Proposal, Pushed, Recap};
 pub use stillframe_kernel::roster::Versions;
 pub use stillframe_kernel::{Answer, LastVote, Nonce, Shard, Share, Subject};
 pub use survey::{Health, Survey};

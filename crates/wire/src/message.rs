@@ -9,8 +9,7 @@ use strum::{EnumDiscriminants, FromRepr};
 
 use crate::guest::Tagged;
 use crate::{
-    Enclosed, Goods, Health, Lane, Nat, Note, Partial, Proof, Proposal, Pushed, Read, Recap,
-    SignedCut, Survey, Want,
+    Enclosed, Goods, Health, Lane, Nat, Note, Proof, Proposal, Pushed, Read, Recap, Survey, Want,
 };
 
 /// The kind of [`Message::Skipping`], on which a transport acts too.
@@ -109,11 +108,6 @@ pub enum Message {
     /// For the recipient's driver, under no roster.
     Survey(Survey) = 28,
     Health(Survey, Box<Health>) = 29,
-
-    /// From an aggregator to a collector.
-    Partial(Box<Partial>) = 36,
-    /// From a round's first cutter to the aggregators, and from each to its block.
-    SignedCut(Box<SignedCut>) = 37,
 }
 
 impl From<Read> for Message {
@@ -197,8 +191,8 @@ impl Message {
             Self::Plea(_) => "plea",
             Self::Pass(_) => "pass",
             Self::Probe { .. } | Self::Lacking { .. } => "probe",
-            Self::Cut(_) | Self::SignedCut(_) | Self::Spent(_) | Self::Unvouched { .. } => "cut",
-            Self::Share(_) | Self::Partial(_) => "share",
+            Self::Cut(_) | Self::Spent(_) | Self::Unvouched { .. } => "cut",
+            Self::Share(_) => "share",
             Self::Seal(_) => "seal",
             Self::Certificate(_) => "certificate",
             Self::Recap(_) => "recap",

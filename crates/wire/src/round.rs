@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use stillframe_kernel::crypto::{Digest, MultiSignature, Signature};
+use stillframe_kernel::crypto::{Digest, Signature};
 use stillframe_kernel::lattice::{Cut, Equivocation, Height, Places, Round, Seq};
 use stillframe_kernel::members::Members;
-use stillframe_kernel::{NodeId, Share, Subject};
+use stillframe_kernel::{NodeId, Share};
 
 /// A signed entry in a bundle. Relays pass it on as it is.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,21 +27,6 @@ pub struct Proposal {
     pub light_places: Bytes,
     /// How long owners should wait before they start the next wave.
     pub wave_in_micros: u32,
-}
-
-/// A proposal that others may pass on for its cutter.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedCut {
-    pub cutter: NodeId,
-    pub proposal: Proposal,
-    pub signature: Signature,
-}
-
-/// The sum of some shares of one block's voters, which its sender has checked.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Partial {
-    pub subject: Subject,
-    pub sum: MultiSignature,
 }
 
 /// Where the sender stands, so that the two can make up what either has missed.

@@ -1,17 +1,18 @@
-//! Adds up the shares and partial sums that this node is sent. Any node may, so no one needs to be trusted with it.
+//! Adds up the shares that voters send this node. Any node may, so no one needs to be trusted with it.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use stillframe_kernel::{Certified, Quorate};
 
-use super::tallies::Tallies;
 use super::tally::Tally;
+use super::voter::SHARES_SENT_MAX;
 use crate::NodeId;
 use crate::base::Base;
-use crate::crypto::MultiSignature;
+use crate::crypto::{Digest, MultiSignature, hash_of};
 use crate::lattice::{Certificate, Cut, Seal, Warrant};
 use crate::members::Members;
-use crate::message::{Partial, Share, Subject};
+use crate::message::{Share, Subject};
 use crate::spread::Evidence;
 
 /// Every voter must check the signature of an owner that is not in a seal (R4), which takes about this
@@ -26,22 +27,42 @@ pub(crate) enum Outcome {
 
 #[derive(Default)]
 pub(crate) struct Collector {
-    tallies: Tallies,
+    tallies: BTreeMap<Digest, Tally>,
+    /// The tallies that each voter has shares in, oldest first. It can push out only its own.
+    places: BTreeMap<NodeId, VecDeque<Digest>>,
 }
 
 impl Collector {
     pub fn handle_share(&mut self, base: &Base, from: NodeId, share: Share) {
-        self.tallies.add_share(base, from, share);
-    }
-
-    pub fn handle_partial(&mut self, base: &Base, from: NodeId, partial: Partial) {
-        let (grid, Partial { subject, sum }) = (&base.cx.grid, &partial);
-        let block = Members::from_iter(grid.block_members(grid.block_of(from)).iter().copied());
-        if !sum.signers.is_empty()
-            && sum.signers.is_subset(&block)
-            && base.may_aggregate(subject.round(), subject.into(), from)
+        if share.voter != from
+            || base.peers.bad_shares.contains_key(&from)
+            || !is_open(base, &share.subject)
         {
-            self.tallies.add_partial(base, from, partial);
+            return;
+        }
+        let key = hash_of("tally", &share.subject);
+        let tally = self.tallies.entry(key).or_insert_with(|| Tally::new(share.subject));
+        if tally.is_done || tally.voters.contains(from) {
+            return;
+        }
+        tally.voters.insert(from);
+        tally.grew_at = base.cx.now;
+        tally.unchecked.insert(from, share);
+        let place = self.places.entry(from).or_default();
+        place.push_back(key);
+        // Among many rival cuts, the one that is nearest to a quorum must outlast the slowest voter.
+        let voters = |key: &Digest| self.tallies.get(key).map_or(0, |it| it.voters.len());
+        let is_fullest = || place.iter().all(|key| voters(key) <= voters(&place[0]));
+        if place.len() > base.cx.cap(2 * SHARES_SENT_MAX, SHARES_SENT_MAX) + 1
+            && let Some(oldest) = place.remove(is_fullest().into())
+            && let Some(tally) = self.tallies.get_mut(&oldest)
+            && tally.unchecked.remove(&from).is_some()
+        {
+            tally.voters.remove(from);
+            tally.named.remove(from);
+            if tally.voters.is_empty() {
+                self.tallies.remove(&oldest);
+            }
         }
     }
 
@@ -50,20 +71,25 @@ impl Collector {
         let quorum = base.cx.roster.quorum();
         let is_near =
             |it: &&Tally| it.subject.round() == base.round() && it.voters.len() * 2 > quorum;
-        let near = self.tallies.iter().filter(is_near);
+        let near = self.tallies.values().filter(is_near);
         near.max_by_key(|it| (matches!(it.subject, Subject::Ballot(_)), it.voters.len()))
             .filter(|it| !it.is_done && it.voters.len() < quorum)
     }
 
-    /// `owners` gives those in a cut, if it knows them. With the outcome come those who sent their own shares.
+    /// `owners` gives those in a cut, if it knows them.
     pub fn advance(
         &mut self,
         base: &mut Base,
         evidence: &Evidence,
         owners: impl Fn(&Base, &Cut) -> Option<Members>,
-    ) -> Option<(Outcome, Members)> {
-        self.tallies.sweep(base);
-        for tally in self.tallies.iter_mut() {
+    ) -> Option<Outcome> {
+        // A search goes on after its sum is made, so that the liar is not met again in every round.
+        self.tallies.retain(|_, tally| {
+            tally.is_done |= !is_open(base, &tally.subject);
+            is_open(base, &tally.subject)
+                || (tally.is_searching() && tally.subject.round() + 8 > base.round())
+        });
+        for tally in self.tallies.values_mut() {
             if base.pace.is_troubled(base.cx.now) && !base.cx.grid.is_flat() {
                 tally.check_ahead(base);
             }
@@ -85,14 +111,31 @@ impl Collector {
             match conclude(base, tally.subject, sum) {
                 Some(outcome) => {
                     tally.is_done = true;
-                    return Some((outcome, tally.direct.clone()));
+                    return Some(outcome);
                 }
-                None => tally.handle_bad_sum(base, shares),
+                None => tally.begin_search(base, shares),
             }
         }
-        self.tallies.search(base, evidence);
+        let searching = self.tallies.values_mut().filter(|tally| tally.is_searching());
+        if let Some(tally) = searching.min_by_key(|tally| tally.is_done) {
+            tally.search(base);
+            base.cx.go_on_soon();
+        }
         None
     }
+}
+
+/// Whether a sum on `subject` could still be of use to this node or its peers.
+fn is_open(base: &Base, subject: &Subject) -> bool {
+    let (kernel, round) = (&base.kernel, base.round());
+    subject.round() <= round + 3
+        && match subject {
+            Subject::Cut(cut) => {
+                cut.renewal().round > round
+                    && kernel.seals().iter().all(|it| it.warrant().cut() != Some(cut))
+            }
+            Subject::Ballot(ballot) => ballot.height() > kernel.snapshot().height(),
+        }
 }
 
 /// It takes a pairing.

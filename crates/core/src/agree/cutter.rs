@@ -10,7 +10,7 @@ use super::cuts::{Foremost, vouches_max, wait_of};
 use super::pleas::{is_bare, is_left_out};
 use super::probe::Probe;
 use super::ripening::news;
-use super::{Cuts, Pleas, Ripening, SignedCuts, Stock, Voter, naming};
+use super::{Cuts, Pleas, Ripening, Stock, Voter, naming};
 use crate::base::{Base, stagger};
 use crate::context::doubled;
 use crate::lattice::{Cut, Round, may_cut};
@@ -391,10 +391,7 @@ impl Cutter {
             light_places,
             wave_in_micros: wave_in.as_micros().try_into().unwrap_or(u32::MAX),
         };
-        let is_first = self.own.as_ref().is_none_or(|(own, _)| own.cut.round < round);
-        if !(is_first && SignedCuts::send(base, &proposal)) {
-            offer(base, &proposal);
-        }
+        offer(base, &proposal);
         stock.batches.hold(&filled);
         self.own = Some((proposal, filled));
         let longest = base.pace.step() * OBJECTED_AFTER_STEPS_MAX;

@@ -4,30 +4,24 @@
 //! round's **collectors**, any one of which can make the seal. Every voter then votes for the join of
 //! the seals that it holds, and the collectors make the certificate. If the round stays open, the other
 //! members **stand in** one after another, as cutter and as collector, and **recaps** make up for
-//! whatever was lost. A collector that lacks only some shares **reminds** their voters. In a large fleet, shares
-//! and sums pass through **aggregators** (`base::tree`).
+//! whatever was lost. A collector that lacks only some shares **reminds** their voters.
 
 mod advocate;
-mod aggregator;
 mod collector;
 mod cuts;
 mod cutter;
 mod incumbent;
 mod naming;
-mod partials;
 mod pleas;
 mod probe;
 mod recaps;
 mod reminders;
 mod ripening;
 mod seals;
-mod signed_cuts;
-mod tallies;
 mod tally;
 mod voter;
 mod vouched;
 
-pub(crate) use aggregator::Aggregator;
 pub(crate) use collector::{Collector, Outcome};
 pub(crate) use cuts::Cuts;
 pub(crate) use cutter::{Cutter, RoundState};
@@ -37,7 +31,6 @@ pub(crate) use recaps::Recaps;
 pub(crate) use reminders::Reminders;
 pub(crate) use ripening::Ripening;
 pub(crate) use seals::Seals;
-pub(crate) use signed_cuts::SignedCuts;
 pub(crate) use voter::Voter;
 
 use crate::base::Base;

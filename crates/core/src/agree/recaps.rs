@@ -133,10 +133,7 @@ impl Recaps {
             if base.cx.is_due(tick_at.max(voted_at.map_or(Time::ZERO, |at| at + step))) {
                 self.ticks += 1;
                 self.tick_at = Some(base.cx.after(doubled(step, self.ticks / 4, RETRY_GAP_MAX)));
-                // Every voter waits for an open round. In a large fleet, one from each block is enough to rouse a stand-in.
-                let is_spared =
-                    is_open && base.has_tree() && base.cx.below(base.cx.grid.blocks()) > 0;
-                let next = base.cutter_at(self.ticks as usize).filter(|_| !is_spared);
+                let next = base.cutter_at(self.ticks as usize);
                 next.into_iter().for_each(|peer| voter.send_again(base, peer));
                 let any = base
                     .cx

@@ -50,7 +50,7 @@ impl Reminders {
         let Some(own) = self.own.as_ref().filter(|own| own.cut == cut) else { return };
         if cut.round == base.round() && base.allows(from, Chore::Repeat) {
             // Half, since a collector's lull may be shorter than this node's.
-            let gap = lull(base, false) / 2;
+            let gap = lull(base) / 2;
             let mut to = Vec::new();
             for id in base.cx.others().filter(|id| voters.contains(*id)) {
                 let count = self.repeats.entry(id).or_default();
@@ -71,7 +71,7 @@ impl Reminders {
         let Some(tally) = collector.foremost(base).filter(|_| !base.cx.grid.is_flat()) else {
             return;
         };
-        let lull = lull(base, tally.lacks_a_block(base)) + base.pace.queueing;
+        let lull = lull(base) + base.pace.queueing;
         let lull = doubled(lull, self.count / REMINDERS_PER_DOUBLING, Duration::MAX);
         if !base.cx.is_due(tally.grew_at.max(self.sent_at) + lull) {
             return;
@@ -90,11 +90,12 @@ impl Reminders {
 }
 
 /// How long a sum may go without a share before the first reminder, on links with no queue.
-fn lull(base: &Base, lacks_a_block: bool) -> Duration {
+fn lull(base: &Base) -> Duration {
     let pace = &base.pace;
     // While many are to spare, those that it lacks are more likely late than lost.
-    let unheard = base.peers.absent.iter().filter(|id| base.peers.is_unheard(*id)).count();
-    match lacks_a_block || unheard * 3 > base.cx.roster.faults() {
+    match base.peers.absent.iter().filter(|id| base.peers.is_unheard(*id)).count() * 3
+        > base.cx.roster.faults()
+    {
         true => pace.trips.far.max(pace.needed_trip) + pace.linger() + pace.sync.usual(),
         false => pace.patience(),
     }

@@ -4,7 +4,6 @@ mod order;
 mod pace;
 mod peers;
 mod rations;
-mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +15,6 @@ pub(crate) use peers::Peers;
 pub(crate) use rations::Chore;
 use rations::Rations;
 use stillframe_kernel::Kernel;
-pub(crate) use tree::Reach;
 
 use crate::NodeId;
 use crate::context::Context;

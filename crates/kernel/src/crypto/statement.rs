@@ -29,8 +29,6 @@ pub enum Statement<'a> {
     Closed(Digest) = 11,
     /// A voter has entered the roster with this digest (H9). Ed25519.
     Entered(Digest) = 12,
-    /// A cutter offers the cut whose proposal has this hash. No rule rests on it. Ed25519.
-    Proposal(Digest) = 16,
     /// An owner has granted the reservation whose receipt has this hash. Ed25519.
     Receipt(Digest) = 20,
 }

@@ -24,7 +24,7 @@ impl Lie for Dawdle {
         match &mut message {
             Message::Cut(proposal) => proposal.wave_in_micros = u32::MAX,
             Message::Share(_) => self.voted_at = Some(cx.now),
-            Message::Partial(_) | Message::Seal(_) | Message::Certificate(_) => {}
+            Message::Seal(_) | Message::Certificate(_) => {}
             _ => return cx.send(to, message),
         }
         cx.tell_after(self.quorum + cx.tuning.patience_min / 15, to, message);

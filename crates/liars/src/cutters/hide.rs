@@ -18,7 +18,6 @@ impl Lie for Hide {
                 cx.tell(to, message);
             }
             Message::Share(_)
-            | Message::Partial(_)
             | Message::Supply { goods: Goods::View(..) | Goods::Batch(_), .. } => {
                 cx.withhold(to, message);
             }

@@ -1,6 +1,5 @@
 //! Lies in a member's replies.
 
-mod bad_partial;
 mod bad_share;
 mod bad_tag;
 mod dole;
@@ -16,7 +15,6 @@ mod slow_pong;
 mod tout;
 mod withhold_shares;
 
-pub(crate) use bad_partial::BadPartial;
 pub(crate) use bad_share::BadShare;
 pub(crate) use bad_tag::BadTag;
 pub(crate) use dole::Dole;

@@ -11,10 +11,9 @@ pub(crate) struct WithholdShares;
 impl Lie for WithholdShares {
     fn say(&mut self, cx: &mut Context, to: Vec<NodeId>, message: Message) {
         match message {
-            Message::Share(_)
-            | Message::Partial(_)
-            | Message::Seal(_)
-            | Message::Certificate(_) => cx.withhold(to, message),
+            Message::Share(_) | Message::Seal(_) | Message::Certificate(_) => {
+                cx.withhold(to, message)
+            }
             _ => cx.send(to, message),
         }
     }

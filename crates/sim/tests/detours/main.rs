@@ -1,6 +1,5 @@
 //! A fleet large enough to have collectors, hubs and relays finds its way around those that fail it.
 
-mod aggregators;
 mod collectors;
 mod cutters;
 mod fleet;
