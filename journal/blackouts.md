@@ -31,7 +31,7 @@ machines run 64 times as fast until every member votes.
 | Cost | Change |
 |---|---|
 | Handshakes by TCP timed out together | Those that have begun go first, and hold back new dials and accepts. A dial does not time out while its answer waits to be read |
-| Seven X25519 operations for each peer | Three. The pair's static secret is derived once, and `NNpsk0` replaces `KK`. A thief of a node's key can now pose as others to that node, which is faulty by then anyway. Poll tags always allowed that |
+| Seven X25519 operations for each peer | Three. The pair's static secret is derived once, and `NNpsk0` replaces `KK`. A thief of a node's key can now pose as others to that node, which is faulty by then anyway. [Signatures have since closed that](#signing-the-handshake) |
 | About 12 inquiries and answers for each peer | About 4. A repeat goes to a sample, and to the rest only if the sample shows a loss. A member sends its answer again unasked once that counts |
 | A request for a shard that timed out went to a new peer | Answers earn further requests, and a timeout only 12. Peers that are connected come first, and the wait doubles |
 | Polls that could not succeed took 40% of the processor | Among over 100, a node does not poll until it has a fresh view, or until answers and shards stop coming |
@@ -57,3 +57,23 @@ In the third row each node told all others up to 17 times that it was late, or n
 
 **What is left.** After the first update, polls take half of the processor time and three quarters of the messages, so the last sites wait. A node still opens about 280 connections, where a first start needs 100.
 A start still costs each node 1 ms a peer, and 2,000 voters were not run.
+
+## Signing the handshake
+
+**Problem.** To make a start cheaper, `Noise_KK` gave way to `NNpsk0`, whose only proof of identity is the secret that the two members share. A thief of one node's keys has all of that node's shared secrets.
+So the thief could pose as any other member to that node, which 0.3.0 did not allow.
+
+No promise rests on this. A node whose keys are stolen counts among the f, and the thief can itself sign whatever it could make that node sign.
+But that site's own clients do lose something. Poll tags are made with the same shared secrets, so a thief who can also pose as hubs can give them stale scans, with no second member's help.
+
+| Option | A node's work for each peer | Verdict |
+|---|---|---|
+| `KK`, as in 0.3.0 | Seven X25519 operations | snow derives the static secret again in every handshake |
+| `NNpsk0` alone | Three | The hole above |
+| One signed key for each process, used in every handshake | Two, and a signature's check | Sessions would stay open to a thief for the life of the process, and snow's fixed keys are meant only for tests. Not built |
+| `NNpsk0`, and each end signs the handshake's hash | Three, a signature and its check | **Kept** |
+
+The hash covers the cluster, both ends and the new keys, so a signature is of no use in another handshake. The shared secret stays, since its tag lets a node refuse a stranger's hello for the cost of a hash.
+A hello and its reply each grow by 64 bytes.
+
+**Test.** `a_thief_of_a_members_keys_cannot_pose_as_another_to_it` tries both roles. Forwarded letters and poll tags still rest on the shared secret alone, as in 0.3.0.

@@ -11,7 +11,7 @@ use stillframe_core::crypto::{Digest, PublicKeys, SecretKeys, Signature, encode,
 use super::wire::{DATAGRAM_BYTES_MAX, PairKey};
 
 /// One exchange of new keys keeps a session secret from a later thief, and signatures prove both ends.
-/// `KK` takes three more exchanges: see `journal/handshakes.md`.
+/// `KK` takes three more exchanges: see `journal/blackouts.md`.
 const PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 
 pub struct Noise {
