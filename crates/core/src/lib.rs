@@ -19,8 +19,6 @@
 //! | `node`, `handover` | the wiring, and the move to the next roster |
 //! | `guest`, `gateway` | a light site or an observer, and the part of a voter that serves those |
 
-#[macro_use]
-pub mod exp;
 mod agree;
 mod base;
 mod census;

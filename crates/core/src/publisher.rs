@@ -83,7 +83,7 @@ impl Publisher {
             let are_entries_slow = self.to_cover.usual() > base.cx.tuning.patience_min;
             self.gauge.follow_entry(base, bytes, are_entries_slow);
         }
-        (lag == 0 && sw!("W_PASS", 1) == 1).then(|| self.pass(base, stock));
+        (lag == 0).then(|| self.pass(base, stock));
         let Some(bytes) = bytes else { return false };
         let is_below_floor = base.kernel.floor().is_some_and(|floor| round < floor);
         // A snapshot from before the entry went out says nothing about its fate.

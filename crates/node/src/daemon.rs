@@ -289,7 +289,7 @@ fn bind(address: SocketAddr, kind: Type, whom: &str) -> Result<Socket> {
 
 /// On Linux this applies to the calling thread alone, and to those that it starts later.
 pub(crate) fn lower_priority(nice: u8) {
-    if let Err(error) = rustix::process::nice(stillframe_core::exp::read("W_NICE", nice.into()) as i32) {
+    if let Err(error) = rustix::process::nice(nice.into()) {
         tracing::warn!(%error, "cannot lower a thread's priority, so scans may be slower");
     }
 }

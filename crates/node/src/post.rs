@@ -28,16 +28,7 @@ impl Post {
         let (lane, kind, bytes) = (message.lane(), message.kind(), message.encode());
         let sender = self.0.as_mut().filter(|_| lane != Lane::Bulk && Sender::can_carry(&bytes));
         let is_detour = sender.is_some();
-        let all = to.len();
         let to = sender.map(|sender| sender.send(now, &to, kind, &bytes)).unwrap_or(to);
-        let name = match message.bare() {
-            Message::Read(stillframe_core::message::Read::Poll(_)) => "poll",
-            Message::Read(stillframe_core::message::Read::Report(_)) => "report",
-            Message::Read(stillframe_core::message::Read::Question { .. }) => "question",
-            _ => kind,
-        };
-        stillframe_core::exp::count(name, true, to.len());
-        stillframe_core::exp::count(name, false, all - to.len());
         let writer = match Nat::within(message) {
             Some(Nat::Forwarded { from, .. }) => Some(*from),
             _ => None,

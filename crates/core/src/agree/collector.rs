@@ -96,14 +96,13 @@ impl Collector {
             if !tally.may_have_quorum(base) {
                 continue;
             }
-if tally.quorum_at.is_none() {crate::exp::ev(base, 'Q', 0);}
             let quorum_at = *tally.quorum_at.get_or_insert(base.cx.now);
             if let Subject::Cut(cut @ Cut { renewed: false, .. }) = &tally.subject {
                 let owners =
                     owners(base, cut).unwrap_or_else(|| base.cx.roster.voters().to_members());
                 let awaited = owners.iter().filter(|id| base.cx.roster.voters().contains(*id));
                 let missing = awaited.filter(|id| !tally.voters.contains(*id)).count();
-                if missing > 8 && !base.cx.is_due(quorum_at + Duration::from_micros(sw!("W_WORTH", OWNER_WORTH.as_micros() as u32).into()) * missing as u32) {
+                if missing > 8 && !base.cx.is_due(quorum_at + OWNER_WORTH * missing as u32) {
                     continue;
                 }
             }

@@ -142,7 +142,6 @@ pub(crate) struct Foremost {
 pub(crate) struct Cuts {
     offers: BTreeMap<NodeId, Offer>,
     vouched: Vouched,
-    called: Option<(Round, Places)>,
     pub incumbency: Incumbency,
     /// The first cutter's cut, and when it arrived. Any other waits for steps, so its time would feed on itself.
     timed: Option<(Cut, Time)>,
@@ -196,7 +195,6 @@ impl Cuts {
             // It could be as long as a message, and the batch can be asked for.
             proposal.places = Places::default();
         }
-        if crate::exp::is_mark(cut.batch) { self.called = Some((cut.round, proposal.places.clone())); }
         if let Some(share) = voter.vouch_for(proposal.cut) {
             // Liars' cuts may have pushed it out of the few that are sent again unasked.
             base.cx.send(from, Message::Share(Box::new(share.clone())));
@@ -216,8 +214,8 @@ impl Cuts {
 
     /// The name of a cut's batch, if the cut has been offered.
     pub fn places(&self, cut: &Cut) -> Option<&Places> {
-        let offer = self.offers.values().find(|offer| offer.proposal.cut == *cut);
-        offer.map(|it| &it.proposal.places).or(self.called.as_ref().filter(|it| it.0 == cut.round).map(|it| &it.1))
+        let offer = self.offers.values().find(|offer| offer.proposal.cut == *cut)?;
+        Some(&offer.proposal.places)
     }
 
     /// The owners in such a cut.
@@ -330,7 +328,7 @@ impl Cuts {
     fn forget(&mut self, base: &mut Base, stock: &Stock) {
         let (round, now) = (base.round(), base.cx.now);
         let seals = base.kernel.seals();
-        let is_sealed = |cut: &Cut| seals.iter().any(|sealed| sealed.warrant().cut() == Some(cut)) || crate::exp::is_mark(cut.batch) && (cut.round < round || seals.iter().any(|it| it.warrant().cut().is_some_and(|it| it.round == cut.round)));
+        let is_sealed = |cut: &Cut| seals.iter().any(|sealed| sealed.warrant().cut() == Some(cut));
         self.offers.retain(|_, offer| !is_sealed(&offer.proposal.cut));
         self.vouched.retain(|cut| !is_sealed(cut));
         if let Some((_, at)) = self.timed.take_if(|(cut, _)| is_sealed(cut)) {
@@ -437,15 +435,6 @@ impl Cuts {
         else {
             return;
         };
-        let cut = if crate::exp::is_mark(cut.batch) {
-            crate::exp::ev(base, 'h', 0);
-            let real = Cut { batch: filled.batch().id(), root: base.kernel.code(&filled), ..cut };
-            stock.batches.hold(&filled);
-            self.offers.get_mut(&cutter).unwrap().proposal.cut = real;
-            self.first.iter_mut().filter(|it| it.cut == cut).for_each(|it| it.cut = real);
-            self.timed.iter_mut().filter(|it| it.0 == cut).for_each(|it| it.0 = real);
-            real
-        } else { cut };
         if lacks_signatures(base, stock, &holders, &filled) {
             return;
         }
@@ -495,7 +484,6 @@ impl Cuts {
         {
             return;
         }
-crate::exp::ev(base, 'h', 0);
         match base.kernel.vouch(&cut, &filled) {
             Err(NoVouch::NotYet) => return,
             Err(NoVouch::Never) => {}
@@ -505,7 +493,6 @@ crate::exp::ev(base, 'h', 0);
             }
             Ok(()) => {
                 (self.vouches, self.vouched_at) = (self.vouches + 1, base.cx.now);
-crate::exp::ev(base, 'k', 0);
                 self.incumbency.note_vouch(cutter, cut);
                 voter.forget_vouches(&self.vouched.push(cutter, cut, filled));
                 if cut.round < self.round {

@@ -271,24 +271,6 @@ impl Cutter {
     fn begin_cut(&mut self, base: &mut Base, stock: &mut Stock, state: &RoundState) {
         let view = base.kernel.joined_view();
         let all = Vec::from_iter(news(base, &stock.pool, &view));
-        if sw!("W_CALL", 0) > 0 && self.rank == 0 && self.acts == 1 && stock.wave.reported.0 == self.round
-            && stock.wave.reported.1.len() * 2 > base.cx.roster.voters().len() && state.pleas.required(base).is_none() {
-            let mut list: std::collections::BTreeMap<_, _> = all.iter().map(|it| (it.entry().slot, *it.entry())).collect();
-            for slot in stock.wave.reported.1.iter() {
-                list.insert(slot, crate::lattice::Entry { slot, seq: crate::lattice::seq_of(self.round), digest: crate::crypto::Digest::VOID });
-            }
-            crate::exp::ev(base, 'K', list.len());
-            crate::exp::ev(base, 'C', 0);
-            let bytes = all.first().map_or(0, |it| it.value().len()) * list.len();
-            let proposal = Proposal {
-                cut: Cut { round: self.round, batch: crate::exp::mark(self.round), root: None, renewed: false },
-                places: crate::lattice::Places::of(list.values()),
-                light_places: Default::default(),
-                wave_in_micros: stock.wave.next_in(base, list.len(), bytes).as_micros() as u32,
-            };
-            offer(base, &proposal);
-            return self.advocate.note_cut(self.round);
-        }
         // A slow owner's entry reaches the voters at very different times, and the rest should not wait.
         let spread_by = base.cx.now.saturating_sub(base.pace.quorum());
         // If a quorum needs slow voters, they would have to fetch whatever has not had a round to spread.
@@ -399,7 +381,6 @@ impl Cutter {
     ) {
         let filled = Arc::new(Filled::new(entries).expect("they are in slot order"));
         let bytes = filled.value_bytes();
-crate::exp::ev(base, 'K', filled.items().len());
         let is_coded = may_code && is_worth_coding(base, &filled);
         let root = is_coded.then(|| base.kernel.code(&filled)).flatten();
         let wave_in = stock.wave.next_in(base, filled.items().len(), bytes);
@@ -410,7 +391,6 @@ crate::exp::ev(base, 'K', filled.items().len());
             light_places,
             wave_in_micros: wave_in.as_micros().try_into().unwrap_or(u32::MAX),
         };
-crate::exp::ev(base, 'C', 0);
         offer(base, &proposal);
         stock.batches.hold(&filled);
         self.own = Some((proposal, filled));

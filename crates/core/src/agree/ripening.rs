@@ -82,7 +82,7 @@ impl Ripening {
             (self.counted, self.first_at, self.most_at, self.here_at) = Default::default();
         }
         let state =
-            Some((stock.pool.changes, base.kernel.seals().len(), stock.wave.passed().len() + stock.wave.reported.1.len()));
+            Some((stock.pool.changes, base.kernel.seals().len(), stock.wave.passed().len()));
         let is_next = rank == 0;
         // A count takes as long as a bundle, and a stand-in is in no hurry.
         let is_urgent = is_next || self.counted.is_none() || base.cx.grid.is_flat();
@@ -114,10 +114,6 @@ impl Ripening {
             *has_any |= self.unripe.get(&entry.slot) != Some(&entry.seq);
             any.extend(awaited.contains(entry.slot).then_some(entry.slot));
             new.extend((entry.seq == seq_of(self.round)).then_some(entry.slot));
-        }
-        if stock.wave.reported.0 == self.round {
-            new.extend(stock.wave.reported.1.iter());
-            self.has_news |= !new.is_empty();
         }
         // If the last wave was never cut, it need not wait for the next.
         let uncut = any.iter().filter(|slot| !new.contains(*slot)).count();
@@ -158,13 +154,13 @@ impl Ripening {
         let reached_at = reached_at.max(first_at);
         let quiet_since = reached_at.max(self.gained_at);
         let latest = match self.most_at.map(|at| at.max(reached_at)) {
-            Some(at) => at + at.saturating_sub(started_at).min(pace.step()) * sw!("W_LATEST", 50) / 100 + linger,
+            Some(at) => at + at.saturating_sub(started_at).min(pace.step()) / 2 + linger,
             None => {
                 (quiet_since + pace.step()).min(reached_at + pace.step() * 2 + stock.wave.period())
             }
         };
         let share = self.missing.len() as f64 / stock.wave.awaited().len().max(1) as f64;
-        let worth = (stock.wave.round_time() * sw!("W_MISS", MISS_WEIGHT)).mul_f64(share);
+        let worth = (stock.wave.round_time() * MISS_WEIGHT).mul_f64(share);
         let ends_at = (quiet_since + worth).min(latest + linger);
         // What lags most of the wave may only have a slow source. Row mates have other sources.
         let lags_from = self.most_at.map_or(quiet_since, |at| at.clamp(reached_at, quiet_since));

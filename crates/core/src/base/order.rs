@@ -105,7 +105,7 @@ impl Order {
 
     /// Those to whom every voter sends its shares for such a sum.
     pub fn collectors(&self, sum: Sum) -> &[NodeId] {
-        &self.collectors[sum as usize * sw!("W_SPLIT", 1) as usize]
+        &self.collectors[sum as usize]
     }
 }
 

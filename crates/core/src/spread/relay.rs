@@ -35,7 +35,6 @@ pub(crate) struct Relay {
     pending: BTreeMap<NodeId, (Pushed, Arc<Held>)>,
     pending_since: Option<Time>,
     outbox: Outbox,
-    seen: (Round, usize, usize),
     sent_at: Time,
     /// Those that it then sent to, in order, and the time over which it did.
     schedule: (Vec<NodeId>, Duration),
@@ -103,7 +102,6 @@ impl Relay {
         if pushed.seq == seq_of(base.round()) {
             base.stopwatch.end(Stage::Sign, base.cx.now);
         }
-crate::exp::ev(base, 'g', 0);
         pool.insert(base, held.clone(), None);
         self.pending.insert(base.cx.me, (pushed, held));
         self.published_at = base.cx.now;
@@ -137,12 +135,6 @@ crate::exp::ev(base, 'g', 0);
         bundle: Vec<Pushed>,
     ) {
         let is_mate = base.cx.grid.row_of(from) == base.cx.row();
-        if self.seen.0 != base.round() { self.seen = (base.round(), 0, 0); }
-        if is_mate { self.seen.1 += 1; if self.seen.1 == 12 { crate::exp::ev(base, 'm', 0); } } else {
-            self.seen.2 += 1;
-            if base.order(base.round()).members()[0] == base.cx.me { crate::exp::ev(base, 'B', (from as usize + 1) * 100 + bundle.len()); }
-            else if [12, 20].contains(&self.seen.2) { crate::exp::ev(base, if self.seen.2 == 12 { 'b' } else { 'd' }, 0); }
-        }
         for pushed in bundle.into_iter().take(entries_max(base, from)) {
             let Pushed { slot, seq, .. } = pushed;
             if may_push(base, wave, from, &pushed)
@@ -209,7 +201,7 @@ crate::exp::ev(base, 'g', 0);
                     + doubled(gap, sent.saturating_sub(1), base.cx.tuning.wave_gap_min)
             }
             true => self.sent_at + linger / 2,
-            false => since + linger * (sw!("W_GATHER", 2) + sent),
+            false => since + linger * (2 + sent),
         };
         if base.cx.is_due(send_at) {
             let entries = self.pending.extract_if(.., |slot, _| ready.contains(*slot));
@@ -229,14 +221,7 @@ crate::exp::ev(base, 'g', 0);
         if entries.iter().any(|(pushed, _)| pushed.seq == seq_of(base.round())) {
             base.stopwatch.end(Stage::Relay, base.cx.now);
         }
-crate::exp::ev(base, 'r', entries.len());
-        let every = sw!("W_CALL", 0) as usize;
-        if every > 0 && let Some(place) = base.cx.grid.row_members(base.cx.row()).iter().position(|id| *id == base.cx.me)
-            && (place + base.round() as usize) % every == 0 && let Some(cutter) = base.cutter_at(0) {
-            let slots = entries.iter().filter(|(it, _)| it.seq == seq_of(base.round())).map(|(it, _)| it.slot).collect();
-            base.cx.send(cutter, Message::Lacking { salt: base.round(), slots });
-        }
-        if sw!("W_CHECK", 1) == 1 { Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng); }
+        Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng);
         let (to, round) = (self.in_order_of_need(base), base.round());
         self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });
         let all_bytes: usize = entries.iter().map(|(pushed, _)| pushed.bytes.len()).sum();
@@ -244,7 +229,7 @@ crate::exp::ev(base, 'r', entries.len());
         let (mut bundle, mut bytes) = (Vec::new(), 0);
         self.schedule = (to.clone(), window);
         for (pushed, held) in entries {
-            if held.verdict() == Some(false) {
+            if held.verdict() != Some(true) {
                 pool.drop_forged(base, pushed.slot);
                 continue;
             }

@@ -36,7 +36,6 @@ pub(crate) struct Wave {
     /// That entry's owner, and whether another has signed too.
     first_owner: Option<NodeId>,
     is_crowded: bool,
-    pub reported: (Round, Members),
     /// When that cut said that the next wave should start.
     next_at: Option<Time>,
     /// The periods of the last few waves, newest first.
@@ -60,23 +59,23 @@ pub(crate) struct Wave {
 /// would keep every processor too busy to answer scans.
 pub(crate) fn period(cx: &Context, entries: usize, value_bytes: usize) -> Duration {
     let gap = cx.tuning.wave_gap_min + cx.tuning.wave_gap_min * 2 * entries.min(600) as u32 / 600;
-    gap.max(cx.time_for(value_bytes + entries * ENTRY_OVERHEAD_BYTES) * sw!("W_PERIOD", 100) / 100)
+    gap.max(cx.time_for(value_bytes + entries * ENTRY_OVERHEAD_BYTES))
 }
 
 /// That, or longer if scans would otherwise meet an open round too often, and the processors have no slack.
 fn slack_period(base: &Base, entries: usize, value_bytes: usize) -> Duration {
-    let slack = base.pace.to_agree() * 100 / sw!("W_OPEN", OPEN_PERCENT);
+    let slack = base.pace.to_agree() * 100 / OPEN_PERCENT;
     period(&base.cx, entries, value_bytes).max(slack.min(base.cx.tuning.wave_gap_min * 5 / 2))
 }
 
 /// How much later than most a slow node finishes a round.
 fn rest(base: &Base) -> Duration {
-    base.pace.work() * sw!("W_REST", 60) / 100
+    base.pace.work() * u32::from(base.cx.tuning.rest_percent) / 100
 }
 
 /// A relay spreads its sends over this long, in a wave of so many bytes.
 pub(super) fn window(cx: &Context, bytes: usize, period: Duration) -> Duration {
-    cx.time_for(bytes).min(period) * sw!("W_RELAY", 0) / 100
+    cx.time_for(bytes).min(period) * u32::from(cx.tuning.relay_percent) / 100
 }
 
 impl Wave {
