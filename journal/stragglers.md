@@ -1,7 +1,7 @@
 # What a round of 600 waits for
 
 **The problem.** On the fleet, 0.3.0 acknowledged at a p99 of 468 ms, and 9eed51c at 608 to 649. The aim was 0.55 of the former. Stage medians could not say why, since a round waits for
-its tails. So every node wrote down when each event of each round reached it, and a few counted their messages and their threads' time.
+its tails. So every node wrote down when each event of each round reached it, and a few counted their messages and their threads' time. That trace and most of the switches are in 5a325b3.
 
 Each fleet figure is one run of 10 s, as scan / acknowledgment p99 in ms. "Steal" is the part of a machine that other tenants took. It moves the figures more than most steps here do, so compare only runs with like steal.
 
@@ -72,6 +72,9 @@ In a tenth of the rounds one of them was the cutter's source for a row, and that
 | No pacing, and a cut that only names its entries | 0.01 | 56 / 352 | 172 | 0.2% |
 | No pacing, and rounds at nice 2 in place of 5 | 0.05 | 73 / 418 | 202 | 0.5% |
 
+The kept run used 0.119 core a node, against 0.124 for 0.3.0 in the first set, and its busiest node sent 93 Mbit/s. A node wrote 362 KB/s, since rounds come more often. By the records' sizes,
+about half of that is the zeros with which a young log grows. No run was long enough to show it.
+
 So fewer polls were most of the gain. The steps below leave the period alone, and take away misses and bundles. The beat and the eager sources were measured on the fleet only together.
 
 - **The beat.** The cut says when the next wave begins: after the usual rest of a round, and 60% of what that costs the processors. A node that is late for it signs at once. Cuts reach 99% of the nodes within 13 to 25 ms of the median, and views within 15 to 59.
@@ -87,12 +90,32 @@ With 199 killed the figures were 166 / 1,253, against 184 / 1,212. Among 199 lia
 **What the simulated tests found.** With no delay between regions, the cut of eager sources overtook the other relays, so voters fetched and left good sources. Their lead is now at most the cut's two hops, which on the fleet is as measured.
 Gaps between bundles that grew fourfold did the same, and on slow links they held updates up. They now double from the third bundle on, up to the least gap between waves. The figures for the start of a load are from before that.
 
+## On one machine
+
+32 cores, three runs each in turn, with no link-time optimisation. The second column's first run waited for the host's processors twenty times as long as its others. In the uneven case, a tenth of the nodes send 100 updates a second and the rest 5.
+
+| | 0.3.0 | beb2f3c | The aim |
+|---|---|---|---|
+| 100 nodes: scan p99 | 20.3, 23.5, 22.4 | 37.4, 12.4, 12.5 | Half |
+| Acknowledgment p99 | 137, 155, 149 | 238, 131, 136 | 0.6 |
+| Cores a node | 0.207, 0.198, 0.200 | 0.175, 0.177, 0.181 | 0.6 |
+| Uneven, at the quieter nodes: scan p99 | 17.0, 20.4, 17.8 | 30.0, 11.7, 13.4 | Half |
+| Acknowledgment p99 | 144, 172, 138 | 213, 130, 169 | 0.6 |
+| Cores a node | 0.166, 0.159, 0.165 | 0.176, 0.169, 0.169 | 0.6 |
+| 16 quiet nodes, one update after another: median | 32.1, 32.0, 31.7 | 12.7, 11.3, 11.6 | A third |
+
+**Every aim is missed.** Among 100, a trace of 9eed51c had 55 ms from signing to the view: 16 to the cut's arrival, 15 for four syncs on the one disk, and 24 for coding, pairings and collecting, which all nodes do at once.
+A round costs a node about 9 ms, and two pairings are a third of that. A p99 of 90 needs 22 rounds a second, and 0.6 of the processor time allows about eight. Rounds back to back, with no slack, were no quicker (183 to 205, on a busy host).
+
+A lone update waited for four checks of a sum, one after another: each collector's, the voters' and its owner's. Now the owner collects its own votes (3f03399). Simulated, that gives 8.5 ms in place of 9.5.
+Real nodes took 12.0 and 12.1 before it, on another machine. One Miller loop for both halves of a check would save 0.1 ms of each, and means putting a primitive together by hand.
+
 ## What lost
 
-- **A cut that only names its entries.** Relays told the cutter which entries they had, and it named those before it held them. Each voter worked out the batch's id and root. The cut came 4 to 9 ms sooner, but then the values were last, and voters fetched six times as often.
+- **A cut that only names its entries** (5a325b3). Relays told the cutter which entries they had, and it named those before it held them. Each voter worked out the batch's id and root. The cut came 4 to 9 ms sooner, but then the values were last, and voters fetched six times as often.
   Its real gain was that no row missed, and the cutter gets that by asking its row mates sooner.
-- **Seconds** (SECONDS). Two row mates of the cutter were served as early as it was. With no pacing, all are.
-- **Ending all relays' sends together** (DEADLINE). It matters only with pacing.
+- **Seconds** (ab36577). Two row mates of the cutter were served as early as it was. With no pacing, all are.
+- **Ending all relays' sends together** (6d9bdf5). It matters only with pacing.
 - **Wrong guesses.** We took the late owners for the last round's collectors, but those have their view only 7 ms after the rest. And we expected a shorter period to win, where a common start did.
 
 ## Not built
