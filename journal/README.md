@@ -42,6 +42,7 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [floods](floods.md) † | A node stops reading from a peer that floods it |
 | [datagrams](datagrams.md) | Small messages go by UDP, and scans have a thread of their own |
 | [nat](nat.md) | Sites that can only dial out go through those that can be dialled |
+| [routes](routes.md) | Searches for dead members share one step a second |
 | [packet-size](packet-size.md) | Packets stay small, since some paths lose large ones |
 | [store](store.md) | How the log reaches the disk |
 | [values-ahead](values-ahead.md) | Handing a client its values while its scan waits |

@@ -4,6 +4,7 @@
 //! cannot vouch, is probed. If no echo comes, or echoes show that letters go missing, it is **lost**:
 //! the direct way and one relay after another are probed, and the first to answer is taken. Only
 //! probes are added meanwhile, within budgets, so a search makes little work however many there are.
+//! Most lost members are dead, so a node that has a quorum without them soon all but gives up.
 //! A relay whose probes or letters are late is **raced** against the other ways.
 
 use std::collections::BTreeMap;
@@ -48,6 +49,10 @@ const RETRY_GAP_MAX: Duration = Duration::from_secs(30);
 const CHECK_COSTS: Duration = Duration::from_millis(5);
 const STEP_COSTS: Duration = Duration::from_millis(50);
 const SAVED: Duration = Duration::from_secs(2);
+/// While a node can do without all that it has lost, only the first step of each search is sure. For
+/// the rest, new searches share one step in each [`STEP_GAP_MAX`], and all share another. So many of
+/// each can be saved up.
+const SPARE_STEPS_SAVED: u32 = 40;
 /// A relay may lose one letter in this time, and two at once.
 const LOSS_COSTS: Duration = Duration::from_secs(5);
 /// A relay that a way had to leave comes later for this long, and for longer if more did.
@@ -78,6 +83,7 @@ enum State {
 struct Way {
     relay: Option<NodeId>,
     state: State,
+    set_at: Time,
     /// When it last had a message for which the transport could not vouch, and whether a probe is owed.
     used_at: Option<Time>,
     is_unchecked: bool,
@@ -118,6 +124,10 @@ impl Way {
         matches!(self.state, State::Lost { .. })
     }
 
+    fn is_new_search(&self, now: Time) -> bool {
+        self.is_lost() && now < self.set_at + SEARCH_OLD
+    }
+
     fn is_slow(&self, is_bulk: bool) -> bool {
         self.trip.is_some_and(|(_, trip)| trip > PATIENCE / 2 * (1 + u32::from(is_bulk)))
     }
@@ -144,7 +154,7 @@ impl Way {
             (self.unaccounted, self.losses) = (self.next, Budget::default());
             (self.latest, self.trip, self.races) = (None, None, 0);
         }
-        self.retried = None;
+        (self.retried, self.set_at) = (None, now);
         let wait = if state == State::Proven { RETRY_GAP_MIN } else { Duration::ZERO };
         (self.state, self.awaited_since, self.step_at, self.steps) = (state, None, now + wait, 0);
     }
@@ -165,6 +175,9 @@ pub(super) struct Ways {
     forgiven_at: BTreeMap<NodeId, Time>,
     checks: Budget,
     steps: Budget,
+    /// See [`SPARE_STEPS_SAVED`].
+    new_spare_steps: Budget,
+    spare_steps: Budget,
     lateness: Duration,
     /// That of the reviews.
     own_lateness: Lateness,
@@ -420,7 +433,7 @@ impl Ways {
         self.leave(now, &cut_off, &relays);
         self.guess(now, &relays);
         self.check(now, life, &mut probes);
-        self.seek(now, life, &relays, &mut probes);
+        self.seek(now, life, &relays, self.needs_lost(cx), &mut probes);
         self.is_busy = self.ways.values().any(|way| way.is_in_use(now) || way.hint.is_some());
         (self.review_at, self.was_busy) = (cx.after(REVIEW_GAP), self.is_busy);
         Some(probes)
@@ -502,12 +515,19 @@ impl Ways {
         }
     }
 
+    /// Whether more members are lost than may be faulty, so that some of them may be needed.
+    fn needs_lost(&self, cx: &Context) -> bool {
+        let lost = self.ways.iter().filter(|(_, way)| way.is_lost() && way.is_in_use(cx.now));
+        Members::from_iter(lost.map(|(id, _)| id.0)).len() > cx.roster.faults()
+    }
+
     /// Takes a step for each way that is lost, and retries the first choice of each that has left it.
     fn seek(
         &mut self,
         now: Time,
         life: Life,
         relays: &[NodeId],
+        needs_lost: bool,
         probes: &mut Vec<(NodeId, Probe)>,
     ) {
         let turn = |(&id, way): (&WayId, &Way)| {
@@ -519,7 +539,7 @@ impl Ways {
                 State::Proven if way.relay.is_some() => 1,
                 _ => return None,
             };
-            Some((urgency, way.step_at, id))
+            Some((urgency, !way.is_new_search(now), way.step_at, id))
         };
         let mut due = Vec::from_iter(self.ways.iter().filter_map(turn));
         due.sort();
@@ -544,9 +564,19 @@ impl Ways {
                 way.step_at = now + doubled(RETRY_GAP_MIN, way.steps, RETRY_GAP_MAX);
                 continue;
             };
-            if !self.steps.try_spend(now, STEP_COSTS, SAVED) {
+            if self.steps.ready_at(SAVED) > now {
                 return;
             }
+            let spend =
+                |it: &mut Budget| it.try_spend(now, STEP_GAP_MAX, STEP_GAP_MAX * SPARE_STEPS_SAVED);
+            let is_allowed = needs_lost
+                || way.steps == 0
+                || (way.is_new_search(now) && spend(&mut self.new_spare_steps))
+                || spend(&mut self.spare_steps);
+            if !is_allowed {
+                continue;
+            }
+            self.steps.spend(now, STEP_COSTS);
             let is_new =
                 |it: &NodeId| *it != peer && Some(*it) != way.relay && !way.spoilers.contains(*it);
             let others = Vec::from_iter(relays.iter().copied().filter(is_new));

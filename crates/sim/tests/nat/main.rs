@@ -6,6 +6,7 @@ mod letters;
 mod lies;
 mod model;
 mod neighbours;
+mod searches;
 mod ways;
 
 use std::cell::RefCell;
