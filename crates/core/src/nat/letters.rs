@@ -21,9 +21,7 @@ pub(super) struct Letters {
     pub life: Life,
     keys: SecretKeys,
     pair_keys: BTreeMap<NodeId, [u8; 32]>,
-    taken: BTreeMap<(NodeId, bool), Window>,
-    /// By writer, lane and relay, so that a copy by one relay does not hide another's fault.
-    brought: BTreeMap<(NodeId, bool, NodeId), Taken>,
+    taken: BTreeMap<(NodeId, bool), Taken>,
 }
 
 #[derive(Default)]
@@ -41,20 +39,13 @@ fn transit(now: Time, sent_micros: u64) -> i64 {
 impl Letters {
     pub fn new(cx: &mut Context, keys: SecretKeys) -> Self {
         let life = Life::from_le_bytes(*cx.entropy().first_chunk().expect("entropy is longer"));
-        Self {
-            life,
-            keys,
-            pair_keys: BTreeMap::new(),
-            taken: BTreeMap::new(),
-            brought: BTreeMap::new(),
-        }
+        Self { life, keys, pair_keys: BTreeMap::new(), taken: BTreeMap::new() }
     }
 
     /// Only for a member whose key has changed, which voids all its old letters.
     pub fn forget(&mut self, peer: NodeId) {
         self.pair_keys.remove(&peer);
         self.taken.retain(|(from, _), _| *from != peer);
-        self.brought.retain(|(from, ..), _| *from != peer);
     }
 
     pub fn label(
@@ -78,24 +69,21 @@ impl Letters {
     pub fn take(
         &mut self,
         now: Time,
-        (from, via): (NodeId, NodeId),
+        from: NodeId,
         it: &Letter,
         place: (Life, u64),
     ) -> Option<bool> {
-        let Taken { window, transits } = self.brought.entry((from, it.is_bulk, via)).or_default();
+        let Taken { window, transits } = self.taken.entry((from, it.is_bulk)).or_default();
         (place.0 == self.life && window.admit(place.1)).then_some(())?;
         transits.insert(place.1, transit(now, it.at_micros));
         if transits.len() > TIMED_MAX {
             transits.pop_first();
         }
-        let taken = self.taken.entry((from, it.is_bulk)).or_default();
-        taken.admit(place.1).then(|| taken.highest() == place.1)
+        Some(window.highest() == place.1)
     }
 
     pub fn echo(&mut self, now: Time, from: NodeId, probe: Probe) -> Echo {
-        let highest = self.taken.entry((from, probe.is_bulk)).or_default().highest();
-        let Taken { window, transits } =
-            self.brought.entry((from, probe.is_bulk, probe.via)).or_default();
+        let Taken { window, transits } = self.taken.entry((from, probe.is_bulk)).or_default();
         let numbers = probe.numbers.clone().rev().take(Window::SPAN as usize);
         let missing = numbers.filter(|number| !window.has(*number)).count() as u16;
         // The relay may drop this echo, so letters stay until the writer has stopped asking.
@@ -103,7 +91,7 @@ impl Letters {
         let slowest = transits.range(..probe.numbers.end).map(|(_, it)| *it).max();
         let lag = slowest.map_or(0, |it| it.saturating_sub(transit(now, probe.at_micros)));
         let lag_micros = lag.clamp(0, u32::MAX.into()) as u32;
-        Echo { probe, life: self.life, highest, missing, lag_micros }
+        Echo { probe, life: self.life, highest: window.highest(), missing, lag_micros }
     }
 
     /// Only this node and `peer` can make it. Comparing it takes constant time.

@@ -193,7 +193,7 @@ impl Router {
         let message = match is_genuine.then(|| Message::decode(&it.message)) {
             Some(Err(DecodeError::UnknownKind)) => {
                 // It counts as having arrived, or its writer would blame the relay for a loss.
-                self.letters.take(self.cx.now, (from, via), it, label.place?);
+                self.letters.take(self.cx.now, from, it, label.place?);
                 return None;
             }
             decoded => decoded.and_then(Result::ok),
@@ -201,7 +201,7 @@ impl Router {
         let message = message.filter(|message| (message.lane() == Lane::Bulk) == it.is_bulk);
         match (message.map(Nat::of), label.place) {
             (Some(Err(message)), Some(place)) => {
-                if self.letters.take(self.cx.now, (from, via), it, place)? {
+                if self.letters.take(self.cx.now, from, it, place)? {
                     self.ways.note_life(from, it.writer);
                 }
                 return Some(message);
@@ -286,15 +286,6 @@ impl Router {
             let place = self.ways.place((to, is_bulk), message)?;
             self.letters.label(&self.cx, to, Some(place), digest)
         }));
-        let mut copies = BTreeMap::<_, Vec<_>>::new();
-        for &(to, label) in &to {
-            if let Some(second) = self.ways.second((to, is_bulk)) {
-                copies.entry(second).or_default().push((to, label));
-            }
-        }
-        for (second, to) in copies {
-            self.cx.send(second, Nat::Forward { to, letter: letter.clone() });
-        }
         if !to.is_empty() {
             self.cx.send(relay, Nat::Forward { to, letter });
         }

@@ -31,6 +31,8 @@ const LATENESS_LAPSES: Duration = Duration::from_secs(5);
 const LATENESS_MAX: Duration = Duration::from_secs(4);
 /// A relay's slowest trip counts for this long, so that a quick one does not end a race.
 const TRIP_LAPSES: Duration = Duration::from_secs(2);
+/// A race tries the direct way at its first step, and at one in so many.
+const DIRECT_EVERY: usize = 4;
 /// A later echo shows nothing about the present.
 const ECHO_TAKES_MAX: Duration = Duration::from_secs(8);
 /// The gap between the steps of a search is an eighth of its age, within these.
@@ -94,9 +96,8 @@ struct Way {
     latest: Option<(Time, Duration)>,
     /// Its slowest recent round trip, had the slowest letter been the probe, and when that was learnt.
     trip: Option<(Time, Duration)>,
-    second: Option<Second>,
-    /// How many second relays it has had.
-    seconds: usize,
+    /// The steps of the present race.
+    races: usize,
     /// Relays that it left as slow or lost. Their probes may look well, and any reader can earn the
     /// others strikes, so coming first does not bring them back.
     outrun: Members,
@@ -131,6 +132,19 @@ impl Way {
         self.trip.is_some_and(|(_, trip)| trip > PATIENCE / 2 * (1 + u32::from(is_bulk)))
     }
 
+    /// The relay for the next step of a race. Those that lost letters have a turn after the rest.
+    fn rival(&mut self, peer: NodeId, relays: &[NodeId]) -> Option<NodeId> {
+        let is_new =
+            |it: &NodeId| *it != peer && Some(*it) != self.relay && !self.spoilers.contains(*it);
+        let rivals = Vec::from_iter(relays.iter().copied().filter(is_new));
+        let rival = rivals.get(self.races % rivals.len().max(1)).copied();
+        self.races += 1;
+        if self.races > rivals.len() {
+            self.spoilers = Members::default();
+        }
+        rival
+    }
+
     fn is_in_use(&self, now: Time) -> bool {
         self.used_at.is_some_and(|at| now < at + IDLE_AFTER)
     }
@@ -138,7 +152,7 @@ impl Way {
     fn set(&mut self, now: Time, relay: Option<NodeId>, state: State) {
         if std::mem::replace(&mut self.relay, relay) != relay {
             (self.unaccounted, self.losses) = (self.next, Budget::default());
-            (self.latest, self.trip) = (None, None);
+            (self.latest, self.trip, self.races) = (None, None, 0);
         }
         (self.retried, self.set_at) = (None, now);
         let wait = if state == State::Proven { RETRY_GAP_MIN } else { Duration::ZERO };
@@ -146,9 +160,7 @@ impl Way {
     }
 
     fn probe(&self, now: Time, life: Life, (peer, is_bulk): WayId, via: NodeId) -> (NodeId, Probe) {
-        let second = self.second.as_ref().filter(|it| it.relay == via).map(|it| it.unaccounted);
-        let from = second.or((self.relay == Some(via)).then_some(self.unaccounted));
-        let numbers = from.map_or(0..0, |from| from..self.next);
+        let numbers = if self.relay == Some(via) { self.unaccounted..self.next } else { 0..0 };
         (peer, Probe { life, at_micros: now.as_micros() as u64, via, is_bulk, numbers })
     }
 }
@@ -269,33 +281,27 @@ impl Ways {
             return None;
         }
         way.quickest = Some(way.quickest.map_or(took, |quickest| quickest.min(took)));
-        let mut is_overtaking = relay.is_none();
-        let mut second_from = None;
-        if let Some(second) = way.second.as_mut().filter(|it| it.relay == via) {
-            let trip = took + Duration::from_micros(echo.lag_micros.into());
-            (second.awaited_since, second.unaccounted) =
-                (None, second.unaccounted.max(numbers.end));
-            second_from = Some(second.unaccounted);
-            if echo.missing > 0 || trip > PATIENCE / 2 + self.lateness {
-                way.second = None;
-                return None;
-            }
-            is_overtaking = !numbers.is_empty()
-                && way.is_slow(is_bulk)
-                && way.trip.is_some_and(|it| trip * 2 < it.1);
-        }
+        let is_overtaking = relay != way.relay
+            && way.is_slow(is_bulk)
+            && way.trip.is_some_and(|it| took * 2 < it.1);
         if relay == way.relay {
             way.latest = (!is_bulk).then_some((now, took));
             let trip = took + Duration::from_micros(echo.lag_micros.into());
             if way.trip.is_none_or(|(at, slowest)| slowest <= trip || at + TRIP_LAPSES <= now) {
                 way.trip = Some((now, trip)).filter(|_| relay.is_some() || !is_bulk);
             }
+            if !way.is_slow(is_bulk) {
+                way.races = 0;
+            } else if !way.is_lost() {
+                // A race that has found nothing so far suggests that all ways are slow.
+                let wait = self.lateness * u32::from(way.races >= DIRECT_EVERY);
+                way.step_at = way.step_at.min(now + wait);
+            }
         }
         let is_same_life = way.life.replace(echo.life) == Some(echo.life);
         if !is_same_life || echo.highest >= way.next {
             way.next = way.next.max(echo.highest.saturating_add(NUMBERS_SKIPPED));
             way.unaccounted = way.next;
-            way.second = None;
         }
         if relay.is_some() && relay == way.relay && numbers.end > way.unaccounted {
             // Probes that were out together name the same letters.
@@ -326,9 +332,6 @@ impl Ways {
         }
         if (relay, State::Proven) != (left, was) {
             way.set(now, relay, State::Proven);
-            if let Some(from) = second_from {
-                (way.second, way.unaccounted) = (None, from);
-            }
         }
         let was_lost = matches!(was, State::Lost { .. });
         way.outrun.extend(left.filter(|_| is_overtaking || was_lost));
@@ -429,7 +432,6 @@ impl Ways {
         self.look_ahead(now, &relays);
         self.leave(now, &cut_off, &relays);
         self.guess(now, &relays);
-        self.pair(now, &relays);
         self.check(now, life, &mut probes);
         self.seek(now, life, &relays, self.needs_lost(cx), &mut probes);
         self.is_busy = self.ways.values().any(|way| way.is_in_use(now) || way.hint.is_some());
@@ -509,11 +511,6 @@ impl Ways {
                 way.is_unchecked = false;
                 way.awaited_since.get_or_insert(now);
                 probes.push(way.probe(now, life, id, way.relay.unwrap_or(id.0)));
-                if let Some(second) = &mut way.second {
-                    second.awaited_since.get_or_insert(now);
-                    let via = second.relay;
-                    probes.push(way.probe(now, life, id, via));
-                }
             }
         }
     }
@@ -553,11 +550,16 @@ impl Ways {
             let way = self.ways.entry(id).or_default();
             let State::Lost { since } = way.state else {
                 let first = first.filter(|first| Some(*first) != way.relay);
-                if first.is_some() && !self.steps.try_spend(now, STEP_COSTS, SAVED) {
+                // A slow relay may be lying, and its lateness would earn it patience.
+                let is_slow = way.is_slow(id.1);
+                if (is_slow || first.is_some()) && !self.steps.try_spend(now, STEP_COSTS, SAVED) {
                     return;
                 }
-                probes.extend(first.map(|via| way.probe(now, life, id, via)));
-                way.retried = first;
+                let direct = (is_slow && way.races.is_multiple_of(DIRECT_EVERY)).then_some(peer);
+                let via = if is_slow { way.rival(peer, relays) } else { first };
+                probes
+                    .extend(direct.into_iter().chain(via).map(|via| way.probe(now, life, id, via)));
+                way.retried = first.filter(|_| !is_slow);
                 way.steps = way.steps.saturating_add(1);
                 way.step_at = now + doubled(RETRY_GAP_MIN, way.steps, RETRY_GAP_MAX);
                 continue;
@@ -588,46 +590,6 @@ impl Ways {
             way.steps = way.steps.saturating_add(1);
             way.step_at =
                 now + ((now - since) / 8).clamp(STEP_GAP_MIN, STEP_GAP_MAX) + self.lateness;
-        }
-    }
-}
-
-/// A relay that carries copies of a way's small messages, and takes over if it does better.
-struct Second {
-    relay: NodeId,
-    unaccounted: u64,
-    awaited_since: Option<Time>,
-}
-
-impl Ways {
-    pub fn second(&self, id: WayId) -> Option<NodeId> {
-        self.ways.get(&id)?.second.as_ref().map(|it| it.relay)
-    }
-
-    /// Gives each relayed way a second relay, and replaces those that are silent.
-    fn pair(&mut self, now: Time, relays: &[NodeId]) {
-        let is_always = std::env::var_os("ROUTES_ALWAYS").is_some();
-        let relays = Vec::from_iter(relays.iter().filter(|it| !self.hidden.contains(**it)));
-        for (&(peer, is_bulk), way) in &mut self.ways {
-            let is_wanted = way.relay.is_some()
-                && (is_always && !is_bulk || way.is_slow(is_bulk) || way.is_lost());
-            way.second.take_if(|it| {
-                let is_silent =
-                    it.awaited_since.is_some_and(|at| at + PATIENCE / 2 + self.lateness <= now);
-                !is_wanted || is_silent || Some(it.relay) == way.relay
-            });
-            if is_wanted && way.second.is_none() {
-                let others = Vec::from_iter(
-                    relays.iter().filter(|it| ***it != peer && Some(***it) != way.relay),
-                );
-                way.seconds += 1;
-                let relay = others.get((usize::from(peer) + way.seconds) % others.len().max(1));
-                way.second = relay.map(|it| Second {
-                    relay: ***it,
-                    unaccounted: way.next,
-                    awaited_since: None,
-                });
-            }
         }
     }
 }
