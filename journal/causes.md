@@ -24,3 +24,28 @@ Then these faults began together, and we looked every 5 or 6 s:
 The first run took each second's last write, which was often a quick one. The second took each second's longest. The throttled link was named after 4 s, among four sites with a region each. It was not tried in larger regions.
 
 **A mistake.** The usual write was at first the median among the sites that had written. In an idle fleet that is only the site whose disk hangs, so its link would have been blamed.
+
+## A full link, under the full load
+
+`scripts/bench/causes` gives one site of each region each fault in turn, while all 33 take the full load. The link has 300 kbit/s and a queue of a second each way, the disk adds 150 ms to each sync, and the process runs a tenth of the time.
+
+**The link was mostly not named.** Such a site counts as unheard, and its answers took 2.15 s where the survey waited for 2. Most questions never reached it.
+
+| The survey | Cells of the three sites that said `link`, from second 6 on |
+|---|---|
+| Waits 2 s, and asks every 200 ms | 14 of 27 |
+| Waits 4 s | 21 of 21, and 20 of 21 |
+| Waits 4 s, and asks every 70 ms. Chosen, though so few looks cannot show that asking more often helps | 20 of 21 |
+
+In that last run, all nine causes were first named within 9 s, and no healthy site ever was. One look at the link had no answer, and so no cause.
+
+**A member alone in its region** was named only by this table, and not by the status or its alert. Holding it against the whole fleet would name a site that is only far away, and having it say so to all would let lateness make work.
+So every node asks those few in turn, and holds the answer against its own figures.
+
+**Ten healthy minutes** were tried three times on a machine that other work overloaded, with the nodes at a high priority:
+
+| Run | Named | Those sites stood still for |
+|---|---|---|
+| With the table's bars for such a member | That member, in 2 of 278 looks. Its bars were then doubled | 27% of the time, and the median site for 14% |
+| The next | Nobody, in 276 looks | |
+| While all of CI ran too. It was stopped early | Three sites, as `processor`, in most looks | 35 to 59%, so that fleet was not healthy |
