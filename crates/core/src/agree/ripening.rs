@@ -164,16 +164,20 @@ impl Ripening {
         let ends_at = (quiet_since + worth).min(latest + linger);
         // What lags most of the wave may only have a slow source. Row mates have other sources.
         let lags_from = self.most_at.map_or(quiet_since, |at| at.clamp(reached_at, quiet_since));
+        // An entry that is here and has yet to spread is missing too.
+        let seq = seq_of(self.round);
+        let mut wanted = self
+            .missing
+            .iter()
+            .filter(|slot| stock.pool.find(*slot, seq, None).is_none())
+            .peekable();
         if is_next
             && self.has_news
             && base.cx.is_due(lags_from + linger.max(stock.wave.window() / 2))
             && stock.fetcher.tries(GLEANING) < 2
+            && wanted.peek().is_some()
         {
-            let wanted = self.missing.iter().map(|slot| Wanted {
-                slot,
-                seq: seq_of(self.round),
-                digest: None,
-            });
+            let wanted = wanted.map(|slot| Wanted { slot, seq, digest: None });
             stock.fetcher.want_entries(base, GLEANING, Route::Near(&Members::default()), wanted);
         } else {
             stock.fetcher.keep(GLEANING);
@@ -190,7 +194,8 @@ impl Ripening {
         let Goods::Entries(entries) = goods else { return 0 };
         let wanted = entries
             .into_iter()
-            .filter(|it| self.missing.contains(it.slot) && it.seq == seq_of(self.round));
+            .filter(|it| self.missing.contains(it.slot) && it.seq == seq_of(self.round))
+            .filter(|it| stock.pool.find(it.slot, it.seq, None).is_none());
         let gleaned: Vec<_> = wanted.take(self.missing.len()).flat_map(Held::new).collect();
         Held::check_all(&base.cx.roster, &gleaned, &mut base.cx.rng);
         gleaned

@@ -241,7 +241,13 @@ impl Pool {
         let is_ripe = held.value().len() <= LARGE_BYTES_MIN || base.cx.grid.is_flat();
         let (is_ripe, due_in) = (is_ripe && !is_light, round_of(seq));
         let item = Item { held: held.clone(), arrived_at: base.cx.now, is_ripe, due_in, sender };
+        // One that pushes out the slot's others takes over their wait, or an owner that writes often
+        // would never have one that is ripe.
+        let first_at = items.first().map(|it| it.arrived_at);
         self.total.push(base, (items, 1), item, |item| item.held.value().len());
+        if let ([only], Some(at)) = (&mut items[..], first_at) {
+            only.arrived_at = at;
+        }
         if !is_light {
             self.unripe.extend((!is_ripe).then_some(slot));
             self.changes += 1;

@@ -35,8 +35,7 @@ fn known_issue_a_bare_quorum_stays_slow_after_links_that_kept_changing() {
 
 /// Seed 686513 found this.
 #[test]
-#[should_panic(expected = "stall at")]
-fn known_issue_an_owner_of_large_values_misses_many_rounds() {
+fn an_owner_of_large_values_misses_few_rounds() {
     let mut setup = spread_out(8, 5, 115);
     (setup.tuning.flat_voters_max, setup.tuning.least_caps) = (3, true);
     setup.disk_latency = ms(29);
