@@ -26,6 +26,14 @@ fn is_passed_over(pool: &Pool, view: &View, slot: NodeId, round: Round) -> bool 
     round.checked_sub(USUAL_ROUNDS_MAX).is_some_and(|due| pool.has_overdue(slot, view, due))
 }
 
+/// The entries of owners that have been passed over, or all if those are a quarter. The seal of so many ends the
+/// next round before its wave, so the rest would be passed over in their turn, and so on for ever.
+fn worth_cutting(all: Vec<Arc<Held>>, is_passed_over: impl Fn(NodeId) -> bool) -> Vec<Arc<Held>> {
+    let waiting = all.iter().filter(|it| is_passed_over(it.entry().slot));
+    let waiting = Vec::from_iter(waiting.cloned());
+    if waiting.len() * 4 >= all.len() { all } else { waiting }
+}
+
 /// Whether the cut names an owner that this node has seen passed over.
 pub(super) fn has_passed_over(base: &Base, pool: &Pool, proposal: &Proposal) -> bool {
     let (view, round) = (&base.kernel.snapshot().view, proposal.cut.round);
@@ -49,9 +57,8 @@ impl Advocate {
         let view = base.kernel.joined_view();
         // Cutters hold a slow owner's entry back until it has spread, so it gets a round more.
         let by = |slot| round - Round::from(base.peers.slow.contains(slot));
-        let waiting = news(base, pool, &view)
-            .filter(|it| is_passed_over(pool, &view, it.entry().slot, by(it.entry().slot)));
-        let entries = Vec::from_iter(waiting.cloned());
+        let all = Vec::from_iter(news(base, pool, &view).cloned());
+        let entries = worth_cutting(all, |slot| is_passed_over(pool, &view, slot, by(slot)));
         self.case = (!entries.is_empty()).then(|| (round, Probe::begin(base, entries)));
     }
 
@@ -77,10 +84,9 @@ impl Advocate {
         self.case = None;
         let view = base.kernel.joined_view();
         entries.retain(|held| {
-            is_passed_over(pool, &view, held.entry().slot, round)
-                && view.is_raised_by(held.entry())
-                && !base.peers.is_equivocator(held.entry().slot)
+            view.is_raised_by(held.entry()) && !base.peers.is_equivocator(held.entry().slot)
         });
+        let mut entries = worth_cutting(entries, |slot| is_passed_over(pool, &view, slot, round));
         Held::check_all(&base.cx.roster, &entries, &mut base.cx.rng);
         entries.retain(|held| held.verdict() == Some(true));
         (!entries.is_empty() && base.kernel.closed_for().is_none()).then_some((round, entries))
