@@ -14,4 +14,25 @@ So the pool holds at most 20 MiB and one largest value a slot: 58 MiB among 600,
 
 **Cost.** Where over 64 owners all write the largest values, a node that is behind may fetch an entry that it would have kept.
 
-**Not bounded in sum,** by reading: pleas (two values for each liar's slot), answers to an inquiry while a node catches up (64 bytes a slot for each liar), and offered cuts.
+## Five more sums
+
+One node that has just started is sent the most that f liars may, of one kind at a time. The figures are the MiB that it then holds, as `no_flood_makes_a_node_grow` weighs them, before and after.
+
+| What liars fill | Among 600 | Among 2,000 | The cap |
+|---|---|---|---|
+| Pleas, with the pool that they also enter | 25, 21 | 84, 50 | 8 MiB. Those whose runs are furthest off go, and their owners plead again |
+| Answers to an inquiry | 7.4, 0.0 | 82, 0.1 | One that names 64 more seals than the node holds is kept without them, and its member is asked again |
+| The slots and seqs of offered cuts | 8.1, 3.9 | 201, 4.1 | 4 MiB. The longest go, and their batches are asked for |
+| Unchecked proofs | 15, 5.2 | 50, 7.6 | A peer's place is its share of 4,096, and at least 16 |
+| Forged entries from every source | 36, 16 | 123, 16 | Once the pool is full, a large entry's signature is checked at once |
+
+Pinned and recent snapshots now have 16 MiB each, but at least two and one of them are kept. No test weighs that.
+
+## The bound
+
+A calm node of 600 has 56 MiB, as measured on the fleet, and one of 2,000 is taken to have 100. Each kind above so leaves a node within 128 and 256 MiB, and so do all five with the waiting requests: they add about 65 and 105.
+Two kinds of lie are **not** within that bound, by arithmetic. Neither was run.
+
+- **Liars' values in batches and views.** If all f fill their slots, one batch or view has 13 or 43 MiB. A node may gather four cuts, keep three that it vouched for and four that are done, and hold three older snapshots, besides the seals of the live rounds.
+  Relays hold large values to their turns, but a lying cutter supplies its own. Bounding this needs a limit on the bytes of a cut.
+- **The transport's buffers,** if all are filled at once: 32 MiB of queues, 32 of inboxes, and about 200 KiB for each liar between threads and in split datagrams. That is 100 and 190 MiB.

@@ -4,10 +4,12 @@
 use std::alloc::System;
 
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
+use stillframe_core::crypto::Digest;
 use stillframe_core::grid::Grid;
-use stillframe_core::lattice::seq_of;
-use stillframe_core::message::Pushed;
-use stillframe_core::{Message, VALUE_BYTES_MAX};
+use stillframe_core::kernel::{Answer, Kernel, Nonce, Storage};
+use stillframe_core::lattice::{Cut, Equivocation, Height, Places, Published, seq_of};
+use stillframe_core::message::{Proof, Proposal, Pushed};
+use stillframe_core::{Message, NodeId, Roster, Tuning, VALUE_BYTES_MAX};
 use stillframe_liars::{Kind, Liar, Plot, Told};
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::{Setup, Verdict, World, ms};
@@ -124,6 +126,80 @@ fn held_of_large_entries() -> usize {
     change.bytes_deallocated - change.bytes_allocated
 }
 
+/// How much more a member that has just started holds once each of `senders` has sent it what `lie` makes
+/// from the nonce of its inquiry. No other member runs.
+fn held_of(
+    members: usize,
+    senders: &[NodeId],
+    lie: impl Fn(&World, NodeId, Nonce) -> Vec<Message>,
+) -> usize {
+    let [calm, flooded] = [&[], senders].map(|senders| {
+        let mut world = World::new(Setup { measuring: true, ..Setup::new(members) });
+        world.transport.log = Some(Vec::new());
+        world.start(0);
+        world.run_for(ms(10)).unwrap();
+        let nonce = world.transport.log.take().unwrap().iter().find_map(|it| match it.message {
+            Message::Inquiry(nonce) => Some(nonce),
+            _ => None,
+        });
+        for &from in senders {
+            let messages = lie(&world, from, nonce.unwrap());
+            messages.into_iter().for_each(|it| world.send(from.into(), &[0], it));
+        }
+        world.run_for(ms(1)).unwrap();
+        let region = Region::new(ALLOCATOR);
+        world.crash(0);
+        region.change().bytes_deallocated - region.change().bytes_allocated
+    });
+    flooded - calm
+}
+
+/// Each liar has a bounded place for each of these, and their sum is bounded too.
+fn assert_sums_are_bounded(members: usize) {
+    let liars = Vec::from_iter((1..members as NodeId).step_by(3));
+    let entry = |world: &World, liar: NodeId, round| {
+        let (keys, value) = (&world.keys[usize::from(liar)], vec![7; VALUE_BYTES_MAX].into());
+        Published::sign(&world.roster, keys, liar, seq_of(round), value)
+    };
+    let pleas = held_of(members, &liars, |world, liar, _| {
+        [2, 1].map(|round| Message::Plea(Box::new(entry(world, liar, round)))).into()
+    });
+    let answers = held_of(members, &liars, |world, liar, nonce| {
+        let storage = Storage { records: Vec::new(), checkpoint_after_bytes: 0 };
+        let keys = world.keys[usize::from(liar)].clone();
+        let kernel = Kernel::new(world.roster.clone(), liar, keys, storage, nonce);
+        let (voted, seals) = (Height { round: 9, weight: 9 }, vec![Digest([1; 32]); 2 * members]);
+        let answer =
+            Answer { nonce, voted, counts: true, is_wary: false, base: voted, seals, tag: 0 };
+        vec![Message::Answer(Box::new(kernel.witness().forge_answer(0, answer)))]
+    });
+    let cuts = held_of(members, &liars, |_, _, _| {
+        let common = (0..members as NodeId).map(|slot| (4, [slot].into_iter().collect())).collect();
+        let cut = Cut { round: 9, batch: Digest([1; 32]), root: None, renewed: false };
+        let places = Places { common, rare: Vec::new() };
+        vec![Message::Cut(Box::new(Proposal { cut, places, wave_in_micros: 0 }))]
+    });
+    let proofs = held_of(members, &liars, |world, liar, _| {
+        let signed = entry(world, liar, 1).signed_entry();
+        vec![Message::Proofs(vec![Proof::Equivocation(Equivocation(signed, signed)); 64]); 4]
+    });
+    let (roster, tuning) = (Roster::stand_in(members, 1).0, Tuning::default());
+    let grid = Grid::new(&roster, &tuning);
+    let sources = Vec::from_iter((1..grid.rows()).flat_map(|row| grid.sources(0, row).next()));
+    let forgeries = held_of(members, &sources, |_, source, _| {
+        let forge = |&slot: &NodeId| {
+            let bytes = vec![0; VALUE_BYTES_MAX].into();
+            Message::Bundle(vec![Pushed { slot, seq: 6, signature: [0; 64], base: 0, bytes }])
+        };
+        grid.row_members(grid.row_of(source)).iter().map(forge).collect()
+    });
+    let held = [pleas, answers, cuts, proofs, forgeries].map(|bytes| bytes as f64 / 1048576.0);
+    println!("{members} members: {held:.1?} MiB");
+    // The pool keeps each liar's newest entry besides.
+    let limits = [9.0 + liars.len() as f64 / 16.0, 1.0, 5.0, 8.0, 17.0];
+    assert!(held.iter().zip(limits).all(|(held, limit)| *held < limit), "{held:.1?} MiB");
+}
+
 /// `cargo test -p stillframe-fuzzing --test memory -- --ignored`
 #[test]
 #[ignore = "has the heap to itself only on request"]
@@ -147,6 +223,7 @@ fn no_lie_makes_a_node_grow_at_rest() {
 
 #[test]
 fn no_flood_makes_a_node_grow() {
+    [600, 2000].into_iter().for_each(assert_sums_are_bounded);
     let bytes = held_of_large_entries();
     assert!((16 << 20..24 << 20).contains(&bytes), "large entries: {bytes} bytes");
     for has_quorum in [true, false] {

@@ -27,6 +27,8 @@ use crate::{Message, NodeId, Time};
 
 /// The values of this many cuts are gathered at a time.
 const ADMITTED_MAX: usize = 3;
+/// For the slots and seqs of all offered cuts.
+const NAMES_BYTES_MAX: usize = 4 << 20;
 /// The time that a cut may hold its place doubles after this many have failed.
 const EVICTIONS_PER_DOUBLING: u32 = 4;
 
@@ -78,6 +80,8 @@ pub(super) fn vouches_max(base: &Base) -> u32 {
 
 struct Offer {
     proposal: Proposal,
+    /// The memory that its slots and seqs take.
+    name_bytes: usize,
     arrived_at: Time,
     /// The cutter's rank, once the cut's round has come.
     rank: Option<u32>,
@@ -203,8 +207,24 @@ impl Cuts {
         {
             let (arrived_at, (rank, admitted_at, gain, is_outdone)) =
                 (base.cx.now, Default::default());
-            self.offers
-                .insert(from, Offer { proposal, arrived_at, rank, admitted_at, gain, is_outdone });
+            let Places { common, rare } = &proposal.places;
+            let bitmaps: usize = common.iter().flat_map(|(_, it)| borsh::object_length(it)).sum();
+            let name_bytes = size_of_val(&common[..]) + bitmaps + size_of_val(&rare[..]);
+            let offer =
+                Offer { proposal, name_bytes, arrived_at, rank, admitted_at, gain, is_outdone };
+            self.offers.insert(from, offer);
+            self.shed_names();
+        }
+    }
+
+    /// Drops the longest names of batches until the rest fit. A batch can be asked for.
+    fn shed_names(&mut self) {
+        let mut bytes: usize = self.offers.values().map(|it| it.name_bytes).sum();
+        while bytes > NAMES_BYTES_MAX {
+            let longest = self.offers.values_mut().max_by_key(|it| it.name_bytes);
+            let longest = longest.expect("they have bytes");
+            longest.proposal.places = Places::default();
+            bytes -= std::mem::take(&mut longest.name_bytes);
         }
     }
 

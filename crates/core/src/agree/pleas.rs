@@ -19,6 +19,8 @@ use crate::{Message, NodeId};
 /// A plea counts only once it is this old, so a liar that pleads with only some voters seldom costs a cut.
 const PLEA_ROUNDS_MIN: Round = 16;
 const PASSED_ON_BY: usize = 4;
+/// Beyond this, the pleas whose runs are furthest off are dropped. Their owners go on pleading.
+const BYTES_MAX: usize = 8 << 20;
 
 struct Plea {
     /// What this node insists on, and since which round.
@@ -88,10 +90,22 @@ impl Pleas {
             plea.raised_by.insert(from);
             plea.highest = held.clone();
         }
+        self.shed(base);
         if may_spread(base, &stock.wave, slot, seq, held.value().len()) {
             stock.pool.insert(base, held, None);
         }
         true
+    }
+
+    fn shed(&mut self, base: &Base) {
+        let bytes_of = |it: &Plea| it.first.value().len() + it.highest.value().len();
+        let mut bytes: usize = self.pleaded.values().map(bytes_of).sum();
+        while bytes > BYTES_MAX {
+            let running = slot_of_run(base, base.round()).unwrap_or_default();
+            let passed = self.pleaded.range(..running).next_back();
+            let Some((&slot, _)) = passed.or(self.pleaded.last_key_value()) else { return };
+            bytes -= self.pleaded.remove(&slot).as_ref().map_or(0, bytes_of);
+        }
     }
 
     /// The snapshot has risen.

@@ -16,6 +16,8 @@ const PINS_MAX: usize = 8;
 const RECENT_MAX: usize = 3;
 /// A slow one has a pin at only one of the peers that it fetches from.
 const RECENT_FOR_SLOW_MAX: usize = 8;
+/// Liars can fill their slots with the largest values, so fewer of each are kept beyond this.
+const BYTES_MAX: usize = 16 << 20;
 /// A hold ends when it has not been used for this long.
 const IDLE_MAX: Duration = Duration::from_secs(10);
 /// A pin lasts long enough for a link of this rate.
@@ -34,11 +36,20 @@ pub(super) struct Pins {
     next_at: Time,
 }
 
+fn bytes_of(snapshot: &Snapshot) -> usize {
+    snapshot.values.iter().map(|value| value.len()).sum()
+}
+
+/// How many snapshots of that size may be kept, as pins and as recent ones each.
+fn affordable(snapshot: &Snapshot) -> usize {
+    (BYTES_MAX / bytes_of(snapshot).max(1)).max(1)
+}
+
 impl Pins {
     pub fn note_passed(&mut self, base: &Base, old: Arc<Snapshot>) {
         self.recent.push_front(old);
         let most = if base.peers.slow.is_empty() { RECENT_MAX } else { RECENT_FOR_SLOW_MAX };
-        self.recent.truncate(base.cx.cap(most, 0));
+        self.recent.truncate(base.cx.cap(most.min(affordable(&self.recent[0])), 0));
         self.release(base, None);
     }
 
@@ -52,13 +63,14 @@ impl Pins {
     /// The newest snapshot that can be kept for `peer`.
     pub fn pin(&mut self, base: &Base, peer: NodeId) -> Arc<Snapshot> {
         self.release(base, Some(peer));
-        let (snapshot, most, now) = (base.kernel.snapshot(), base.cx.cap(PINS_MAX, 2), base.cx.now);
+        let (snapshot, now) = (base.kernel.snapshot(), base.cx.now);
+        let most = base.cx.cap(PINS_MAX.min(affordable(snapshot)).max(2), 2);
         let is_pinned = self.pins.back().is_some_and(|pin| Arc::ptr_eq(&pin.snapshot, snapshot));
         let is_scarce = self.pins.len() >= most / 2;
         if !is_pinned && (!is_scarce || now >= self.next_at) {
             if is_scarce {
-                let bytes: usize = snapshot.values.iter().map(|value| value.len()).sum();
-                let lasts = Duration::from_secs(2 + bytes as u64 / BYTES_PER_SECOND_MIN);
+                let lasts =
+                    Duration::from_secs(2 + bytes_of(snapshot) as u64 / BYTES_PER_SECOND_MIN);
                 self.next_at = now + lasts / (most / 2) as u32;
             }
             self.pins.drain(..(self.pins.len() + 1).saturating_sub(most));

@@ -12,6 +12,8 @@ use crate::message::{Convicted, Proof, URGENT_PROOFS_MAX};
 use crate::{Message, NodeId, Output, Time};
 
 const PROOFS_PER_MESSAGE_MAX: usize = 64;
+/// A peer's place shrinks to its share of this many proofs, as more peers have some unchecked.
+const UNCHECKED_SHARED: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Evidence {
@@ -29,11 +31,11 @@ impl Evidence {
         if from == base.cx.me {
             return Self::recall(base, proofs);
         }
+        let share = UNCHECKED_SHARED / (self.unchecked.len() + 1);
+        let most = base.cx.cap(share.clamp(URGENT_PROOFS_MAX, 4 * PROOFS_PER_MESSAGE_MAX), 1);
         let place = self.unchecked.entry(from).or_default();
-        place.extend(
-            proofs.into_iter().take(PROOFS_PER_MESSAGE_MAX).filter(|it| !base.peers.has(it)),
-        );
-        place.truncate(base.cx.cap(4 * PROOFS_PER_MESSAGE_MAX, 1));
+        let new = proofs.into_iter().take(PROOFS_PER_MESSAGE_MAX).filter(|it| !base.peers.has(it));
+        place.extend(new.take(most.saturating_sub(place.len())));
     }
 
     /// Takes in at once those of this site's own proofs that hold under this roster. While one waited

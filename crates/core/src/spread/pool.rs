@@ -77,14 +77,18 @@ impl Total {
     ) {
         self.0 += bytes(&item);
         items.push(item);
-        let share = (RESERVED_BYTES / base.cx.roster.voters().len()).min(BYTES_PER_SLOT_MAX);
-        let place = |total| if total > SHARED_BYTES { share } else { BYTES_PER_SLOT_MAX };
+        let place = |total| if total > SHARED_BYTES { share(base) } else { BYTES_PER_SLOT_MAX };
         while items.len() > base.cx.cap(ENTRIES_PER_SLOT_MAX, 1)
             || (items.len() > kept && items.iter().map(&bytes).sum::<usize>() > place(self.0))
         {
             self.0 -= bytes(&items.remove(0));
         }
     }
+}
+
+/// A slot's place once all places together are full.
+fn share(base: &Base) -> usize {
+    (RESERVED_BYTES / base.cx.roster.voters().len()).min(BYTES_PER_SLOT_MAX)
 }
 
 fn is_of_use(base: &Base, pushed: &Pushed) -> bool {
@@ -234,6 +238,12 @@ impl Pool {
                 .into_iter()
                 .filter(|_| held.verdict() == Some(false))
                 .for_each(|it| base.ban(it));
+            return None;
+        }
+        // A relay could otherwise fill the place of each slot in its row, and not only the liars' own.
+        let is_scarce = self.total.0 > SHARED_BYTES && held.value().len() > share(base);
+        if is_scarce && !held.is_signed(&base.cx.roster) {
+            sender.into_iter().for_each(|it| base.ban(it));
             return None;
         }
         self.occupied.insert(slot);
