@@ -137,7 +137,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [interrupted-keygen](bug-interrupted-keygen.md) | A `keygen` that was cut short left a folder that the next one refused |
 | [kept-log-overwritten](bug-kept-log-overwritten.md) | A second `begin` overwrote the only copy of the old log |
 | [large-alignment-stops-node](bug-large-alignment-stops-node.md) | A file system that wants over 4 KiB of alignment stopped the node |
-| [large-owner-misses-rounds](bug-large-owner-misses-rounds.md) | An owner of large values missed many rounds, and that is still open |
+| [large-owner-misses-rounds](bug-large-owner-misses-rounds.md) | An owner of large values missed many rounds |
 | [large-salvage-is-reset](bug-large-salvage-is-reset.md) | A large salvage broke off on every try |
 | [large-salvage-times-out](bug-large-salvage-times-out.md) | A large salvage missed the timeout of 5 s |
 | [large-value-waits-for-turn](bug-large-value-waits-for-turn.md) | A large value waited past the timeout for its turn, on idle links |
@@ -244,6 +244,7 @@ Suspicions that were followed up are in [leads-disks-and-rosters](leads-disks-an
 | [takeover-starves](bug-takeover-starves.md) | A new agent 60 ms from its node never took over from a running one |
 | [takeover-undoes-sale](bug-takeover-undoes-sale.md) | An agent that took over from a running one erased its last sale |
 | [thiefs-claim-outlives-its-mark](bug-thiefs-claim-outlives-its-mark.md) | A thief's claim was believed when too few agents had seen its mark |
+| [advocates-end-every-round](bug-advocates-end-every-round.md) | Advocates' cuts ended every round, so no wave was cut |
 | [liars-fill-memory](bug-liars-fill-memory.md) | Nothing bounded the sum of waiting requests, or of pooled entries |
 | [unread-peer-shrinks-packets](bug-unread-peer-shrinks-packets.md) | A peer that stopped reading was taken for a path that loses large packets |
 | [thin-line-carries-twice](bug-thin-line-carries-twice.md) | A full line was taken for a lossy one, and carried every small message twice |
@@ -323,4 +324,6 @@ The runs are of earlier code. The decisions are about the core of release 0.1.0,
 | [one-machine](one-machine.md) | Where the time goes when 100 or 600 nodes share 32 cores, and what did not help |
 | [spare-thread](spare-thread.md) | Pairings and coding run behind all else |
 | [link-room](link-room.md) | Measuring a link's queue by acknowledgments, which lost to tracers |
+| [tracers-both-ways](tracers-both-ways.md) | One measure of queues, and no request that is repeated on a timer alone |
+| [allowances](allowances.md) | What a node spends on answers |
 | [full-links](full-links.md) | A tracer behind each entry paces a small fleet to its links |

@@ -28,14 +28,14 @@ With the bound of a second, those runs and three other loads on full links gave 
 For 100 bytes that is 48 ms, so on far links none came back in time, and the queue stood for 16 s. A tracer now has at least the time that it needs with no queue.
 `no_small_update_stalls_on_far_links_that_large_ones_had_filled` fails without that, with an update of 11 s.
 
-**What is left.** With round trips of 600 ms among 13, or 300 among 25, updates still take up to 7.2 and 6.0 s in the first seconds, in six and two seeds of eight. With links that were never full, none stalls.
-Among 25 it is over 2 s later, and among 13 not after 5. The cause was not traced, and no fix was tried. `known_issue_very_far_links_stay_slow_after_they_clear` shows it.
+**What was left,** until [tracers travelled both ways](tracers-both-ways.md). With round trips of 600 ms among 13, or 300 among 25, updates still take up to 7.2 and 6.0 s in the first seconds, in six and two seeds of eight. With links that were never full, none stalls.
+Among 25 it is over 2 s later, and among 13 not after 5. The cause was not traced, and no fix was tried.
 
 With 13 real nodes 300 ms apart, the lead's case then held (0 of 394 failed, one run). A harsher one, `small_updates_wait_after_full_far_links`, still loses updates that begin up to 6.7 s after the links clear.
 There the sockets go on sending old values for 6 to 10 s, at the rate that TCP had learned.
 
 A model tester found the like on real nodes with f sites down, among 13 to 25. The first update succeeded 6.4 to 16.8 s after the links cleared (16.0 s in the one run before the fix), partly behind TCP's own backlog.
-The simulator shows it in 4 of 12 seeds, with updates of up to 7.3 s (`known_issue_a_bare_quorum_stays_slow_after_its_links_clear`). A like case with four others down had 8.1 s. There the queue was forgotten after 5 s, and cuts and shares then went round for 6 s more with no seal.
+The simulator shows it in 4 of 12 seeds, with updates of up to 7.3 s. A like case with four others down had 8.1 s. There the queue was forgotten after 5 s, and cuts and shares then went round for 6 s more with no seal.
 A bare quorum needs all its voters on one cut, and the long round had made each vouch ever more slowly. With that pacing switched off, two of its four seeds still stall, for 5.3 s. The pacing keeps liars from making seals faster than a quorum can vote, so it stays.
 
 **Cost.** None was measured. A link that is full again after 4 s of quiet is measured afresh.

@@ -25,6 +25,8 @@ Seconds for the fetch, before and after, one simulated run each, with one, three
 
 **Cost.** After a failure, a receipt from each peer that has offered. The thin links of `hand_overs.rs` take as long as before. Liars that give receipts unasked come first until the correct members' receipts arrive, half a second or so into the fetch.
 
-**What is left.** A liar that gives a receipt and falls silent once it is asked for a chunk still costs up to a second, until the first correct member is picked.
-`known_issue_each_liar_that_gives_a_receipt_and_withholds_a_hand_over_costs_a_second` is expected to fail. To the node, such a liar looks like a thin link. The least that a request brings is a whole value, so asking twice as many peers at each wait
-would fill a thin link with copies. That was not run. It would need requests for parts of values.
+**Liars that answer receipts.** One that gave a receipt and fell silent once it was asked for a chunk still cost up to a second. To the node it looks like a thin link, and the least that a request brings is a whole value.
+But requests for different values waste nothing of a thin link. So at each late answer the peers that are asked now double, as long as each can begin with another slot. Beyond that they grow by a quarter.
+`liars_that_return_a_tracer_and_withhold_a_hand_over_hardly_hold_it_up` then holds its 5 s, and the thin links their limits. Receipts have become [tracers](tracers-both-ways.md).
+
+**What is left,** by arithmetic: if only one value is lacking and one of 34 offers is honest, the fetch takes about 15 waits.

@@ -24,6 +24,4 @@ Tracers leave links idle about half of the time, and that is the room in which a
 **Wrong guesses.** We expected the sender's measure to replace the fetcher's `backlog` too. Without that, some updates never ended: a member that is behind sends little, so its own link shows no queue.
 Holding requests while the link is full, giving up sooner on a peer whose connection is lost, and larger chunks after a slow answer gained nothing. The guess from late bundles made no clear difference.
 
-**What to try.**
-- First have answers to requests overtake bundles, in the node's queues and in the simulator. A trace showed a member fetching one value for each trip through its supplier's queue, as its chunks shrank.
-- In another trace, two voters fetched nothing for 6 s after the links had cleared. The likely cause is a stale `backlog` in `Fetcher::linger`, which today's code also has.
+**Tried again,** with answers that overtake bundles and with no `backlog`, it [lost to tracers that travel both ways](tracers-both-ways.md).

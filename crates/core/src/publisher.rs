@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use stillframe_kernel::{Held, Standing};
 
-use self::gauge::Gauge;
+use self::gauge::{Gauge, Signs};
 use crate::agree::Stock;
 use crate::base::Base;
 use crate::context::doubled;
@@ -81,7 +81,8 @@ impl Publisher {
             // The rest may have forgotten the value that an old snapshot shows.
             relay.publish(base, &mut stock.pool, held, lag >= LIVE_ROUNDS);
             let are_entries_slow = self.to_cover.usual() > base.cx.tuning.patience_min;
-            self.gauge.follow_entry(base, bytes, are_entries_slow);
+            self.gauge.follow_entry(&mut base.cx, bytes, are_entries_slow);
+            self.gauge.measure(&base.cx, &base.peers, &mut base.pace);
         }
         (lag == 0).then(|| self.pass(base, stock));
         let Some(bytes) = bytes else { return false };
@@ -126,13 +127,14 @@ impl Publisher {
         Some(held)
     }
 
-    pub fn age(&mut self, base: &mut Base, are_links_full: bool) {
-        self.are_links_full = are_links_full;
-        if !are_links_full {
+    pub fn age(&mut self, base: &mut Base, are_values_late: bool, is_behind: bool) {
+        self.are_links_full =
+            if self.gauge.is_tracing() { !base.pace.queueing.is_zero() } else { are_values_late };
+        if !self.are_links_full {
             self.to_cover.age(base.cx.now, base.pace.harmless());
         }
-        self.gauge.age(base);
-        self.gauge.sound(base, are_links_full);
+        let is_uncovered = base.kernel.uncovered() > 0;
+        self.gauge.look(&mut base.cx, Signs { is_uncovered, are_values_late, is_behind });
     }
 
     /// An entry that waits this long makes the next measurement, so only full links let the wait outgrow one.
@@ -148,7 +150,10 @@ impl Publisher {
             return true;
         }
         // If entries take far longer than a round should, more of them would only queue.
-        let is_queued = self.to_cover.usual() > base.pace.patience() * 2;
+        let is_queued = match self.gauge.is_tracing() {
+            true => self.are_links_full,
+            false => self.to_cover.usual() > base.pace.patience() * 2,
+        };
         let waits = uncovered.checked_sub(if is_queued { 1 } else { IN_FLIGHT_MAX });
         base.kernel.has_unsigned_update()
             && waits.is_none_or(|waits| {

@@ -65,14 +65,12 @@ fn no_small_update_stalls_on_far_links_that_large_ones_had_filled() {
 }
 
 #[test]
-#[should_panic(expected = "stall at")]
-fn known_issue_very_far_links_stay_slow_after_they_clear() {
+fn no_small_update_stalls_on_very_far_links_that_large_ones_had_filled() {
     assert_no_stall_once_values_are_small(600);
 }
 
 #[test]
-#[should_panic(expected = "stall at")]
-fn known_issue_a_bare_quorum_stays_slow_after_its_links_clear() {
+fn no_update_stalls_in_a_bare_quorum_whose_links_clear() {
     (0..12).into_par_iter().for_each(|seed| {
         let mut setup = Setup { seed, ..Setup::new(13) };
         setup.geography.round_trip_near = ms(200);

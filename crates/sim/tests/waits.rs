@@ -131,7 +131,7 @@ fn a_pause_is_not_taken_for_a_full_link() {
 }
 
 #[test]
-fn nor_is_a_pause_that_falls_between_a_pilot_and_its_tracer() {
+fn nor_is_a_pause_that_falls_between_a_tracer_and_its_echo() {
     assert_quick(|seed| {
         let mut fleet = Fleet::new(13, seed);
         let holds = Rc::new(Cell::new(true));

@@ -34,10 +34,11 @@ impl BorshDeserialize for Enclosed {
 const ENVELOPE_TAG: u8 = MessageKind::Under as u8;
 
 impl Message {
-    /// This message as it travels under the roster with that number. Notes and routers' messages are
-    /// under none.
+    /// This message as it travels under the roster with that number. Notes, routers' messages and
+    /// tracers are under none.
     pub fn under(self, number: u32) -> Self {
-        let is_bare = number == 0 || matches!(self, Self::Handover(_) | Self::Nat(_));
+        let is_bare = number == 0
+            || matches!(self, Self::Handover(_) | Self::Nat(_) | Self::Tracer(_) | Self::Echo(_));
         if is_bare { self } else { Self::Under(number, Enclosed(self.into())) }
     }
 

@@ -80,10 +80,8 @@ pub enum Message {
     Slow {
         millis: u16,
     } = 19,
-    /// It queues behind the sender's bulk, and the recipient returns it as an echo.
+    /// It queues behind the sender's bulk, and the recipient returns it as an echo, behind its own.
     Tracer(u64) = 20,
-    /// Is echoed like a tracer, but goes with the small messages.
-    Pilot(u64) = 21,
     Echo(u64) = 22,
 
     /// To a cutter: in this round the sender vouches only for bare cuts from now on.
@@ -152,7 +150,7 @@ impl Message {
             Self::Bundle(_) | Self::Light(_) | Self::Subscribe { .. } | Self::Proofs(_) => {
                 Lane::Bulk
             }
-            Self::Want { .. } | Self::Supply { .. } | Self::Tracer(_) => Lane::Bulk,
+            Self::Want { .. } | Self::Supply { .. } | Self::Tracer(_) | Self::Echo(_) => Lane::Bulk,
             Self::Handover(note) => note.lane(),
             Self::Nat(nat) => nat.lane(),
             _ => Lane::Control,
@@ -186,7 +184,7 @@ impl Message {
             Self::Light(_) => "light",
             Self::Subscribe { .. } => "subscribe",
             Self::Skipping => SKIPPING,
-            Self::Slow { .. } | Self::Tracer(_) | Self::Pilot(_) | Self::Echo(_) => "slow",
+            Self::Slow { .. } | Self::Tracer(_) | Self::Echo(_) => "slow",
             Self::Survey(_) | Self::Health(..) => "survey",
             Self::Plea(_) => "plea",
             Self::Pass(_) => "pass",

@@ -66,10 +66,6 @@ pub enum Note {
     Closed(Digest, Signature) = 13,
     /// The recipient has said that it holds a bid, and the sender has none (H11).
     WantBid = 14,
-    /// Follows the sender's requests for values, up to the one with this number, in their lane.
-    WantReceipt(u64) = 15,
-    /// Follows the answers to those in their lane, and so shows that they are no longer on their way.
-    Receipt(u64) = 16,
 }
 
 impl Note {
@@ -90,7 +86,6 @@ impl Note {
     pub(crate) fn lane(&self) -> Lane {
         match self {
             Self::WantValues { .. } | Self::Values { .. } | Self::Changes(_) => Lane::Bulk,
-            Self::WantReceipt(_) | Self::Receipt(_) => Lane::Bulk,
             _ => Lane::Control,
         }
     }

@@ -30,14 +30,16 @@ pub(crate) struct Pace {
     pub to_certify: Samples<9>,
     /// The round trip of the slowest member that a quorum needs, if some say that they are slow.
     pub needed_trip: Duration,
-    /// How long values queue for full links.
+    /// How long values have lately queued for full links, and the same while some still do.
+    pub queue_peak: Duration,
     pub queueing: Duration,
+    /// The bulk that this node and its neighbours had sent each other by then has arrived, or is lost.
+    pub drained_at: Time,
     /// Until when this node's last entry may be queuing, unless a quorum says sooner that it has it.
     pub queued_until: Time,
     /// When the current round began here.
     pub round_at: Time,
     aged_at: Time,
-    /// When this node last woke from a pause.
     woke_at: Time,
     patience_min: Duration,
     troubled_until: Time,
@@ -52,7 +54,9 @@ impl Pace {
             to_seal: Samples::default(),
             to_certify: Samples::default(),
             needed_trip: Duration::ZERO,
+            queue_peak: Duration::ZERO,
             queueing: Duration::ZERO,
+            drained_at: Time::ZERO,
             queued_until: Time::ZERO,
             round_at: cx.now,
             aged_at: cx.now,
@@ -64,9 +68,7 @@ impl Pace {
 
     /// Call this [`LOOK_EVERY`] after the last time, or as soon after as the processor allows.
     pub fn age(&mut self, now: Time) {
-        if self.was_paused_since(now, now) {
-            self.woke_at = now;
-        }
+        self.woke_at = self.woke_at(now);
         let due_at = std::mem::replace(&mut self.aged_at, now) + LOOK_EVERY;
         self.lateness.note_timer(now.saturating_sub(due_at));
         let harmless = self.harmless();
@@ -75,8 +77,14 @@ impl Pace {
         }
     }
 
-    pub fn was_paused_since(&self, since: Time, now: Time) -> bool {
-        self.woke_at > since || now > self.aged_at + LOOK_EVERY * 3
+    /// When this node last woke from a pause.
+    pub fn woke_at(&self, now: Time) -> Time {
+        if now > self.aged_at + LOOK_EVERY * 3 { now } else { self.woke_at }
+    }
+
+    /// How long to allow for the queues that bulk which set out `at` may be in.
+    pub fn queue_since(&self, at: Time) -> Duration {
+        if self.drained_at >= at { self.queueing } else { self.queue_peak * 2 }
     }
 
     /// What a measurement may count for once it has lapsed. Pings never stop, so they do not lapse.

@@ -3,7 +3,6 @@
 //! One [`Fetcher`] decides whom to ask and when, for every kind of job. A job holds all that it has
 //! gathered until it ends, and an answer counts only from a peer that the job has asked.
 
-mod backlog;
 mod batches;
 mod fetcher;
 mod packing;

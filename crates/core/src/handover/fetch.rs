@@ -1,9 +1,9 @@
 //! Fetches the values of a hand-over that this node did not vote for, and supplies them to others.
 //!
 //! A liar, a dead link and a thin one all look like silence. So no request is ever given up, and no wait
-//! is long: when an answer is late, one more peer is asked, for little, and from another slot on. A peer
-//! is asked again only once it has answered, or a receipt has shown that its answer was lost.
-//! Receipts are small, so all peers can be asked for one at once, and those that give none come last.
+//! is long: when an answer is late, more peers are asked, for little, and each from another slot on. A peer
+//! is asked again only once it has answered, or a tracer has shown that its answer was lost.
+//! Tracers are small, so all peers can be sent one at once, and those that return none come last.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,14 +17,12 @@ use super::node::Whole;
 use super::site::Ground;
 use super::{Note, Site};
 use crate::base::ENTRY_OVERHEAD_BYTES;
-use crate::context::doubled;
 use crate::crypto::Digest;
 use crate::fetch::CHUNK_BYTES;
 use crate::lattice::{Certificate, Entry, Published, Seq, View};
-use crate::{NodeId, Roster, Time};
+use crate::{Message, NodeId, Roster, Time};
 
-const WAIT_MAX: Duration = Duration::from_secs(1);
-const RECEIPT_GAP: Duration = Duration::from_millis(500);
+const TRACE_EVERY: Duration = Duration::from_millis(500);
 /// A chunk after a late answer is this many times halved. Each timely one undoes two of those.
 const HALVINGS_MAX: u32 = 4;
 
@@ -40,6 +38,7 @@ struct Request {
     number: u64,
     offer: Offer,
     seqs: Vec<Seq>,
+    first: NodeId,
     /// What an answer must bring if it leaves any value lacking.
     bytes_due: usize,
     is_lost: bool,
@@ -60,10 +59,10 @@ pub(super) struct Fetch {
     /// The awaited peer is asked for the next chunk too, if it answers by then.
     prompt_until: Time,
     prompt: Option<NodeId>,
-    /// Those that have given an answer or a receipt since they were last asked for a chunk.
+    /// Those that have given an answer or an echo since they were last asked for a chunk.
     in_reach: BTreeSet<NodeId>,
     ask_at: Time,
-    want_receipts_at: Time,
+    trace_at: Time,
     halvings: u32,
     has_any_failed: bool,
 }
@@ -86,7 +85,7 @@ impl Fetch {
         idle.filter(|peer| Some(rank(peer)) == best).collect()
     }
 
-    fn to_ask_for_receipts(&self) -> Vec<NodeId> {
+    fn to_trace(&self) -> Vec<NodeId> {
         let is_in_doubt = |peer: &NodeId| {
             self.is_open(*peer) || (self.has_any_failed && !self.in_reach.contains(peer))
         };
@@ -94,7 +93,11 @@ impl Fetch {
     }
 
     /// Any answer of `peer`'s to a request up to `number` would have come before this.
-    pub fn on_receipt(&mut self, peer: NodeId, number: u64) {
+    pub fn handle_echo(&mut self, peer: NodeId, number: u64) {
+        // The node's own tracers have random numbers.
+        if number > self.requests_made {
+            return;
+        }
         if let Some(request) = self.requests.get_mut(&peer) {
             request.is_lost |= request.number <= number;
         }
@@ -128,17 +131,37 @@ impl Site {
             return self.enter(roster, Ground::HandOver(Whole { certificate, contents }));
         }
         if self.node.base.cx.is_due(self.fetch.ask_at) {
+            let mut count = 1;
             if let Some(late) = self.fetch.awaited.take() {
                 self.blame(late);
-                self.fetch.halvings = HALVINGS_MAX;
+                (self.fetch.halvings, count) = (HALVINGS_MAX, self.hedges());
             }
-            self.ask_for_chunk();
+            (0..count).for_each(|_| self.ask_for_chunk());
         }
-        if self.node.base.cx.is_due(self.fetch.want_receipts_at) {
-            self.fetch.want_receipts_at = self.node.base.cx.after(RECEIPT_GAP);
-            let want = Note::WantReceipt(self.fetch.requests_made);
-            self.send(self.fetch.to_ask_for_receipts(), want);
+        if self.node.base.cx.is_due(self.fetch.trace_at) {
+            self.fetch.trace_at = self.node.base.cx.after(TRACE_EVERY);
+            let tracer = Message::Tracer(self.fetch.requests_made);
+            self.node.base.cx.send_all(self.fetch.to_trace(), tracer);
         }
+    }
+
+    /// The slots that may be lacking, and that no open request begins with.
+    fn unasked(&self) -> Vec<NodeId> {
+        let mut slots = match self.fetch.views.values().next() {
+            Some(view) => self.gather(view).err().iter().flatten().map(|it| it.slot).collect(),
+            None => Vec::from_iter(self.roster().owners().iter()),
+        };
+        let open = self.fetch.requests.values().filter(|request| !request.is_lost);
+        let begun = BTreeSet::from_iter(open.map(|request| request.first));
+        slots.retain(|slot| !begun.contains(slot));
+        slots
+    }
+
+    /// How many more peers to ask when an answer is late. Those that are asked double while each can bring
+    /// another value, which wastes nothing of a thin link. Copies do, so they grow by a quarter.
+    fn hedges(&self) -> usize {
+        let open = self.fetch.open();
+        open.min(self.unasked().len()).max(open / 4).max(1)
     }
 
     /// Each chunk's peer is picked afresh unless the last was prompt, so one that dawdles has only its share of them.
@@ -165,24 +188,24 @@ impl Site {
         let bytes = CHUNK_BYTES >> self.fetch.halvings;
         // Until the view is known, a request cannot name all that is lacking.
         let bytes_due = if known.is_some() { bytes } else { 0 };
+        let unasked = self.unasked();
         let cx = &mut self.node.base.cx;
-        // So that answers which are on their way together seldom bring the same.
         let first = match open {
             0 => 0,
-            _ if lacking.is_empty() => cx.below(seqs.len()) as NodeId,
-            _ => lacking[cx.below(lacking.len())].slot,
+            _ if unasked.is_empty() => cx.below(seqs.len()) as NodeId,
+            _ => unasked[cx.below(unasked.len())],
         };
         if open == 0 && !self.fetch.has_any_failed {
-            self.fetch.want_receipts_at = cx.after(RECEIPT_GAP);
+            self.fetch.trace_at = cx.after(TRACE_EVERY);
         }
         let want = Note::WantValues { view, seqs: seqs.clone(), first, bytes: bytes as u32 };
         self.send(vec![peer], want);
         self.fetch.requests_made += 1;
         let number = self.fetch.requests_made;
-        let request = Request { number, offer, seqs, bytes_due, is_lost: false };
+        let request = Request { number, offer, seqs, first, bytes_due, is_lost: false };
         self.fetch.requests.insert(peer, request);
         let wait = self.node.base.pace.step() * 2 + self.node.base.cx.time_for(CHUNK_BYTES) * 2;
-        self.fetch.ask_at = self.node.base.cx.after(doubled(wait, open as u32 / 2, WAIT_MAX));
+        self.fetch.ask_at = self.node.base.cx.after(wait);
         self.fetch.awaited = Some(peer);
         (self.fetch.prompt, self.fetch.prompt_until) = (None, self.node.base.cx.now + wait);
         self.fetch.in_reach.remove(&peer);
@@ -238,12 +261,6 @@ impl Site {
     fn blame(&mut self, peer: NodeId) {
         self.fetch.has_any_failed = true;
         self.node.base.peers.strike(peer, self.node.base.cx.now);
-    }
-
-    pub(super) fn on_want_receipt(&mut self, from: NodeId, number: u64) {
-        if self.allows(from, Favour::Receipt) {
-            self.send(vec![from], Note::Receipt(number));
-        }
     }
 
     pub(super) fn on_want_values(

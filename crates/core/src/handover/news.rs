@@ -26,7 +26,6 @@ pub(super) enum Favour {
     CheckProof,
     CheckChanges,
     Supply,
-    Receipt,
 }
 
 #[derive(Default)]
@@ -95,7 +94,6 @@ impl Site {
             Note::WantValues { view, seqs, first, bytes } => {
                 self.on_want_values(from, view, &seqs, first, bytes)
             }
-            Note::WantReceipt(number) => self.on_want_receipt(from, number),
             _ if is_retired => {}
             Note::Next(next) if is_own => self.on_submitted(next),
             Note::Next(next) => self.on_bid(from, Bid::first(next)),
@@ -110,7 +108,6 @@ impl Site {
                 self.on_in_force(from, &changes, proof, hand_over, word)
             }
             Note::Values { view, slots } => self.on_values(from, view, slots),
-            Note::Receipt(number) => self.fetch.on_receipt(from, number),
             Note::Changes(changes) => self.on_changes(from, &changes),
         }
     }

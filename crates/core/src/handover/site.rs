@@ -219,6 +219,11 @@ impl Machine for Site {
         }
         match message.opened() {
             (_, Message::Handover(note)) => self.on_note(from, *note),
+            (_, Message::Tracer(number)) => self.node.base.cx.send(from, Message::Echo(number)),
+            (_, Message::Echo(number)) => {
+                self.fetch.handle_echo(from, number);
+                self.node.handle_message(from, Message::Echo(number));
+            }
             (_, Message::Nat(nat)) => {
                 if let Nat::Hidden(hidden) = *nat
                     && from == self.node.base.cx.me

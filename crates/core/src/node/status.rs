@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::{LOOK_EVERY, Node};
 use crate::io::{DISK_HANGS_AFTER, Standing};
+use crate::lattice::LIVE_ROUNDS;
 use crate::members::Members;
 use crate::read::Notices;
 use crate::{NodeId, Order, Output, Status, Time};
@@ -47,7 +48,8 @@ impl Node {
             self.base.pace.age(now);
             self.slowness.look(&mut self.base, self.sources.is_skipping());
             let are_links_full = self.stock.wave.are_links_full(now);
-            self.publisher.age(&mut self.base, are_links_full);
+            let is_behind = self.sources.is_skipping() || self.views.lag(&self.base) >= LIVE_ROUNDS;
+            self.publisher.age(&mut self.base, are_links_full, is_behind);
             let is_absent = |id: &NodeId| {
                 let is_recent = notices.heard_at[usize::from(*id)]
                     .is_some_and(|at| now < at + self.silence_max());
@@ -55,7 +57,6 @@ impl Node {
             };
             let (roster, absent) =
                 (&self.base.cx.roster, Members::from_iter(self.base.cx.others().filter(is_absent)));
-            self.stock.fetcher.backlog.age(&self.base.cx, &absent, are_links_full);
             // If too many seem absent, it is this node that cannot tell.
             let is_known = absent.len() + roster.quorum() <= roster.voters().len();
             let peers = &self.base.peers;

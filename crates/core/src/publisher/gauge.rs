@@ -1,186 +1,169 @@
-//! How long this node's own entries queue for the link.
+//! Measures how long bulk queues between this node and its neighbours.
 //!
-//! Small messages overtake them, so a round's other timings do not show that. A tracer follows the entry,
-//! and a pilot overtakes both. A pause holds up the two alike, so only their difference counts.
+//! Small messages overtake bulk, so a round's other timings do not show that. A **tracer** travels there
+//! and back behind the bulk. It counts for as long as it is out, so a queue shows while it builds up, and
+//! its return proves that all which was sent before it has arrived or is lost.
 
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
 
-use crate::base::Base;
-use crate::context::shuffle;
-use crate::crypto::hash_of;
-use crate::members::Members;
-use crate::samples::{LAPSE_AFTER, Samples};
+use crate::base::{Pace, Peers};
+use crate::context::{Context, shuffle};
+use crate::read::LOOK_EVERY;
+use crate::samples::LAPSE_AFTER;
 use crate::spread::LARGE_BYTES_MIN;
 use crate::{Message, NodeId, Time};
 
 /// A delay that a link of this rate would not explain is a stall, which a slower pace does not mend.
 const BYTES_PER_SECOND_MIN: f64 = 25_000.0;
-const QUEUEING_MAX: Duration = Duration::from_secs(4);
-/// Entries that are spaced by a shorter queue are well within the default timeout.
-const QUEUEING_HARMLESS: Duration = Duration::from_secs(1);
 /// A busy machine can take this long.
 const SLACK: Duration = Duration::from_millis(30);
-/// A flood is easier to prevent than to end, so this many bytes are traced now and then in any case.
+/// Among few, an entry is worth a tracer if it takes this many bytes to reach all.
 const TRACED_FROM_BYTES: usize = 8 << 10;
-const TRACED_EVERY: Duration = Duration::from_secs(5);
-/// Among many: the least value whose owner sends tracers, and to how many neighbours.
-const SOUNDED_FROM_BYTES: usize = 4000;
-const SOUNDED_MAX: usize = 6;
-/// A queue that they have met is forgotten in this many times its length, while they go on meeting shorter ones.
-const SOUNDING_FADES_IN: u32 = 4;
+/// Among many, if its value has this many.
+const BULKY_FROM_BYTES: usize = 4000;
+const TRACED_MAX: usize = 11;
 
-struct Tracer {
-    number: u64,
-    sent_at: Time,
-    longest: Duration,
-    /// How many must return it, this node included.
-    needed: usize,
-    returned: Members,
-    pilots: Members,
-    /// When a quorum's pilots were back.
-    piloted_at: Option<Time>,
-}
-
-impl Tracer {
-    /// When it is back if it meets no queue.
-    fn due_at(&self, base: &Base) -> Time {
-        self.sent_at + base.pace.trips.far * 2 + SLACK
-    }
-}
-
-/// It must not give away the tracer's number, or a liar could return a tracer that still queues.
-fn pilot_of(tracer: u64) -> u64 {
-    u64::from_le_bytes(*hash_of("pilot", &tracer).0.first_chunk().expect("a digest is longer"))
+/// What may be due to a queue.
+#[derive(Clone, Copy)]
+pub(crate) struct Signs {
+    /// This node has an entry out that no view shows yet.
+    pub is_uncovered: bool,
+    pub are_values_late: bool,
+    /// It has dropped out of the rounds, and fetches views.
+    pub is_behind: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Gauge {
-    open: Option<Tracer>,
-    trace_at: Time,
-    measured_at: Time,
-    /// When a tracer last met a queue, however short.
-    met_at: Time,
-    samples: Samples<3>,
-    /// Of the last entry.
+    /// The recent tracers, oldest first, each with the time at which it left.
+    sent: VecDeque<(u64, Time)>,
+    /// For each neighbour that is being traced, when the newest tracer that it has returned left and came back.
+    returned: BTreeMap<NodeId, (Time, Time)>,
+    /// The recent delays that liars cannot have caused, longest first, each with the time of its end. A
+    /// tracer that never returns leaves none, since an outage is no queue.
+    delays: VecDeque<(Time, Duration)>,
+    /// When more neighbours than may lie were last overdue, and when any was.
+    met_at: Option<Time>,
+    overdue_at: Time,
+    /// When the last entry that a tracer followed left, and the size of the last entry's value.
+    entry_at: Time,
     value_bytes: usize,
+    is_behind: bool,
 }
 
 impl Gauge {
-    /// Sends a tracer after the entry that has just gone out.
-    pub fn follow_entry(&mut self, base: &mut Base, value_bytes: usize, are_entries_slow: bool) {
-        let bytes = value_bytes * base.cx.others().count();
-        let is_needed =
-            are_entries_slow || (bytes >= TRACED_FROM_BYTES && base.cx.now >= self.trace_at);
-        (self.open, base.pace.queued_until) = Default::default();
-        self.value_bytes = value_bytes;
-        if base.cx.grid.is_flat() && (is_needed || !base.pace.queueing.is_zero()) {
-            let to = base.cx.grid.outward_from(base.cx.me).collect();
-            base.pace.queued_until = self.trace(base, to, base.cx.roster.quorum());
-        }
-    }
-
     /// Whether this node's entries are large enough to be worth tracers among many.
     pub fn has_bulk(&self) -> bool {
-        self.value_bytes >= SOUNDED_FROM_BYTES
+        self.value_bytes >= BULKY_FROM_BYTES
     }
 
-    /// Among many, most of a node's bulk is others' entries. So tracers go all the time, to a few neighbours.
-    pub fn sound(&mut self, base: &mut Base, are_links_full: bool) {
-        let is_large = self.value_bytes > LARGE_BYTES_MIN && base.kernel.uncovered() > 0;
-        let is_needed = is_large || are_links_full || !base.pace.queueing.is_zero();
-        // A queue fades only as tracers return, so they go on after the values have turned small.
-        let is_measured = self.has_bulk() || !base.pace.queueing.is_zero();
-        if base.cx.grid.is_flat() || !is_measured || !is_needed {
-            return;
-        }
-        if let Some(tracer) = &self.open {
-            // A small value explains less than the way there and back takes.
-            if base.cx.now < tracer.due_at(base).max(tracer.sent_at + tracer.longest) {
-                return;
-            }
-            // A queue that is too long drops it.
-            if tracer.piloted_at.is_some() && are_links_full {
-                (base.pace.queueing, self.measured_at) = (tracer.longest, base.cx.now);
-                // The links may have cleared at any time since it set out.
-                self.met_at = tracer.sent_at + tracer.longest / 2;
-            }
-            return self.open = None;
-        }
-        let cx = &mut base.cx;
-        let rows = (0..cx.grid.rows()).filter(|row| *row != cx.row());
-        let sources = rows.flat_map(|row| cx.grid.sources(cx.me, row).next());
-        let mut to = Vec::from_iter(sources.chain(cx.row_mates()));
-        shuffle(&mut to, &mut cx.rng);
-        to.truncate(SOUNDED_MAX);
-        // The first to return it counts, so liars can stretch nothing unless they are all of them.
-        self.trace(base, to, 2);
+    pub fn is_tracing(&self) -> bool {
+        !self.returned.is_empty()
     }
 
-    /// Returns when it should be back at the latest.
-    fn trace(&mut self, base: &mut Base, to: Vec<NodeId>, needed: usize) -> Time {
-        let (number, sent_at) = (base.cx.rng.next_u64(), base.cx.now);
-        let bytes = self.value_bytes * base.cx.others().count();
-        let longest = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
-        let (longest, returned) = (longest.min(QUEUEING_MAX), Members::from_iter([base.cx.me]));
-        let (pilots, piloted_at) = (returned.clone(), None);
-        self.open = Some(Tracer { number, sent_at, longest, needed, returned, pilots, piloted_at });
-        self.trace_at = sent_at + TRACED_EVERY;
-        base.cx.send_all(to.clone(), Message::Pilot(pilot_of(number)));
-        base.cx.send_all(to, Message::Tracer(number));
-        sent_at + longest
-    }
-
-    /// An owner that goes on writing traces its next entry after two such delays, and has it back after a third.
-    pub fn age(&mut self, base: &mut Base) {
-        self.forget_if_paused(base);
-        if base.cx.now > self.measured_at + LAPSE_AFTER + base.pace.queueing * 3 {
-            (base.pace.queueing, self.samples) = Default::default();
+    /// Sends a tracer after the entry that has just gone out. A flood is easier to prevent than to end,
+    /// so one goes now and then with no sign of a queue.
+    pub fn follow_entry(&mut self, cx: &mut Context, value_bytes: usize, are_entries_slow: bool) {
+        self.value_bytes = value_bytes;
+        let is_due = self.sent.back().is_none_or(|(_, at)| cx.now > *at + LAPSE_AFTER);
+        let is_needed = are_entries_slow
+            || self.is_queued(cx.now)
+            || value_bytes > LARGE_BYTES_MIN
+            || (is_due && value_bytes * cx.others().count() >= TRACED_FROM_BYTES);
+        if is_needed && (cx.grid.is_flat() || self.has_bulk()) {
+            self.trace(cx);
+            self.entry_at = cx.now;
         }
     }
 
-    /// A pause between a pilot and its tracer would pass for a queue.
-    fn forget_if_paused(&mut self, base: &mut Base) {
-        if self.open.take_if(|it| base.pace.was_paused_since(it.sent_at, base.cx.now)).is_some() {
-            base.pace.queued_until = Time::ZERO;
+    /// Call this at each look at the board. Tracers go on until no queue is remembered.
+    pub fn look(&mut self, cx: &mut Context, signs: Signs) {
+        self.is_behind = signs.is_behind;
+        let is_large = self.value_bytes > LARGE_BYTES_MIN && signs.is_uncovered;
+        let is_late = signs.is_behind || (signs.are_values_late && self.has_bulk());
+        if is_large || is_late || self.is_queued(cx.now) {
+            self.trace(cx);
+        } else if self.sent.back().is_none_or(|(_, at)| cx.now > *at + LAPSE_AFTER / 4) {
+            self.returned.clear();
         }
     }
 
-    /// Liars can stretch it only to what a quorum takes without them.
-    pub fn handle_echo(&mut self, base: &mut Base, from: NodeId, number: u64) {
-        let now = base.cx.now;
-        self.forget_if_paused(base);
-        if let Some(tracer) = self.open.as_mut().filter(|it| pilot_of(it.number) == number) {
-            tracer.pilots.insert(from);
-            tracer.piloted_at =
-                tracer.piloted_at.or((tracer.pilots.len() >= tracer.needed).then_some(now));
-            base.pace.queued_until = tracer.sent_at + tracer.longest;
+    fn is_queued(&self, now: Time) -> bool {
+        self.met_at.is_some_and(|at| now < at + LAPSE_AFTER)
+    }
+
+    fn trace(&mut self, cx: &mut Context) {
+        if !self.is_tracing() {
+            let rows = (0..cx.grid.rows()).filter(|row| *row != cx.row());
+            let sources = rows.flat_map(|row| cx.grid.sources(cx.me, row).next());
+            let mut to = Vec::from_iter(sources.chain(cx.row_mates()));
+            shuffle(&mut to, &mut cx.rng);
+            self.returned
+                .extend(to.into_iter().take(TRACED_MAX).map(|id| (id, Default::default())));
+            self.sent.clear();
         }
-        let Some(tracer) = self.open.as_mut().filter(|it| it.number == number) else { return };
-        tracer.returned.insert(from);
-        if tracer.returned.len() >= tracer.needed {
-            let due_at = tracer.due_at(base).max(tracer.piloted_at.unwrap_or(now));
-            let sample = now.saturating_sub(due_at).min(tracer.longest);
-            self.samples.add(sample);
-            let passed = now - std::mem::replace(&mut self.measured_at, now);
-            if !sample.is_zero() {
-                self.met_at = now;
-            }
-            // One quick entry must not bring back the flood. But if it met no queue at all, the links have
-            // probably cleared, and the next must not miss its timeout for them.
-            let kept =
-                if sample.is_zero() && base.pace.queueing > QUEUEING_HARMLESS { 4 } else { 7 };
-            let fading = (base.pace.queueing * kept / 8).saturating_sub(Duration::from_millis(1));
-            base.pace.queueing = match base.cx.grid.is_flat() {
-                true => self.samples.usual().max(fading),
-                // Links that are full hold up some tracer in every wave, so these have cleared.
-                false if now > self.met_at + LAPSE_AFTER => Duration::ZERO,
-                // Most tracers meet only the end of a wave's queue.
-                false => sample.max(base.pace.queueing.saturating_sub(passed / SOUNDING_FADES_IN)),
-            };
-            self.open = None;
-            base.pace.queued_until = Time::ZERO;
+        // A liar must not be able to return a tracer that it has not read.
+        let number = cx.rng.next_u64();
+        self.sent.push_back((number, cx.now));
+        while self.sent.pop_front_if(|(_, at)| cx.now > *at + LAPSE_AFTER * 4).is_some() {}
+        cx.send_all(self.returned.keys().copied().collect(), Message::Tracer(number));
+    }
+
+    pub fn handle_echo(&mut self, now: Time, from: NodeId, number: u64) {
+        if let Some(&(_, at)) = self.sent.iter().find(|(sent, _)| *sent == number) {
+            let newest = self.returned.get_mut(&from).filter(|(left_at, _)| *left_at < at);
+            newest.into_iter().for_each(|newest| *newest = (at, now));
         }
+    }
+
+    /// Brings `pace` up to date. Call it in every turn.
+    pub fn measure(&mut self, cx: &Context, peers: &Peers, pace: &mut Pace) {
+        let now = cx.now;
+        if !self.is_tracing() {
+            return (pace.queue_peak, pace.queueing, pace.queued_until) = Default::default();
+        }
+        let is_present = |id: NodeId| !peers.is_gone(id) && !peers.is_passed_over(id, now);
+        let present = self.returned.iter().filter(|(id, _)| is_present(**id));
+        let mut drained = Vec::from_iter(present.map(|(_, times)| *times));
+        drained.sort_unstable_by_key(|(left_at, back_at)| (*left_at, Reverse(*back_at)));
+        // Among many, all but one of the neighbours may lie.
+        let doubted = if cx.grid.is_flat() { cx.roster.faults() } else { usize::MAX };
+        let none = (now, now);
+        let slowest = *drained.first().unwrap_or(&none);
+        let (left_at, back_at) = *drained.get(doubted).or(drained.last()).unwrap_or(&none);
+        // A pause of this node's holds up every tracer.
+        let due_at = |at: Time| (at + pace.trips.far * 5 / 4 + SLACK).max(pace.woke_at(now));
+        let overdue_after = |returned: Time| {
+            let next = self.sent.iter().find(|(_, at)| *at > returned);
+            next.map_or(Duration::ZERO, |(_, at)| now.saturating_sub(due_at(*at)))
+        };
+        let (overdue, delay) = (overdue_after(left_at), back_at.saturating_sub(due_at(left_at)));
+        if !overdue_after(slowest.0).is_zero() {
+            self.overdue_at = now;
+        }
+        if !overdue.is_zero() || (!delay.is_zero() && back_at == now) {
+            self.met_at = Some(now);
+        }
+        if back_at == now {
+            while self.delays.pop_back_if(|(_, earlier)| *earlier <= delay).is_some() {}
+            self.delays.push_back((now, delay));
+        }
+        let kept_for = LAPSE_AFTER * 2 * u32::from(self.is_queued(now));
+        self.delays.retain(|(at, _)| now < *at + kept_for);
+
+        let bytes = self.value_bytes * cx.others().count();
+        let explained = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        let longest = if self.is_behind { LAPSE_AFTER } else { explained.min(LAPSE_AFTER) };
+        let remembered = self.delays.front().map_or(Duration::ZERO, |(_, delay)| *delay);
+        pace.queue_peak = remembered.max(overdue).min(longest);
+        pace.queueing = pace.queue_peak * u32::from(now <= self.overdue_at + LOOK_EVERY * 2);
+        pace.drained_at = slowest.0;
+        let is_entry_out =
+            left_at < self.entry_at && (cx.grid.is_flat() || !pace.queueing.is_zero());
+        pace.queued_until = if is_entry_out { self.entry_at + longest } else { Time::ZERO };
     }
 }

@@ -11,10 +11,9 @@ fn largest(updates_per_second: f64) -> Load {
     Load { values: ValueKind::Random(VALUE_BYTES_MAX), ..busy(updates_per_second) }
 }
 
-/// Seed 540485 found this. `cleared_links.rs` has the part of it that is cured.
+/// Seed 540485 found this.
 #[test]
-#[should_panic(expected = "stall at")]
-fn known_issue_a_bare_quorum_stays_slow_after_links_that_kept_changing() {
+fn a_bare_quorum_is_soon_quick_after_links_that_kept_changing() {
     let mut setup = spread_out(14, 4, 7);
     (setup.tuning.code_from_bytes, setup.tuning.least_caps) = (1, true);
     with_seeds(0..24, &setup, |setup| {

@@ -7,7 +7,7 @@ use stillframe_core::{Message, NodeId, Time};
 use stillframe_sim::changes::Step;
 use stillframe_sim::{Setup, World, ms};
 
-const SMALL: Message = Message::Pilot(7);
+const SMALL: Message = Message::Pass(7);
 
 struct Routers {
     world: World,

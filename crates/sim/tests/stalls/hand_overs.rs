@@ -111,17 +111,17 @@ fn a_hand_over_crosses_a_thin_link_and_little_of_it_twice() {
 }
 
 /// The first f members offer the hand-over and withhold it, and only `correct` others offer it.
-/// Unless they `are_silent`, the liars give receipts, but none for a request.
+/// Unless they `are_silent`, the liars return a tracer, but none that follows a request.
 fn wait_among_withholders(members: usize, correct: NodeId, are_silent: bool) -> Duration {
     let liars = (members as NodeId - 1) / 3;
     let offerers = liars + correct;
     let (mut world, offer) = left_behind(members);
     lose(&mut world, move |from, to, message| {
-        let is_feint = !are_silent && matches!(note(message), Some(Note::Receipt(0)));
+        let is_feint = !are_silent && matches!(message, Message::Echo(0));
         to == LATE && (from > offerers || (from <= liars && !is_offer(message) && !is_feint))
     });
     (1..=offerers).for_each(|id| world.send(id.into(), &[LATE], offer.clone()));
-    (1..=liars).for_each(|id| world.send(id.into(), &[LATE], Note::Receipt(0).into()));
+    (1..=liars).for_each(|id| world.send(id.into(), &[LATE], Message::Echo(0)));
     let began = world.now();
     assert!(world.run_until(ms(60_000), has_crossed).unwrap());
     world.now() - began
@@ -136,8 +136,7 @@ fn silent_liars_that_offer_a_hand_over_hardly_hold_it_up() {
 }
 
 #[test]
-#[should_panic(expected = "the fetch took")]
-fn known_issue_each_liar_that_gives_a_receipt_and_withholds_a_hand_over_costs_a_second() {
+fn liars_that_return_a_tracer_and_withhold_a_hand_over_hardly_hold_it_up() {
     for (members, correct) in [(40, 3), (40, 1), (100, 3), (100, 1)] {
         let wait = wait_among_withholders(members, correct, false);
         assert!(wait <= ms(5000), "the fetch took {wait:?} among {members}");
