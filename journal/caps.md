@@ -74,24 +74,24 @@ Two findings needed no change, and now have tests:
 | Where | Cap | When liars fill it |
 |---|---|---|
 | `base/rations` | For each peer: a probe each 0.1 ms × slots, a plea each 10 ms, a lower certificate each 100 ms; 8 saved up | Only their own go unanswered |
-| `agree/cuts` | One offer a cutter | They replace their own |
+| `agree/cuts` | One offer a cutter; 4 MiB for their slots and seqs | They replace their own |
 | | 3 cuts gathered, for a time that doubles | Those admitted least go first. Once it has doubled, a fourth is served for a step in turn |
 | | Vouches, ever slower in a round | Each cutter's first goes before any one's second. This bounds the kernel's seals, the voter's shares and a recap's ids |
 | `agree/seals` | 8 offers a peer; 2 pairings a turn | Only their own wait. A false one is a ban |
 | | One lasting seal a peer each 5 s | Recaps show the rest again |
 | `agree/collector` | 8 shares a voter, up to 3 rounds ahead | They push out their own. A bad share costs one search, and convicts |
 | `agree/voter` | 4 shares sent again | The vote goes first, then renewals. A cutter gets its own by asking |
-| `agree/pleas` | Two entries a slot | Only signed ones count |
+| `agree/pleas` | Two entries a slot, and 8 MiB in all | Only signed ones count |
 | `agree/recaps` | A peer is answered each 20 ms, with 8 seals | Only their own go unanswered |
 | `agree/probe` | 48 witnesses, one round trip | They cannot hold it open, and a plea passes it by |
 | `fetch/fetcher` | Two budgets of a request each 4 ms | A request waits 4 ms for each other job in its line |
 | `fetch/batches` | 4 finished batches | A cache. Jobs, vouches and seals hold their own |
 | `fetch/views` | 16 certificates; one view, for 4 tries; one value a slot | The best is always kept, and values outlive a try |
-| `fetch/supply` | 8 requests a peer, which beyond 6 MiB in all name 256 entries a peer; the waves' byte rate | Whoever has had least goes first. A request that is cut short is answered in part |
-| `fetch/pins` | 8 pins, 3 recent snapshots | A slow node gets an older pin, or none |
+| `fetch/supply` | 8 requests a peer, which beyond 3 MiB in all name 256 entries a peer, and as many that are put off; [allowances](allowances.md) | Whoever has had least goes first. A request that is cut short is answered in part |
+| `fetch/pins` | 8 pins and 3 recent snapshots, or fewer beyond 16 MiB of each | A slow node gets an older pin, or none |
 | `spread/pool` | 12 entries and 12 parked differences a slot, of 256 KiB each. Beyond 16 MiB in all, an even share or the newest entry | A cache. Cuts fetch, and owners plead |
 | `spread/relay` | One entry a row mate, relayed twice a round; 6 sources a row | They hold up their own |
-| `spread/evidence` | 256 proofs a peer, one checked each linger | Peers take turns, and a false one is a ban |
+| `spread/evidence` | 256 proofs a peer, or its share of 4,096; one checked each linger | Peers take turns, and a false one is a ban |
 | `read/intake` | For each scanner two polls of its own and two passed on; one question a turn, and two a second out of turn | A liar in the block can push out one that was passed on, which costs a hedge |
 | `read/hub` | 256 questions for 4 s | Questions are paced by the intake |
 | `read/reader` | A budget for each hub | Only their own go unanswered |
@@ -101,7 +101,7 @@ Two findings needed no change, and now have tests:
 | Kernel: shards | 24 MiB | Uncoded cuts and renewals go on |
 | Kernel: writes | 4 unsynced | Nothing is signed until the disk catches up |
 | Kernel: views | 4 voted for, 4 seals guessed from | The view is fetched |
-| Kernel: answers | One a member, of at most 2n ids | Their own |
+| Kernel: answers | One a member, of at most 64 ids more than the seals held | Their own |
 | Node: between threads | 128 KiB a peer, taken in turn | Their own |
 | Node: datagrams | For each peer 4 split messages, 16 held, 3 sessions, 2 handshakes in 4 s | Their own |
 | Node: TCP | A queue a link; 32 MiB for all queues, and for all inboxes | The longest queue is halved, and the slowest sender cut off |

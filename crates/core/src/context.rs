@@ -165,6 +165,11 @@ impl Budget {
         self.paid_at = self.paid_at.max(now) + cost;
     }
 
+    /// Drops what could not be paid by `at`.
+    pub fn forgive_beyond(&mut self, at: Time) {
+        self.paid_at = self.paid_at.min(at);
+    }
+
     pub fn try_spend(&mut self, now: Time, cost: Duration, saved: Duration) -> bool {
         let is_ready = self.ready_at(saved) <= now;
         if is_ready {

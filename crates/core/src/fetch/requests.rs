@@ -6,8 +6,8 @@ use crate::NodeId;
 use crate::crypto::Digest;
 use crate::message::Want;
 
-/// Requests may name this many entries in all, which take 6 MiB, before any is cut short.
-const SHARED_ENTRIES: usize = 1 << 17;
+/// Requests may name this many entries in all, which take 3 MiB, before any is cut short.
+const SHARED_ENTRIES: usize = 1 << 16;
 /// Whatever others hold, a peer's requests may name this many together, and each the second number.
 /// A request that is cut short is answered in part, and its peer then asks for the rest.
 const PEER_ENTRIES: usize = 256;
