@@ -1,5 +1,6 @@
 //! Chooses between UDP and TCP for what one thread sends.
 
+use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::nat::Nat;
 use stillframe_core::{Message, NodeId, Time};
@@ -17,6 +18,8 @@ pub struct Parcel {
     pub is_detour: bool,
     /// Who wrote it, if this node only passes it on.
     pub writer: Option<NodeId>,
+    /// The slots of a bundle's entries.
+    pub slots: Option<Members>,
 }
 
 /// It holds nothing if datagrams are turned off.
@@ -33,7 +36,11 @@ impl Post {
             Some(Nat::Forwarded { from, .. }) => Some(*from),
             _ => None,
         };
-        (!to.is_empty()).then_some(Parcel { to, lane, kind, bytes, is_detour, writer })
+        let slots = match message.bare() {
+            Message::Bundle(bundle) => Some(bundle.iter().map(|it| it.slot).collect()),
+            _ => None,
+        };
+        (!to.is_empty()).then_some(Parcel { to, lane, kind, bytes, is_detour, writer, slots })
     }
 
     pub fn flush(&mut self) {

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use stillframe_core::NodeId;
+use stillframe_core::members::Members;
 
 /// What a forwarded frame counts as at least, so that many small ones make their writer the heaviest.
 const FORWARDED_BYTES_MIN: usize = 1024;
@@ -29,6 +30,8 @@ pub struct Frame {
     pub is_detour: bool,
     /// Who wrote it, if this node only passes it on.
     writer: Option<NodeId>,
+    /// The slots of a bundle's entries.
+    slots: Option<Members>,
     gauge: Gauge,
 }
 
@@ -36,7 +39,7 @@ impl Frame {
     pub fn new(
         body: Vec<u8>,
         is_detour: bool,
-        writer: Option<NodeId>,
+        (writer, slots): (Option<NodeId>, Option<Members>),
         gauge: &Gauge,
         made: Instant,
     ) -> Rc<Self> {
@@ -47,6 +50,7 @@ impl Frame {
             made,
             is_detour,
             writer,
+            slots,
             gauge: gauge.clone(),
         })
     }
@@ -74,8 +78,17 @@ pub struct Queue {
 }
 
 impl Queue {
+    /// A bundle replaces those that wait and have no other slots, so a connection with no room carries
+    /// only the newest entries.
     pub fn push(&mut self, frame: Rc<Frame>) {
         self.bytes += frame.bytes();
+        if let Some(newer) = &frame.slots {
+            self.frames.retain(|older| {
+                let is_replaced = older.slots.as_ref().is_some_and(|slots| slots.is_subset(newer));
+                self.bytes -= older.bytes() * usize::from(is_replaced);
+                !is_replaced
+            });
+        }
         self.frames.push_back(frame);
     }
 
@@ -133,4 +146,16 @@ impl Queue {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
+}
+
+#[test]
+fn a_bundle_replaces_only_the_waiting_bundles_whose_slots_it_has() {
+    let (mut queue, gauge) = (Queue::default(), Gauge::default());
+    let all: [Option<&[NodeId]>; 4] = [Some(&[1]), None, Some(&[1, 3]), Some(&[1, 2])];
+    for (body, slots) in (0..).zip(all) {
+        let slots = slots.map(|slots| slots.iter().copied().collect());
+        queue.push(Frame::new(vec![body], false, (None, slots), &gauge, Instant::now()));
+    }
+    assert_eq!((queue.bytes(), gauge.bytes()), (15, 3));
+    assert!(std::iter::from_fn(|| queue.pop()).map(|frame| frame.body[0]).eq(1..4));
 }

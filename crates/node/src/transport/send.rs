@@ -14,9 +14,11 @@ const FORWARDED_BYTES_MAX: [usize; 2] = [256 << 10, 4 << 20];
 
 impl Transport {
     /// Queues a message, dropping older ones where there is no room.
-    pub fn send(&mut self, Parcel { to, lane, kind, bytes, is_detour, writer }: Parcel) {
-        let (lane, frame) =
-            (LANES[place(lane)], Frame::new(bytes, is_detour, writer, &self.queued, self.now));
+    pub fn send(&mut self, Parcel { to, lane, kind, bytes, is_detour, writer, slots }: Parcel) {
+        let (lane, frame) = (
+            LANES[place(lane)],
+            Frame::new(bytes, is_detour, (writer, slots), &self.queued, self.now),
+        );
         let frame_bytes_max = self.directory.frame_bytes_max;
         if frame.body.len() > frame_bytes_max {
             let cause = format!("a message of {} bytes is too long to send", frame.body.len());

@@ -96,6 +96,7 @@ impl End {
             bytes,
             is_detour: false,
             writer: None,
+            slots: None,
         });
     }
 
@@ -496,6 +497,7 @@ fn detour_to_all(ends: &mut [End], count: usize) {
         bytes,
         is_detour: true,
         writer: None,
+        slots: None,
     });
 }
 
