@@ -276,6 +276,8 @@ impl Cutter {
         // If a quorum needs slow voters, they would have to fetch whatever has not had a round to spread.
         let needs_slow = base.needs_slow();
         let spread = all.iter().flat_map(|held| match held.entry().slot {
+            // An owner that went while it was sending may have reached only this node.
+            slot if needs_slow && base.peers.absent.contains(slot) => None,
             slot if needs_slow => {
                 let older = stock.pool.newest(slot, self.round - 1);
                 older.filter(|it| may_cut(it.entry().seq, self.round))
