@@ -35,6 +35,11 @@ with 12, 12 and 24 seeds. The others have 6 seeds: 16 members on 2 Mbit/s with 1
 A wait of 0 means that every operation had ended within those first 5 s. With links that were never full, the first case takes 4.5 s too, so it has little margin.
 The last column is a little worse than before. From the last two rows on it has 12 seeds, and the first column 24.
 
+## Real connections
+
+`small_updates_wait_after_full_far_links` has 13 real nodes 300 ms apart. After their links clear, TCP goes on sending old values at the rate that it has learnt. With the new tracers it still failed in three runs of five, and 0.3.0 in its one run.
+A bundle now replaces the bundles that wait for the same connection and have no other slots. With that it held in six runs of six. The machine was overloaded in all of them. The simulator has no such queue.
+
 ## What failed
 
 - **Answers that overtake bundles.** The simulator let them pass all queued bundles, which is more than a node can do once its sockets hold them. Even so the gain was mixed: a copy then overtakes the push that it duplicates. It is not in.
@@ -43,6 +48,7 @@ The last column is a little worse than before. From the last two rows on it has 
 - **Spacing entries by one queue in place of two** took 3.2 s in the fourth column, but up to 60 s in the fifth.
 - **Remembering tracers that were lost** failed `a_voter_that_is_full_of_shards_still_ends_the_round`: a dead liar kept an outage's 4 s in force.
 - **Tracing only for a node's own large values** failed `a_liar_keeps_pinning_snapshots_while_a_slow_node_fetches_one`. A thin member filled its own link with answers that it had given up on.
+- **Asking the cutter first for an old entry** was tried when a seed of `a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips` met one that only the cutter had. Its update went from 7.4 s to 5.6. Leaving absent owners out of such cuts took 3.7, and was kept.
 - **Probing, or no pleas to all, while links are full** gained nothing.
 
 **Cost.** Up to 88 small messages a second at a node that traces. For 4 s after links were full, one liar among its neighbours can keep the measured queue in force.

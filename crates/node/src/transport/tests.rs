@@ -169,6 +169,7 @@ fn a_flood_that_is_forwarded_pushes_out_only_its_writers_messages() {
             bytes,
             is_detour: false,
             writer,
+            slots: None,
         });
     };
     ends[0].send(1, Control, b"its own");
