@@ -177,7 +177,12 @@ fn assert_sums_are_bounded(members: usize) {
         let common = (0..members as NodeId).map(|slot| (4, [slot].into_iter().collect())).collect();
         let cut = Cut { round: 9, batch: Digest([1; 32]), root: None, renewed: false };
         let places = Places { common, rare: Vec::new() };
-        vec![Message::Cut(Box::new(Proposal { cut, places, wave_in_micros: 0 }))]
+        vec![Message::Cut(Box::new(Proposal {
+            cut,
+            places,
+            light_places: Default::default(),
+            wave_in_micros: 0,
+        }))]
     });
     let proofs = held_of(members, &liars, |world, liar, _| {
         let signed = entry(world, liar, 1).signed_entry();
