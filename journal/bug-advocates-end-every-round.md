@@ -7,6 +7,6 @@ The other owners were so passed over in their turn, and the next advocate did th
 
 **Fix.** If a quarter of the owners with news have been passed over, the advocate cuts them all. Its cuts are not coded, so it does not do that for a few.
 
-**Test.** `no_small_update_stalls_on_very_far_links_that_large_ones_had_filled`. Without the fix, one seed of its twelve takes 6.8 s.
+**Gain.** In 24 seeds of `known_issue_very_far_links_stay_slow_after_they_clear`, the longest update fell from 6.8 s to 4.8. That test fails for another cause too, so no test guards this fix.
 
 **Wrong guess.** We took the cuts for ordinary ones whose probe had left entries out, and had the cutter prefer older entries. That changed no figure.

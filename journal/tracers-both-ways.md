@@ -32,7 +32,8 @@ with 12, 12 and 24 seeds. The others have 6 seeds: 16 members on 2 Mbit/s with 1
 | And no repeated request, and chunks that allow for the queue | 4.5 / 6.8 | 3.2 / 3.8 | | | 17 / 21 | 9.5 / 12 |
 | And [the advocate's fix](bug-advocates-end-every-round.md) (**kept**) | 4.5 / 4.8 | 3.3 / 3.8 | | 5.6 / 5.7 | 18 / 19 | 9.3 / 12 |
 
-A wait of 0 means that every operation had ended within those first 5 s. With links that were never full, the first case takes 4.5 s too, so it has little margin.
+A wait of 0 means that every operation had ended within those first 5 s. With links that were never full, the first case takes 4.5 s too, so it has little margin, and **is not cured**.
+Once the timetable had changed again, one seed of 24 took 5.9 s: its voters differed over whose turn it was, and a stand-in cost a second. Its test has 96 seeds, so that it meets such a one.
 The last column is a little worse than before. From the last two rows on it has 12 seeds, and the first column 24.
 
 ## Real connections
