@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::lattice::Height;
 use crate::members::Members;
 use crate::message::{Read, Report, Request, Tags};
+use crate::samples::SLOW_BY;
 use crate::{NodeId, Time};
 
 const OPEN_FOR: Duration = Duration::from_secs(4);
@@ -131,7 +132,7 @@ impl Hub {
             reports: 0,
             is_served: false,
             reported: (0, 0),
-            report_at: cx.now + wait * 4,
+            report_at: cx.now + wait + (wait * 3).min(SLOW_BY * 2),
             soonest: Some(cx.now + wait).filter(|_| rota.spare(cx) != Some(0)),
             follow_ups_until: cx.now + wait + follow_up_for(cx, trips),
             is_crowded,
