@@ -27,6 +27,7 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [hubs](hubs.md) | A block's members take turns as its hub |
 | [poll-for-certificate](poll-for-certificate.md) | A scan returns a view that a quorum names, ahead of its certificate |
 | [late-members](late-members.md) | Polls find late members, and ask as many hubs as failures call for |
+| [lateness](lateness.md) | Lateness is judged against peers, and makes no work. What each lie costs |
 | [blackouts](blackouts.md) | What kept a fleet of 600 from coming back |
 | [pacing-waves](pacing-waves.md) | How waves of values are paced |
 | [beat-and-period](beat-and-period.md) | Owners pass, rounds leave slack, and a lone update goes at once |

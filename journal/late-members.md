@@ -1,5 +1,7 @@
 # Late members and failing hubs
 
+[lateness](lateness.md) has what came next: rounds now use these verdicts too, and slow hubs earn no further ones.
+
 **The problem.** With 10 of 31 members running a tenth of the time, the others' scan p99 was 360 ms, against 9 with those ten dead. Hubs held their reports for them, and they stayed hubs, since their best pings were quick.
 A third that fell silent at once stayed hubs for 2.5 s. A scanner learned of lying hubs one at a time, and among 600 it meets each only every 15 s.
 

@@ -4,17 +4,15 @@
 //! fresh nor the ballot confirmed (R18). So a voter that votes soon after a question answers it again.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use super::proxy::GUESTS_PER_QUESTION_MAX;
+use super::scanner::direct_cost;
 use super::{Board, RoundTrips, follow_up_for, tick_length};
 use crate::context::{Budget, Context};
 use crate::message::{LastVote, Nonce, Read};
 use crate::{NodeId, Time};
 
-/// A member of another block may ask only for itself, and once in this time.
-const STRANGER_EVERY: Duration = Duration::from_millis(20);
-const QUESTIONS_SAVED: u32 = 64;
+const QUESTIONS_SAVED: u32 = 32;
 const RECENT_MAX: usize = 16;
 
 struct Answered {
@@ -27,7 +25,9 @@ struct Answered {
 
 #[derive(Default)]
 pub(super) struct Answering {
+    /// Each asker's own ration, and one more that the block's hubs share.
     askers: BTreeMap<NodeId, Budget>,
+    shared: Budget,
     /// The questions that a vote would now answer again, oldest first.
     recent: VecDeque<Answered>,
 }
@@ -41,12 +41,23 @@ impl Answering {
         (hub, number): (NodeId, u64),
         scanners: Vec<(NodeId, Nonce)>,
     ) -> bool {
-        let (most, every) = match cx.grid.block_of(hub) == cx.grid.block_of(cx.me) {
-            true => (cx.roster.voters().len() + GUESTS_PER_QUESTION_MAX, tick_length(cx) * 3 / 4),
-            false => (1, STRANGER_EVERY),
+        let (block, tick) = (cx.grid.block_of(cx.me), tick_length(cx) * 3 / 4);
+        let is_mate = cx.grid.block_of(hub) == block;
+        // A hub may ask about three times as often as it has a turn. A member of another block asks only for itself.
+        let mates = if cx.grid.is_flat() { 0 } else { cx.grid.block_members(block).len() as u32 };
+        let (most, every) = match is_mate {
+            true => {
+                (cx.roster.voters().len() + GUESTS_PER_QUESTION_MAX, tick * (mates * 2 / 5).max(1))
+            }
+            false => (1, direct_cost(cx) / 4),
         };
-        let budget = self.askers.entry(hub).or_default();
-        if scanners.len() > most || !budget.try_spend(cx.now, every, every * QUESTIONS_SAVED) {
+        let allows =
+            |budget: &mut Budget, every| budget.try_spend(cx.now, every, every * QUESTIONS_SAVED);
+        // Where few of a block are fit, one of them may have every turn.
+        if scanners.len() > most
+            || !(allows(self.askers.entry(hub).or_default(), every)
+                || (is_mate && allows(&mut self.shared, tick)))
+        {
             return false;
         }
         let voted = answer(cx, board, (hub, number), &scanners);

@@ -45,7 +45,9 @@ impl Intake {
     ) {
         let Poll { scanner, tick, hops, request } = poll;
         let (block, is_relayed) = (cx.grid.block_of(cx.me), scanner != from);
-        if is_relayed && (cx.grid.block_of(from) != block || !cx.roster.peers().contains(scanner)) {
+        // Only a member of the block passes a poll on.
+        let is_foreign = (is_relayed || hops > 0) && cx.grid.block_of(from) != block;
+        if is_foreign || !cx.roster.peers().contains(scanner) {
             return;
         }
         // A few scanners that are not short of processor time could otherwise use every turn.

@@ -57,6 +57,8 @@ pub(super) struct Scanner {
     pub strain: Strain,
     is_strained: bool,
     census_at: Time,
+    /// Rounds suffer while nodes differ over who is late, so a scanner with few scans then polls more often.
+    is_unsettled: bool,
     singly_until: Time,
     /// The polls for which this node is its own hub, by block.
     pub own_asks: Vec<(usize, Request)>,
@@ -82,6 +84,7 @@ impl Scanner {
             strain: Strain::default(),
             is_strained: false,
             census_at: Time::ZERO,
+            is_unsettled: false,
             singly_until: Time::ZERO,
             own_asks: Vec::new(),
             served: 0,
@@ -180,10 +183,7 @@ impl Scanner {
         for poll in &mut self.polls {
             if poll.judge(cx, rota, &mut self.choice) {
                 board.notices().late = rota.attendance.rounds.ranked();
-                // Rounds suffer for as long as nodes differ over who is late.
-                if rota.attendance.rounds.is_unsettled(cx.roster.voters().len()) {
-                    self.census_at = self.census_at.min(poll.sent_at);
-                }
+                self.is_unsettled = rota.attendance.rounds.is_unsettled(cx.roster.voters().len());
             }
         }
         self.retire(cx, trips);
@@ -311,13 +311,13 @@ impl Scanner {
             .max(self.took.usual() * awaited as u32 / (4 * UNSERVED_MAX as u32))
             .max(share);
         if !cx.is_due(if idle {
-            self.census_at + CENSUS_EVERY / 4
+            self.asked_at.filter(|_| self.is_unsettled).unwrap_or(self.census_at) + CENSUS_EVERY / 4
         } else {
             self.pacing.ready_at(gap * 2 + share * POLLS_SAVED)
         }) {
             return;
         }
-        let is_census = cx.now >= self.census_at;
+        let is_census = cx.now >= self.census_at || (idle && self.is_unsettled);
         let request = Request {
             nonce: self.freshness.begin_poll(cx.now, &mut cx.rng),
             singly: cx.now < self.singly_until,

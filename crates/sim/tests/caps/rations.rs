@@ -142,6 +142,50 @@ fn questions_are_rationed() {
     assert!((400..900).contains(&answers), "{answers} answers");
 }
 
+/// The victim's replies that `picks`, over a second in which each of `liars` hands it `message` 200 times.
+fn replies_to_all(
+    fleet: &mut Fleet,
+    liars: &[NodeId],
+    message: impl Fn(NodeId) -> Read,
+    picks: impl Fn(&Message) -> bool,
+) -> usize {
+    fleet.take_over(liars);
+    fleet.transport.log = Some(Vec::new());
+    for _ in 0..200 {
+        for &from in liars {
+            let message = Message::from(message(from));
+            let (kind, lane) = (String::new(), message.lane());
+            fleet.deliver(VICTIM.into(), &Arc::new(Parcel { from, kind, lane, bytes: 0, message }));
+        }
+        fleet.wait(ms(5));
+    }
+    replies(fleet, picks)
+}
+
+#[test]
+fn many_hubs_have_hardly_more_questions_answered_than_turns_allow() {
+    let mut fleet = Fleet::new(100);
+    let liars = fleet.grid.block_members(fleet.grid.block_of(VICTIM))[1..21].to_vec();
+    let question =
+        |id| Read::Question { number: 7, beat: 0, scanners: vec![(id, Default::default())] };
+    let is_answer = |it: &Message| matches!(it, Message::Read(Read::Stated { number: 7, .. }));
+    let answers = replies_to_all(&mut fleet, &liars, question, is_answer);
+    // Each may ask 67 times and has saved 32, and together they may ask 667 times more.
+    assert!((667..3000).contains(&answers), "{answers} answers to 4,000 questions");
+}
+
+#[test]
+fn only_a_member_of_the_block_can_leave_a_poll_with_a_hub_out_of_turn() {
+    let mut fleet = Fleet::new(100);
+    let liars = fleet.grid.block_members(fleet.grid.block_of(VICTIM) + 1)[..5].to_vec();
+    let nonce = Default::default();
+    let request = Request { nonce, singly: true, thorough: true, idle: false, guest: None };
+    let poll = |scanner| Read::Poll(Poll { scanner, tick: 0, hops: u8::MAX, request });
+    let is_report =
+        |it: &Message| matches!(it, Message::Read(Read::Report(it)) if it.nonce == nonce);
+    assert_eq!(replies_to_all(&mut fleet, &liars, poll, is_report), 0);
+}
+
 #[test]
 fn a_certificate_that_is_not_kept_is_seldom_checked_again() {
     let mut setup = Setup::new(4);
