@@ -56,6 +56,11 @@ impl<const KEPT: usize> Samples<KEPT> {
         self.usual.min(self.limit)
     }
 
+    /// The last one, or zero if there are none.
+    pub fn newest(&self) -> Duration {
+        self.kept.front().map_or(Duration::ZERO, |(sample, _)| self.limit.min(*sample))
+    }
+
     pub fn least(&self) -> Duration {
         self.kept.iter().map(|(sample, _)| *sample).min().unwrap_or_default()
     }

@@ -66,3 +66,14 @@ fn liars_that_ask_for_a_cut_again_fill_no_link() {
     let longest = longest_wait(&format!("-n 40 --link-mbit 2 --lie nag {load}"));
     assert!(longest < 1.5, "an operation took {longest} s");
 }
+
+/// These machines serve the load in under 2 s. If waits go on following the empty rounds before it, cuts come
+/// too early, and updates take twice the default timeout.
+#[test]
+fn a_large_crowded_fleet_meets_the_timeout_when_its_load_begins() {
+    let fleet = "-n 200 --regions 1 --round-trip-near 200us --work 2 --nodes-a-machine 25 --cores 1 \
+                 --poll-block 25 --poll-gap 36ms --start-speedup 8 --settle 2s";
+    let load = "--updates 2 --scans 1 --warm-up 0s --span 6s --drain 10s --seed 3";
+    let longest = longest_wait(&format!("{fleet} {load}"));
+    assert!(longest < 5.0, "an operation took {longest} s");
+}

@@ -19,6 +19,9 @@ const TROUBLED_FOR: Duration = Duration::from_secs(20);
 pub(crate) const RETRY_GAP_MAX: Duration = Duration::from_millis(500);
 /// About how many late turns, at one node or another, lie between a share and its sum.
 const TURNS_A_QUORUM: u32 = 8;
+/// Among more voters, a wait that is too short costs far more than one that is too long. Early cuts leave most
+/// entries out, their owners sign again, and that work keeps the processors full: see `journal/onset-of-a-load.md`.
+const SMALL_VOTERS_MAX: usize = 100;
 
 #[derive(Clone)]
 pub(crate) struct Pace {
@@ -42,14 +45,16 @@ pub(crate) struct Pace {
     aged_at: Time,
     woke_at: Time,
     patience_min: Duration,
+    is_large: bool,
     troubled_until: Time,
 }
 
 impl Pace {
     pub fn new(cx: &Context) -> Self {
+        let is_large = cx.roster.voters().len() > SMALL_VOTERS_MAX;
         Self {
             trips: RoundTrips::default(),
-            lateness: Lateness::default(),
+            lateness: Lateness::new(is_large),
             sync: Samples::default(),
             to_seal: Samples::default(),
             to_certify: Samples::default(),
@@ -62,6 +67,7 @@ impl Pace {
             aged_at: cx.now,
             woke_at: Time::ZERO,
             patience_min: cx.tuning.patience_min,
+            is_large,
             troubled_until: Time::ZERO,
         }
     }
@@ -125,6 +131,10 @@ impl Pace {
 
     /// The first round or two may have met a fault, and no further sample comes while a round lasts.
     fn usual(&self, samples: &Samples<9>) -> Duration {
+        // When a load fills the processors, most samples are still of the empty rounds before it.
+        if self.is_large && !self.lateness.level().is_zero() {
+            return samples.usual().max(samples.newest());
+        }
         let plausible = self.patience_min * 2 + self.trips.far * 4;
         if samples.len() < 3 { samples.usual().min(plausible) } else { samples.usual() }
     }
