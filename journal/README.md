@@ -28,7 +28,9 @@ Entries marked † were written for release 0.1.0. Their decisions stand, but th
 | [poll-for-certificate](poll-for-certificate.md) | A scan returns a view that a quorum names, ahead of its certificate |
 | [late-members](late-members.md) | Polls find late members, and ask as many hubs as failures call for |
 | [lateness](lateness.md) | Lateness is judged against peers, and makes no work. What each lie costs |
+| [aggregators](aggregators.md) | A tree for cuts, shares and sums lost at 600 voters, and was taken out |
 | [blackouts](blackouts.md) | What kept a fleet of 600 from coming back |
+| [onset-of-a-load](onset-of-a-load.md) | A large fleet whose processors are full follows its newest round |
 | [pacing-waves](pacing-waves.md) | How waves of values are paced |
 | [beat-and-period](beat-and-period.md) | Owners pass, rounds leave slack, and a lone update goes at once |
 | [stragglers](stragglers.md) | Where a round of 600 spends its time, and why the cut sets the beat |
