@@ -28,8 +28,8 @@ The verdicts on who is hidden are in [a file of their own](bug-captured-fleet.md
 
 **A first version** took a step of the race at every slow echo, and broke the limit of `a_network_that_has_become_slow_for_all_…`. After four steps a race now slows down as other probes do.
 
-**Left.** A liar can win a race with a quick probe, and takes about a second to find out. So many lying relays ahead of the first correct one can stall the first operations after they begin:
-`known_issue_many_lying_relays_are_found_out_one_at_a_time` has eight of nine. A cure would send copies of letters by several relays during a race, which the readers' numbers already allow. That makes work when the whole fleet is late.
+**Left.** A liar can win a race with a quick probe, and takes about a second to find out. So eight lying relays of nine stalled the first operations after they began,
+until [ways were spread over the relays](routes.md#many-lying-relays). Another cure would send copies of letters by several relays during a race, which the readers' numbers already allow. That makes work when the whole fleet is late.
 It was tried once and dropped. For 5 s after a slow echo, small letters also went by up to 16 other relays, within 1,000 copies a second. The worst of that test's rounds still took 5.8 s, and eight of twenty took over 1.5.
-A reader times only the first copy, so copies hide the liar, which is kept until they stop. Readers would have to time and count each relay's copies apart, which was not built.
+A reader times only the first copy, so copies hide the liar, which is kept until they stop. Readers would have to time and count each relay's copies apart, which was [tried later](routes.md#many-lying-relays).
 A relay is also kept if it delays letters by less than half a second, which made operations take up to 1.1 s, or loses one in 5 s.

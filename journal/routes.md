@@ -1,4 +1,4 @@
-# Searching for dead members, and two paths in place of races
+# Searching for dead members, and leaving many lying relays
 
 ## Dead members
 
@@ -30,3 +30,30 @@ The figures are from `crates/sim/tests/nat/searches.rs`: 600 routers, of which o
 
 **Left.** If a member is cut off just as many die, the first relay tried cannot reach it, at most f are lost in all and it does not search itself, it waits for a turn of one a second among the dead.
 With f dead, a single live member that is lost by lateness ends the sparing until it answers.
+
+## Many lying relays
+
+**The problem.** A relay that passes probes and sits on letters takes about a second to find out. All of a node's ways turned to the same next relay, so the seconds added up.
+
+The test has 25 members, eight lying relays and one correct one, and times twenty rounds of operations.
+
+| Option | The longest round | Verdict |
+|---|---|---|
+| Races, as they were | 17.7 s, and two more over 4.8 s | |
+| A second relay while the first is slow or lost, in place of races (0c6c0e34) | 19.7 s | No cure. Why was not traced |
+| A second relay at all times (0c6c0e34 with `ROUTES_ALWAYS`) | Under 5 s | It doubles what relays carry, and failed four of the twelve other tests that were run |
+| **Each way begins its race or search at another relay, and relays that deliver come first** (`nat/fan.rs`) | 2.7 s, and the rest under 50 ms | Built |
+
+In the trial of two relays, a reader counted and timed each relay's copies apart, which needs no new message. Where only one relay is correct the second is always a liar, so liars went on getting
+half of the letters: 6,130 dropped against 8,159 passed, and 2,312 delayed against 2,552, where the tests allow a tenth. Two tests in `letters.rs` failed too, and were not looked into.
+The trial did not have less code either: it added 105 lines and removed 46, since searches, strikes and retries all stayed. Its reader had no cap on the relays that it counts.
+
+What was built adds no duration and no message. A way that leaves a relay begins among the first 16 against which nothing is known, each at the next. So all liars are tried in the same second.
+While any relay has a strike, those that deliver some way's letters in good time come first among their equals in strikes. Putting them before all others also passed that test, but then a lying reader could redeem a struck relay.
+
+With each of the four lies in `lies.rs`, at 13, 25 (three seeds) and 31 members with f liars, the longest round was 3.5 s.
+
+**Left.** A node with one relayed way, or with more than 16 liars ahead of the first correct relay, still needs several turns. Lying readers can speak well of a lying relay that has no strike yet.
+
+**Next.** Races remain, with all their durations. To replace them, keep one score for each relay, from the letters of all the ways that use it, in place of each way's `trip`, `losses`, `outrun` and `spoilers` and the strikes.
+The hard part is that readers lie ([framed-relay](bug-framed-relay.md)). Two paths at all times cost too many packets.

@@ -8,6 +8,7 @@
 //! A [`Router`] stands between a site and its transport. The site only learns who is hidden, and
 //! gives those no work for others.
 
+mod fan;
 mod knocks;
 mod letters;
 mod test;

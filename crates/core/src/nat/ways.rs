@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::fan::Fan;
 use crate::context::{Budget, Context, doubled};
 use crate::lateness::Lateness;
 use crate::members::Members;
@@ -58,7 +59,7 @@ const LOSS_COSTS: Duration = Duration::from_secs(5);
 /// A relay that a way had to leave comes later for this long, and for longer if more did.
 const STRIKE_FOR: Duration = Duration::from_secs(60);
 const STRIKES_MAX: u32 = 4;
-/// So many relays are checked at a time while one in use is silent.
+/// So many relays are checked at a time while one in use is silent, and share the ways that leave one.
 const CHECKED_AHEAD: usize = 16;
 /// Of the messages that wait for a way's first echo. The bytes are those besides the oldest.
 const HELD_MAX: usize = 16;
@@ -96,6 +97,10 @@ struct Way {
     latest: Option<(Time, Duration)>,
     /// Its slowest recent round trip, had the slowest letter been the probe, and when that was learnt.
     trip: Option<(Time, Duration)>,
+    /// Whether its relay's last letters all came, and in good time.
+    is_served: bool,
+    /// Where in the [`Fan`] its present race or search began.
+    start: usize,
     /// The steps of the present race.
     races: usize,
     /// Relays that it left as slow or lost. Their probes may look well, and any reader can earn the
@@ -133,11 +138,11 @@ impl Way {
     }
 
     /// The relay for the next step of a race. Those that lost letters have a turn after the rest.
-    fn rival(&mut self, peer: NodeId, relays: &[NodeId]) -> Option<NodeId> {
+    fn rival(&mut self, peer: NodeId, relays: &[NodeId], fan: &mut Fan) -> Option<NodeId> {
         let is_new =
             |it: &NodeId| *it != peer && Some(*it) != self.relay && !self.spoilers.contains(*it);
         let rivals = Vec::from_iter(relays.iter().copied().filter(is_new));
-        let rival = rivals.get(self.races % rivals.len().max(1)).copied();
+        let rival = fan.pick(&rivals, self.races, &mut self.start);
         self.races += 1;
         if self.races > rivals.len() {
             self.spoilers = Members::default();
@@ -152,7 +157,7 @@ impl Way {
     fn set(&mut self, now: Time, relay: Option<NodeId>, state: State) {
         if std::mem::replace(&mut self.relay, relay) != relay {
             (self.unaccounted, self.losses) = (self.next, Budget::default());
-            (self.latest, self.trip, self.races) = (None, None, 0);
+            (self.latest, self.trip, self.races, self.is_served) = (None, None, 0, false);
         }
         (self.retried, self.set_at) = (None, now);
         let wait = if state == State::Proven { RETRY_GAP_MIN } else { Duration::ZERO };
@@ -173,6 +178,7 @@ pub(super) struct Ways {
     far: Members,
     /// When each relay's last strike will be forgiven.
     forgiven_at: BTreeMap<NodeId, Time>,
+    fan: Fan,
     checks: Budget,
     steps: Budget,
     /// See [`SPARE_STEPS_SAVED`].
@@ -290,6 +296,9 @@ impl Ways {
             if way.trip.is_none_or(|(at, slowest)| slowest <= trip || at + TRIP_LAPSES <= now) {
                 way.trip = Some((now, trip)).filter(|_| relay.is_some() || !is_bulk);
             }
+            way.is_served = (way.is_served || !numbers.is_empty())
+                && echo.missing == 0
+                && !way.is_slow(is_bulk);
             if !way.is_slow(is_bulk) {
                 way.races = 0;
             } else if !way.is_lost() {
@@ -408,10 +417,31 @@ impl Ways {
                 self.hidden.contains(id),
                 self.is_silent(cx.now, id),
                 strikes,
+                !self.fan.serving.contains(id),
                 is_elsewhere,
             )
         });
         relays
+    }
+
+    /// See [`Fan::serving`]. In calm times the nearest relay is to come first, whichever is in use.
+    fn serving(&self, now: Time) -> Members {
+        let is_wary = self.forgiven_at.values().any(|at| now < *at);
+        let is_served = |way: &Way| {
+            let is_silent = way.awaited_since.is_some_and(|since| since + PATIENCE / 2 <= now);
+            way.is_served && !way.is_lost() && !is_silent
+        };
+        let served = self.ways.iter().filter(|(id, way)| is_wary && !id.1 && is_served(way));
+        served.flat_map(|(_, way)| way.relay).collect()
+    }
+
+    /// See [`Fan::likely`].
+    fn likely(&self, now: Time, relays: &[NodeId]) -> Members {
+        let is_likely = |&id: &NodeId| {
+            let is_struck = self.forgiven_at.get(&id).is_some_and(|at| now < *at);
+            !(is_struck || self.hidden.contains(id) || self.is_lost(id) || self.is_silent(now, id))
+        };
+        relays.iter().copied().take(CHECKED_AHEAD).take_while(is_likely).collect()
     }
 
     /// The public relay that comes first for a far peer.
@@ -428,7 +458,9 @@ impl Ways {
         self.own_lateness.note_timer((now - self.review_at) * self.was_busy.into());
         self.lateness = self.lateness(now);
         let cut_off = self.notice_losses(now);
+        self.fan.serving = self.serving(now);
         let relays = self.relays(cx);
+        self.fan.likely = self.likely(now, &relays);
         self.look_ahead(now, &relays);
         self.leave(now, &cut_off, &relays);
         self.guess(now, &relays);
@@ -556,7 +588,7 @@ impl Ways {
                     return;
                 }
                 let direct = (is_slow && way.races.is_multiple_of(DIRECT_EVERY)).then_some(peer);
-                let via = if is_slow { way.rival(peer, relays) } else { first };
+                let via = if is_slow { way.rival(peer, relays, &mut self.fan) } else { first };
                 probes
                     .extend(direct.into_iter().chain(via).map(|via| way.probe(now, life, id, via)));
                 way.retried = first.filter(|_| !is_slow);
@@ -580,7 +612,10 @@ impl Ways {
             let is_new =
                 |it: &NodeId| *it != peer && Some(*it) != way.relay && !way.spoilers.contains(*it);
             let others = Vec::from_iter(relays.iter().copied().filter(is_new));
-            let other = others.get(way.steps as usize % others.len().max(1)).copied();
+            let other = match way.relay {
+                Some(_) => self.fan.pick(&others, way.steps as usize, &mut way.start),
+                None => others.get(way.steps as usize % others.len().max(1)).copied(),
+            };
             if others.is_empty() || (way.steps as usize > others.len() && since + SEARCH_OLD <= now)
             {
                 way.spoilers = Members::default();

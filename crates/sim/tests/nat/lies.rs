@@ -68,11 +68,11 @@ fn a_reader_that_speaks_ill_of_the_correct_relay_does_not_win_back_the_ways_that
     assert!(all.iter().all(|&(slow, longest)| slow <= 6 && longest < ms(5000)), "{all:?}");
 }
 
-/// Each takes about a second to find out, and the next may win the race in turn.
+/// Each takes about a second to find out, so there is no time for one after another.
 #[test]
-#[should_panic(expected = "an operation stalled")]
-fn known_issue_many_lying_relays_are_found_out_one_at_a_time() {
+fn many_lying_relays_are_found_out_together() {
     let times = times_with_one_correct_relay(25, 8, RELAYS_LIES[0]);
+    println!("{times:?}");
     assert!(times[10] < ms(1500), "they were never left: {times:?}");
     assert!(times[19] < ms(5000), "an operation stalled: {times:?}");
 }
